@@ -11,4 +11,4 @@ There it compares the table's OID, file and column names in the snapshot with th
 
 **Tests.** `PostgresDatabaseTest`: `snapshotStaysWithinItsShareOfTheLockTable` and the two `snapshotOfManyTables` tests.
 
-**Cost.** Four more statements for each page of such a snapshot. It fails if a table is rewritten before it is read, as by `VACUUM FULL`, or if it opens between the rehearsal and the DDL of a drop or a rename.
+**Cost.** Four more statements for each page of such a snapshot. It fails if a table is rewritten before it is read, as by `VACUUM FULL`. [A later fix](snapshot-blocked-a-recorded-column-change.md) gives every snapshot the advisory lock.

@@ -15,18 +15,27 @@ import java.util.function.Supplier;
 
 /** The part that external databases take in schema changes. A built-in store has no entry. */
 record ExternalStores(Map<Role, ExternalStore> storesByRole) {
-  /** Fails unless every database can follow {@code change}, which is not yet recorded. */
+  /**
+   * Fails unless every database can follow {@code change}, which is not yet recorded. No view that
+   * would block it opens until {@code changeEnd} completes.
+   */
   CompletableFuture<?> checkChange(
       Supplier<CompletableFuture<Catalog>> catalogFetcher,
+      CompletableFuture<?> changeEnd,
       SchemaChange change,
       SchemaChange... followUps) {
     return storesByRole.isEmpty()
         ? CompletableFuture.allOf()
-        : catalogFetcher.get().thenCompose(current -> checkChange(current, change, followUps));
+        : catalogFetcher
+            .get()
+            .thenCompose(current -> checkChange(current, changeEnd, change, followUps));
   }
 
   private CompletableFuture<?> checkChange(
-      Catalog current, SchemaChange change, SchemaChange... followUps) {
+      Catalog current,
+      CompletableFuture<?> changeEnd,
+      SchemaChange change,
+      SchemaChange... followUps) {
     Catalog next;
     try {
       next = CatalogLimits.applyWithoutLimits(current, change, followUps);
@@ -34,7 +43,7 @@ record ExternalStores(Map<Role, ExternalStore> storesByRole) {
       // Recording the change tells an invalid request from a repeated one, and changes nothing.
       return CompletableFuture.allOf();
     }
-    return callStores(store -> store.checkCatalog(current, next));
+    return callStores(store -> store.prepareChange(current, next, changeEnd));
   }
 
   /**

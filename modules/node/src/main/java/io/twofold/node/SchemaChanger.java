@@ -45,9 +45,11 @@ record SchemaChanger(
 
   CompletableFuture<Catalog> recordChange(
       Administration.Change request, SchemaChange change, SchemaChange... followUps) {
+    CompletableFuture<Boolean> changeEnd = new CompletableFuture<>();
     return externalStores
-        .checkChange(this::fetchCatalog, change, followUps)
-        .thenCompose(_ -> commitChange(request, change, followUps));
+        .checkChange(this::fetchCatalog, changeEnd, change, followUps)
+        .thenCompose(_ -> commitChange(request, change, followUps))
+        .whenComplete((_, _) -> changeEnd.complete(true));
   }
 
   CompletableFuture<Catalog> commitChange(

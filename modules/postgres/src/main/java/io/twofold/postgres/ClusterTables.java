@@ -138,13 +138,13 @@ final class ClusterTables {
 
   /**
    * Rehearses a change, which the caller rolls back. It skips the pending changes of other tables,
-   * and those of a table that it drops.
+   * and those of a table that it drops. Returns whether the change excludes views.
    */
-  void checkCatalog(Catalog current, Catalog next) throws SQLException {
+  boolean checkCatalog(Catalog current, Catalog next) throws SQLException {
     recordVersion(requireNoNewerCatalog(current), current);
     Predicate<String> isAffected =
         name -> !Objects.equals(current.tables().get(name), next.tables().get(name));
-    applyChanges(current, isAffected.and(next.tables()::containsKey));
+    boolean excludesViews = applyChanges(current, isAffected.and(next.tables()::containsKey));
     Set<String> knownObstacles = new HashSet<>();
     for (Catalog.Table table : current.tables().values()) {
       String name = table.schema().name();
@@ -170,7 +170,7 @@ final class ClusterTables {
         throw createExistsError(name);
       }
     }
-    applyChanges(next, isAffected);
+    excludesViews |= applyChanges(next, isAffected);
     for (Catalog.Table table : next.tables().values()) {
       String name = table.schema().name();
       if (!table.equals(current.tables().get(name))) {
@@ -181,6 +181,7 @@ final class ClusterTables {
         }
       }
     }
+    return excludesViews;
   }
 
   boolean isTableChanged(Catalog.Table table) throws SQLException {
@@ -281,19 +282,24 @@ final class ClusterTables {
         foundingId);
   }
 
-  private void applyChanges(Catalog catalog, Predicate<String> nameFilter) throws SQLException {
+  /** Returns whether one of the changes excludes views. */
+  private boolean applyChanges(Catalog catalog, Predicate<String> nameFilter) throws SQLException {
+    boolean excludesViews = false;
     for (TableChange change : queryRecords().listChanges(catalog)) {
       if (nameFilter.test(change.name())) {
         if (change.stored() != null) {
-          SnapshotLocks.excludeSnapshots(session, foundingId);
+          ViewExclusion.requireNoViews(session, foundingId);
+          excludesViews = true;
         }
         applyChange(change);
       }
     }
+    return excludesViews;
   }
 
   private void applyCommittedChange(TableChange change) throws SQLException {
     if (change.target() == null) {
+      ViewExclusion.terminateViews(session, foundingId, change.tableId());
       dropTable(
           Objects.requireNonNull(change.stored()),
           new RehearsedDrops(session, foundingId).consumeRecord(change.tableId()));
@@ -374,6 +380,7 @@ final class ClusterTables {
   /** A table that someone else has changed stays recorded as such. */
   private void alterTable(StoredTable stored, Catalog.Table table) throws SQLException {
     String qualifiedName = qualifyName(stored.name());
+    ViewExclusion.terminateViews(session, foundingId, stored.id());
     session.execute("LOCK ONLY " + qualifiedName);
     boolean isUnchanged = isUnchanged(stored.id(), stored.name());
     if (foundingId.equals(TableGuard.findOwner(session, qualifiedName))) {

@@ -45,6 +45,7 @@ public final class PostgresDatabase implements RowDatabase {
   private final String clusterId;
   private final SessionPool pool;
   private final TableMonitor monitor = new TableMonitor();
+  private final ViewExclusion viewExclusion = new ViewExclusion();
 
   /** The tables as this node last found them. Every call verifies that they are still current. */
   private volatile @Nullable KnownTables knownTables;
@@ -141,6 +142,16 @@ public final class PostgresDatabase implements RowDatabase {
   @Override
   public Snapshot openSnapshot(Caller caller, List<Catalog.Table> readTables)
       throws DatabaseException {
+    return beginSnapshot(caller, readTables, false);
+  }
+
+  @Override
+  public Snapshot openView(Caller caller, List<Catalog.Table> readTables) throws DatabaseException {
+    return beginSnapshot(caller, readTables, true);
+  }
+
+  private Snapshot beginSnapshot(Caller caller, List<Catalog.Table> readTables, boolean isView)
+      throws DatabaseException {
     Function<KnownTables, Collection<SqlTable>> selectTables =
         tables ->
             readTables.stream()
@@ -151,8 +162,10 @@ public final class PostgresDatabase implements RowDatabase {
         selectTables,
         (session, tables) -> {
           Collection<SqlTable> lockedTables = selectTables.apply(tables);
-          SnapshotLocks locks =
-              SnapshotLocks.beginSnapshot(session, caller.foundingId(), lockedTables);
+          SnapshotLocks locks = SnapshotLocks.beginSnapshot(session, lockedTables);
+          if (isView && !ViewExclusion.tryRegisterView(session, caller.foundingId())) {
+            throw DatabaseException.ofRunningChange(ShardFence.queryBatchNumber(session, caller));
+          }
           return new SqlSnapshot(
               session,
               locks,
@@ -191,15 +204,26 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   @Override
-  public void checkCatalog(String foundingId, Catalog current, Catalog next)
+  public Runnable checkCatalog(String foundingId, Catalog current, Catalog next)
       throws DatabaseException {
-    changeSchema(
-        session -> {
-          ClusterTables.open(session, clusterId, foundingId).checkCatalog(current, next);
-          session.rollBack();
-          new RehearsedDrops(session, foundingId).recordDrops(current, next);
-          return next;
-        });
+    boolean holdsChangeLock =
+        changeSchema(
+            session -> {
+              boolean isLocked =
+                  ViewExclusion.rehearseChange(
+                      session,
+                      foundingId,
+                      () ->
+                          ClusterTables.open(session, clusterId, foundingId)
+                              .checkCatalog(current, next));
+              new RehearsedDrops(session, foundingId).recordDrops(current, next);
+              if (isLocked) {
+                viewExclusion.beginChange(session);
+              }
+              return isLocked;
+            },
+            isLocked -> isLocked);
+    return holdsChangeLock ? viewExclusion::endChange : () -> {};
   }
 
   @Override
@@ -284,6 +308,7 @@ public final class PostgresDatabase implements RowDatabase {
 
   @Override
   public void close() {
+    viewExclusion.closeSession();
     pool.closeIdleSessions();
   }
 
@@ -420,10 +445,15 @@ public final class PostgresDatabase implements RowDatabase {
     return fence;
   }
 
-  /** Like {@link #runOnNewSession}, but a rejected definition is INVALID. */
   private <T> T changeSchema(SchemaCall<T> call) throws DatabaseException {
+    return changeSchema(call, _ -> false);
+  }
+
+  /** Like {@link #runOnNewSession}, but a rejected definition is INVALID. */
+  private <T> T changeSchema(SchemaCall<T> call, Predicate<T> ownsSession)
+      throws DatabaseException {
     try {
-      return runOnNewSession(call);
+      return runOnNewSession(call, ownsSession);
     } catch (DatabaseException e) {
       if (e.getCause() instanceof SQLException cause && isPermanent(cause)) {
         throw TwofoldException.invalid(
@@ -433,9 +463,21 @@ public final class PostgresDatabase implements RowDatabase {
     }
   }
 
-  private <T> T runOnNewSession(SchemaCall<T> call) throws DatabaseException {
-    try (SqlSession session = SqlSession.open(url)) {
-      return call.run(session);
+  /** Closes the session unless {@code ownsSession} accepts the result of {@code call}. */
+  private <T> T runOnNewSession(SchemaCall<T> call, Predicate<T> ownsSession)
+      throws DatabaseException {
+    try {
+      SqlSession session = SqlSession.open(url);
+      boolean isOwnedByCall = false;
+      try {
+        T result = call.run(session);
+        isOwnedByCall = ownsSession.test(result);
+        return result;
+      } finally {
+        if (!isOwnedByCall) {
+          session.close();
+        }
+      }
     } catch (SQLException e) {
       knownTables = null;
       throw convertFailure(e);

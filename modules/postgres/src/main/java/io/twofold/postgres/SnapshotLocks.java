@@ -8,8 +8,7 @@ import java.util.Collection;
 /**
  * Keeps a snapshot from reading a table that was redefined or rewritten after it began, which
  * PostgreSQL does not hide. A snapshot of a few tables locks them. One of many would fill the
- * server's lock table, so it locks and checks a table for each read, and otherwise holds one
- * advisory lock that delays Twofold's own schema changes.
+ * server's lock table, so it locks and checks a table for each read.
  */
 record SnapshotLocks(SqlSession session, boolean holdsTableLocks) {
   private static final int MAX_LOCKED_TABLE_COUNT = 16;
@@ -25,21 +24,16 @@ record SnapshotLocks(SqlSession session, boolean holdsTableLocks) {
       """;
 
   /** Begins the snapshot's transaction. */
-  static SnapshotLocks beginSnapshot(
-      SqlSession session, String foundingId, Collection<SqlTable> tables) throws SQLException {
+  static SnapshotLocks beginSnapshot(SqlSession session, Collection<SqlTable> tables)
+      throws SQLException {
     boolean locksTables = tables.size() <= MAX_LOCKED_TABLE_COUNT;
     session.begin();
     session.execute(
         "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY; SET LOCAL idle_in_transaction_session_timeout = 0; "
             + (locksTables
                 ? tables.stream().map(SnapshotLocks::formatTableLock).collect(joining("; "))
-                : "SELECT pg_advisory_xact_lock_shared(%s)".formatted(formatLockKey(foundingId))));
+                : ""));
     return new SnapshotLocks(session, locksTables);
-  }
-
-  /** Waits for the end of a cluster's snapshots that lock no table, up to the lock timeout. */
-  static void excludeSnapshots(SqlSession session, String foundingId) throws SQLException {
-    session.execute("SELECT pg_advisory_xact_lock(%s)".formatted(formatLockKey(foundingId)));
   }
 
   void readTable(String foundingId, SqlTable table, SqlSession.Task read) throws SQLException {
@@ -62,10 +56,5 @@ record SnapshotLocks(SqlSession session, boolean holdsTableLocks) {
 
   private static String formatTableLock(SqlTable table) {
     return "LOCK %s IN ACCESS SHARE MODE".formatted(table.getQualifiedName());
-  }
-
-  private static String formatLockKey(String foundingId) {
-    return "hashtextextended(%s, 0)"
-        .formatted(SqlSession.quoteText("twofold snapshot " + foundingId));
   }
 }

@@ -10,12 +10,8 @@ import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.Request;
 import io.twofold.model.SchemaChange;
-import io.twofold.model.ShardId;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
-import io.twofold.replication.Endpoint;
-import io.twofold.simulation.Interceptor;
-import io.twofold.simulator.Host;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -267,30 +263,7 @@ class OverlappingAttachmentTest extends TestServer {
 
   /** Runs an attachment to its end, with {@code action} after its call of {@code methodName}. */
   private CompletableFuture<Catalog> attachWithPause(String methodName, Runnable action) {
-    Host gateway = cluster.cluster.hosts().getLast();
-    CompletableFuture<Interceptor> pause = new CompletableFuture<>();
-    cluster.afterCall =
-        name -> {
-          if (name.equals(methodName) && !pause.isDone()) {
-            pause.complete(
-                cluster
-                    .world
-                    .network()
-                    .hold(
-                        envelope ->
-                            envelope.senderNodeId() == gateway.id()
-                                && envelope.address()
-                                    == Endpoint.METADATA.getAddress(ShardId.METADATA)));
-          }
-        };
-    CompletableFuture<Catalog> reply =
-        gateway.node().cluster().changeSchema(ATTACHMENT, issueToken());
-    Interceptor requests = cluster.cluster.waitFor("the attachment pauses", pause);
-    action.run();
-    assertThat(reply).isNotDone();
-    requests.release();
-    cluster.cluster.waitUntil("the attachment ends", 10_000, reply::isDone);
-    return reply;
+    return cluster.changeSchemaWithPause(ATTACHMENT, methodName, action);
   }
 
   private ChangeToken issueToken() {

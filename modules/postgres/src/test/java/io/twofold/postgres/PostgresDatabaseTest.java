@@ -403,7 +403,7 @@ class PostgresDatabaseTest extends TestServer {
   private static RowDatabase.Snapshot openSnapshot(RowDatabase database, Catalog catalog)
       throws DatabaseException {
     applyCatalog(database, "founding", catalog);
-    return database.openSnapshot(
+    return database.openView(
         new RowDatabase.Caller("founding", 0, catalog), List.copyOf(catalog.tables().values()));
   }
 

@@ -16,14 +16,17 @@ import io.twofold.model.Result;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
+import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.Value;
 import io.twofold.node.ExternalDatabases;
 import io.twofold.node.Node;
+import io.twofold.replication.Endpoint;
 import io.twofold.rowstore.external.DatabaseException;
 import io.twofold.rowstore.external.RowDatabase;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.CrashMode;
+import io.twofold.simulation.Interceptor;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.simulator.Host;
 import io.twofold.simulator.SimulatedCluster;
@@ -38,6 +41,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -132,14 +136,49 @@ final class RowCluster implements AutoCloseable {
     return cluster.waitFor("the schema changes", getService().changeSchema(change));
   }
 
+  /** Runs {@code change} to its end, with {@code action} after its call of {@code methodName}. */
+  CompletableFuture<Catalog> changeSchemaWithPause(
+      SchemaChange change, String methodName, Runnable action) {
+    Host gateway = cluster.hosts().getLast();
+    CompletableFuture<Interceptor> pause = new CompletableFuture<>();
+    afterCall =
+        name -> {
+          if (name.equals(methodName) && !pause.isDone()) {
+            pause.complete(
+                world
+                    .network()
+                    .hold(
+                        envelope ->
+                            envelope.senderNodeId() == gateway.id()
+                                && envelope.address()
+                                    == Endpoint.METADATA.getAddress(ShardId.METADATA)));
+          }
+        };
+    CompletableFuture<Catalog> reply =
+        gateway
+            .node()
+            .cluster()
+            .changeSchema(
+                change, cluster.waitFor("a token is issued", getService().issueChangeToken()));
+    Interceptor requests = cluster.waitFor("the change pauses", pause);
+    action.run();
+    assertThat(reply).isNotDone();
+    requests.release();
+    cluster.waitUntil("the change ends", 10_000, reply::isDone);
+    return reply;
+  }
+
   Reply execute(List<? extends Operation> operations) {
     String id = "transaction-" + world.nowUs() + "-" + transactionCount++;
     return submit(new Request.OneShot(id, List.copyOf(operations), 5_000));
   }
 
   Reply submit(Request request) {
-    return cluster.waitFor(
-        "a reply arrives", cluster.hosts().getFirst().node().transactions().submit(request));
+    return cluster.waitFor("a reply arrives", submitAsync(request));
+  }
+
+  CompletableFuture<Reply> submitAsync(Request request) {
+    return cluster.hosts().getFirst().node().transactions().submit(request);
   }
 
   /** Returns the result of the first operation. */

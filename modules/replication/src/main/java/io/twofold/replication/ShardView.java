@@ -2,6 +2,7 @@ package io.twofold.replication;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -68,6 +69,14 @@ public interface ShardView {
       Consumer<Page> onPage,
       Consumer<String> onFailure) {
     scan(new Query(fromKey, toKey, false, Integer.MAX_VALUE, maxBytes), onPage, onFailure);
+  }
+
+  /**
+   * Completes once the view has opened in its external database, or has failed to. The result is
+   * false if a concurrent schema change prevented that, so that a new view would succeed.
+   */
+  default CompletableFuture<Boolean> confirmCatalog() {
+    return CompletableFuture.completedFuture(true);
   }
 
   default Cost getCost() {

@@ -165,9 +165,10 @@ public final class SimulatedRowDatabase implements RowDatabase {
   }
 
   @Override
-  public void checkCatalog(String foundingId, Catalog current, Catalog next)
+  public Runnable checkCatalog(String foundingId, Catalog current, Catalog next)
       throws DatabaseException {
     failAtRandom(() -> {});
+    return () -> {};
   }
 
   @Override

@@ -287,6 +287,7 @@ public final class ShardViews implements LeaderService {
           session
               .confirmed
               .thenCompose(_ -> requireNonNull(session.reader).settle(settlement.votes()))
+              .thenCompose(_ -> requireNonNull(session.reader).confirmCatalog())
               .thenApplyAsync(
                   _ -> {
                     settlement.leases().forEach(lease -> session.leases.add(lease, loop.nowMs()));

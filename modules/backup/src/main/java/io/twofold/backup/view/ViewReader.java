@@ -120,6 +120,18 @@ final class ViewReader {
         .thenApply(records -> new ScanPage(TransientLog.decodeRecords(keyspace, records), null));
   }
 
+  /** Fails if a schema change kept the view from opening, so that its cut is repeated. */
+  CompletableFuture<?> confirmCatalog() {
+    return view.confirmCatalog()
+        .thenAccept(
+            isConfirmed -> {
+              if (!isConfirmed) {
+                throw ShardResponse.createError(
+                    ErrorCode.UNAVAILABLE, shard, "a schema changed while its view was opened");
+              }
+            });
+  }
+
   CompletableFuture<?> settle(List<ShardRequest.Vote> committedVotes) {
     ShardSettlement target = settlement;
     if (target == null || committedVotes.isEmpty()) {

@@ -15,6 +15,15 @@ public interface ExternalStore extends AutoCloseable {
   CompletableFuture<?> checkCatalog(Catalog current, Catalog next);
 
   /**
+   * Like {@link #checkCatalog}, and until {@code changeEnd} completes no view opens that would
+   * block the change. The default suits a store whose views block nothing.
+   */
+  default CompletableFuture<?> prepareChange(
+      Catalog current, Catalog next, CompletableFuture<?> changeEnd) {
+    return checkCatalog(current, next);
+  }
+
+  /**
    * Completes once every server has the version of a committed catalog, or a newer one. Shard
    * leaders apply it, each after a check of its fence (R33).
    */

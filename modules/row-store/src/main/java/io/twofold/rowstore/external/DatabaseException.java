@@ -46,6 +46,10 @@ public final class DatabaseException extends Exception {
         "a change of table %s is pending".formatted(tableName), null, Kind.STALE_CATALOG, fence);
   }
 
+  public static DatabaseException ofRunningChange(long fence) {
+    return new DatabaseException("a schema change is in progress", null, Kind.STALE_CATALOG, fence);
+  }
+
   public static DatabaseException ofChangedTable(String message) {
     return new DatabaseException(message, null, Kind.CHANGED_TABLE, null);
   }

@@ -75,9 +75,29 @@ public final class ExternalRows implements ExternalStore {
 
   @Override
   public CompletableFuture<?> checkCatalog(Catalog current, Catalog next) {
+    return prepareChange(current, next, CompletableFuture.allOf());
+  }
+
+  @Override
+  public CompletableFuture<?> prepareChange(
+      Catalog current, Catalog next, CompletableFuture<?> changeEnd) {
     return current.tables().equals(next.tables())
         ? CompletableFuture.completedFuture(next)
-        : callServers(database -> database.checkCatalog(foundingId.get(), current, next));
+        : CompletableFuture.allOf(
+            servers.stream()
+                .map(server -> prepareServer(server, current, next, changeEnd))
+                .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<?> prepareServer(
+      DatabaseWorkers server, Catalog current, Catalog next, CompletableFuture<?> changeEnd) {
+    RowDatabase database = server.database();
+    return submit(database, () -> database.checkCatalog(foundingId.get(), current, next))
+        .thenAccept(
+            endChange -> {
+              // An attachment can occupy schemaWorker for minutes.
+              var _ = changeEnd.thenRunAsync(endChange, server.prober());
+            });
   }
 
   /** Only waits for the shard leaders, since a coordinator cannot check a fence (R33). */

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,8 @@ final class ExternalView implements ShardView {
 
   /** By table id, why the snapshot lacks a table. */
   private final Map<Integer, String> tableProblems = new HashMap<>();
+
+  private final CompletableFuture<Boolean> catalogConfirmation = new CompletableFuture<>();
 
   private boolean isBusy = true;
   private RowDatabase.@Nullable Snapshot snapshot;
@@ -71,10 +74,11 @@ final class ExternalView implements ShardView {
     }
     link.submit(
         link.workers().viewReaders(),
-        () -> link.getDatabase().openSnapshot(caller, tables),
+        () -> link.getDatabase().openView(caller, tables),
         opened -> {
           flusher.resume();
           snapshot = opened;
+          catalogConfirmation.complete(true);
           String defect = FlushState.findFenceDefect(opened.getFence(), minFence, maxFence);
           if (defect == null) {
             localView.scan(
@@ -89,6 +93,7 @@ final class ExternalView implements ShardView {
         },
         failure -> {
           flusher.resume();
+          catalogConfirmation.complete(!failure.isCatalogStale());
           fail(failure.getMessage());
         });
   }
@@ -96,7 +101,13 @@ final class ExternalView implements ShardView {
   /** Makes every further scan of rows fail. */
   void fail(String cause) {
     problem = link.describeProblem(cause);
+    catalogConfirmation.complete(true);
     finishTask();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> confirmCatalog() {
+    return catalogConfirmation;
   }
 
   @Override

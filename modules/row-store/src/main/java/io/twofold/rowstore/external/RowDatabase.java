@@ -102,13 +102,24 @@ public interface RowDatabase extends AutoCloseable {
   Snapshot openSnapshot(Caller caller, List<Catalog.Table> tables) throws DatabaseException;
 
   /**
+   * Opens a snapshot that may stay open indefinitely. Meanwhile {@link #checkCatalog} refuses the
+   * changes that would wait for it. Fails with a stale catalog while such a change runs.
+   */
+  default Snapshot openView(Caller caller, List<Catalog.Table> tables) throws DatabaseException {
+    return openSnapshot(caller, tables);
+  }
+
+  /**
    * Atomically and durably writes a batch and makes its number the fence. Fails unless the fence is
    * at least {@code minFence} and below that number.
    */
   void write(Caller caller, Batch batch) throws DatabaseException;
 
-  /** See {@link io.twofold.replication.external.ExternalStore#checkCatalog}. */
-  void checkCatalog(String foundingId, Catalog current, Catalog next) throws DatabaseException;
+  /**
+   * See {@link io.twofold.replication.external.ExternalStore#prepareChange}. The caller runs the
+   * result once, on a worker, when the change has ended.
+   */
+  Runnable checkCatalog(String foundingId, Catalog current, Catalog next) throws DatabaseException;
 
   /**
    * Creates, alters and drops tables to match the caller's catalog, unless the server has a newer

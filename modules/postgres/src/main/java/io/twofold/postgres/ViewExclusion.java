@@ -1,0 +1,138 @@
+package io.twofold.postgres;
+
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Mutual exclusion between a cluster's views and the changes of its existing tables, whose DDL
+ * would otherwise queue behind a view and block the table. Thread-safe.
+ *
+ * <p>A view holds the advisory view lock in shared mode, and opens only if nobody holds the change
+ * lock. A rehearsal holds the view lock exclusively while it takes the shared change lock, which
+ * lasts until the change ends. Neither side queues for a lock.
+ */
+final class ViewExclusion {
+  private static final int MAX_POLL_COUNT = 30;
+  private static final double POLL_INTERVAL_SECONDS = 0.05;
+
+  /** Holds the change lock for all running changes of this node. */
+  private @Nullable SqlSession lockSession;
+
+  private int changeCount;
+
+  private static final class OpenViewException extends SQLException {
+    OpenViewException() {
+      super(
+          "lock timeout: a table cannot be altered or dropped while a snapshot or backup is open");
+    }
+  }
+
+  /** Marks the open transaction as a view. Returns false if a change excludes views. */
+  static boolean tryRegisterView(SqlSession session, String foundingId) throws SQLException {
+    return session.hasResult(
+            "SELECT WHERE pg_try_advisory_xact_lock_shared(%s)"
+                .formatted(formatViewKey(foundingId)))
+        && !session.hasResult(formatHolderQuery(formatChangeKey(foundingId)));
+  }
+
+  /** Excludes views until the open transaction ends, or throws if one is open. */
+  static void requireNoViews(SqlSession session, String foundingId) throws SQLException {
+    if (!session.hasResult(
+        "SELECT WHERE pg_try_advisory_xact_lock(%s)".formatted(formatViewKey(foundingId)))) {
+      throw new OpenViewException();
+    }
+  }
+
+  /** Terminates the views that lock table {@code tableId}, whose change lost its lock. */
+  static void terminateViews(SqlSession session, String foundingId, int tableId)
+      throws SQLException {
+    for (int pid :
+        session.query(
+            """
+            SELECT pid FROM pg_locks l JOIN twofold_internal.tables t ON t.relation = l.relation
+            WHERE founding_id = ? AND table_id = ? AND pid IN (%s)
+            """
+                .formatted(formatHolderQuery(formatViewKey(foundingId))),
+            row -> row.getInt(1),
+            foundingId,
+            tableId)) {
+      session.queryStrings("SELECT pg_terminate_backend(?)", pid);
+    }
+  }
+
+  /** Begins a transaction, and returns whether it called {@link #requireNoViews}. */
+  interface Rehearsal {
+    boolean run() throws SQLException;
+  }
+
+  /**
+   * Runs {@code rehearsal} and rolls it back. Waits briefly for open views to close, outside any
+   * transaction. Returns whether {@code session} now holds the change lock.
+   */
+  static boolean rehearseChange(SqlSession session, String foundingId, Rehearsal rehearsal)
+      throws SQLException {
+    // The timeout frees the change lock of a paused node.
+    session.execute("SET idle_session_timeout = '5s'");
+    int pollCount = 0;
+    while (true) {
+      try {
+        boolean excludesViews = rehearsal.run();
+        if (excludesViews) {
+          session.execute(
+              "SELECT pg_advisory_lock_shared(%s)".formatted(formatChangeKey(foundingId)));
+        }
+        session.rollBack();
+        return excludesViews;
+      } catch (OpenViewException e) {
+        session.rollBack();
+        do {
+          if (++pollCount > MAX_POLL_COUNT) {
+            throw e;
+          }
+          session.queryStrings("SELECT pg_sleep(?)", POLL_INTERVAL_SECONDS);
+        } while (session.hasResult(formatHolderQuery(formatViewKey(foundingId))));
+      }
+    }
+  }
+
+  /** Takes ownership of {@code session}, which holds the change lock, until {@link #endChange}. */
+  synchronized void beginChange(SqlSession session) {
+    closeSession();
+    lockSession = session;
+    changeCount++;
+  }
+
+  synchronized void endChange() {
+    if (--changeCount == 0) {
+      closeSession();
+    }
+  }
+
+  synchronized void closeSession() {
+    if (lockSession != null) {
+      lockSession.close();
+      lockSession = null;
+    }
+  }
+
+  private static String formatHolderQuery(String key) {
+    return """
+        SELECT pid FROM pg_locks JOIN pg_database d ON d.oid = database
+        WHERE datname = current_database() AND locktype = 'advisory' AND mode = 'ShareLock'
+          AND objsubid = 1 AND ((classid::int8 << 32) | objid::int8) = %s
+        """
+        .formatted(key);
+  }
+
+  private static String formatViewKey(String foundingId) {
+    return formatKey("twofold snapshot " + foundingId);
+  }
+
+  private static String formatChangeKey(String foundingId) {
+    return formatKey("twofold change " + foundingId);
+  }
+
+  private static String formatKey(String name) {
+    return "hashtextextended(%s, 0)".formatted(SqlSession.quoteText(name));
+  }
+}

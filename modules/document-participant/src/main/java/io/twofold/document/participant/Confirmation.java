@@ -28,9 +28,10 @@ final class Confirmation {
 
   /** Completes the confirmation, or refuses the attempt. */
   void run() {
+    List<DocumentHold> holds = branch.listDocuments();
     Runnable onChecked =
         new Countdown(
-            2,
+            holds.size() + 1,
             () -> {
               if (changedKey != null) {
                 branch.refuse(participant.createConflictError(changedKey));
@@ -38,13 +39,28 @@ final class Confirmation {
                 branch.completeConfirmation();
               }
             });
-    List<DocumentHold> holds = branch.listDocuments();
-    Countdown.runAll(holds, this::checkVersion, onChecked);
+    checkVersions(holds, 0, onChecked);
     if (!branch.getScannedRanges().isEmpty()) {
       holdsByKey = new HashMap<>();
       holds.forEach(hold -> holdsByKey.put(hold.key, hold));
     }
     checkRanges(0, onChecked);
+  }
+
+  /** Starts the checks from {@code fromIndex} on, over as many loop iterations as they need. */
+  private void checkVersions(List<DocumentHold> holds, int fromIndex, Runnable onHoldChecked) {
+    int maxCount = participant.loop().getLimit(IntentProtocol.DOCUMENTS_PER_ITERATION);
+    int toIndex = Math.min(holds.size(), fromIndex + maxCount);
+    holds.subList(fromIndex, toIndex).forEach(hold -> checkVersion(hold, onHoldChecked));
+    if (toIndex < holds.size()) {
+      Runnable checkRemaining =
+          () -> {
+            if (branch.isActive()) {
+              checkVersions(holds, toIndex, onHoldChecked);
+            }
+          };
+      participant.loop().execute(checkRemaining);
+    }
   }
 
   /** Checks the ranges from {@code fromIndex} on in batches, since each may list every document. */

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IntentProtocol {
   /** A loop that sends no heartbeat for long loses its leaderships. */
-  private static final InternalLimit DOCUMENTS_PER_ITERATION =
+  static final InternalLimit DOCUMENTS_PER_ITERATION =
       new InternalLimit("intent_documents_per_iteration", 4_096, 1);
 
   private final DocumentParticipant participant;

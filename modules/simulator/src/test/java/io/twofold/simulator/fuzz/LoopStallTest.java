@@ -14,6 +14,7 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
+import io.twofold.model.TransactionService;
 import io.twofold.model.Value;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedWorld;
@@ -83,6 +84,27 @@ final class LoopStallTest {
     assertThat(scanRows(1)).isEmpty();
     cluster.changeSchema(new SchemaChange.DropTable("t"));
     world.runFor(10_000);
+  }
+
+  @Test
+  void stepConfirmsManyEarlierDocuments() {
+    TransactionService gateway = cluster.hosts().getFirst().node().transactions();
+    String handle =
+        cluster.waitFor("a handle", gateway.submit(new Request.Begin("id", 25_000, null))).handle();
+    for (int step = 1; step <= 8; step++) {
+      List<Operation> puts =
+          IntStream.range(step * 10_000, (step + 1) * 10_000)
+              .<Operation>mapToObj(key -> new Operation.DocumentPut("c", "k" + key, "1"))
+              .toList();
+      cluster.waitFor("a step", gateway.submit(new Request.Execute(handle, step, puts, 25_000)));
+    }
+    world.limitCallbackAllocation(MAX_CALLBACK_BYTES);
+
+    List<Operation> read = List.of(new Operation.DocumentGet("c", "k10000", "", false));
+    Reply reply =
+        cluster.waitFor("a step", gateway.submit(new Request.Execute(handle, 9, read, 25_000)));
+
+    assertThat(reply.results()).containsExactly(new Result.Document("1"));
   }
 
   private List<Map<String, Value>> scanRows(int limit) {

@@ -22,6 +22,7 @@ Skipping versions only at the first change lets a discarded drop delete later co
 **Tests.** `OutdatedDirectoryTest.collectionCreatedAfterAVouchSurvivesTheReturnOfANodeWithDiscardedMetadata`, `DiscardedMetadataTest` and `DivergenceTest.vouchBelowTheFloorSkipsTerms`.
 
 **What remains.** While some shard has not served since the vouch, a returning node's changes still take effect. A drop among them also deletes later commits to that table.
+`DiscardedMetadataTest.discardedDropDeletesNoCommitThatPrecedesTheReturnOfASilentShard` is expected to fail.
 
 **Cost.** After a vouch for a replica of the metadata shard, schema changes, cluster changes and moves wait while a shard does not serve and a member is unreachable.
 The same holds once in 2,048 elections of that shard. A vouch for a replica that is catching up forces an election. No format changed.

@@ -1,6 +1,7 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.ClusterChange;
@@ -16,6 +17,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A vouch for the empty node 0, after node 1 missed changes that the silent node 2 knows. */
 final class DiscardedMetadataTest extends ScriptedCluster {
@@ -38,6 +41,31 @@ final class DiscardedMetadataTest extends ScriptedCluster {
     world.runFor(5_000);
 
     assertThat(readCounts(first)).containsExactly(1L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a discarded drop still applies until all shards have served",
+      withExceptions = MultipleFailuresError.class)
+  void discardedDropDeletesNoCommitThatPrecedesTheReturnOfASilentShard() {
+    startClusterWithoutLaggingNode();
+    List<Host> rowHosts = cluster.hosts().subList(3, 6);
+    List<Host> documentHosts = cluster.hosts().subList(6, 9);
+    rowHosts.forEach(host -> host.machine().crash(CrashMode.PROCESS_KILL));
+    cluster.changeSchema(new SchemaChange.DropTable(Tally.SCHEMA.name()));
+    world.runFor(1_000);
+    getHost(2).machine().crash(CrashMode.PROCESS_KILL);
+    documentHosts.forEach(host -> host.machine().crash(CrashMode.PROCESS_KILL));
+    eraseAndVouch();
+    rowHosts.forEach(host -> host.machine().start());
+    world.runFor(10_000);
+    Reply write = call(createOneShot(ID, 2_000, first.increment()));
+
+    documentHosts.forEach(host -> host.machine().start());
+    world.runFor(10_000);
+
+    Reply read = call(createOneShot(createId(), 2_000, first.read()));
+    assertSoftly(softly -> softly.assertThat(!write.isCommitted() || read.isCommitted()).isTrue());
   }
 
   @Test

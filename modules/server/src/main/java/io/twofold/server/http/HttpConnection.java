@@ -55,12 +55,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** A request, from its headers until its response is written. */
   private static final class Exchange {
     final HttpRequest request;
+    final long headerBytes;
     final ClientBuffer bodyBuffer;
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     boolean keepAlive;
     @Nullable Response refusal;
 
-    Exchange(HttpRequest request, ClientBuffer bodyBuffer) {
+    Exchange(HttpRequest request, long headerBytes, ClientBuffer bodyBuffer) {
+      this.headerBytes = headerBytes;
       this.bodyBuffer = bodyBuffer;
       this.request = request;
       keepAlive = HttpUtil.isKeepAlive(request);
@@ -69,14 +71,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private final Routes routes;
   private final BufferBudgets budgets;
+  private final HeaderMemory headerMemory;
   private final Queue<Exchange> waitingExchanges = new ArrayDeque<>();
   private @Nullable Exchange receiving;
   private boolean isResponding;
   private boolean isAuthenticated;
   private boolean hasProgressed;
+  private boolean isDiscardingInput;
   private @Nullable Future<?> readTimer;
 
-  HttpConnection(Routes routes, BufferBudgets budgets) {
+  HttpConnection(Routes routes, BufferBudgets budgets, HeaderMemory headerMemory) {
+    this.headerMemory = headerMemory;
     this.routes = routes;
     this.budgets = budgets;
   }
@@ -102,15 +107,23 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    if (isDiscardingInput) {
+      return;
+    }
+    long headerBytes = headerMemory.recordMessage(message);
     if (message instanceof HttpRequest request) {
-      receiving = new Exchange(request, createBuffer(context, budgets.requests()));
+      receiving = new Exchange(request, headerBytes, createBuffer(context, budgets.requests()));
     }
     Exchange exchange = receiving;
     if (exchange == null) {
       return; // The rest of a refused request's body.
     }
     hasProgressed = true;
-    if (message.decoderResult().isFailure()) {
+    if (headerMemory.isExhausted()) {
+      isDiscardingInput = true;
+      exchange.keepAlive = false;
+      exchange.refusal = createOverloadResponse(exchange.request);
+    } else if (message.decoderResult().isFailure()) {
       exchange.keepAlive = false;
       exchange.refusal =
           Response.ofInvalid(
@@ -133,6 +146,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    headerMemory.setAwaitingClient(!isResponding);
     if (receiving != null) {
       receiving.bodyBuffer.awaitClient();
     }
@@ -172,14 +186,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       exchange.refusal = createTooLargeResponse();
     } else if (!exchange.bodyBuffer.tryGrowTo(
         totalBytes, ByteBudget.Priority.ofRequestSize(totalBytes))) {
-      exchange.refusal =
-          Response.ofFailure(Session.createOverloadError(Routes.hasHandle(exchange.request)));
+      exchange.refusal = createOverloadResponse(exchange.request);
     }
   }
 
   private void respondToNext(ChannelHandlerContext context) {
     Exchange exchange = isResponding ? null : waitingExchanges.poll();
     context.channel().config().setAutoRead(waitingExchanges.isEmpty());
+    headerMemory.setAwaitingClient(exchange == null && !isResponding);
     if (exchange == null) {
       return;
     }
@@ -229,6 +243,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             .addListener(
                 written -> {
                   replyBuffer.close();
+                  headerMemory.releaseRequest(exchange.headerBytes);
                   if (written.isSuccess() && exchange.keepAlive) {
                     isResponding = false;
                     respondToNext(context);
@@ -318,5 +333,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         TwofoldException.invalid(
             ErrorCode.TOO_LARGE,
             "the request body is over the limit of " + Limits.MAX_REQUEST_BYTES + " bytes"));
+  }
+
+  private static Response createOverloadResponse(HttpRequest request) {
+    return Response.ofFailure(Session.createOverloadError(Routes.hasHandle(request)));
   }
 }

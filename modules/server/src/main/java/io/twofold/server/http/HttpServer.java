@@ -4,6 +4,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -11,6 +12,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.IdleStateHandler;
@@ -110,15 +112,25 @@ public final class HttpServer implements AutoCloseable {
     if (certificate != null) {
       channel.pipeline().addLast(certificate.getHttpContext().newHandler(channel.alloc()));
     }
-    channel
-        .pipeline()
-        .addLast(
-            new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
-            new HttpServerCodec(
-                new HttpDecoderConfig()
-                    .setMaxInitialLineLength(MAX_HEADER_BYTES)
-                    .setMaxHeaderSize(MAX_HEADER_BYTES),
-                /* maxPipelineDepth= */ MAX_READ_BYTES),
-            new HttpConnection(routes, budgets));
+    channel.pipeline().addLast(createHandlers(routes, budgets));
+  }
+
+  /** Returns the handlers of one connection that follow TLS. */
+  static ChannelHandler[] createHandlers(Routes routes, BufferBudgets budgets) {
+    HeaderMemory headerMemory = new HeaderMemory(budgets.requests());
+    return new ChannelHandler[] {
+      new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
+      headerMemory,
+      new HttpServerCodec(
+          new HttpDecoderConfig()
+              .setHeadersFactory(
+                  headerMemory.addAccounting(DefaultHttpHeadersFactory.headersFactory()))
+              .setTrailersFactory(
+                  headerMemory.addAccounting(DefaultHttpHeadersFactory.trailersFactory()))
+              .setMaxInitialLineLength(MAX_HEADER_BYTES)
+              .setMaxHeaderSize(MAX_HEADER_BYTES),
+          /* maxPipelineDepth= */ MAX_READ_BYTES),
+      new HttpConnection(routes, budgets, headerMemory)
+    };
   }
 }

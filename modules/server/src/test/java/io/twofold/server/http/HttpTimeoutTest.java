@@ -7,7 +7,6 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.twofold.runtime.BufferBudgets;
 import io.twofold.runtime.Settings;
 import io.twofold.server.access.Authenticator;
@@ -31,8 +30,7 @@ class HttpTimeoutTest {
             new OriginGuard("localhost", true),
             new GuardedServices(Authenticator.TRUST_ALL, null, null, null, budgets),
             meters);
-    EmbeddedChannel channel =
-        new EmbeddedChannel(new HttpServerCodec(), new HttpConnection(routes, budgets));
+    EmbeddedChannel channel = new EmbeddedChannel(HttpServer.createHandlers(routes, budgets));
 
     channel.writeInbound(Unpooled.copiedBuffer(lines.replace("|", "\r\n"), UTF_8));
     for (int second = 0; second < 60; second++) {

@@ -1,6 +1,5 @@
 package io.twofold.mongodb;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.mongodb.MongoCommandException;
@@ -11,7 +10,7 @@ import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Projections;
 import io.twofold.document.external.StoredDocument;
-import io.twofold.document.json.ParsedJson;
+import io.twofold.document.json.JsonValidator;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
@@ -20,6 +19,7 @@ import io.twofold.mongodb.Registration.ManagedCollection;
 import io.twofold.mongodb.bson.BsonMapping;
 import io.twofold.mongodb.bson.BsonToJson;
 import io.twofold.mongodb.bson.PlainBson;
+import io.twofold.runtime.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -244,8 +244,9 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
     }
     try {
       StoredDocument document = ReadLimiter.decodeRecord(record);
-      ParsedJson.parse(new String(requireNonNull(document.text()), UTF_8), 0);
-      return document.isEditable() && !BsonMapping.hasObjectInWrapperForm(document.text())
+      byte[] text = requireNonNull(document.text());
+      JsonValidator.validate(text, 0, text.length, 0, new ByteWriter(0));
+      return document.isEditable() && !BsonMapping.hasObjectInWrapperForm(text)
           ? null
           : "a value would change its type in Extended JSON, as an object with only $date does";
     } catch (RuntimeException e) {

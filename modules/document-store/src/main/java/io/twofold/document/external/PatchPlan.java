@@ -1,6 +1,5 @@
 package io.twofold.document.external;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.external.DocumentDatabase.EncodedPatch;
@@ -9,12 +8,13 @@ import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.JsonPointers;
 import io.twofold.document.json.JsonTree;
+import io.twofold.document.json.JsonValidator;
 import io.twofold.document.json.Outline;
-import io.twofold.document.json.ParsedJson;
 import io.twofold.document.json.ValueMapping;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.TwofoldException;
+import io.twofold.runtime.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -132,8 +132,12 @@ sealed interface PatchPlan {
     if (isVote) {
       try {
         int parentDepth = JsonPointers.validate(edit.path());
-        ParsedJson.parse(
-            new String(value, UTF_8), parentDepth + (edit instanceof Edit.Append ? 1 : 0));
+        JsonValidator.validate(
+            value,
+            0,
+            value.length,
+            parentDepth + (edit instanceof Edit.Append ? 1 : 0),
+            new ByteWriter(0));
       } catch (TwofoldException e) {
         throw createLimitError(e.getMessage());
       }

@@ -21,6 +21,8 @@ import java.util.Arrays;
  * </pre>
  */
 final class CanonicalWriter {
+  private static final int MAX_REPORTED_NAME_CHARS = 100;
+
   private final IntComparator nameOrder = this::compareDistinctNames;
   private ByteWriter output = new ByteWriter(0);
 
@@ -45,10 +47,11 @@ final class CanonicalWriter {
     output.writeByte('"').writeVarint(end - start).writeRaw(text, start, end - start);
   }
 
-  void writeString(String value) {
-    output.writeByte('"').writeVarint(value.length());
-    for (int index = 0; index < value.length(); index++) {
-      output.writeVarint(value.charAt(index));
+  /** Writes the valid string literal whose opening quote is at {@code start}. */
+  void writeString(byte[] text, int start) {
+    output.writeByte('"').writeVarint(StringDecoder.countUnits(text, start));
+    for (StringDecoder units = new StringDecoder(text, start); units.hasUnit(); ) {
+      output.writeVarint(units.readUnit());
     }
   }
 
@@ -126,7 +129,7 @@ final class CanonicalWriter {
     if (comparison == 0) {
       throw TwofoldException.invalid(
           ErrorCode.MALFORMED,
-          "value has the duplicate key '%.100s'".formatted(readName(leftMember)));
+          "value has the duplicate key '%s'".formatted(readNamePrefix(leftMember)));
     }
     return comparison;
   }
@@ -145,13 +148,29 @@ final class CanonicalWriter {
         return bytes[left] - bytes[right];
       }
     }
-    return readName(leftMember).compareTo(readName(rightMember));
+    return compareUnits(openName(leftMember), openName(rightMember));
   }
 
-  private String readName(int member) {
+  private static int compareUnits(ByteReader left, ByteReader right) {
+    int leftLength = left.readVarintAsInt();
+    int rightLength = right.readVarintAsInt();
+    for (int index = 0; index < Math.min(leftLength, rightLength); index++) {
+      int difference = left.readVarintAsInt() - right.readVarintAsInt();
+      if (difference != 0) {
+        return difference;
+      }
+    }
+    return leftLength - rightLength;
+  }
+
+  private ByteReader openName(int member) {
     int start = memberStarts[member] + 1;
-    ByteReader reader = new ByteReader(output.array(), start, output.size() - start);
-    char[] name = new char[reader.readVarintAsInt()];
+    return new ByteReader(output.array(), start, output.size() - start);
+  }
+
+  private String readNamePrefix(int member) {
+    ByteReader reader = openName(member);
+    char[] name = new char[Math.min(MAX_REPORTED_NAME_CHARS, reader.readVarintAsInt())];
     for (int index = 0; index < name.length; index++) {
       name[index] = (char) reader.readVarint();
     }

@@ -19,6 +19,26 @@ public final class JsonScanner {
     return text[0] == '{' ? valueCount / 2 : valueCount;
   }
 
+  /**
+   * Returns the number of containers, commas and code units of strings, which is the same for all
+   * spellings of a value.
+   */
+  static int measureShape(byte[] text) {
+    int size = 0;
+    int position = 0;
+    while (position < text.length) {
+      byte next = text[position];
+      if (next == '"') {
+        size += StringDecoder.countUnits(text, position);
+        position = skipString(text, position);
+      } else {
+        size += next == ',' || next == '[' || next == '{' ? 1 : 0;
+        position++;
+      }
+    }
+    return size;
+  }
+
   /** Returns a part of an array's compact text, as an array. */
   public static byte[] sliceArray(byte[] array, Operation.ArraySlice slice) {
     int firstIndex =

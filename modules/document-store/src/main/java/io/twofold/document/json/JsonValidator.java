@@ -131,9 +131,11 @@ public final class JsonValidator {
         throw createError("a closing quote, or an escape in place of a control character");
       }
     }
-    String decoded = ParsedJson.decodeString(text, start, position);
-    canonical.writeString(
-        isName ? Limits.requireWellFormed(decoded, "a name in the value") : decoded);
+    if (isName && StringDecoder.hasUnpairedSurrogate(text, start)) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED, "a name in the value contains an unpaired surrogate");
+    }
+    canonical.writeString(text, start);
   }
 
   private void readEscape() {

@@ -158,7 +158,7 @@ final class ObjectNode implements JsonNode {
   /** Returns the offset of an original member, or -1. */
   private int searchText(String name) {
     for (int start = original.start() + 1; start < original.end() - 1; start = skipMember(start)) {
-      if (readName(start).equals(name)) {
+      if (hasName(start, name)) {
         return start;
       }
     }
@@ -171,7 +171,7 @@ final class ObjectNode implements JsonNode {
       for (int start = original.start() + 1;
           start < original.end() - 1;
           start = skipMember(start)) {
-        entries.add((long) readName(start).hashCode() << 32 | start);
+        entries.add((long) StringDecoder.computeHashCode(original.text(), start) << 32 | start);
       }
       nameIndex = entries.toLongArray();
       Arrays.sort(nameIndex);
@@ -179,7 +179,7 @@ final class ObjectNode implements JsonNode {
     // No member is at offset 0, so the search ends before the first entry with the hash.
     int index = ~Arrays.binarySearch(nameIndex, (long) name.hashCode() << 32);
     for (; index < nameIndex.length && nameIndex[index] >> 32 == name.hashCode(); index++) {
-      if (readName((int) nameIndex[index]).equals(name)) {
+      if (hasName((int) nameIndex[index], name)) {
         return (int) nameIndex[index];
       }
     }
@@ -190,8 +190,7 @@ final class ObjectNode implements JsonNode {
     return JsonScanner.skipElements(original.text(), start, 2);
   }
 
-  private String readName(int start) {
-    return ParsedJson.decodeString(
-        original.text(), start, JsonScanner.skipValue(original.text(), start));
+  private boolean hasName(int start, String name) {
+    return StringDecoder.decodePrefix(original.text(), start, name.length() + 1).equals(name);
   }
 }

@@ -122,7 +122,8 @@ public record Outline(int size, List<KnownArray> arrays) implements Message {
     while (text[position] != '}') {
       int colon = JsonScanner.skipValue(text, position + 1);
       if (text[colon + 1] == '[' || text[colon + 1] == '{') {
-        String name = ParsedJson.decodeString(text, position + 1, colon);
+        // A truncated name is still too long to be listed.
+        String name = StringDecoder.decodePrefix(text, position + 1, MAX_PATH_CHARS + 1);
         position = collectArrays(text, colon + 1, JsonPointers.appendToken(path, name), arrays);
       } else {
         position = JsonScanner.skipValue(text, colon + 1);

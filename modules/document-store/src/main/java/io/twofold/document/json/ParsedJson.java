@@ -6,7 +6,6 @@ import io.twofold.model.Limits;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteWriter;
 import java.util.Arrays;
-import java.util.HexFormat;
 
 /**
  * A validated JSON value.
@@ -30,38 +29,27 @@ public record ParsedJson(byte[] text, byte[] canonicalForm) {
     return new ParsedJson(text.array(), canonicalForm.toByteArray());
   }
 
-  /** Returns whether two compact texts are the same value. */
+  /**
+   * Returns whether two compact texts are the same value. Nothing is copied unless their shapes
+   * have the same size, so a small request does not expand a large document (R31).
+   */
   public static boolean areEqual(byte[] left, byte[] right) {
+    if (Arrays.equals(left, right)) {
+      return true;
+    }
+    if (JsonScanner.measureShape(left) != JsonScanner.measureShape(right)) {
+      return false;
+    }
     try {
-      return Arrays.equals(left, right)
-          || Arrays.equals(
-              parse(new String(left, UTF_8), 0).canonicalForm,
-              parse(new String(right, UTF_8), 0).canonicalForm);
+      ByteWriter leftForm = new ByteWriter(0);
+      JsonValidator.validate(left, 0, left.length, 0, leftForm);
+      ByteWriter rightForm = new ByteWriter(leftForm.array().length);
+      JsonValidator.validate(right, 0, right.length, 0, rightForm);
+      return Arrays.equals(
+          leftForm.array(), 0, leftForm.size(), rightForm.array(), 0, rightForm.size());
     } catch (TwofoldException _) {
       // An external database can hold a value past the limits, which no request can equal.
       return false;
     }
-  }
-
-  /**
-   * Decodes the valid string literal at {@code start}, whose closing quote precedes {@code end}.
-   */
-  static String decodeString(byte[] text, int start, int end) {
-    String content = new String(text, start + 1, end - start - 2, UTF_8);
-    if (content.indexOf('\\') < 0) {
-      return content;
-    }
-    StringBuilder decoded = new StringBuilder(content.length());
-    for (int index = 0; index < content.length(); index++) {
-      if (content.charAt(index) != '\\') {
-        decoded.append(content.charAt(index));
-      } else if (content.charAt(++index) == 'u') {
-        decoded.append((char) HexFormat.fromHexDigits(content, index + 1, index + 5));
-        index += 4;
-      } else {
-        decoded.append("\"\\/\b\f\n\r\t".charAt("\"\\/bfnrt".indexOf(content.charAt(index))));
-      }
-    }
-    return decoded.toString();
   }
 }

@@ -28,7 +28,7 @@ public final class ByteBudget {
      */
     BULK(25),
     LOW(50),
-    /** For a large request that another node has already validated. */
+    /** For a large request that a gateway has already validated. */
     FORWARDED(70),
     MEDIUM(75),
     /** For the one transaction that holds most of what {@link #LOW} allows. */
@@ -44,6 +44,11 @@ public final class ByteBudget {
     /** Returns the priority of a buffer that will have {@code totalBytes}. */
     public static Priority ofSize(long totalBytes) {
       return totalBytes <= SMALL_BUFFER_BYTES ? HIGH : LOW;
+    }
+
+    /** Returns the priority of a request that a gateway has validated. */
+    public static Priority ofValidatedSize(long totalBytes) {
+      return totalBytes <= SMALL_BUFFER_BYTES ? HIGH : FORWARDED;
     }
 
     /** Returns the priority of a request from a client. */

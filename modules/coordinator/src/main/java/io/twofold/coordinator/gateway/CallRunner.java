@@ -122,9 +122,12 @@ final class CallRunner {
 
   /** {@code waitedMs} is how long the call has waited for schema changes to reach the feed. */
   private void run(ClientCall call, RequestView request, int waitedMs) {
+    boolean isStep = request.kind() != RequestView.Kind.TRANSACT;
     CoordinatorRequest bound;
     try {
-      bound = binder.bind(request, call.catalog, call);
+      bound =
+          binder.bind(
+              request, call.catalog, call, partBytes -> reserveExpansion(call, isStep, partBytes));
     } catch (TwofoldException e) {
       onUnbound(call, e);
       return;
@@ -150,6 +153,19 @@ final class CallRunner {
       router.deliver(context.shardCounts().locateId(id.array(), id.offset(), id.length()), call);
     } else {
       router.deliver(call);
+    }
+  }
+
+  /** Reserves what binding adds to the request's own bytes, which its port has reserved (R31). */
+  private void reserveExpansion(ClientCall call, boolean isStep, long partBytes) {
+    long expansionBytes = partBytes - call.getEncodedRequest().length;
+    if (!call.tryGrowReservation(context.budgets().requests(), expansionBytes)) {
+      // To a step, RETRY would say that its attempt has ended (R14).
+      throw new TwofoldException(
+          isStep ? Status.UNKNOWN : Status.RETRY,
+          new TransactionError(
+              ErrorCode.OVERLOADED,
+              "the commands of unanswered requests fill the node's buffer_budget"));
     }
   }
 

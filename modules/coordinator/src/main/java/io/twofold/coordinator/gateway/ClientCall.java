@@ -9,6 +9,7 @@ import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Status;
+import io.twofold.runtime.ByteBudget;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,6 +25,11 @@ public abstract class ClientCall extends RoutedCall {
   private boolean isPreemptible;
   private int queuedMs;
   private boolean isAnswered;
+
+  /** The budget of {@link #reservedBytes}, or null if there are none. */
+  private @Nullable ByteBudget budget;
+
+  private long reservedBytes;
 
   // The state of the CallRunner.
   @Nullable CallRunner runner;
@@ -119,6 +125,7 @@ public abstract class ClientCall extends RoutedCall {
   public final void complete(Reply reply) {
     if (!isAnswered) {
       isAnswered = true;
+      releaseReservation();
       onReply(reply);
     }
   }
@@ -126,7 +133,31 @@ public abstract class ClientCall extends RoutedCall {
   final void completeWithCommit() {
     if (!isAnswered) {
       isAnswered = true;
+      releaseReservation();
       onCommit();
+    }
+  }
+
+  /**
+   * Holds at least {@code totalBytes} of {@code requestBudget} until the reply, or returns false.
+   */
+  final boolean tryGrowReservation(ByteBudget requestBudget, long totalBytes) {
+    if (totalBytes <= reservedBytes) {
+      return true;
+    }
+    if (isAnswered
+        || !requestBudget.tryReserve(
+            totalBytes - reservedBytes, ByteBudget.Priority.ofValidatedSize(totalBytes))) {
+      return false;
+    }
+    budget = requestBudget;
+    reservedBytes = totalBytes;
+    return true;
+  }
+
+  private void releaseReservation() {
+    if (budget != null) {
+      budget.release(reservedBytes);
     }
   }
 

@@ -161,11 +161,7 @@ final class CoordinatorRouter {
       return;
     }
     ByteBudget budget = context.budgets().requests();
-    if (!budget.tryReserve(
-        byteCount,
-        byteCount <= ByteBudget.SMALL_BUFFER_BYTES
-            ? ByteBudget.Priority.HIGH
-            : ByteBudget.Priority.FORWARDED)) {
+    if (!budget.tryReserve(byteCount, ByteBudget.Priority.ofValidatedSize(byteCount))) {
       // To a request with a handle, RETRY would say that its attempt has ended (R14).
       responder.accept(
           CoordinatorReply.ofError(

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the operations of a request to shards, and decodes their results. Thread-safe. */
@@ -48,15 +49,26 @@ public final class OperationCodec {
 
   /** Validates and groups operations, or throws an INVALID {@link TwofoldException}. */
   public Work bind(RequestView request, Catalog catalog) {
+    return bind(request, catalog, _ -> {});
+  }
+
+  /**
+   * As {@link #bind(RequestView, Catalog)}.
+   *
+   * @param memoryReserver gets the size of {@link Work#parts} before their allocation, and may
+   *     throw
+   */
+  Work bind(RequestView request, Catalog catalog, LongConsumer memoryReserver) {
     WorkBuilder builder = WorkBuilder.acquire(request.getByteCount());
     try {
-      return bind(request, catalog, builder);
+      return bind(request, catalog, memoryReserver, builder);
     } finally {
       builder.release();
     }
   }
 
-  private Work bind(RequestView request, Catalog catalog, WorkBuilder builder) {
+  private Work bind(
+      RequestView request, Catalog catalog, LongConsumer memoryReserver, WorkBuilder builder) {
     WireWriter feedWrites = catalog.hasFeed() ? new WireWriter(request.getByteCount()) : null;
     boolean isStep = request.kind() != RequestView.Kind.TRANSACT;
     IntSet storeIds = isStep ? new IntLinkedOpenHashSet(4) : IntSet.of();
@@ -84,6 +96,7 @@ public final class OperationCodec {
     if (feedWrites != null && feedWrites.size() > Limits.MAX_FEED_TRANSACTION_BYTES) {
       throw new TwofoldException(Status.INVALID, FeedLog.OVERSIZE_WRITES);
     }
+    memoryReserver.accept(builder.estimatePartBytes());
     Work work =
         builder.build(
             catalog.version(),

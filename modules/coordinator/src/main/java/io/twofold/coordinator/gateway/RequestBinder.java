@@ -24,6 +24,7 @@ import io.twofold.model.TwofoldException;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import io.twofold.transaction.AttemptId;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Validates a client request and encodes it for its coordinator shard. Thread-safe. */
@@ -44,13 +45,19 @@ final class RequestBinder {
 
   /** Throws an INVALID {@link TwofoldException} if the request is malformed or over a limit. */
   CoordinatorRequest bind(RequestView request, Catalog catalog, ClientCall call) {
+    return bind(request, catalog, call, _ -> {});
+  }
+
+  /** Binds a request for delivery. See {@link OperationCodec} for {@code memoryReserver}. */
+  CoordinatorRequest bind(
+      RequestView request, Catalog catalog, ClientCall call, LongConsumer memoryReserver) {
     return switch (request.kind()) {
-      case TRANSACT -> bindOneShot(request, catalog, call);
+      case TRANSACT -> bindOneShot(request, catalog, call, memoryReserver);
       case BEGIN -> bindBegin(request, call.isPreemptible());
-      case EXECUTE -> bindStep(Action.EXECUTE, request, catalog, call);
-      case COMMIT -> bindStep(Action.COMMIT, request, catalog, call);
-      case ROLLBACK -> bindStep(Action.ROLLBACK, request, catalog, call);
-      case ABANDON -> bindStep(Action.ABANDON, request, catalog, call);
+      case EXECUTE -> bindStep(Action.EXECUTE, request, catalog, call, memoryReserver);
+      case COMMIT -> bindStep(Action.COMMIT, request, catalog, call, memoryReserver);
+      case ROLLBACK -> bindStep(Action.ROLLBACK, request, catalog, call, memoryReserver);
+      case ABANDON -> bindStep(Action.ABANDON, request, catalog, call, memoryReserver);
       case RESOLVE -> new CoordinatorRequest.Resolve(readId(request));
       case GET_OUTCOME -> new CoordinatorRequest.GetOutcome(readId(request));
       case OPEN_SNAPSHOT, CLOSE_SNAPSHOT, FEED ->
@@ -114,11 +121,12 @@ final class RequestBinder {
     return new AttemptId(handle.coordinatorShard(), handle.term(), handle.sequence());
   }
 
-  private CoordinatorRequest bindOneShot(RequestView request, Catalog catalog, ClientCall call) {
+  private CoordinatorRequest bindOneShot(
+      RequestView request, Catalog catalog, ClientCall call, LongConsumer memoryReserver) {
     require(request.getOperationCount() > 0, "operations is empty");
     String id = request.id().isPresent() ? readId(request) : null;
     int timeoutMs = computeRemainingMs(request, call);
-    Work work = bindWork(id, request, catalog);
+    Work work = bindWork(id, request, catalog, memoryReserver);
     return new CoordinatorRequest.OneShot(
         work.writes() ? id : null,
         timeoutMs,
@@ -141,7 +149,11 @@ final class RequestBinder {
   }
 
   private CoordinatorRequest bindStep(
-      Action action, RequestView request, Catalog catalog, ClientCall call) {
+      Action action,
+      RequestView request,
+      Catalog catalog,
+      ClientCall call,
+      LongConsumer memoryReserver) {
     Handle handle = Handle.parse(request.handle());
     String id = handle.id();
     boolean isOfThisCluster =
@@ -168,12 +180,13 @@ final class RequestBinder {
         action,
         request.step(),
         timeoutMs,
-        bindWork(id, request, catalog),
+        bindWork(id, request, catalog, memoryReserver),
         readCommitStep(request));
   }
 
-  private Work bindWork(@Nullable String id, RequestView request, Catalog catalog) {
-    Work work = codec.bind(request, catalog);
+  private Work bindWork(
+      @Nullable String id, RequestView request, Catalog catalog, LongConsumer memoryReserver) {
+    Work work = codec.bind(request, catalog, memoryReserver);
     require(id != null || !work.writes(), "a transaction that writes needs an id");
     return work;
   }

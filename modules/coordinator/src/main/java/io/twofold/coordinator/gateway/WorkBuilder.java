@@ -22,6 +22,9 @@ final class WorkBuilder {
   /** Above what a part and a command add to the command's bytes. */
   private static final int MAX_FRAMING_BYTES = 24;
 
+  /** The longest operation index and length of a command. */
+  private static final int MAX_COMMAND_HEADER_BYTES = 6;
+
   private static final ThreadLocal<WorkBuilder> BUILDERS =
       ThreadLocal.withInitial(WorkBuilder::new);
 
@@ -109,6 +112,11 @@ final class WorkBuilder {
         .putBytes(meanings.array(), 0, meanings.size())
         .putBytes(meaning.array(), 0, meaning.size());
     meanings.truncate(0);
+  }
+
+  /** Returns the approximate size of the {@link Work#parts} that {@link #build} will allocate. */
+  long estimatePartBytes() {
+    return byteCount + (long) MAX_COMMAND_HEADER_BYTES * routes.size();
   }
 
   Work build(long catalogVersion, int groupKey, byte[] feedWrites) {

@@ -33,6 +33,8 @@ final class BufferAccountingTest {
   private static final int LOCK_BYTES = 256;
 
   private static final int DEFAULT_ROW_BYTES = 20_000;
+  private static final int SCAN_COUNT = 100;
+  private static final int PREFIX_BYTES = 900;
 
   private final OneNodeCluster node =
       new OneNodeCluster(1, Settings.DEFAULTS.with(RuntimeSettings.BUFFER_BUDGET.key(), "96MiB"));
@@ -191,6 +193,40 @@ final class BufferAccountingTest {
         .map(reply -> reply.getNow(null).status())
         .containsOnly(Status.COMMITTED, Status.UNKNOWN);
     assertThat(node.call(request).results()).isEqualTo(first.results());
+  }
+
+  @Test
+  void copiesOfScansAreReservedUntilTheReply() {
+    node.cluster.changeSchema(new SchemaChange.CreateCollection("c"));
+    ByteBudget requests = node.getHost().node().budgets().requests();
+
+    CompletableFuture<Reply> reply = node.submit(new Request.OneShot(null, createScans()));
+
+    assertReserved(requests.getUsedBytes(), SCAN_COUNT * PREFIX_BYTES);
+    assertThat(node.cluster.waitFor("the scans are answered", reply).error()).isNull();
+    assertThat(requests.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void scansWhoseCopiesDoNotFitAreOverloadedAndTheirTransactionContinues() {
+    node.cluster.changeSchema(new SchemaChange.CreateCollection("c"));
+    String handle = beginWith("writer", List.of(new Operation.DocumentPut("c", "k", "1")));
+    Request step = new Request.Execute(handle, 2, createScans(), 0);
+    ByteBudget requests = node.getHost().node().budgets().requests();
+    assertThat(requests.tryReserve(70 << 20, ByteBudget.Priority.HIGH)).isTrue();
+
+    Reply refusal = node.call(new Request.OneShot(null, createScans()));
+
+    assertThat(refusal.status()).isEqualTo(Status.RETRY);
+    assertThat(refusal.error().code()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(node.call(step).status()).isEqualTo(Status.UNKNOWN);
+    requests.release(70 << 20);
+    assertThat(node.call(step).results()).hasSize(SCAN_COUNT);
+  }
+
+  private static List<Operation> createScans() {
+    return Collections.nCopies(
+        SCAN_COUNT, new Operation.DocumentScan("c", "p".repeat(PREFIX_BYTES), "", "", "", 1, null));
   }
 
   private void createTableWithDefaults() {

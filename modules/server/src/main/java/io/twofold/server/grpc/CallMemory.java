@@ -53,7 +53,7 @@ final class CallMemory extends ServerStreamTracer {
   @Override
   public void serverCallStarted(ServerStreamTracer.ServerCallInfo<?, ?> call) {
     client = call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR);
-    connections.addCalls(requireNonNull(client), 1);
+    connections.addCall(requireNonNull(client));
   }
 
   @Override
@@ -80,7 +80,7 @@ final class CallMemory extends ServerStreamTracer {
     uploadBuffer.close();
     replyBuffer.close();
     if (client != null) {
-      connections.addCalls(client, -1);
+      connections.removeCall(client);
     }
     uploadObserver.accept(0);
   }

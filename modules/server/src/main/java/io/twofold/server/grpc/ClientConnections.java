@@ -8,6 +8,7 @@ import io.grpc.netty.shaded.io.netty.channel.ServerChannel;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.twofold.runtime.system.ConnectionLimit;
 import java.net.SocketAddress;
+import java.util.Collections;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +17,19 @@ import org.jspecify.annotations.Nullable;
  * The open connections. Ending a gRPC call frees no unsent message, but closing its socket does.
  */
 final class ClientConnections extends ChannelInboundHandlerAdapter {
+  /** Above the memory of an open call without its messages. */
+  private static final int BYTES_PER_CALL = 4 << 10;
+
   private final Map<SocketAddress, Channel> channelsByClient = new ConcurrentHashMap<>();
   private final Map<SocketAddress, Integer> callCountsByClient = new ConcurrentHashMap<>();
+
+  private final long maxCallCount;
+  private int callCount;
+
+  /** {@code callMemoryBytes} limits the open calls of all connections together. */
+  ClientConnections(long callMemoryBytes) {
+    this.maxCallCount = callMemoryBytes / BYTES_PER_CALL;
+  }
 
   /** Returns a listening channel whose connections this object will know. */
   ServerChannel createListener() {
@@ -26,9 +38,23 @@ final class ClientConnections extends ChannelInboundHandlerAdapter {
     return listener;
   }
 
-  void addCalls(SocketAddress client, int change) {
-    callCountsByClient.merge(
-        client, change, (count, added) -> count + added == 0 ? null : count + added);
+  /** Counts an open call. Past the limit, disconnects the client that has the most. */
+  synchronized void addCall(SocketAddress client) {
+    callCountsByClient.merge(client, 1, Integer::sum);
+    if (++callCount > maxCallCount) {
+      Map.Entry<SocketAddress, Integer> largest =
+          Collections.max(callCountsByClient.entrySet(), Map.Entry.comparingByValue());
+      callCount -= largest.getValue();
+      callCountsByClient.remove(largest.getKey());
+      disconnect(largest.getKey());
+    }
+  }
+
+  synchronized void removeCall(SocketAddress client) {
+    if (callCountsByClient.containsKey(client)) {
+      callCount--;
+      callCountsByClient.computeIfPresent(client, (_, count) -> count == 1 ? null : count - 1);
+    }
   }
 
   /** Returns the client's connection if it has exactly one open call. */

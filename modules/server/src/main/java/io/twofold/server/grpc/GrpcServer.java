@@ -70,7 +70,8 @@ public final class GrpcServer implements AutoCloseable {
     ioThreads =
         new MultiThreadIoEventLoopGroup(
             threadCount, new DefaultThreadFactory("grpc", true), NioIoHandler.newFactory());
-    ClientConnections connections = new ClientConnections();
+    ClientConnections connections =
+        new ClientConnections(services.budgets().requests().getCapacityBytes());
     ByteBudget replies = services.budgets().replies();
     ByteBudget uploads = new ByteBudget(UPLOAD_BUDGET_FACTOR * replies.getCapacityBytes());
     server =

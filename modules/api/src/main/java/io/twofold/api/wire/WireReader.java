@@ -23,6 +23,10 @@ final class WireReader {
 
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** Far above any valid name or path. A longer one is not decoded (R31). */
+  private static final int MAX_DECODED_NAME_BYTES = 1 << 20;
+
   private static final int MIN_TAG = 1 << 3;
   private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
   private static final long SIGN_BITS = 0x8080_8080_8080_8080L;
@@ -208,6 +212,10 @@ final class WireReader {
 
   /** Decodes a name from the {@code length} bytes before the position. */
   String decodeName(int length) throws IOException {
+    if (length > MAX_DECODED_NAME_BYTES) {
+      throw TwofoldException.invalid(
+          ErrorCode.TOO_LARGE, "a name or path has " + length + " bytes, more than any valid one");
+    }
     if (length > NameCache.MAX_NAME_BYTES) {
       return decodeString(length);
     }

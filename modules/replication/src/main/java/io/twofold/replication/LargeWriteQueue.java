@@ -31,11 +31,20 @@ public final class LargeWriteQueue {
    * Runs {@code writer}, possibly at once, and reserves {@code byteCount} until that is durable.
    */
   public void submitWrite(long byteCount, Runnable writer) {
-    share.reserveBytes(
+    reserveBytes(
         byteCount,
         () -> {
           writer.run();
-          store.whenDurable(() -> share.releaseBytes(byteCount));
+          releaseWhenDurable(byteCount);
         });
+  }
+
+  /** For a write of several steps, the last of which must call {@link #releaseWhenDurable}. */
+  public void reserveBytes(long byteCount, Runnable onReserved) {
+    share.reserveBytes(byteCount, onReserved);
+  }
+
+  public void releaseWhenDurable(long byteCount) {
+    store.whenDurable(() -> share.releaseBytes(byteCount));
   }
 }

@@ -30,12 +30,13 @@ public final class DocumentServices {
   private final Executor executor;
   private final ParticipantHost placement;
   private final WritePacer pacer;
-  private final BodyWindows windows = new BodyWindows();
+  private final BodyWindows windows;
 
   /** Creates the services of a node, which parse large bodies on {@code executor}. */
   public DocumentServices(ClusterContext context, Executor executor) {
     this.executor = executor;
     this.context = context;
+    this.windows = new BodyWindows(context.budgets().largeWrites());
     this.pacer = new WritePacer(context.settings().get(DocumentSettings.LARGE_WRITE_RATE));
     this.placement = context.settings().get(DocumentSettings.PLACEMENT);
   }

@@ -8,9 +8,13 @@ import io.twofold.runtime.ByteWindow;
  *
  * @param smallRewrites separate, so that an edit of a small body never waits for the pacing of
  *     large ones
+ * @param largeWrites for large patches and attachments that are not staged; rows share it
  */
 public record BodyWindows(
-    ByteWindow largeReads, ByteWindow smallRewrites, ByteWindow largeRewrites) {
+    ByteWindow largeReads,
+    ByteWindow smallRewrites,
+    ByteWindow largeRewrites,
+    ByteWindow largeWrites) {
   /** Above one document, so that a stalled shard does not stop the others. */
   private static final int DEFAULT_WINDOW_BYTES = 24 << 20;
 
@@ -18,7 +22,19 @@ public record BodyWindows(
     this(DEFAULT_WINDOW_BYTES);
   }
 
+  public BodyWindows(ByteWindow largeWrites) {
+    this(DEFAULT_WINDOW_BYTES, largeWrites);
+  }
+
   BodyWindows(long windowBytes) {
-    this(new ByteWindow(windowBytes), new ByteWindow(windowBytes), new ByteWindow(windowBytes));
+    this(windowBytes, new ByteWindow(windowBytes));
+  }
+
+  private BodyWindows(long windowBytes, ByteWindow largeWrites) {
+    this(
+        new ByteWindow(windowBytes),
+        new ByteWindow(windowBytes),
+        new ByteWindow(windowBytes),
+        largeWrites);
   }
 }

@@ -8,6 +8,7 @@ import io.twofold.document.json.Patch;
 import io.twofold.document.json.PathCache;
 import io.twofold.document.store.Attachments.Attached;
 import io.twofold.document.store.PatchResult.Kind;
+import io.twofold.replication.LargeWriteQueue;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteSlice;
@@ -53,6 +54,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
   private final ByteWindow.Share smallRewrites;
   private final ByteWindow.Share largeRewrites;
 
+  private final LargeWriteQueue largeWrites;
   private final DurableVersions durableVersions;
   private final long firstVersion;
   private final AbsentVersions absentVersions;
@@ -83,6 +85,9 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
     /** Its share of a rewrite window, or 0 if it has not needed the body. */
     long reservedBytes;
 
+    /** Its share of the window for large writes. */
+    long largeWriteBytes;
+
     Update(int maxUnstagedBytes) {
       result = new PatchResult(maxUnstagedBytes);
     }
@@ -106,6 +111,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
     this.largeRewrites = windows.largeRewrites().openShare(records.loop(), rewriteBytes);
     records.onClose(smallRewrites::close);
     records.onClose(largeRewrites::close);
+    this.largeWrites = new LargeWriteQueue(records, windows.largeWrites());
     this.durableVersions = new DurableVersions(records);
     this.firstVersion = Versions.getFirstVersion(epoch);
     this.absentVersions = new AbsentVersions(records.loop(), firstVersion);
@@ -188,7 +194,11 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
     update.callback = callback;
     unwrittenUpdateCount++;
     update.handledBytes += key.bytes().length + patch.size() + attachment.length;
-    if (compareAndApply(update)
+    long byteCount = (long) patch.size() + attachment.length;
+    if (largeWrites.isLarge(byteCount) && byteCount <= stagedWrites.getMaxUnstagedBytes()) {
+      update.largeWriteBytes = byteCount;
+      largeWrites.reserveBytes(byteCount, () -> compareAndApply(update));
+    } else if (compareAndApply(update)
         && update.handledBytes + update.result.bodyBytes.size() <= MAX_HANDLED_BYTES) {
       update.result.kind = Kind.NOT_COMPUTED;
       idleUpdate = update;
@@ -233,11 +243,13 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
       return true;
     }
     if (result.kind == Kind.NEEDS_BODY) {
+      releaseLargeWrite(update);
       computeFromBody(update, head);
       return false;
     }
     if (update.staged == null
         && (result.kind == Kind.LARGE_RECORD || stagedWrites.isLarge(update.attachment))) {
+      releaseLargeWrite(update);
       update.staged =
           stagedWrites.add(
               update.key,
@@ -293,8 +305,17 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
             .formatted(DocumentKeys.getCollectionId(key)));
   }
 
+  /** Also runs before a rewrite or staging, which have their own limits and may wait for long. */
+  private void releaseLargeWrite(Update update) {
+    if (update.largeWriteBytes > 0) {
+      largeWrites.releaseWhenDurable(update.largeWriteBytes);
+      update.largeWriteBytes = 0;
+    }
+  }
+
   /** A rewritten body occupies memory until it is replicated, and any other is garbage at once. */
   private void releaseReservation(Update update, boolean isRewritten) {
+    releaseLargeWrite(update);
     long byteCount = update.reservedBytes;
     if (byteCount == 0) {
       return;

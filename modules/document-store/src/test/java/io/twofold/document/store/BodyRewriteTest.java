@@ -120,6 +120,31 @@ final class BodyRewriteTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeUnstagedWritesWaitForTheReplicationOfEarlierOnes(boolean isAttachment) {
+    byte[] value = "1".repeat(3 * INLINE_BYTES).getBytes(UTF_8);
+    List<ByteKey> keys = createDocuments(TOTAL_BODY_BYTES / value.length, 0);
+    List<Long> versions = keys.stream().map(key -> readDocument(key, null).version()).toList();
+    List<Long> newVersions = new ArrayList<>();
+    for (int index = 0; index < keys.size(); index++) {
+      store.compareAndSet(
+          keys.get(index),
+          versions.get(index),
+          isAttachment ? List.of() : List.of(new Edit.Replace(value)),
+          isAttachment ? value : NO_ATTACHMENT,
+          newVersions::add);
+    }
+
+    world.runFor(1_500);
+
+    assertThat(newVersions.size() * value.length)
+        .as("bytes of the first round of replication")
+        .isBetween(1, 10 << 20);
+    world.runUntil("all writes are durable", 100_000, () -> newVersions.size() == keys.size());
+    assertThat(newVersions).allMatch(version -> version > 0);
+  }
+
   @Test
   void editOfASmallDocumentDoesNotWaitForLargeRewrites() {
     ByteKey smallKey = DocumentKeys.encode(1, "small");

@@ -249,7 +249,7 @@ final class CommandRunner {
     int valueSize = value == null ? 0 : value.length;
     branch.addExaminedBytes(valueSize);
     if (read instanceof DocumentCommand.Check check) {
-      access.<@Nullable String>compute(
+      access.<@Nullable String>examineValue(
           branch,
           valueSize,
           () -> check.findViolation(value, ValueMapping.of(participant.store())),
@@ -265,7 +265,7 @@ final class CommandRunner {
     } else if (value[0] != '[') {
       reject(branch, ErrorCode.TYPE_MISMATCH, read.key(), get.describeMissingArray());
     } else {
-      access.compute(
+      access.examineValue(
           branch,
           valueSize,
           () -> JsonScanner.sliceArray(value, slice),

@@ -207,6 +207,26 @@ final class DocumentAccess {
     return paths;
   }
 
+  /**
+   * As {@link #compute}, but reserves a value while it waits for the worker, or refuses the
+   * request.
+   */
+  <T extends @Nullable Object> void examineValue(
+      DocumentBranch branch, long valueBytes, Supplier<T> task, Consumer<T> callback) {
+    if (participant.worker().isInline(valueBytes)) {
+      this.<T>compute(branch, valueBytes, task, callback);
+    } else if (branch.reserveData(valueBytes)) {
+      this.<T>compute(
+          branch,
+          valueBytes,
+          task,
+          result -> {
+            branch.releaseData(valueBytes);
+            callback.accept(result);
+          });
+    }
+  }
+
   /** Runs a task on the worker if it is large, and passes on its result unless the attempt ends. */
   <T extends @Nullable Object> void compute(
       DocumentBranch branch, long byteCount, Supplier<T> task, Consumer<T> callback) {

@@ -3,7 +3,7 @@ package io.twofold.document.json;
 import java.util.HexFormat;
 
 /** Reads the UTF-16 code units of a valid string literal in UTF-8, without copying the literal. */
-final class StringDecoder {
+public final class StringDecoder {
   private final byte[] text;
   private int position;
 
@@ -22,6 +22,15 @@ final class StringDecoder {
       unitCount++;
     }
     return unitCount;
+  }
+
+  public static String decodeString(byte[] text, int start) {
+    char[] decoded = new char[countUnits(text, start)];
+    StringDecoder units = new StringDecoder(text, start);
+    for (int index = 0; index < decoded.length; index++) {
+      decoded[index] = units.readUnit();
+    }
+    return new String(decoded);
   }
 
   /** Returns the first {@code maxLength} units of the string, or all if it is shorter. */

@@ -22,7 +22,7 @@ final class StringDecoderTest {
         ('"' + new String(JsonStringEncoder.getInstance().quoteAsString(expected)) + '"')
             .getBytes(UTF_8);
 
-    assertThat(StringDecoder.decodePrefix(text, 0, Integer.MAX_VALUE).compareTo(expected)).isZero();
+    assertThat(StringDecoder.decodeString(text, 0).compareTo(expected)).isZero();
     assertThat(StringDecoder.countUnits(text, 0)).isEqualTo(expected.length());
     assertThat(StringDecoder.computeHashCode(text, 0)).isEqualTo(expected.hashCode());
   }

@@ -20,6 +20,9 @@ import org.bson.BsonValue;
 public enum BsonMapping implements ValueMapping {
   INSTANCE;
 
+  private static final int MAX_CONCURRENT_CONVERSION_BYTES = 4 << 20;
+  private static final Object LARGE_CONVERSION_LOCK = new Object();
+
   @Override
   public byte[] normalize(byte[] value) {
     return BsonToJson.formatStream(sink -> JsonToBson.streamValue(value, sink), value.length);
@@ -94,7 +97,17 @@ public enum BsonMapping implements ValueMapping {
     }
   }
 
+  /** Converts one large value at a time, since that takes about five times its size. */
   private static byte[] toComparableText(byte[] value) {
+    if (value.length <= MAX_CONCURRENT_CONVERSION_BYTES) {
+      return formatWithPlainNumbers(value);
+    }
+    synchronized (LARGE_CONVERSION_LOCK) {
+      return formatWithPlainNumbers(value);
+    }
+  }
+
+  private static byte[] formatWithPlainNumbers(byte[] value) {
     return BsonToJson.formatWithPlainNumbers(
         sink -> JsonToBson.streamValue(value, sink), value.length);
   }

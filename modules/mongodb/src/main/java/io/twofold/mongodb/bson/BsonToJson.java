@@ -3,6 +3,8 @@ package io.twofold.mongodb.bson;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import io.twofold.runtime.ByteWriter;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.bson.BsonArray;
@@ -19,63 +21,65 @@ import org.bson.BsonValue;
 
 /** Writes compact JSON text. A value has a wrapper if plain JSON would give it another type. */
 public final class BsonToJson implements BsonSink {
-  private final StringBuilder text = new StringBuilder();
+  private static final int MAX_CHUNK_CHARS = 8 << 10;
+
+  private final ByteWriter text = new ByteWriter();
   private final boolean hasPlainNumbers;
 
   private BsonToJson(Consumer<BsonSink> producer, boolean hasPlainNumbers, int expectedSize) {
     this.hasPlainNumbers = hasPlainNumbers;
-    text.ensureCapacity(expectedSize);
+    text.reserve(expectedSize);
     producer.accept(this);
   }
 
   /** Returns text from which {@link JsonToBson} recovers {@code value}. */
   public static String format(BsonValue value) {
-    return new BsonToJson(sink -> sink.writeValue(value), false, 0).text.toString();
+    return new String(formatStream(sink -> sink.writeValue(value), 0), UTF_8);
   }
 
   /** As {@link #format}, in UTF-8, for the value that {@code producer} writes. */
   public static byte[] formatStream(Consumer<BsonSink> producer, int expectedSize) {
-    return new BsonToJson(producer, false, expectedSize).text.toString().getBytes(UTF_8);
+    return new BsonToJson(producer, false, expectedSize).text.toByteArray();
   }
 
   /** As {@link #formatStream}, but no finite number has a wrapper. */
   static byte[] formatWithPlainNumbers(Consumer<BsonSink> producer, int expectedSize) {
-    return new BsonToJson(producer, true, expectedSize).text.toString().getBytes(UTF_8);
+    return new BsonToJson(producer, true, expectedSize).text.toByteArray();
   }
 
   @Override
   public void startObject() {
     writeSeparator();
-    text.append('{');
+    text.writeByte('{');
   }
 
   @Override
   public void writeName(String name) {
     writeSeparator();
     writeString(name);
-    text.append(':');
+    text.writeByte(':');
   }
 
   @Override
   public void endObject() {
-    text.append('}');
+    text.writeByte('}');
   }
 
   @Override
   public void startArray() {
     writeSeparator();
-    text.append('[');
+    text.writeByte('[');
   }
 
   @Override
   public void endArray() {
-    text.append(']');
+    text.writeByte(']');
   }
 
   /** Writes a comma if the text ends with a value. */
   private void writeSeparator() {
-    if (!text.isEmpty() && "{[:".indexOf(text.charAt(text.length() - 1)) < 0) {
-      text.append(',');
+    if (text.size() > 0 && "{[:".indexOf(text.array()[text.size() - 1]) < 0) {
+      text.writeByte(',');
     }
   }
 
@@ -84,19 +88,19 @@ public final class BsonToJson implements BsonSink {
     writeSeparator();
     switch (value) {
       case BsonString string -> writeString(string.getValue());
-      case BsonInt32 integer -> text.append(integer.getValue());
+      case BsonInt32 integer -> writeLiteral(integer.getValue());
       case BsonInt64 integer when hasPlainNumbers || integer.getValue() != integer.intValue() ->
-          text.append(integer.getValue());
+          writeLiteral(integer.getValue());
       case BsonDouble binary when Double.isFinite(binary.getValue()) ->
-          text.append(BsonNumbers.formatDouble(binary.getValue()));
+          writeLiteral(BsonNumbers.formatDouble(binary.getValue()));
       case BsonDecimal128 decimal
           when decimal.getValue().isFinite()
               && (hasPlainNumbers || BsonNumbers.isImplicitDecimal(decimal)) ->
-          text.append(decimal.getValue());
+          writeLiteral(decimal.getValue());
       case BsonDocument object -> writeOrdinaryObject(object);
       case BsonArray array -> writeArray(array);
-      case BsonBoolean flag -> text.append(flag.getValue());
-      case BsonNull _ -> text.append("null");
+      case BsonBoolean flag -> writeLiteral(flag.getValue());
+      case BsonNull _ -> writeLiteral("null");
       case BsonJavaScriptWithScope _ -> writeObject(ExtendedJson.wrap(value), this::writeValue);
       default -> writeWrapperPart(ExtendedJson.wrap(value));
     }
@@ -104,12 +108,14 @@ public final class BsonToJson implements BsonSink {
 
   /** Adds {@link JsonToBson#LITERAL_NAME_PREFIX} to an object that would be parsed as a wrapper. */
   private void writeOrdinaryObject(BsonDocument object) {
-    int nameIndex = text.length() + 1;
+    int nameIndex = text.size() + 1;
     writeObject(object, this::writeValue);
     if (ExtendedJson.hasDateForm(object) || ExtendedJson.hasWrapperForm(object)) {
       int letterIndex = nameIndex + "\"$".length();
-      String digits = Integer.toHexString(text.charAt(letterIndex));
-      text.replace(nameIndex, letterIndex + 1, JsonToBson.LITERAL_NAME_PREFIX + digits);
+      byte[] rest = Arrays.copyOfRange(text.array(), letterIndex, text.size());
+      text.truncate(nameIndex);
+      writeLiteral(JsonToBson.LITERAL_NAME_PREFIX + Integer.toHexString(rest[0]));
+      text.writeRaw(rest, 1, rest.length - 1);
     }
   }
 
@@ -122,7 +128,7 @@ public final class BsonToJson implements BsonSink {
   }
 
   private void writeObject(BsonDocument object, Consumer<BsonValue> memberWriter) {
-    text.append('{');
+    text.writeByte('{');
     for (Map.Entry<String, BsonValue> member : object.entrySet()) {
       writeName(member.getKey());
       memberWriter.accept(member.getValue());
@@ -131,13 +137,29 @@ public final class BsonToJson implements BsonSink {
   }
 
   private void writeArray(BsonArray array) {
-    text.append('[');
+    text.writeByte('[');
     array.forEach(this::writeValue);
     endArray();
   }
 
+  /** Encodes in chunks, so that no further copy of a large string exists. */
   private void writeString(String string) {
-    JsonStringEncoder.getInstance().quoteAsString(string, text.append('"'));
-    text.append('"');
+    text.writeByte('"');
+    int start = 0;
+    while (start < string.length()) {
+      int end = Math.min(string.length(), start + MAX_CHUNK_CHARS);
+      if (end < string.length() && Character.isLowSurrogate(string.charAt(end))) {
+        end++;
+      }
+      StringBuilder escaped = new StringBuilder(end - start);
+      JsonStringEncoder.getInstance().quoteAsString(string.substring(start, end), escaped);
+      writeLiteral(escaped);
+      start = end;
+    }
+    text.writeByte('"');
+  }
+
+  private void writeLiteral(Object literal) {
+    text.writeRaw(literal.toString().getBytes(UTF_8));
   }
 }

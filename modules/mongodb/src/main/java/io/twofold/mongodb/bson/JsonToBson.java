@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.twofold.document.json.EditException;
+import io.twofold.document.json.StringDecoder;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import java.io.ByteArrayInputStream;
@@ -174,9 +175,11 @@ public final class JsonToBson extends BsonSource {
   }
 
   private String readText() {
-    if (parser.hasToken(JsonToken.VALUE_STRING) && !hasEscape) {
+    if (parser.hasToken(JsonToken.VALUE_STRING)) {
       // The parser's buffers would take three more times the string's size.
-      return new String(text, openingOffset + 1, closingOffset - openingOffset - 1, UTF_8);
+      return hasEscape
+          ? StringDecoder.decodeString(text, openingOffset)
+          : new String(text, openingOffset + 1, closingOffset - openingOffset - 1, UTF_8);
     }
     try {
       return parser.getText();

@@ -224,6 +224,33 @@ final class BufferAccountingTest {
     assertThat(node.call(step).results()).hasSize(SCAN_COUNT);
   }
 
+  @Test
+  void oversizeNameIsTooLarge() {
+    Operation get = new Operation.DocumentGet("c".repeat(2 << 20), "k", "", false);
+
+    Reply reply = node.call(new Request.OneShot(null, List.of(get)));
+
+    assertThat(reply.status()).isEqualTo(Status.INVALID);
+    assertThat(reply.error().code()).isEqualTo(ErrorCode.TOO_LARGE);
+  }
+
+  @Test
+  void checkOfALargeValueIsRefusedOnlyWhileTheBudgetIsFull() {
+    node.cluster.changeSchema(new SchemaChange.CreateCollection("c"));
+    putDocument("large", 2_000_000);
+    Request check =
+        new Request.OneShot(
+            null, List.of(new Operation.DocumentCheck("c", "large", "", null, "{}", null)));
+    ByteBudget participants = node.getHost().node().budgets().participants();
+
+    assertThat(participants.tryReserve(47 << 20, ByteBudget.Priority.HIGH)).isTrue();
+    assertThat(node.call(check).error().code()).isEqualTo(ErrorCode.OVERLOADED);
+    participants.release(47 << 20);
+    assertThat(node.call(check).error().code()).isEqualTo(ErrorCode.CHECK_FAILED);
+    node.world.runFor(1_000);
+    assertThat(sumReservedBytes()).isZero();
+  }
+
   private static List<Operation> createScans() {
     return Collections.nCopies(
         SCAN_COUNT, new Operation.DocumentScan("c", "p".repeat(PREFIX_BYTES), "", "", "", 1, null));

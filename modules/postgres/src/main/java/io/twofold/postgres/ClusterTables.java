@@ -228,13 +228,14 @@ final class ClusterTables {
     }
     TableInspector inspector = inspect(name);
     requireOrdinaryTable(name);
-    if (isOwner(name)) {
+    if (isOwner(name) && TableGuard.hasCheckedRows(session, qualifyName(name))) {
       return inspector.readSchema();
     }
     TableGuard.install(session, qualifyName(name), foundingId);
     TableSchema schema = inspector.readSchema();
     inspector.requireRepresentableRows(schema);
     define(new Catalog.Table(0, schema)).prepareAttachedTable();
+    TableGuard.recordRowCheck(session, qualifyName(name));
     return schema;
   }
 

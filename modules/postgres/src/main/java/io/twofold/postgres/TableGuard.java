@@ -89,7 +89,31 @@ final class TableGuard {
   /** The guard version of a table that was found changed. Only attaching it again replaces this. */
   static final String CHANGED_VERSION = "changed";
 
+  /** Selects the guard's comment after a check of the rows of the table in parameter 1. */
+  private static final String SELECT_ROW_CHECK =
+      "SELECT 'rows checked at ' || md5(concat_ws(' ', relation::oid, %s, %s)) FROM to_regclass(?) relation"
+          .formatted(VERSION, COLUMN_SIGNATURE);
+
   private TableGuard() {}
+
+  /**
+   * Records in the guard's comment that the rows were checked under this guard and these columns.
+   */
+  static void recordRowCheck(SqlSession session, String qualifiedName) throws SQLException {
+    String comment = session.queryStrings(SELECT_ROW_CHECK, qualifiedName).getFirst();
+    session.execute(
+        "COMMENT ON TRIGGER twofold_guard ON %s IS %s"
+            .formatted(qualifiedName, SqlSession.quoteText(comment)));
+  }
+
+  /** Returns whether the guard and the columns are unchanged since {@link #recordRowCheck}. */
+  static boolean hasCheckedRows(SqlSession session, String qualifiedName) throws SQLException {
+    return session.hasResult(
+        "SELECT FROM pg_trigger WHERE tgrelid = to_regclass(?) AND tgname = 'twofold_guard' AND obj_description(oid, 'pg_trigger') = (%s)"
+            .formatted(SELECT_ROW_CHECK),
+        qualifiedName,
+        qualifiedName);
+  }
 
   /**
    * Waits for the table's open writes, and keeps later ones out once the transaction commits. The

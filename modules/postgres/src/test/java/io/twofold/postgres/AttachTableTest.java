@@ -223,6 +223,29 @@ class AttachTableTest extends TestServer {
   }
 
   @Test
+  void attachmentChecksTheRowsUnlessALeftoverGuardIsUnchanged() throws DatabaseException {
+    String url = createDatabase();
+    String selectVersion = "SELECT xmin FROM pg_trigger WHERE tgname = 'twofold_guard'";
+    runSql(url, "CREATE TABLE t (id int8 PRIMARY KEY, level float8); INSERT INTO t VALUES (1)");
+    try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
+      database.attachTable("founding", "t");
+      var version = runSql(url, selectVersion);
+      database.attachTable("founding", "t");
+      assertThat(runSql(url, selectVersion)).isEqualTo(version);
+
+      for (String statements :
+          List.of(
+              "ALTER TABLE t ADD extra float8 DEFAULT 'NaN'; ALTER TABLE t ALTER extra DROP DEFAULT",
+              "ALTER TABLE t DROP extra, DISABLE TRIGGER USER; UPDATE t SET level = 'NaN'",
+              "ALTER TABLE t ENABLE ALWAYS TRIGGER twofold_guard")) {
+        runSql(url, statements);
+        assertThatThrownBy(() -> database.attachTable("founding", "t"), statements)
+            .hasMessageContaining("a row violates");
+      }
+    }
+  }
+
+  @Test
   void keyThatExceedsTheLimitOnceEncodedIsRefused() {
     String url = createDatabase();
     runSql(

@@ -1,6 +1,8 @@
 package io.twofold.mongodb;
 
+import com.mongodb.MongoCommandException;
 import com.mongodb.client.MongoCollection;
+import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
@@ -23,6 +25,7 @@ import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonNull;
+import org.bson.BsonString;
 import org.bson.BsonTimestamp;
 import org.bson.BsonValue;
 import org.bson.conversions.Bson;
@@ -125,6 +128,54 @@ final class Findings {
                 Updates.set("documentId", documentId == null ? BsonNull.VALUE : documentId),
                 Updates.set("accepted", false),
                 Updates.set(PENDING_SHARDS, shardIndexes)));
+  }
+
+  /**
+   * Records a repeated write to the document of a finding that was not accepted at {@code time},
+   * and otherwise does nothing. It keeps {@code accepted}, since any acceptance has followed the
+   * write.
+   */
+  void recordRepair(
+      MongoDatabase database,
+      ManagedCollection collection,
+      BsonValue documentId,
+      BsonTimestamp time) {
+    Bson filter =
+        Filters.and(
+            Filters.eq(PREFIX + collection.name()),
+            Filters.eq("collectionId", collection.id()),
+            new BsonDocument("documentId", new BsonDocument("$eq", documentId)),
+            Filters.lt("time", time));
+    if (metadata.get().find(filter).first() != null
+        && hasMatchAtTime(database, Filters.and(filter, Filters.eq("accepted", false)), time)) {
+      metadata
+          .get()
+          .updateOne(
+              filter,
+              Updates.combine(
+                  Updates.set("time", time), Updates.set(PENDING_SHARDS, shardIndexes)));
+    }
+  }
+
+  /** Also returns false if the server no longer has a snapshot at {@code time}. */
+  private static boolean hasMatchAtTime(MongoDatabase database, Bson filter, BsonTimestamp time) {
+    BsonDocument command =
+        new BsonDocument("find", new BsonString(Registration.COLLECTION))
+            .append("filter", filter.toBsonDocument())
+            .append(
+                "readConcern",
+                new BsonDocument("level", new BsonString("snapshot"))
+                    .append("atClusterTime", time));
+    try {
+      return !database
+          .runCommand(command, BsonDocument.class)
+          .getDocument("cursor")
+          .getArray("firstBatch")
+          .isEmpty();
+    } catch (MongoCommandException _) {
+      // Without the order of write and acceptance, recordWrite requires a new acceptance.
+      return false;
+    }
   }
 
   /** Reads the findings of all nodes. Calls must not overlap. */

@@ -17,6 +17,7 @@ import com.mongodb.client.model.changestream.ChangeStreamDocument;
 import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.Registration.ManagedCollection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +30,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.bson.BsonTimestamp;
+import org.bson.BsonValue;
 import org.bson.conversions.Bson;
 import org.jspecify.annotations.Nullable;
 
@@ -238,6 +240,7 @@ final class ForeignWriteDetector {
               .cursor();
     }
     Map<String, ChangeStreamDocument<BsonDocument>> latestByName = new HashMap<>();
+    Set<String> namesWithSeveralKeys = new HashSet<>();
     int foreignCount = 0;
     boolean hasIndexChange = false;
     ChangeStreamDocument<BsonDocument> event;
@@ -253,16 +256,24 @@ final class ForeignWriteDetector {
         lastFlush = event.getTxnNumber() != null ? event : lastFlush;
       } else if (!isInLastFlush(event)
           && time > Math.max(start.time, registration.getCollection(name).startTime())) {
-        latestByName.put(name, event);
+        ChangeStreamDocument<BsonDocument> previous = latestByName.put(name, event);
+        if (previous != null
+            && !Objects.equals(previous.getDocumentKey(), event.getDocumentKey())) {
+          namesWithSeveralKeys.add(name);
+        }
         foreignCount++;
       }
     }
     latestByName.forEach(
-        (name, latest) ->
-            findings.recordWrite(
-                registration.getCollection(name),
-                requireNonNull(latest.getDocumentKey()).get(RecordFormat.ID),
-                requireNonNull(latest.getClusterTime())));
+        (name, latest) -> {
+          ManagedCollection collection = registration.getCollection(name);
+          BsonValue documentId = requireNonNull(latest.getDocumentKey()).get(RecordFormat.ID);
+          BsonTimestamp time = requireNonNull(latest.getClusterTime());
+          if (documentId != null && !namesWithSeveralKeys.contains(name)) {
+            findings.recordRepair(connection.database(), collection, documentId, time);
+          }
+          findings.recordWrite(collection, documentId, time);
+        });
     if (hasIndexChange) {
       onIndexesChanged.accept(registration);
     }

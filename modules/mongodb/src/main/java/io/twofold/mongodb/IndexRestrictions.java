@@ -11,7 +11,14 @@ import org.bson.RawBsonDocument;
 record IndexRestrictions(List<Index> indexes) {
   static final IndexRestrictions NONE = new IndexRestrictions(List.of());
 
-  private static final String WILDCARD = "$**";
+  /**
+   * A collation key grows with its string's decomposition (NFKD), and the server limits its size.
+   * This allows as much decomposed text as a document can hold.
+   */
+  private static final long MAX_DECOMPOSED_BYTES = 16 << 20;
+
+  /** The largest growth of UTF-8 in NFKD, which is that of U+FDFA. */
+  private static final long MAX_DECOMPOSITION_FACTOR = 11;
 
   /** Each key of a wildcard index repeats a value's path, and all must fit the server's cache. */
   private static final long MAX_PATH_BYTES = 32 << 20;
@@ -19,12 +26,7 @@ record IndexRestrictions(List<Index> indexes) {
   /** A smaller body is within {@link #MAX_PATH_BYTES}, since each value takes at least 3 bytes. */
   private static final int MIN_MEASURED_SIZE = 16 << 10;
 
-  /** An index that covers at most the top-level {@code field}, or all if that is the wildcard. */
-  record Index(String name, String field, boolean isWildcard, boolean hasCollation) {
-    boolean covers(String topLevelName) {
-      return field.equals(WILDCARD) || field.equals(getFirstToken(topLevelName));
-    }
-  }
+  record Index(String name, IndexCoverage coverage, boolean isWildcard, boolean hasCollation) {}
 
   static IndexRestrictions read(MongoConnection connection, String collectionName) {
     List<Index> indexes = new ArrayList<>();
@@ -34,8 +36,9 @@ record IndexRestrictions(List<Index> indexes) {
         indexes.add(
             new Index(
                 index.getString("name").getValue(),
-                getFirstToken(path),
-                path.endsWith(WILDCARD),
+                new IndexCoverage(
+                    path, index.getDocument("wildcardProjection", new BsonDocument())),
+                path.endsWith(IndexCoverage.WILDCARD),
                 index.containsKey("collation")));
       }
     }
@@ -53,8 +56,7 @@ record IndexRestrictions(List<Index> indexes) {
           .noneMatch(
               index ->
                   (index.isWildcard && push.storedSize() >= MIN_MEASURED_SIZE)
-                      || (index.hasCollation
-                          && IndexKeySummary.summarizeFields(push.each(), _ -> true).hasSymbol()));
+                      || (index.hasCollation && mayViolateCollation(push, index)));
     }
     if (!indexes.isEmpty()) {
       RawBsonDocument fields = new RawBsonDocument(((MongoPatch.Replacement) patch).fields());
@@ -63,8 +65,21 @@ record IndexRestrictions(List<Index> indexes) {
     return true;
   }
 
+  private static boolean mayViolateCollation(MongoPatch.Push push, Index index) {
+    return index.coverage.coversPath(List.of(getFirstToken(push.field())))
+        && (push.storedSize() * MAX_DECOMPOSITION_FACTOR > MAX_DECOMPOSED_BYTES
+            || IndexKeySummary.summarizeFields(push.each(), _ -> true, false).hasSymbol());
+  }
+
   private static void requireIndexable(RawBsonDocument fields, Index index) {
-    IndexKeySummary keys = IndexKeySummary.summarizeFields(fields, index::covers);
+    IndexKeySummary keys =
+        IndexKeySummary.summarizeFields(fields, index.coverage::coversPath, index.hasCollation);
+    if (keys.getDecomposedBytes() > MAX_DECOMPOSED_BYTES) {
+      throw new EditException(
+          ErrorCode.TOO_LARGE,
+          "MongoDB's index %s has a collation, and its strings would take %d bytes in Unicode form NFKD, the limit is %d"
+              .formatted(index.name, keys.getDecomposedBytes(), MAX_DECOMPOSED_BYTES));
+    }
     if (index.hasCollation && keys.hasSymbol()) {
       throw new EditException(
           ErrorCode.TYPE_MISMATCH,

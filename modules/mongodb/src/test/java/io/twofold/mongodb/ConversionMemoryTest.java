@@ -11,6 +11,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.mongodb.bson.BsonMapping;
 import java.util.Arrays;
 import java.util.List;
+import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,7 +93,9 @@ final class ConversionMemoryTest {
     BsonMapping.requireValidDates(text);
     MongoPatch patch =
         MongoPatch.encode(List.of(new Edit.Replace(BsonMapping.INSTANCE.normalize(text))), 0, null);
-    IndexRestrictions.Index wildcard = new IndexRestrictions.Index("all", "$**", true, true);
+    IndexRestrictions.Index wildcard =
+        new IndexRestrictions.Index(
+            "all", new IndexCoverage("$**", new BsonDocument()), true, true);
     assertThat(new IndexRestrictions(List.of(wildcard)).tryValidate(patch)).isTrue();
     return ((MongoPatch.Replacement) patch).fields();
   }

@@ -50,8 +50,6 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
 final class DeferredWritesTest extends MongoStoreContract {
@@ -551,9 +549,6 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "recording the repair write resets the acceptance that follows it in the oplog",
-      withExceptions = MultipleFailuresError.class)
   void acceptanceImmediatelyAfterTheRepairResumesTheCollection() {
     writeAndFlushArray();
     BsonDocument original = trips.find().first();
@@ -566,6 +561,52 @@ final class DeferredWritesTest extends MongoStoreContract {
     world.runFor(5_000);
 
     assertSoftly(softly -> softly.assertThat(state.isServing()).as("%s", state).isTrue());
+  }
+
+  @Test
+  void writeImmediatelyAfterTheAcceptanceStopsTheCollectionAgain() {
+    writeAndFlushArray();
+    setArrayWithBypass("[7]");
+    awaitProblem("collection trips");
+
+    setAccepted();
+    setArrayWithBypass("[8]");
+    world.runFor(5_000);
+
+    awaitProblem("collection trips");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "key: {'a.tags.$**': 1}",
+        "key: {'$**': 1}, wildcardProjection: {_id: 1, 'a.data': 0}",
+        "key: {'$**': 1}, wildcardProjection: {_id: 0, a: {tags: true}}"
+      })
+  void onlyCoveredNestedPathsCountTowardTheWildcardLimit(String definition) {
+    writeAndFlushArray();
+    runCommand("{createIndexes: 'trips', indexes: [{name: 'i', " + definition + "}]}");
+    world.runFor(3_000);
+    String value = "{\"" + "n".repeat(10_000) + "\":[" + "0,".repeat(4_000) + "0]}";
+
+    assertThat(validate(replace("{\"a\":[{\"data\":" + value + "}]}"))).isEmpty();
+    assertThat(validate(replace("{\"a\":[{\"tags\":" + value + "}]}")))
+        .contains(ErrorCode.TOO_LARGE);
+  }
+
+  @Test
+  void appendsCountTowardTheCollationLimitTogether() {
+    writeAndFlushArray();
+    runCommand(
+        "{createIndexes: 'trips', indexes: [{name: 'i', key: {a: 1}, collation: {locale: 'en'}}]}");
+    world.runFor(3_000);
+    String text = '"' + Character.toString(0xFDFA).repeat(260_000) + '"';
+    assertThat(validate(append("/a", text))).isEmpty();
+    write(KEY, append("/a", text));
+    awaitFlush();
+
+    assertThat(validate(append("/a", text))).contains(ErrorCode.TOO_LARGE);
+    assertThat(validate(append("/b", text))).isEmpty();
   }
 
   @Test
@@ -776,9 +817,6 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the vote does not limit the size of a collation key",
-      withExceptions = MultipleFailuresError.class)
   void stringWhoseCollationKeyIsTooLargeIsRejectedBeforeTheVote() {
     writeAndFlushArray();
     runCommand(
@@ -793,9 +831,6 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the vote ignores wildcardProjection",
-      withExceptions = MultipleFailuresError.class)
   void fieldThatAWildcardIndexExcludesDoesNotCountTowardItsLimit() {
     String elements = "[" + "0,".repeat(40_000) + "0]";
     write(KEY, replace("{\"telemetry\":{\"" + "n".repeat(1_000) + "\":" + elements + "}}"));

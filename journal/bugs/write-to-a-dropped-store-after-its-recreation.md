@@ -1,6 +1,6 @@
 # A write went to a dropped collection after its recreation
 
-Entry: `core2-1`. Found by a tester of histories.
+Entries: `core2-1`, and `core2-6`, which has the same cause. Found by a tester of histories.
 
 **Symptom.** One node missed the metadata for 0.3 s while a collection was dropped and created again. One check-in committed in the new collection.
 A later one, through that node, was COMMITTED too, and kept only its row.

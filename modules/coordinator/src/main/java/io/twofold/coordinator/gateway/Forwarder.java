@@ -14,6 +14,7 @@ import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.RpcClient;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers requests from one loop to coordinator leaders on any node, and resends them when the
@@ -36,6 +37,9 @@ final class Forwarder {
   private static final int FIRST_RESEND_DELAY_MS = 500;
 
   private static final int MIN_TRANSFER_BYTES_PER_MS = 2_000;
+
+  /** How long a reply without results waits for another send's reply, on an unsaturated link. */
+  private static final int RESULTS_TIMEOUT_MS = 5_000;
 
   /** A reader of the feed sets no timeout, and cannot ask for less than one large entry. */
   private static final int FEED_TRANSFER_TIMEOUT_MS = 120_000;
@@ -81,11 +85,17 @@ final class Forwarder {
 
     private int sendCount;
     private int refusalCount;
+    private int unansweredSendCount;
     private long sentInTerm = NOT_SENT;
     private long sentAtMs;
     private long resendDelayMs = FIRST_RESEND_DELAY_MS;
     private boolean isAnswered;
     private Cancellable timer = () -> {};
+
+    /** The answer unless the reply to another send brings the results, or null. */
+    private @Nullable CoordinatorReply fallbackReply;
+
+    private long fallbackArrivalTimeMs;
 
     Delivery(
         ShardId shard,
@@ -107,8 +117,15 @@ final class Forwarder {
       ShardRouter.Availability availability = router.getAvailability(shard);
       long term = router.getLeaderTerm(Endpoint.COORDINATOR, shard);
       int nodeId = router.getLeaderNodeId(Endpoint.COORDINATOR, shard);
-      if (availability == ShardRouter.Availability.UNAVAILABLE
-          || loop.nowMs() >= (loop.isLinkSaturated(nodeId) ? maxDeadlineMs : deadlineMs)) {
+      boolean isExpired =
+          loop.nowMs() >= (loop.isLinkSaturated(nodeId) ? maxDeadlineMs : deadlineMs);
+      if (fallbackReply != null) {
+        long waitedMs = loop.nowMs() - fallbackArrivalTimeMs;
+        if (isExpired || waitedMs >= loop.scaleTimeout(nodeId, RESULTS_TIMEOUT_MS)) {
+          answer(fallbackReply);
+          return;
+        }
+      } else if (availability == ShardRouter.Availability.UNAVAILABLE || isExpired) {
         // To a request with a handle, RETRY would say that no copy of it has applied (R14).
         boolean isInDoubt = request.canDecide() && (sendCount > 0 || request.attempt() != null);
         Status status = isInDoubt ? Status.UNKNOWN : Status.RETRY;
@@ -116,8 +133,7 @@ final class Forwarder {
             CoordinatorReply.ofError(
                 status, ErrorCode.UNAVAILABLE, "no leader of shard " + shard + " answered"));
         return;
-      }
-      if (availability == ShardRouter.Availability.AVAILABLE
+      } else if (availability == ShardRouter.Availability.AVAILABLE
           && (term != sentInTerm
               || loop.nowMs() - sentAtMs >= loop.scaleTimeout(nodeId, resendDelayMs))) {
         send(nodeId, term);
@@ -129,6 +145,7 @@ final class Forwarder {
 
     private void send(int nodeId, long term) {
       int sendNumber = ++sendCount;
+      unansweredSendCount++;
       resendDelayMs =
           term == sentInTerm
               ? 2 * resendDelayMs
@@ -153,12 +170,15 @@ final class Forwarder {
     }
 
     private void onReply(boolean isToLatestSend, CoordinatorReply reply) {
+      unansweredSendCount--;
       boolean isRefusal = isRefusalOfOneCopy(reply);
       refusalCount += isRefusal ? 1 : 0;
-      if (!isToLatestSend) {
+      if (!isToLatestSend || fallbackReply != null) {
         // Only an outcome holds for the later sends too.
         if (reply.status() == Status.COMMITTED || reply.status() == Status.ABORTED) {
-          answer(reply);
+          answerOrAwaitResults(reply);
+        } else if (fallbackReply != null && unansweredSendCount == 0) {
+          answer(fallbackReply);
         }
       } else if (reply.equals(Coordinator.NOT_LEADER)) {
         sentInTerm = NOT_SENT;
@@ -169,8 +189,27 @@ final class Forwarder {
                 : CoordinatorReply.ofError(
                     Status.UNKNOWN, requireNonNull(reply.error()).toInDoubtError()));
       } else {
+        answerOrAwaitResults(reply);
+      }
+    }
+
+    /** Only the send that committed gets large results, and a copy's small reply overtakes them. */
+    private void answerOrAwaitResults(CoordinatorReply reply) {
+      if (unansweredSendCount > 0 && mayLackResultsOfAnotherSend(reply)) {
+        fallbackReply = reply;
+        fallbackArrivalTimeMs = loop.nowMs();
+      } else {
         answer(reply);
       }
+    }
+
+    /**
+     * A commit step without an id stores no outcome, so its copy is refused as an ended attempt.
+     */
+    private boolean mayLackResultsOfAnotherSend(CoordinatorReply reply) {
+      return reply.status() == Status.COMMITTED
+          ? reply.results() == null
+          : reply.status() == Status.RETRY && request.id() == null && request.commitStep() != null;
     }
 
     /**

@@ -3,18 +3,29 @@ package io.twofold.simulator.scripted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
+import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
+import io.twofold.model.Result;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
+import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that does not lead a request's shard forwards it, over a network that loses messages. */
 final class ForwardingTest extends ScriptedCluster {
   private static final long REPLY_TIMEOUT_MS = 1_000;
+  private static final String LARGE_JSON = '"' + "x".repeat(Limits.MAX_STORED_RESULT_BYTES) + '"';
+  private static final Operation LARGE_READ =
+      new Operation.DocumentGet(StoreKind.COLLECTION, "large", "", false);
 
   @Test
   void lostRequestIsResentLongBeforeItsTimeout() {
@@ -43,6 +54,60 @@ final class ForwardingTest extends ScriptedCluster {
 
     assertThat(waitFor(reply).isCommitted()).isTrue();
     assertThat(reply.join().duplicate()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"transaction, false", "transaction, true", ", false", ", true"})
+  void largeResultsArriveAlthoughTheReplyToAResendArrivesFirst(String id, boolean isInteractive) {
+    startCluster(StoreKind.ROWS);
+    commit(new Operation.DocumentPut(StoreKind.COLLECTION, "large", LARGE_JSON));
+    String holder = beginWith(createId(), first.readForUpdate());
+    Operation[] operations = {LARGE_READ, id == null ? first.read() : first.increment()};
+    CompletableFuture<Reply> reply = forward(createCommitRequest(id, isInteractive, operations));
+    world.runFor(800);
+    Interceptor largeReplies = holdLargeReplies();
+
+    call(new Request.Rollback(holder));
+    waitUntilCaptured(largeReplies);
+    world.runFor(1_000);
+    largeReplies.release();
+
+    assertThat(waitFor(reply).status()).isEqualTo(Status.COMMITTED);
+    assertThat(reply.join().resultsOmitted()).isFalse();
+    assertThat(reply.join().results().getFirst()).isEqualTo(new Result.Document(LARGE_JSON));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, LONG_TIMEOUT_MS})
+  void commitWhoseLargeResultsAreLostIsReportedWithoutThem(int timeoutMs) {
+    startCluster(StoreKind.ROWS);
+    commit(new Operation.DocumentPut(StoreKind.COLLECTION, "large", LARGE_JSON));
+    holdLargeReplies();
+
+    CompletableFuture<Reply> reply =
+        forward(createOneShot(ID, timeoutMs, LARGE_READ, first.increment()));
+    cluster.waitUntil("the reply arrives", Math.min(timeoutMs + 1_100, 6_000), reply::isDone);
+
+    assertThat(reply.join().status()).isEqualTo(Status.COMMITTED);
+    assertThat(reply.join().resultsOmitted()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitWhoseReplyIsLostBeforeARenameKeepsItsResults(boolean isInteractive) {
+    startCluster(StoreKind.ROWS);
+    cluster.waitUntilSettled();
+    Request request = createCommitRequest(ID, isInteractive, second.read(), first.increment());
+    network.blockOneWay(getLeader(COORDINATOR).id(), findFollowerGateway().id());
+    CompletableFuture<Reply> reply = forward(request);
+    world.runFor(50);
+    network.heal();
+
+    cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total"));
+
+    assertThat(reply).isNotDone();
+    assertThat(waitFor(reply).status()).isEqualTo(Status.COMMITTED);
+    assertThat(reply.join().results()).hasSize(2);
   }
 
   @Test
@@ -140,6 +205,18 @@ final class ForwardingTest extends ScriptedCluster {
     assertThat(admitted).allMatch(reply -> waitFor(reply).status() == Status.UNDECIDED);
     assertThat(waitFor(forward(createOneShot(createId(), 0, first.increment()))).isCommitted())
         .isTrue();
+  }
+
+  private Request createCommitRequest(String id, boolean isInteractive, Operation... operations) {
+    return isInteractive
+        ? createCommit(beginWith(id), operations)
+        : createOneShot(id, LONG_TIMEOUT_MS, operations);
+  }
+
+  private Interceptor holdLargeReplies() {
+    return network.hold(
+        Messages.matchReceiver(findFollowerGateway())
+            .and(envelope -> envelope.openReader().remaining() > Limits.MAX_STORED_RESULT_BYTES));
   }
 
   private CompletableFuture<Reply> forward(Request request) {

@@ -281,8 +281,15 @@ public final class Coordinator {
     }
   }
 
-  /** An attempt that has ended here may have the same name as that of an imported outcome. */
+  /**
+   * The gateway's catalog determines the request's fingerprint and the column names in the results,
+   * so it must pass the fence. That of the deciding call has passed it already.
+   */
   private CoordinatorReply createReply(Outcome outcome, CoordinatorRequest request) {
+    if (!catalogFence.admits(request.work()) && !outcome.isDecidedByCall(request)) {
+      return STALE_CATALOG;
+    }
+    // An attempt that has ended here may have the same name as that of an imported outcome.
     AttemptId attempt = request.attempt();
     return outcome.origin() != null && attempt != null && table.hasRefusal(attempt)
         ? CoordinatorReply.ofError(Status.RETRY, table.getRefusal(attempt))

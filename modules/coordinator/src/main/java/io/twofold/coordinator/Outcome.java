@@ -87,6 +87,11 @@ public record Outcome(
         && imported.outcome().error == null;
   }
 
+  /** Returns whether {@code request} is a copy of the gateway call that decided this outcome. */
+  boolean isDecidedByCall(CoordinatorRequest request) {
+    return origin == null && new StepDigests(stepDigests).isSameCall(request);
+  }
+
   private boolean isPending() {
     return origin != null && origin.isPending;
   }

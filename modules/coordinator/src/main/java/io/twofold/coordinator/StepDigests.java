@@ -17,7 +17,8 @@ record StepDigests(List<Integer> values) {
   private static final int STEP_NUMBER_INDEX = 1;
   private static final int FINGERPRINT_INDEX = 2;
   private static final int CHECKSUM_INDEX = 3;
-  private static final int HEADER_LENGTH = 4;
+  private static final int CALL_ID_INDEX = 4;
+  private static final int HEADER_LENGTH = 5;
 
   /** Describes {@code commit}, which ran as step {@code stepNumber}. */
   static List<Integer> createHeader(int stepNumber, CoordinatorRequest commit) {
@@ -26,7 +27,8 @@ record StepDigests(List<Integer> values) {
         HEADER_MARKER,
         stepNumber,
         Arrays.hashCode(commit.work().fingerprint()),
-        step == null ? 0 : step.operationsChecksum());
+        step == null ? 0 : step.operationsChecksum(),
+        step == null ? 0 : step.callId());
   }
 
   static int computeStepDigest(int stepNumber, byte[] workFingerprint) {
@@ -39,8 +41,11 @@ record StepDigests(List<Integer> values) {
 
   /** Returns whether {@code request} is a copy of the gateway call that decided the id. */
   boolean isSameCall(CoordinatorRequest request) {
-    return request instanceof CoordinatorRequest.OneShot oneShot
-        && values.equals(List.of(oneShot.callId()));
+    if (request instanceof CoordinatorRequest.OneShot oneShot) {
+      return values.equals(List.of(oneShot.callId()));
+    }
+    CommitStep step = request.commitStep();
+    return step != null && hasHeader() && step.callId() == values.get(CALL_ID_INDEX);
   }
 
   /** Returns whether {@code step} ran before the commit step. */

@@ -70,10 +70,14 @@ final class RequestBinder {
     if (error.equals(FeedLog.OVERSIZE_WRITES)) {
       return true;
     }
-    return error.operationIndex() != TransactionError.NO_OPERATION
-        && (error.code() == ErrorCode.UNKNOWN_COLLECTION
-            || Requests.getOperations(request).get(error.operationIndex())
-                instanceof Operation.RowOperation);
+    if (error.operationIndex() == TransactionError.NO_OPERATION) {
+      return false;
+    }
+    Operation operation = Requests.getOperations(request).get(error.operationIndex());
+    // A cursor contains the id of its collection.
+    return error.code() == ErrorCode.UNKNOWN_COLLECTION
+        || operation instanceof Operation.RowOperation
+        || (operation instanceof Operation.DocumentScan scan && scan.cursor() != null);
   }
 
   /** Returns the {@link CoordinatorRequest.CheckId} of a request whose id or handle is valid. */
@@ -82,8 +86,8 @@ final class RequestBinder {
     return switch (request.kind()) {
       case TRANSACT ->
           new CoordinatorRequest.CheckId(request.id().toOptionalString(), null, 0, timeoutMs, null);
-      case EXECUTE -> createIdCheck(request, request.step(), timeoutMs);
-      case COMMIT -> createIdCheck(request, 0, timeoutMs);
+      case EXECUTE -> createIdCheck(request, request.step(), timeoutMs, call);
+      case COMMIT -> createIdCheck(request, 0, timeoutMs, call);
       default -> throw new IllegalArgumentException("request has no operations: " + request.kind());
     };
   }
@@ -105,15 +109,16 @@ final class RequestBinder {
     }
   }
 
-  private static CoordinatorRequest createIdCheck(RequestView request, int step, int timeoutMs) {
+  private static CoordinatorRequest createIdCheck(
+      RequestView request, int step, int timeoutMs, ClientCall call) {
     Handle handle = Handle.parse(request.handle());
     return new CoordinatorRequest.CheckId(
-        handle.id(), toAttemptId(handle), step, timeoutMs, readCommitStep(request));
+        handle.id(), toAttemptId(handle), step, timeoutMs, readCommitStep(request, call));
   }
 
-  private static @Nullable CommitStep readCommitStep(RequestView request) {
+  private static @Nullable CommitStep readCommitStep(RequestView request, ClientCall call) {
     return request.kind() == RequestView.Kind.COMMIT && request.getOperationCount() > 0
-        ? new CommitStep(request.step(), request.computeOperationsChecksum())
+        ? new CommitStep(request.step(), request.computeOperationsChecksum(), call.callId)
         : null;
   }
 
@@ -181,7 +186,7 @@ final class RequestBinder {
         request.step(),
         timeoutMs,
         bindWork(id, request, catalog, memoryReserver),
-        readCommitStep(request));
+        readCommitStep(request, call));
   }
 
   private Work bindWork(

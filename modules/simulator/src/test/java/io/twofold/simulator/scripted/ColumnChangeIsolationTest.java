@@ -284,6 +284,45 @@ final class ColumnChangeIsolationTest extends ScriptedCluster {
         .isEqualTo(Status.RETRY);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void resendThroughANodeWithAStaleCatalogGetsTheOriginalResults(
+      boolean isInteractive, boolean namesColumn) {
+    startCluster(StoreKind.ROWS);
+    cluster.changeSchema(createAddition("reserved"));
+    commit(createPut(first, RESERVATION));
+    cluster.waitUntilSettled();
+    Host leader = getLeader(COORDINATOR);
+    Host metadataLeader = getLeader(ShardId.METADATA);
+    Host staleGateway =
+        cluster.listGateways().stream()
+            .filter(host -> !host.equals(leader) && !host.equals(metadataLeader))
+            .findFirst()
+            .orElseThrow();
+    holdMetadataCopies(staleGateway);
+    network.hold(
+        Messages.matchReceiver(staleGateway)
+            .and(Messages.matchEndpoint(Endpoint.RAFT, ShardId.METADATA)));
+    ClusterService changer = metadataLeader.node().cluster();
+    waitFor(changer.changeSchema(new SchemaChange.DropColumn(StoreKind.TABLE, "count")));
+    waitFor(
+        changer.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "reserved", "count")));
+    Operation[] operations = {first.read(), namesColumn ? second.increment() : second.delete()};
+    Request request =
+        isInteractive
+            ? createCommit(
+                callGateway(leader, new Request.Begin(ID, LONG_TIMEOUT_MS, null)).handle(),
+                operations)
+            : createOneShot(ID, LONG_TIMEOUT_MS, operations);
+    Reply original = callGateway(leader, request);
+    assertThat(findValues(original, first)).isEqualTo(Map.of("count", Value.of(25)));
+
+    Reply resend = callGateway(staleGateway, request);
+
+    assertThat(resend.status()).isEqualTo(Status.COMMITTED);
+    assertThat(resend.results()).isEqualTo(original.results());
+  }
+
   private Interceptor holdMetadataCopies(Host host) {
     return network.hold(
         Messages.matchReceiver(host).and(envelope -> envelope.address() == METADATA_COPY_ADDRESS));

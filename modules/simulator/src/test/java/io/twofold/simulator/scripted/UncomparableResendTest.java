@@ -7,6 +7,7 @@ import io.twofold.model.Limits;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
+import io.twofold.model.Result;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
 import java.util.Collections;
@@ -53,6 +54,20 @@ final class UncomparableResendTest extends ScriptedCluster {
   }
 
   @Test
+  void requestWithACursorOfARecreatedCollectionReportsTheCommit() {
+    startCluster(StoreKind.DOCUMENTS);
+    Result.Documents page = (Result.Documents) commit(createScan(null)).results().getFirst();
+    assertThat(page.cursor()).isNotNull();
+    Operation[] operations = {createScan(page.cursor()), createTallyInOtherStore().increment()};
+    waitFor(submit(ID, operations));
+    cluster.changeSchema(store.getDrop());
+    cluster.changeSchema(store.getCreation());
+
+    assertReportsCommit(waitFor(submit(ID, operations)));
+    assertThat(waitFor(submit(createId(), operations)).status()).isEqualTo(Status.INVALID);
+  }
+
+  @Test
   void requestThatIsTooLargeForTheFeedReportsTheCommitOfItsId() {
     startCluster(StoreKind.DOCUMENTS);
     waitFor(submit(ID, first.increment()));
@@ -64,6 +79,10 @@ final class UncomparableResendTest extends ScriptedCluster {
     assertReportsCommit(call(new Request.OneShot(ID, puts)));
     assertThat(call(new Request.OneShot(createId(), puts)).error().code())
         .isEqualTo(ErrorCode.TOO_LARGE);
+  }
+
+  private static Operation createScan(String cursor) {
+    return new Operation.DocumentScan(StoreKind.COLLECTION, "", "", "", "", 1, cursor);
   }
 
   private static void assertReportsCommit(Reply reply) {

@@ -22,6 +22,7 @@ import io.twofold.runtime.SegmentBuilder;
 import io.twofold.transaction.CommandCursor;
 import io.twofold.transaction.CommandResults;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -153,6 +154,15 @@ final class CommandRunner {
       reject(branch, ErrorCode.TOO_LARGE, hold.key, excess);
       return;
     }
+    if (branch.isGroup()
+        && participant.store() instanceof PatchValidator validator
+        && !branch.hasRejectedMember()
+        && draft.hasEdits()
+        && !hold.isDraftValidated
+        && command.getEdit().discardsBody()) {
+      validateBeforeReplacement(branch, hold, validator);
+      return;
+    }
     int byteCount = bytes.length();
     if (byteCount > participant.loop().getLimit(SegmentBuilder.MAX_SMALL_MESSAGE_BYTES)) {
       applyLargeWrite(branch, hold, bytes);
@@ -166,6 +176,22 @@ final class CommandRunner {
       return;
     }
     onWriteTried(branch, hold, isApplied, byteCount);
+  }
+
+  /** The edits that a put or delete discards may be other members', which commit by themselves. */
+  private void validateBeforeReplacement(
+      DocumentBranch branch, DocumentHold hold, PatchValidator validator) {
+    new PatchValidation(branch, validator)
+        .run(
+            List.of(hold),
+            rejection -> {
+              if (rejection == null) {
+                hold.isDraftValidated = true;
+                resume(branch);
+              } else {
+                finish(branch, rejection);
+              }
+            });
   }
 
   /** Has a worker copy the edit into the draft. The bytes of so large a message never change. */
@@ -191,6 +217,7 @@ final class CommandRunner {
       branch.writtenBytes += byteCount;
       branch.writtenDocumentCount += hold.isWritten ? 0 : 1;
       hold.isWritten = true;
+      hold.isDraftValidated = false;
       branch.writtenDocument = null;
       completeCommand(branch, CommandResults.EMPTY);
     } else {
@@ -313,7 +340,8 @@ final class CommandRunner {
 
   private void validateAndFinish(DocumentBranch branch) {
     if (participant.store() instanceof PatchValidator validator && !branch.hasRejectedMember()) {
-      new PatchValidation(branch, validator).run(rejection -> finish(branch, rejection));
+      new PatchValidation(branch, validator)
+          .run(branch.listDocuments(), rejection -> finish(branch, rejection));
     } else {
       finish(branch, null);
     }

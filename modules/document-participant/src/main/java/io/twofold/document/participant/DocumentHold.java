@@ -40,6 +40,9 @@ final class DocumentHold extends Hold implements Consumer<Document>, LongConsume
   /** Whether {@link DocumentBranch#writtenDocumentCount} includes it. */
   boolean isWritten;
 
+  /** Whether the draft has passed {@link PatchValidation} and may be replaced in a write group. */
+  boolean isDraftValidated;
+
   /** Whether an intent with {@link #intentPatch} is known to be durable. */
   boolean isPrepared;
 

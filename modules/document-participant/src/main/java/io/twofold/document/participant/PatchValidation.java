@@ -21,12 +21,13 @@ final class PatchValidation {
   private final Map<ByteKey, List<Integer>> writeIndexes = new HashMap<>();
   private @Nullable TransactionError firstRejection;
 
+  /** Covers the commands that {@code branch} has completed in its current request. */
   PatchValidation(DocumentBranch branch, PatchValidator validator) {
     this.branch = branch;
     this.validator = validator;
     CommandView command = new CommandView();
     CommandCursor commands = new CommandCursor().moveTo(branch.getCommands());
-    for (commands.rewind(); commands.hasCommand(); commands.advance()) {
+    for (commands.rewind(); commands.index() < branch.getCommands().index(); commands.advance()) {
       if (command.wrap(commands.bytes()).isWrite()) {
         writeIndexes
             .computeIfAbsent(command.copyKey(), _ -> new ArrayList<>(1))
@@ -36,9 +37,9 @@ final class PatchValidation {
   }
 
   /** Passes the first rejection, or null, to {@code callback} unless the attempt ends before. */
-  void run(Consumer<@Nullable TransactionError> callback) {
+  void run(List<DocumentHold> holds, Consumer<@Nullable TransactionError> callback) {
     Countdown.runAll(
-        branch.listDocuments(),
+        holds,
         this::validateDraft,
         () -> {
           if (branch.isActive()) {

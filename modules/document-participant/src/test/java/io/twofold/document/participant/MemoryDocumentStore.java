@@ -21,7 +21,7 @@ import java.util.function.Predicate;
  * A minimal {@link DocumentStore}, which shows that the participant needs only the interface. Calls
  * are synchronous. Possibly stale gets can be served from an earlier state.
  */
-final class MemoryDocumentStore implements DocumentStore {
+class MemoryDocumentStore implements DocumentStore {
   private record Stored(long version, byte[] attachment, byte[] body) {}
 
   private static final Stored NEVER_WRITTEN = new Stored(0, NO_ATTACHMENT, null);

@@ -58,7 +58,7 @@ abstract class ParticipantFixture {
       };
 
   final SimulatedWorld world = new SimulatedWorld(1);
-  final MemoryDocumentStore store = new MemoryDocumentStore();
+  final MemoryDocumentStore store;
   final DocumentBinder binder = new DocumentBinder(SHARD_COUNTS);
   final List<ParticipantResponse> responses = new ArrayList<>();
   Catalog catalog = Catalog.EMPTY.apply(new SchemaChange.CreateCollection(TRIPS));
@@ -70,6 +70,11 @@ abstract class ParticipantFixture {
   private long nextSequence;
 
   ParticipantFixture() {
+    this(new MemoryDocumentStore());
+  }
+
+  ParticipantFixture(MemoryDocumentStore store) {
+    this.store = store;
     coordinatorLoop.register(
         Endpoint.COORDINATOR.getAddress(new ShardId(Role.COORDINATOR, 0)),
         (_, reader) -> responses.add(ParticipantResponse.decode(reader)));

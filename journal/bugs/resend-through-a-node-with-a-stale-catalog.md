@@ -10,6 +10,8 @@ were resent through that node. They got ID_CONFLICT, or results with the dropped
 **Fix.** A request for a stored outcome must pass the fence too, or its gateway binds it again. Copies of the deciding call are exempt,
 since its catalog was current when it ran, and a later rename must not cost it its results.
 
+**What failed.** The first version said RETRY for a committed id if the node could not read the metadata. `RefusalTest` showed that. It now says UNKNOWN.
+
 **Tests.** `ColumnChangeIsolationTest.resendThroughANodeWithAStaleCatalogGetsTheOriginalResults`, and for the exemption
 `ForwardingTest.commitWhoseReplyIsLostBeforeARenameKeepsItsResults`.
 

@@ -42,6 +42,10 @@ public final class Coordinator {
       CoordinatorReply.ofError(
           Status.RETRY, ErrorCode.UNAVAILABLE, "a schema changed while the request was under way");
 
+  /** Replaces {@link #STALE_CATALOG} if the id has an outcome, or an earlier send got no reply. */
+  public static final CoordinatorReply STALE_CATALOG_IN_DOUBT =
+      CoordinatorReply.ofError(Status.UNKNOWN, requireNonNull(STALE_CATALOG.error()));
+
   private static final CoordinatorReply INVALID_HANDLE =
       CoordinatorReply.ofError(
           Status.INVALID, ErrorCode.MALFORMED, "handle is not one that begin returned");
@@ -287,7 +291,7 @@ public final class Coordinator {
    */
   private CoordinatorReply createReply(Outcome outcome, CoordinatorRequest request) {
     if (!catalogFence.admits(request.work()) && !outcome.isDecidedByCall(request)) {
-      return STALE_CATALOG;
+      return request.attempt() == null ? STALE_CATALOG_IN_DOUBT : STALE_CATALOG;
     }
     // An attempt that has ended here may have the same name as that of an imported outcome.
     AttemptId attempt = request.attempt();

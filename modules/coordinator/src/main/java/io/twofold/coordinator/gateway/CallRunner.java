@@ -95,7 +95,7 @@ final class CallRunner {
       responder.reportCommit(call);
     } else if (reply.status() == Status.RETRY && reply.equals(Coordinator.STALE_CATALOG)) {
       timerLoop.execute(() -> restartStaleCall(call));
-    } else if (reply.equals(Forwarder.STALE_CATALOG_IN_DOUBT)) {
+    } else if (reply.equals(Coordinator.STALE_CATALOG_IN_DOUBT)) {
       call.isInDoubt = true;
       timerLoop.execute(() -> restartStaleCall(call));
     } else if (reply.importedOutcome() != null) {

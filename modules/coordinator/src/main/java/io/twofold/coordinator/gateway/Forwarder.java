@@ -21,10 +21,6 @@ import org.jspecify.annotations.Nullable;
  * leader changes or stays silent, which every request allows.
  */
 final class Forwarder {
-  /** Replaces {@link Coordinator#STALE_CATALOG} if an earlier send got no reply. */
-  static final CoordinatorReply STALE_CATALOG_IN_DOUBT =
-      CoordinatorReply.ofError(Status.UNKNOWN, requireNonNull(Coordinator.STALE_CATALOG.error()));
-
   private static final int POLL_INTERVAL_MS = 25;
 
   /** Polls become rarer as deliveries pile up, so that their timers cannot take over the loop. */
@@ -185,7 +181,7 @@ final class Forwarder {
       } else if (isRefusal && refusalCount < sendCount) {
         answer(
             reply.equals(Coordinator.STALE_CATALOG)
-                ? STALE_CATALOG_IN_DOUBT
+                ? Coordinator.STALE_CATALOG_IN_DOUBT
                 : CoordinatorReply.ofError(
                     Status.UNKNOWN, requireNonNull(reply.error()).toInDoubtError()));
       } else {

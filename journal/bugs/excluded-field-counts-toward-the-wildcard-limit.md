@@ -14,3 +14,4 @@
 **Cost.** The vote compares each value's path with those of the index.
 
 **Left.** The vote does not evaluate `partialFilterExpression`, so the limits also apply to documents that a partial index omits.
+`documentThatAPartialIndexOmitsDoesNotCountTowardItsLimit` is expected to fail.

@@ -11,5 +11,6 @@ the collection stays stopped, and `status` shows the command again. The tester s
 any acceptance has followed the write, and is kept. `time` and `pendingShards` are still renewed. A write to another document, or one whose snapshot has expired, needs a new acceptance.
 
 **Tests.** `acceptanceImmediatelyAfterTheRepairResumesTheCollection` and `writeImmediatelyAfterTheAcceptanceStopsTheCollectionAgain` in `DeferredWritesTest`.
+`acceptanceImmediatelyAfterTheRepairOfAnotherDocumentResumesTheCollection` is expected to fail.
 
 **Cost.** Up to two more reads and one more update for each recorded write of another program.

@@ -50,6 +50,8 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
 final class DeferredWritesTest extends MongoStoreContract {
@@ -564,6 +566,24 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "only a write to the finding's own document keeps the acceptance",
+      withExceptions = MultipleFailuresError.class)
+  void acceptanceImmediatelyAfterTheRepairOfAnotherDocumentResumesTheCollection() {
+    writeAndFlushArray();
+    setArrayWithBypass("[7]");
+    awaitProblem("collection trips");
+
+    trips.insertOne(
+        BsonDocument.parse("{_id: 'other'}"),
+        new InsertOneOptions().bypassDocumentValidation(true));
+    setAccepted();
+    world.runFor(5_000);
+
+    assertSoftly(softly -> softly.assertThat(state.isServing()).as("%s", state).isTrue());
+  }
+
+  @Test
   void writeImmediatelyAfterTheAcceptanceStopsTheCollectionAgain() {
     writeAndFlushArray();
     setArrayWithBypass("[7]");
@@ -839,6 +859,24 @@ final class DeferredWritesTest extends MongoStoreContract {
     assertThat(validate(edit)).isEmpty();
     runCommand(
         "{createIndexes: 'trips', indexes: [{name: 'i', key: {'$**': 1}, wildcardProjection: {telemetry: 0}}]}");
+    world.runFor(3_000);
+
+    Optional<ErrorCode> error = validate(edit);
+
+    assertSoftly(softly -> softly.assertThat(error).isEmpty());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the vote does not evaluate partialFilterExpression",
+      withExceptions = MultipleFailuresError.class)
+  void documentThatAPartialIndexOmitsDoesNotCountTowardItsLimit() {
+    write(KEY, replace("{\"" + "n".repeat(1_000) + "\":[" + "0,".repeat(40_000) + "0]}"));
+    awaitFlush();
+    Edit edit = new Edit.Assign("/state", toBytes("1"));
+    assertThat(validate(edit)).isEmpty();
+    runCommand(
+        "{createIndexes: 'trips', indexes: [{name: 'i', key: {'$**': 1}, partialFilterExpression: {state: 2}}]}");
     world.runFor(3_000);
 
     Optional<ErrorCode> error = validate(edit);

@@ -12,6 +12,7 @@ import static io.twofold.cli.ImportedOutcomeTest.startCluster;
 import static io.twofold.cli.ImportedOutcomeTest.submit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.backup.cut.DriverRequest;
 import io.twofold.backup.cut.OutcomeBatch;
@@ -45,6 +46,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** An export's import locks its tables and collections, and checks what they hold. */
 @Timeout(120)
@@ -509,6 +512,67 @@ class ImportLockTest {
     runImport(target, exportSource("later")).assertSuccess();
 
     runImport(target, export).assertFailure("later export");
+  }
+
+  @Test
+  @ExpectedToFail(value = "tools3-4", withExceptions = MultipleFailuresError.class)
+  void usedRunIdOverwritesNoCommit() throws IOException {
+    runImport(target, export, "--run-id=migration").assertSuccess();
+    target.commit("own", ADD);
+
+    runImport(target, export, "--replace", "--run-id=migration");
+
+    assertSoftly(softly -> softly.assertThat(readAmount(target)).isEqualTo(Value.of(6)));
+  }
+
+  @Test
+  @ExpectedToFail(value = "tools3-2", withExceptions = MultipleFailuresError.class)
+  void exportWithoutCommitsDoesNotUndoTheDeletesOfALaterOne() throws IOException {
+    Path earlier;
+    try (EmbeddedCluster cluster = startCluster(directory.resolve("loaded"))) {
+      runImport(cluster, copyWithoutOutcomes()).assertSuccess();
+      earlier = exportCluster(cluster, directory.resolve("earlier"));
+      cluster.commit(
+          "delete",
+          new Operation.RowDelete("stock", KEY),
+          new Operation.DocumentDelete("trips", "a"));
+      runImport(target, exportCluster(cluster, directory.resolve("later"))).assertSuccess();
+    }
+
+    runImport(target, earlier);
+
+    Reply read = target.submit(null, new Operation.RowGet("stock", KEY, false)).join();
+    assertSoftly(
+        softly -> softly.assertThat(read.results().getFirst()).isNotInstanceOf(Result.Row.class));
+  }
+
+  @Test
+  @ExpectedToFail(value = "tools3-3", withExceptions = MultipleFailuresError.class)
+  void earlierExportDoesNotUndoAFileImportOfALaterOne() throws IOException {
+    Path file = Files.writeString(directory.resolve("stock.jsonl"), "{\"id\":1,\"amount\":6}");
+    runImport(source, file, "--table=stock", "--replace").assertSuccess();
+    runImport(target, exportSource("later")).assertSuccess();
+
+    runImport(target, export, "--replace");
+
+    assertSoftly(softly -> softly.assertThat(readAmount(target)).isEqualTo(Value.of(6)));
+  }
+
+  @Test
+  @ExpectedToFail(value = "tools3-1", withExceptions = MultipleFailuresError.class)
+  void newExportWhoseFilesWereAllImportedIsWrittenOrRefused() throws IOException {
+    importWithLegacyBatchIds(copyWithoutOutcomes(), "--replace");
+    source.commit("deposit", ADD, new Operation.DocumentPut("trips", "a", "2"));
+    Path second = exportSource("second");
+    Directories.deleteRecursively(second.resolve("outcomes"));
+    importWithLegacyBatchIds(second, "--replace");
+    source.commit("refund", createPut(1));
+    Path third = exportSource("third");
+    Directories.deleteRecursively(third.resolve("outcomes"));
+
+    Value expected = Value.of(runImport(target, third, "--replace").exitStatus() == 0 ? 5 : 6);
+
+    assertSoftly(softly -> softly.assertThat(readAmount(target)).isEqualTo(expected));
   }
 
   /** Exports a cluster that has only {@code stock}, and no key or commit of {@link #source}. */

@@ -1,9 +1,13 @@
-# An import accepts a used run id as a new one
+# An import accepted a used run id as a new one
 
-Entry: `tools3-4`. Found by a tester of the operator's tools. Open, with no attempt at a fix.
+Entry: `tools3-4`. Found by a tester of the operator's tools.
 
-**Symptom.** After `import E --run-id migration` and a client's commit, the same command with `--replace` overwrites that commit.
+**Symptom.** After `import E --run-id migration` and a client's commit, the same command with `--replace` overwrote that commit.
 
-**Cause, by reading.** `ExportImport.checkCommits` tests only that a run id is given.
+**Cause.** `ExportImport.checkCommits` tested only that a run id was given.
 
-**Test.** `ImportLockTest.usedRunIdOverwritesNoCommit` is expected to fail.
+**Fix.** An id with which the export has already run in one of its stores does not permit overwriting clients' commits.
+
+**Test.** `ImportLockTest.usedRunIdOverwritesNoCommit`.
+
+**Cost.** An overwriting import with `--run-id` computes the export's digest once more.

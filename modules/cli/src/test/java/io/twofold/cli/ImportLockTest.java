@@ -515,7 +515,6 @@ class ImportLockTest {
   }
 
   @Test
-  @ExpectedToFail(value = "tools3-4", withExceptions = MultipleFailuresError.class)
   void usedRunIdOverwritesNoCommit() throws IOException {
     runImport(target, export, "--run-id=migration").assertSuccess();
     target.commit("own", ADD);

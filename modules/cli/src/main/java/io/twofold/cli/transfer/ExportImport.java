@@ -70,7 +70,7 @@ record ExportImport(
     }
     // The lock fails if a store's state has changed since this catalog.
     catalog = client.await(client.getCatalog());
-    ImportRun run = new ImportRun(computeRunDigest(), fetchCommitStatuses());
+    ImportRun run = new ImportRun(computeRunDigest(options.replaces()), fetchCommitStatuses());
     Map<String, StorePlan> plans = new LinkedHashMap<>();
     for (DataFile data : files) {
       String storeKey = data.target().getStoreKey();
@@ -98,9 +98,9 @@ record ExportImport(
     return new FileImport.Counts(importedCount, recordCount - importedCount);
   }
 
-  private RunDigest computeRunDigest() throws IOException {
+  private RunDigest computeRunDigest(boolean replaces) throws IOException {
     String dataDigest = export.computeDataDigest();
-    long optionsHash = Hashing.xxh3_64().hashCharsToLong(options.replaces() + options.runId());
+    long optionsHash = Hashing.xxh3_64().hashCharsToLong(replaces + options.runId());
     Optional<OutcomeFiles> outcomes = export.findOutcomes();
     return new RunDigest(
         dataDigest,
@@ -182,7 +182,7 @@ record ExportImport(
       List<FileImport> imports = plans.stream().map(StorePlan::fileImport).toList();
       CommitCheck check = CommitCheck.scanCluster(client, catalog, export, imports, changedTargets);
       if (!changedTargets.isEmpty()) {
-        checkCommits(run, check);
+        checkCommits(run, check, hasNewRunId(catalog, existingPlans));
       }
       if (run.digest().isLegacy()) {
         check.requireCurrentBatches(overwritesKeys);
@@ -206,17 +206,31 @@ record ExportImport(
   /**
    * An export must have every imported commit, unless the operator declares the others independent
    * and an unseen commit proves that they are not from a later export. A reload must also have the
-   * commits of this cluster's clients, unless {@code --run-id} asks to overwrite them.
+   * commits of this cluster's clients, unless a new {@code --run-id} asks to overwrite them.
    */
-  private void checkCommits(ImportRun run, CommitCheck check) {
+  private void checkCommits(ImportRun run, CommitCheck check, boolean hasNewRunId) {
     // Another import may have reserved the unseen commits before this one took the lock.
     if (check.lacksImportedCommit()
         && !(options.keepsExtraKeys() && fetchCommitStatuses().contains(Status.UNDECIDED))) {
       check.requireImportedCommits();
     }
-    if (run.isReload() && !run.digest().isLegacy() && options.runId().isEmpty()) {
+    if (run.isReload() && !run.digest().isLegacy() && !hasNewRunId) {
       check.requireClientCommits();
     }
+  }
+
+  /** An id is not new if the export has run with it and the other value of {@code --replace}. */
+  private boolean hasNewRunId(Catalog catalog, List<StorePlan> plans) throws IOException {
+    if (options.runId().isEmpty()) {
+      return false;
+    }
+    RunDigest other = computeRunDigest(!options.replaces());
+    SupersededRuns runs = new SupersededRuns(client, lookup);
+    return plans.stream()
+        .allMatch(
+            plan ->
+                runs.getProgress(other, plan.data().target(), plan.getState(catalog))
+                    == Progress.NEW);
   }
 
   /** The run skips records, so they must not have been replaced by those of another export. */

@@ -1,52 +1,54 @@
 # The earlier issues
 
-A reading of the journal and documents of 0.3.0 gave these 46 entries. Runs are single ones, on four cores of a busy machine. "Not rerun" means that the earlier finding stands.
+A review of release 0.3.0's journal, documents and issues listed these 46 entries. This is their state in 0.4.0.
+Each rerun was one run of `457ce50e` on four cores of a busy machine, and some overlapped. The `bench` runs had nine nodes, 4 row and 4 document shards
+and `--duration 15`, and passed their audits. "Fixed" rests on the linked file, unless a rerun is named.
 
 | Entry | Issue | Verdict | Reason or evidence |
 |--:|---|---|---|
-| 1 | Mixed state after an accepted MongoDB write | [Fixed](bugs/mixed-reads-after-an-accepted-mongodb-write.md) | Its reproduction passes. |
-| 2 | Bodies that 0.1.0 and 0.2.0 lost | [Fixed](bugs/lost-document-bodies-were-served.md) | They give an error. An old backup or rewrite keeps no trace of the loss. |
-| 3 | Convoy after an outage | [Fixed](bugs/convoy-on-busy-keys-after-an-outage.md) | Not rerun at 80,000/s. |
-| 4 | Outcomes within 30 s | Open | Not reproduced up to 20,000/s. Not rerun at 40,000/s, where it was seen. |
+| 1 | Mixed state after an accepted MongoDB write | [Fixed](bugs/mixed-reads-after-an-accepted-mongodb-write.md) | The rerun of `known-1` passed. |
+| 2 | Bodies that 0.1.0 and 0.2.0 lost | Limit | Bytes that no replica has cannot return. Others are [detected and repaired](bugs/lost-document-bodies-were-served.md), unless an earlier release rewrote them or backed them up. |
+| 3 | Convoy on busy keys after an outage | [Fixed](bugs/convoy-on-busy-keys-after-an-outage.md) | Measured on four cores. The run at 80,000/s was not repeated. |
+| 4 | No outcome within 30 s of an outage | Open | [A possible cause is fixed](bugs/timed-out-resolves-stay-buffered.md). Not rerun: 40,000/s needs more cores. |
 | 5 | Slow recovery after all nodes restart | Open | Not rerun: it needs nine machines. |
-| 6 | Exclusive locks on hot keys saturate | Limit | A lock is held across a replicated commit, which bounds a key's rate. The excess gets RETRY. |
-| 7 | The coordinator placement stays collapsed | Open | Not rerun. It is not the default. |
-| 8 | An outside change drops a committed add | [Fixed](bugs/prepared-add-dropped-after-an-outside-change.md) | Its reproduction passes. A table's owner can still overwrite data. |
-| 9 | Full disks | [Fixed](bugs/node-did-not-recover-from-a-full-disk.md) | |
-| 10 | Foreign directories of 0.1.0 | [Partly fixed](bugs/upgrade-trusted-equal-catalogs.md) | The rest is a limit: they do not name their cluster. |
-| 11 | Older directories with `replicas: 1` | [Partly fixed](bugs/only-replica-served-an-older-directory.md) | Open where no other node knows of the later commits. |
-| 12 | Rival clusters from old images | [Partly fixed](bugs/removed-nodes-on-old-images-formed-a-rival.md) | Open while no member reaches them. |
-| 13 | Two damaged disks, or a wrong vouch | Limit | No copy of the commit may remain. |
-| 14 | The external database has the only copy | Limit | Twofold detects its loss, but keeps no second copy. |
-| 15 | One dead and one rebooted replica | Limit | The rebooted disk could be an older copy, which nothing but the third replica can refute. |
-| 16 | The deadlock detector collapses | Open | Not rerun: it needs 96 machines. |
+| 6 | Exclusive locks on hot keys saturate | Open | `bench exclusive --rate 3000 --vehicles 200000` committed 295/s, and 82% failed. |
+| 7 | Coordinator placement stays collapsed | Open | Not rerun, for lack of time. It is not the default. |
+| 8 | An outside change in PostgreSQL drops an add | [Fixed](bugs/prepared-add-dropped-after-an-outside-change.md) | The rerun of `known-8` passed. Overwritten flushed data falls under entry 14. |
+| 9 | Full disks do not recover | [Fixed](bugs/node-did-not-recover-from-a-full-disk.md) | |
+| 10 | A foreign directory of 0.1.0 joins an upgrade | [Fixed](bugs/upgrade-trusted-equal-catalogs.md), with a limit | Such a directory names no cluster, so nothing contradicts a wrong `upgrade-id`. The upgrade still awaits all members, and can refuse a node that is far behind. |
+| 11 | `replicas: 1` accepts an older directory | Open | [Mostly fixed](bugs/only-replica-served-an-older-directory.md). A second sync could protect the last 100 ms. A rollback of all disks is a limit: it equals an earlier crash. |
+| 12 | Restored founders form a rival cluster | [Fixed](bugs/removed-nodes-on-old-images-formed-a-rival.md), with a limit | Images that no member reaches observe an ordinary reboot. |
+| 13 | Two damaged disks, or a wrong vouch | Limit | A commit may exist on only two disks. |
+| 14 | The external database has the only copy | Limit | It is the store, so its own replication protects flushed data. A MongoDB validator cannot reject a delete. |
+| 15 | One dead and one rebooted replica stop a shard | Limit | The rebooted disk may be an older copy, and only the dead replica could show that. Serving could lose commits. |
+| 16 | The single deadlock detector collapses | Open | Not rerun: it needs 96 machines. |
 | 17 | Goodput collapses under overload | Open | Not rerun: it needs 24 machines. |
-| 18 | Large puts delay other transactions | Speed target | |
-| 19 | A burst beside wide readers drains slowly | Speed target | `bench write-burst`: 3.2 s, against 1.3 s alone. |
-| 20 | Small requests with unbounded cost | [Fixed](bugs/decoded-requests-and-replies-exhausted-the-heap.md) for memory | Removing an array's first element still takes linear time. 10,000 removals from 4 million elements committed. |
-| 21 | Coordinator loss on slow machines | Speed target | The failed check-ins were not rerun. |
-| 22 | Recovery and rate with real databases | Open | The recovery was not timed again. The rate is a speed target. |
-| 23 | One MongoDB event stops a collection | Limit | After a foreign write, only an operator knows the right state. [Snapshots survive other drops](bugs/mongodb-snapshots-lost-to-unrelated-drops.md). |
-| 24 | Bulk reads cause elections | No longer reproduces | `bench bulk-read` and `sparse-scan` at 1,000/s for 15 s had none. The audit of 10 million readings was not rerun. |
+| 18 | Large puts delay other transactions | Speed target | Unrelated p99 was 183 ms against 50 ms. Not rerun. |
+| 19 | A write burst beside wide reads | Speed target | `bench write-burst --rate 1000 --warm-up 5` drained in 3.18 s, against 1.26 s alone. No check-in failed. |
+| 20 | Small requests with unbounded cost | Open | [Decoding is fixed](bugs/decoded-requests-and-replies-exhausted-the-heap.md). With one replica, 10,000 `document.unset` of `/0` on 4,000,000 elements took 1.3 s, and other writes at most 0.16 s. Other costly requests were not rerun. |
+| 21 | Coordinator loss on slow machines | Open | Check-ins failed too. Not rerun: it needs nine machines. |
+| 22 | Slow recovery with real databases | Open | Not rerun, for lack of time. The peak rate is only a speed target. |
+| 23 | One MongoDB event stops many documents | Open | [The snapshots are fixed](bugs/mongodb-snapshots-lost-to-unrelated-drops.md). A foreign drop [still stops its database's shards](../docs/mongodb.md#requirements). Not rerun. |
+| 24 | Bulk reads cause elections | No longer reproduces | `bench bulk-read` and `bench sparse-scan` with `--rate 1000 --warm-up 5` and heaps of 768 MiB had no election and no failure. The audit of 10 million readings was not rerun. |
 | 25 | Growth under load fails check-ins | Open | Not rerun: it needs 18 machines. |
-| 26 | An emptied replica's catch-up | Speed target | The reported 213 s was never reproduced. |
-| 27 | Snapshots under load | Open | Latency was not rerun. A node's stop still ends the snapshots that it holds. |
-| 28 | Deadlock through an inherited intent | Open | It ends after 500 ms with LOCK_TIMEOUT instead of DEADLOCK. Both are RETRY. |
-| 29 | Many scans block other writers | Limit | Lock memory is bounded. With 260 scanned ranges an unrelated put timed out, and with 250 it committed. |
-| 30 | The Java client under overload | Speed target | |
-| 31 | A damaged log halts the node | Limit | Its shards share that log. Their other replicas continue. |
-| 32 | Unexplained single events | Open | Not rerun: none has a known trigger. |
-| 33 | An id does not resolve by itself | Limit | A lookup must not abort a request that is still on its way. `resolve` does. |
-| 34 | Wrong clocks expire ids early | Open | After a start with all clocks 400 s ahead, an id of 700 s was EXPIRED under a retention of 1,000 s. |
-| 35 | A resend gets ID_CONFLICT | Open | Reproduced after a column's rename. The reply has the outcome. |
-| 36 | A stopped import is partial | Limit | An import exceeds one transaction, and an export's stores stay locked. A row of totals is valid data. |
-| 37 | Residue of 0.2.0 | Limit | That release did not store the information. |
-| 38 | The dashboard misleads | [Fixed](bugs/dashboard-makes-untrue-statements.md) | |
-| 39 | The client of 0.2.0 lacks `CHANGE_UNDONE` | Limit | A released client cannot be changed. |
+| 26 | An emptied replica catches up slowly | Open | The reported 213 s were never reproduced. Not rerun: it needs several machines. |
+| 27 | Snapshots are delayed or lost | Open | They [survive replica moves](bugs/snapshot-lost-to-a-replica-move.md), but not a node's stop. Not rerun: 40,000/s needs more cores. |
+| 28 | A deadlock through an inherited intent | Open | By reading, it still ends with LOCK_TIMEOUT after 500 ms. Not rerun, and no test has the cycle. |
+| 29 | Scans and saturated keys block others | Open | A write outside all scanned pages committed beside 250 open scans of its shard, and got LOCK_TIMEOUT beside 260. The other cases were not rerun. |
+| 30 | The Java client under overload | Speed target | It recovered in 6 s against 2 s. Not rerun. |
+| 31 | A damaged log halts its node | Open | The node could rejoin as an empty one by itself. Not rerun. |
+| 32 | Unexplained single events | Open | Not rerun: no trigger is known. |
+| 33 | An unacknowledged id stays UNDECIDED | Limit | An unsent request looks like a delayed one, so a final answer needs a logged abort. `resolve` is that call. A lookup that aborted would let readers end live transactions. |
+| 34 | Wrong clocks expire ids early | Open | With a retention of 1,000 s, all clocks were 400 s ahead at the first commit. After their correction, an id aged 700 s got EXPIRED. `ExpiryTest` has the case. |
+| 35 | A true resend gets ID_CONFLICT | Open | Reproduced after a column's rename. The reply had the right `outcome`. |
+| 36 | A stopped import leaves partial data | Open | [Reads see its batches](../docs/backup.md#import); not rerun. A row of totals and a space after a comma still loaded, as valid CSV. |
+| 37 | Residue of 0.2.0 in MongoDB and the feed | Limit | What that release overwrote or never stored cannot be derived. |
+| 38 | The dashboard misleads | Fixed | [Lookup](bugs/dashboard-lookup-with-whitespace.md), [green](bugs/dashboard-green-beside-a-stuck-lock.md), [red](bugs/dashboard-red-after-an-abandon.md), [waiters](bugs/dashboard-undercounts-waiters.md), [keys](bugs/dashboard-cuts-off-long-keys.md), [statements](bugs/dashboard-makes-untrue-statements.md). |
+| 39 | A client cannot decode a newer code | Open | The released client of 0.2.0 cannot change. By reading, `ReplyWire` and `SchemaProtos` still throw for an unknown code or column type. Not rerun. |
 | 40 | A wait is counted twice | [Fixed](bugs/wait-for-a-pending-change-counted-twice.md) | |
-| 41 | A slow read says SNAPSHOT_LOST | Fixed | 0 of 400 queued reads, against 375 before. |
-| 42 | A feed cursor expires within its retention | Open | It takes about 1,000 leader changes. Not rerun on real processes. |
-| 43 | Attach cuts its list, and import ignores limits | Fixed | [The list](bugs/grpc-errors-were-cut-silently.md), [the limits](bugs/import-ignored-the-limits-of-external-stores.md). |
-| 44 | A restore omits database definitions | Limit | A backup holds only what Twofold manages. |
-| 45 | Security limits | Limit | [TLS to databases is fixed](bugs/databases-were-reached-without-verified-tls.md). The rest would be new features. |
-| 46 | Release leftovers | Open | The README's figures now name their stores. The archive's links, the Java example on Java 17 and the help of `--loops` are not fixed or rechecked. |
+| 41 | SNAPSHOT_LOST for an intact snapshot | [Fixed](bugs/queued-snapshot-reads-were-reported-as-lost.md) | |
+| 42 | A feed cursor expires within its retention | Open | A shard keeps 1,024 leaderships, and the error wrongly names `feed_retention`. `FeedEpochsTest` has the limit. Not rerun on real processes. |
+| 43 | Cut refusals; an import ignores a store's limits | Fixed | [Refusals](bugs/grpc-errors-were-cut-silently.md), [import](bugs/import-ignored-the-limits-of-external-stores.md). |
+| 44 | A restore omits database definitions | Open | A backup could hold them. `restore` lists what it omits. Not rerun. |
+| 45 | Security limits | Open | [Database TLS is fixed](bugs/databases-were-reached-without-verified-tls.md). The non-cryptographic fingerprint and [the other limits](../docs/security.md#limits) remain. Not rerun. |
+| 46 | Release and documentation leftovers | [Fixed](bugs/java-example-failed-on-java-17.md) | Also, `bin/test-release` checks the archive's links, the README names its figures' stores, and the help of `--loops` names follower loops. |

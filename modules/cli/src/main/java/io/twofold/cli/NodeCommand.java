@@ -25,7 +25,9 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--loops",
       paramLabel = "COUNT",
-      description = "The number of event loops. Default: sized to the machine.")
+      description =
+          "The number of event loops. The node adds half as many follower loops."
+              + " Default: sized to the machine.")
   private int loopCount = MachineSize.detect().getLoopCount(1);
 
   @Option(

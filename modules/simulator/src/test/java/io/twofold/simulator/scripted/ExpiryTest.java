@@ -2,6 +2,7 @@ package io.twofold.simulator.scripted;
 
 import static io.twofold.simulator.scripted.Messages.matchRequests;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
@@ -14,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** An id with a time expires for good, and no wrong clock hastens or undoes that (R17). */
 final class ExpiryTest extends ScriptedCluster {
@@ -90,6 +93,25 @@ final class ExpiryTest extends ScriptedCluster {
     world.runFor(500);
     restartNodes(Role.COORDINATOR);
     assertThat(waitFor(submit(id, first.increment())).duplicate()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the replicated clock starts at the wrong time, and never moves backward",
+      withExceptions = MultipleFailuresError.class)
+  void idWithinRetentionRunsOnceClocksThatWereAheadAtTheFirstCommitAreSet() {
+    bootCluster(StoreKind.ROWS, "outcome_retention=1000s");
+    setWallClockOffsetMs(400_000);
+    createTallies();
+    assertThat(waitFor(submit(createTimedId(), first.increment())).isCommitted()).isTrue();
+    setWallClockOffsetMs(0);
+    world.runFor(1_000);
+    restartNodes(Role.COORDINATOR);
+
+    String id = "delayed@" + (SimulatedWorld.START_WALL_CLOCK_MS - 700_000);
+    Status status = waitFor(submit(id, second.increment())).status();
+
+    assertAll(() -> assertThat(status).isEqualTo(Status.COMMITTED));
   }
 
   @Test

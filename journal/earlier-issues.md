@@ -32,23 +32,23 @@ and `--duration 15`, and passed their audits. "Fixed" rests on the linked file, 
 | 24 | Bulk reads cause elections | No longer reproduces | `bench bulk-read` and `bench sparse-scan` with `--rate 1000 --warm-up 5` and heaps of 768 MiB had no election and no failure. The audit of 10 million readings was not rerun. |
 | 25 | Growth under load fails check-ins | Open | Not rerun: it needs 18 machines. |
 | 26 | An emptied replica catches up slowly | Open | The reported 213 s were never reproduced. Not rerun: it needs several machines. |
-| 27 | Snapshots are delayed or lost | Open | They [survive replica moves](bugs/snapshot-lost-to-a-replica-move.md), but not a node's stop. Not rerun: 40,000/s needs more cores. |
+| 27 | Snapshots are delayed or lost | Open | They [survive replica moves](bugs/snapshot-lost-to-a-replica-move.md), but not a node's stop: `SnapshotTest.survivesTheStopOfOneNode`. Not rerun: 40,000/s needs more cores. |
 | 28 | A deadlock through an inherited intent | Open | By reading, it still ends with LOCK_TIMEOUT after 500 ms. Not rerun, and no test has the cycle. |
-| 29 | Scans and saturated keys block others | Open | A write outside all scanned pages committed beside 250 open scans of its shard, and got LOCK_TIMEOUT beside 260. The other cases were not rerun. |
+| 29 | Scans and saturated keys block others | Open | A write outside all scanned pages committed beside 250 open scans of its shard, and got LOCK_TIMEOUT beside 260, as `ManyScansTest` shows. The other cases were not rerun. |
 | 30 | The Java client under overload | Speed target | It recovered in 6 s against 2 s. Not rerun. |
-| 31 | A damaged log halts its node | Open | The node could rejoin as an empty one by itself. Not rerun. |
+| 31 | A damaged log halts its node | Open | The node could rejoin as an empty one by itself: `SelfHealingTest.nodeReplacesADamagedLogFromItsPeers`. |
 | 32 | Unexplained single events | Open | Not rerun: no trigger is known. |
 | 33 | An unacknowledged id stays UNDECIDED | Limit | An unsent request looks like a delayed one, so a final answer needs a logged abort. `resolve` is that call. A lookup that aborted would let readers end live transactions. |
 | 34 | Wrong clocks expire ids early | Open | With a retention of 1,000 s, all clocks were 400 s ahead at the first commit. After their correction, an id aged 700 s got EXPIRED. `ExpiryTest` has the case. |
-| 35 | A true resend gets ID_CONFLICT | Open | Reproduced after a column's rename. The reply had the right `outcome`. |
+| 35 | A true resend gets ID_CONFLICT | Open | Reproduced after a column's rename. The reply had the right `outcome`. `UncomparableResendTest.requestWhoseColumnWasRenamedIsADuplicate` has the case. A fix must keep old catalogs for as long as their outcomes. |
 | 36 | A stopped import leaves partial data | Open | [Reads see its batches](../docs/backup.md#import); not rerun. A row of totals and a space after a comma still loaded, as valid CSV. |
 | 37 | Residue of 0.2.0 in MongoDB and the feed | Limit | What that release overwrote or never stored cannot be derived. |
 | 38 | The dashboard misleads | Fixed | [Lookup](bugs/dashboard-lookup-with-whitespace.md), [green](bugs/dashboard-green-beside-a-stuck-lock.md), [red](bugs/dashboard-red-after-an-abandon.md), [waiters](bugs/dashboard-undercounts-waiters.md), [keys](bugs/dashboard-cuts-off-long-keys.md), [statements](bugs/dashboard-makes-untrue-statements.md). |
-| 39 | A client cannot decode a newer code | Open | The released client of 0.2.0 cannot change. By reading, `ReplyWire` and `SchemaProtos` still throw for an unknown code or column type. Not rerun. |
+| 39 | A client cannot decode a newer code | Limit | The released client of 0.2.0 cannot change. Those of 0.3.0 and 0.4.0 know every code and column type that a node sends. A release that adds one must first make `ReplyWire` and `SchemaProtos` tolerate it. |
 | 40 | A wait is counted twice | [Fixed](bugs/wait-for-a-pending-change-counted-twice.md) | |
 | 41 | SNAPSHOT_LOST for an intact snapshot | [Fixed](bugs/queued-snapshot-reads-were-reported-as-lost.md) | |
-| 42 | A feed cursor expires within its retention | Open | A shard keeps 1,024 leaderships, and the error wrongly names `feed_retention`. `FeedEpochsTest` has the limit. Not rerun on real processes. |
+| 42 | A feed cursor expires within its retention | Open | A shard [keeps 1,024 leaderships](bugs/feed-cursor-expires-after-many-leader-changes.md). |
 | 43 | Cut refusals; an import ignores a store's limits | Fixed | [Refusals](bugs/grpc-errors-were-cut-silently.md), [import](bugs/import-ignored-the-limits-of-external-stores.md). |
-| 44 | A restore omits database definitions | Open | A backup could hold them. `restore` lists what it omits. Not rerun. |
-| 45 | Security limits | Open | [Database TLS is fixed](bugs/databases-were-reached-without-verified-tls.md). The non-cryptographic fingerprint and [the other limits](../docs/security.md#limits) remain. Not rerun. |
+| 44 | A restore omits database definitions | Missing feature | A backup holds data and Twofold's schemas, and `restore` lists what it omits. Not rerun. |
+| 45 | Security limits | Missing features | [Database TLS is fixed](bugs/databases-were-reached-without-verified-tls.md). The non-cryptographic fingerprint and [the other limits](../docs/security.md#limits) remain. Not rerun. |
 | 46 | Release and documentation leftovers | [Fixed](bugs/java-example-failed-on-java-17.md) | Also, `bin/test-release` checks the archive's links, the README names its figures' stores, and the help of `--loops` names follower loops. |

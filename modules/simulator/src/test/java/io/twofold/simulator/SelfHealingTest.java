@@ -3,6 +3,7 @@ package io.twofold.simulator;
 import static io.twofold.simulation.CrashMode.POWER_LOSS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterStatus;
@@ -15,8 +16,10 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.raft.log.LogSettings;
+import io.twofold.raft.log.SharedLog;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.CrashMode;
+import io.twofold.simulation.SimulatedDisk;
 import io.twofold.simulation.SimulatedNode;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.topology.NodeConfig;
@@ -32,6 +35,8 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class SelfHealingTest {
   private static final List<Role> ALL_ROLES = List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT);
@@ -121,6 +126,27 @@ class SelfHealingTest {
     getMachine(1).crash(POWER_LOSS);
     world.runFor(1_500);
     assertAllKeysPresent(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node with a damaged log halts until its directory is emptied",
+      withExceptions = MultipleFailuresError.class)
+  void nodeReplacesADamagedLogFromItsPeers() throws IOException {
+    start(3);
+    SimulatedNode machine = getMachine(0);
+    machine.crash(CrashMode.PROCESS_KILL);
+    SimulatedDisk disk = machine.disk();
+    for (String name : disk.list(SharedLog.DIRECTORY)) {
+      disk.flipBit(SharedLog.DIRECTORY + "/" + name, 10);
+    }
+
+    assertAll(
+        () -> {
+          machine.start();
+          world.runFor(3_000);
+          assertThat(machine.isRunning()).isTrue();
+        });
   }
 
   @Test

@@ -17,7 +17,7 @@ public record FeedEpochs(List<Epoch> epochs) implements Message {
   /** Covers the stamps of format 1, whose cursors have the digest 0. */
   static final FeedEpochs INITIAL = new FeedEpochs(List.of(new Epoch(0, Long.MIN_VALUE)));
 
-  private static final int MAX_COUNT = 1_024;
+  static final int MAX_COUNT = 1_024;
 
   static FeedEpochs decode(ByteReader reader) {
     return new FeedEpochs(reader.readList(input -> new Epoch(input.readLong(), input.readLong())));

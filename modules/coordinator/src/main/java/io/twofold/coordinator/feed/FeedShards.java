@@ -268,7 +268,7 @@ public final class FeedShards {
         return "the cursor's feed was disabled, or is another cluster's";
       }
       if (cursor.getReadStamp(shards.get(index)) < state.floor()) {
-        return "transactions after the cursor were older than feed_retention, and are deleted";
+        return state.describeFloor();
       }
     }
     return null;

@@ -37,6 +37,15 @@ public record FeedState(long feedId, long floor, long watermark, FeedEpochs epoc
         : Catalog.NO_FEED;
   }
 
+  /** Returns why a cursor below {@link #floor} has expired. */
+  String describeFloor() {
+    return epochs.epochs().size() == FeedEpochs.MAX_COUNT && floor == epochs.getFloor()
+        ? "the cursor precedes the last "
+            + FeedEpochs.MAX_COUNT
+            + " leaderships of a coordinator shard"
+        : "transactions after the cursor were older than feed_retention, and are deleted";
+  }
+
   @Override
   public void encode(ByteWriter writer) {
     epochs.encode(writer.writeLong(feedId).writeLong(floor).writeLong(watermark));

@@ -20,6 +20,18 @@ final class FeedEpochsTest {
     assertThat(createEpochs(1_100).getFloor()).isLessThanOrEqualTo(RETAINED_STAMP);
   }
 
+  @Test
+  void expiryNamesItsCause() {
+    FeedEpochs epochs = createEpochs(1_100);
+    long floor = epochs.getFloor();
+
+    assertThat(new FeedState(1, floor, 2_000, epochs).describeFloor())
+        .contains("1024 leaderships")
+        .doesNotContain("feed_retention");
+    assertThat(new FeedState(1, floor + 1, 2_000, epochs).describeFloor())
+        .contains("feed_retention");
+  }
+
   private static FeedEpochs createEpochs(int leadershipCount) {
     FeedEpochs epochs = FeedEpochs.INITIAL;
     for (int epochId = 1; epochId <= leadershipCount; epochId++) {

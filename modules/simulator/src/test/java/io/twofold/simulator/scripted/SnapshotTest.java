@@ -4,6 +4,7 @@ import static io.twofold.simulator.scripted.Messages.matchRequests;
 import static io.twofold.simulator.scripted.Messages.matchResponses;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.backup.cut.Cut;
 import io.twofold.backup.cut.DriverRequest;
@@ -33,6 +34,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** What a snapshot shows, and when it ends. */
 final class SnapshotTest extends ScriptedCluster {
@@ -115,6 +118,20 @@ final class SnapshotTest extends ScriptedCluster {
     assertLost(snapshot);
     host.machine().restart(CrashMode.PROCESS_KILL);
     assertLost(snapshot);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only one replica of a shard holds a snapshot's view",
+      withExceptions = MultipleFailuresError.class)
+  void survivesTheStopOfOneNode() {
+    startCluster(StoreKind.ROWS);
+    String snapshot = openSnapshot(0);
+    pauseLeader(first.shard());
+
+    Reply reply = read(snapshot, first.read());
+
+    assertAll(() -> assertThat(reply.error()).isNull());
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
@@ -13,6 +14,8 @@ import io.twofold.model.Status;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A resend of committed work gets the outcome and never INVALID, even if it cannot be compared. */
 final class UncomparableResendTest extends ScriptedCluster {
@@ -39,6 +42,20 @@ final class UncomparableResendTest extends ScriptedCluster {
 
     assertReportsCommit(call(createStep(handle, 1, first.increment())));
     assertThat(call(createStep(handle, 2, first.increment())).status()).isEqualTo(Status.INVALID);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a fingerprint can be computed only with the catalog of the first request",
+      withExceptions = MultipleFailuresError.class)
+  void requestWhoseColumnWasRenamedIsADuplicate() {
+    startCluster(StoreKind.ROWS);
+    assertThat(waitFor(submit(ID, first.increment())).isCommitted()).isTrue();
+    cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total"));
+
+    Reply resend = waitFor(submit(ID, first.increment()));
+
+    assertAll(() -> assertThat(resend.status()).isEqualTo(Status.COMMITTED));
   }
 
   @Test

@@ -1,9 +1,13 @@
 # An export without commits undoes a later delete
 
-Entry: `tools3-2`. Found by a tester of the operator's tools. Open, with no attempt at a fix.
+Entry: `tools3-2`. Found by a tester of the operator's tools.
 
 **Symptom.** An export holds only data from files. A later one adds a commit that deletes a key. Importing the later and then the earlier one restores the key, while the commit stays COMMITTED.
 
-**Cause, by reading.** `ImportRun.isReload` is false without commits, so `CommitCheck` does not run.
+**Cause.** `ImportRun.isReload` was false without commits, so `CommitCheck` did not run.
 
-**Test.** `ImportLockTest.exportWithoutCommitsDoesNotUndoTheDeletesOfALaterOne` is expected to fail.
+**Fix.** Every export with outcomes and without an unseen commit is a reload, and [changes no used store](earlier-export-undoes-an-import-of-files.md).
+
+**Tests.** `ImportLockTest.exportWithoutCommitsDoesNotUndoTheDeletesOfALaterOne`. `exportWithoutCommitsFillsEmptyStoresOfAClusterWithCommits` shows that a first import needs no option.
+
+**Cost.** The import of such an export into existing stores reads the cluster's outcomes.

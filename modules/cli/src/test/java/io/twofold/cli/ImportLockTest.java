@@ -34,6 +34,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -46,8 +48,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** An export's import locks its tables and collections, and checks what they hold. */
 @Timeout(120)
@@ -260,8 +260,7 @@ class ImportLockTest {
     source.commit(
         "fill",
         IntStream.rangeClosed(2, 251).mapToObj(id -> createPut(id)).toArray(Operation[]::new));
-    Path data = exportSource("large");
-    Directories.deleteRecursively(data.resolve("outcomes"));
+    Path data = exportWithoutOutcomes("large");
     createTable(target, "stock", "amount");
     target.commit("obstacle", createPut(251));
     runImport(target, data.resolve("tables/stock.jsonl"), "--table", "stock")
@@ -479,8 +478,7 @@ class ImportLockTest {
   void legacyBatchesThatAnotherImportOverwroteDoNotCountAsWritten() throws IOException {
     importWithLegacyBatchIds(copyWithoutOutcomes(), "--replace");
     source.commit("deposit", ADD);
-    Path second = exportSource("second");
-    Directories.deleteRecursively(second.resolve("outcomes"));
+    Path second = exportWithoutOutcomes("second");
     importWithLegacyBatchIds(second, "--replace");
     source.commit("refund", createPut(1));
     Path third = exportSource("third");
@@ -500,7 +498,7 @@ class ImportLockTest {
     CommandRun run = runImport(source, export, "--replace");
 
     assertThat(readAmount(source)).isEqualTo(Value.of(6));
-    run.assertFailure("deposit", "--run-id");
+    run.assertFailure("id=1", "--run-id");
   }
 
   @Test
@@ -525,7 +523,6 @@ class ImportLockTest {
   }
 
   @Test
-  @ExpectedToFail(value = "tools3-2", withExceptions = MultipleFailuresError.class)
   void exportWithoutCommitsDoesNotUndoTheDeletesOfALaterOne() throws IOException {
     Path earlier;
     try (EmbeddedCluster cluster = startCluster(directory.resolve("loaded"))) {
@@ -546,10 +543,8 @@ class ImportLockTest {
   }
 
   @Test
-  @ExpectedToFail(value = "tools3-3", withExceptions = MultipleFailuresError.class)
   void earlierExportDoesNotUndoAFileImportOfALaterOne() throws IOException {
-    Path file = Files.writeString(directory.resolve("stock.jsonl"), "{\"id\":1,\"amount\":6}");
-    runImport(source, file, "--table=stock", "--replace").assertSuccess();
+    importAmount(source, 6);
     runImport(target, exportSource("later")).assertSuccess();
 
     runImport(target, export, "--replace");
@@ -558,20 +553,160 @@ class ImportLockTest {
   }
 
   @Test
-  @ExpectedToFail(value = "tools3-1", withExceptions = MultipleFailuresError.class)
   void newExportWhoseFilesWereAllImportedIsWrittenOrRefused() throws IOException {
     importWithLegacyBatchIds(copyWithoutOutcomes(), "--replace");
     source.commit("deposit", ADD, new Operation.DocumentPut("trips", "a", "2"));
-    Path second = exportSource("second");
-    Directories.deleteRecursively(second.resolve("outcomes"));
+    Path second = exportWithoutOutcomes("second");
     importWithLegacyBatchIds(second, "--replace");
     source.commit("refund", createPut(1));
-    Path third = exportSource("third");
-    Directories.deleteRecursively(third.resolve("outcomes"));
+    Path third = exportWithoutOutcomes("third");
 
     Value expected = Value.of(runImport(target, third, "--replace").exitStatus() == 0 ? 5 : 6);
 
     assertSoftly(softly -> softly.assertThat(readAmount(target)).isEqualTo(expected));
+  }
+
+  @Test
+  void newExportWhoseFilesWereImportedInReverseOrderIsRefused() throws IOException {
+    importWithLegacyBatchIds(copyWithoutOutcomes(), "--replace");
+    source.commit("deposit", ADD, new Operation.DocumentPut("trips", "a", "2"));
+    importWithLegacyBatchIds(exportWithoutOutcomes("second"), "--replace");
+    source.commit("revert", PUT_DOCUMENT);
+
+    runImport(target, exportWithoutOutcomes("third"), "--replace").assertFailure("--run-id");
+  }
+
+  @Test
+  void rerunOfALegacyImportSucceedsAfterAFileImport() throws IOException {
+    Path data = copyWithoutOutcomes();
+    importWithLegacyBatchIds(data, "--replace");
+    importAmount(target, 6);
+
+    runImport(target, data, "--replace").assertSuccess();
+
+    assertThat(readAmount(target)).isEqualTo(Value.of(6));
+  }
+
+  @Test
+  void earlierExportDoesNotUndoAFileImportOfItsOwnCluster() throws IOException {
+    importAmount(source, 6);
+
+    runImport(source, export, "--replace").assertFailure("id=1", "--run-id");
+
+    assertThat(readAmount(source)).isEqualTo(Value.of(6));
+    runImport(source, export, "--replace", "--run-id=reset").assertSuccess();
+    assertThat(readAmount(source)).isEqualTo(Value.of(5));
+  }
+
+  @Test
+  void earlierExportDoesNotUndoAFileImportOfALegacyImport() throws IOException {
+    Path earlier = exportInFormat3(source, directory.resolve("earlier"));
+    importAmount(source, 6);
+    importWithLegacyBatchIds(exportInFormat3(source, directory.resolve("later")), "--replace");
+
+    runImport(target, earlier, "--replace").assertFailure("--run-id");
+
+    assertThat(readAmount(target)).isEqualTo(Value.of(6));
+  }
+
+  @Test
+  void runIdOfTheLatestImportIsNotNew() throws IOException {
+    importAmount(source, 6);
+    runImport(target, exportSource("later"), "--run-id=migration").assertSuccess();
+
+    runImport(target, export, "--replace", "--run-id=migration").assertFailure("--run-id");
+
+    assertThat(readAmount(target)).isEqualTo(Value.of(6));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reloadDoesNotUndoACommitBelowTheWatermarkOfTheExport(boolean isPending) throws IOException {
+    long idTimeMs = System.currentTimeMillis() - Duration.ofDays(2).toMillis();
+    if (isPending) {
+      runImport(target, copyWithRepeatedDocument()).assertFailure("trips.jsonl, line 2");
+      importEmptiedCopy();
+    } else {
+      runImport(target, export).assertSuccess();
+    }
+    target.commit("own@" + idTimeMs, ADD);
+    try (TwofoldClient client = TwofoldClient.connect(List.of(source.getGrpcAddress()))) {
+      sendBatch(client, new OutcomeBatch(null, idTimeMs + 1, List.of()));
+    }
+
+    runImport(target, exportSource("unchanged"), "--replace").assertFailure("--run-id");
+
+    assertThat(readAmount(target)).isEqualTo(Value.of(6));
+  }
+
+  @Test
+  void exportWithoutCommitsFillsEmptyStoresOfAClusterWithCommits() throws IOException {
+    createStores();
+    changeSchema(target, new SchemaChange.CreateCollection("other"));
+    target.commit("own", new Operation.DocumentPut("other", "a", "1"));
+    try (EmbeddedCluster cluster = startCluster(directory.resolve("loaded"))) {
+      runImport(cluster, copyWithoutOutcomes()).assertSuccess();
+
+      runImport(target, exportCluster(cluster, directory.resolve("second"))).assertSuccess();
+    }
+    assertThat(readAmount(target)).isEqualTo(Value.of(5));
+  }
+
+  @Test
+  void reloadOfEqualRecordsNeedsNoRunId() {
+    List<Column> columns = new ArrayList<>(List.of(Column.of("id", ColumnType.INT64)));
+    Map<String, Value> values = new HashMap<>();
+    Map.of(
+            ColumnType.TIMESTAMP, Value.of("2026-01-02T03:04:05.678Z"),
+            ColumnType.DATE, Value.of("2026-01-02"),
+            ColumnType.UUID, Value.of("123e4567-e89b-12d3-a456-426614174000"),
+            ColumnType.BYTES, Value.of(new byte[] {1, -1}),
+            ColumnType.FLOAT64, Value.of(2.0),
+            ColumnType.STRING, Value.of("\"é\n"))
+        .forEach(
+            (type, value) -> {
+              columns.add(Column.of("c" + type.ordinal(), type).withNullable());
+              values.put("c" + type.ordinal(), value);
+            });
+    changeSchema(
+        source,
+        new SchemaChange.CreateTable(new TableSchema("typed", List.of("id"), List.of(), columns)));
+    source.commit(
+        "typed",
+        new Operation.RowPut("typed", KEY, values),
+        new Operation.RowPut("typed", Map.of("id", Value.of(2)), Map.of()),
+        new Operation.DocumentPut("trips", "b", "{ \"a\": [1.50, \"\\u00e9\"] }"));
+    runImport(target, exportSource("second")).assertSuccess();
+    changeSchema(
+        target,
+        new SchemaChange.AddColumn("stock", Column.of("added", ColumnType.INT64).withNullable()));
+    changeSchema(target, new SchemaChange.CreateCollection("other"));
+    target.commit("own", new Operation.DocumentPut("other", "a", "1"));
+
+    runImport(target, exportSource("unchanged"), "--replace").assertSuccess();
+  }
+
+  private void importAmount(EmbeddedCluster cluster, int amount) throws IOException {
+    Path file =
+        Files.writeString(directory.resolve("stock.jsonl"), "{\"id\":1,\"amount\":" + amount + "}");
+    runImport(cluster, file, "--table=stock", "--replace").assertSuccess();
+  }
+
+  private Path exportWithoutOutcomes(String name) throws IOException {
+    Path data = exportSource(name);
+    Directories.deleteRecursively(data.resolve("outcomes"));
+    return data;
+  }
+
+  /** Without {@code --replace}, its import stops after the table and before the collection. */
+  private Path copyWithRepeatedDocument() throws IOException {
+    Path copy = directory.resolve("repeated");
+    Directories.copyRecursively(export, copy);
+    Path documents = copy.resolve("collections/trips.jsonl");
+    Files.writeString(documents, Files.readString(documents).repeat(2));
+    Path counts = copy.resolve("outcomes/line-counts.txt");
+    Files.writeString(counts, Files.readString(counts).replace("1 collections", "2 collections"));
+    return copy;
   }
 
   /** Exports a cluster that has only {@code stock}, and no key or commit of {@link #source}. */

@@ -9,9 +9,13 @@ import io.twofold.coordinator.OutcomeImport;
 import io.twofold.model.Catalog;
 import io.twofold.model.Value;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -26,13 +30,15 @@ final class CommitCheck {
   /** The ids of the imported catalogs that have none of the stores that the run can change. */
   private final Set<Long> unrelatedCatalogIds = new HashSet<>();
 
-  private final Set<String> ownBatchIdPrefixes = new HashSet<>();
+  /** The commit times of each file's batches by their id prefix, in the order of the import. */
+  private final Map<String, LongSummaryStatistics> ownBatchTimesMs = new LinkedHashMap<>();
+
+  private final List<Long> otherBatchTimesMs = new ArrayList<>();
   private long[] exportedIdHashes = {};
   private long exportWatermarkMs;
   private @Nullable String missingImportedId;
   private @Nullable String missingClientId;
   private long firstOwnBatchTimeMs = Long.MAX_VALUE;
-  private long lastOtherBatchTimeMs = Long.MIN_VALUE;
   private long lastClientCommitTimeMs = Long.MIN_VALUE;
 
   private CommitCheck() {}
@@ -48,7 +54,7 @@ final class CommitCheck {
     CommitCheck check = new CommitCheck();
     export.findOutcomes().ifPresent(check::readExportedIds);
     for (FileImport fileImport : imports) {
-      check.ownBatchIdPrefixes.add(fileImport.computeBatchIdPrefix());
+      check.ownBatchTimesMs.put(fileImport.computeBatchIdPrefix(), new LongSummaryStatistics());
     }
     for (Catalog imported : catalog.importedCatalogs()) {
       if (targets.stream().noneMatch(target -> target.isListedIn(imported))) {
@@ -80,16 +86,19 @@ final class CommitCheck {
     long timeMs = outcome.commitTimeMs();
     Outcome.Origin origin = outcome.origin();
     if (FileImport.isBatchId(id)) {
-      if (ownBatchIdPrefixes.contains(id.substring(0, id.lastIndexOf('/') + 1))) {
+      LongSummaryStatistics times = ownBatchTimesMs.get(id.substring(0, id.lastIndexOf('/') + 1));
+      if (times != null) {
+        times.accept(timeMs);
         firstOwnBatchTimeMs = Math.min(firstOwnBatchTimeMs, timeMs);
       } else {
-        lastOtherBatchTimeMs = Math.max(lastOtherBatchTimeMs, timeMs);
+        otherBatchTimesMs.add(timeMs);
       }
-    } else if (!isExported(id, false) && !OutcomeImport.isExpired(id, exportWatermarkMs)) {
+    } else if (!isExported(id, false)) {
       if (origin == null) {
         missingClientId = id;
         lastClientCommitTimeMs = Math.max(lastClientCommitTimeMs, timeMs);
-      } else if (!unrelatedCatalogIds.contains(origin.catalogId())
+      } else if (!OutcomeImport.isExpired(id, exportWatermarkMs)
+          && !unrelatedCatalogIds.contains(origin.catalogId())
           && !(origin.isPending() && isExported(id, true))) {
         // A pending id counts, since its import may be about to commit it.
         missingImportedId = id;
@@ -130,10 +139,32 @@ final class CommitCheck {
    * {@code overwriteKeys}, they could undo half of a client's commit.
    */
   void requireCurrentBatches(boolean overwriteKeys) {
-    if (lastOtherBatchTimeMs >= firstOwnBatchTimeMs
+    if (hasOtherBatchUntil(Long.MAX_VALUE)
         || (overwriteKeys && lastClientCommitTimeMs >= firstOwnBatchTimeMs)) {
       throw ExportImport.createReloadError(
           "an earlier run wrote records of this export, but other writes have followed it");
     }
+  }
+
+  /**
+   * Throws unless the batches that an earlier release wrote are current, or are those of one run:
+   * in the order of the files, and with no other batch in between.
+   */
+  void requireBatchesOfOneRun() {
+    long lastTimeMs = Long.MIN_VALUE;
+    boolean isInOrder = true;
+    for (LongSummaryStatistics times : ownBatchTimesMs.values()) {
+      isInOrder &= times.getMin() >= lastTimeMs;
+      lastTimeMs = Math.max(lastTimeMs, times.getMax());
+    }
+    if (!isInOrder || hasOtherBatchUntil(lastTimeMs)) {
+      requireCurrentBatches(false);
+    }
+  }
+
+  /** Returns whether another import committed between the first own batch and {@code endTimeMs}. */
+  private boolean hasOtherBatchUntil(long endTimeMs) {
+    return otherBatchTimesMs.stream()
+        .anyMatch(timeMs -> timeMs >= firstOwnBatchTimeMs && timeMs <= endTimeMs);
   }
 }

@@ -30,7 +30,8 @@ import java.util.Set;
  * that follows its checks, and a stopped run resumes on stores that nothing else has changed.
  *
  * <p>A run begins at most once in a store ({@link SupersededRuns}), and only if its export has the
- * commits that it could undo ({@link #checkCommits}).
+ * imported commits that it could undo. An export without a new commit may be older than any write,
+ * so it changes used stores only under a new {@code --run-id} ({@link #checkReload}).
  */
 record ExportImport(
     TwofoldClient client, OutcomeLookup lookup, ExportDirectory export, Options options) {
@@ -90,6 +91,10 @@ record ExportImport(
     }
     long importedCount = 0;
     if (hasAllRecords && !run.hasNewCommits()) {
+      if (run.digest().isLegacy()) {
+        CommitCheck.scanCluster(client, catalog, export, legacyImports.imports(), List.of())
+            .requireBatchesOfOneRun();
+      }
       repeatFinishedRun(catalog, plans.keySet());
     } else {
       importedCount = importStores(run, catalog, plans);
@@ -100,13 +105,16 @@ record ExportImport(
 
   private RunDigest computeRunDigest(boolean replaces) throws IOException {
     String dataDigest = export.computeDataDigest();
-    long optionsHash = Hashing.xxh3_64().hashCharsToLong(replaces + options.runId());
     Optional<OutcomeFiles> outcomes = export.findOutcomes();
     return new RunDigest(
         dataDigest,
-        Long.toHexString(optionsHash),
+        computeOptionsDigest(replaces),
         outcomes.isPresent() ? export.computeOutcomesDigest(outcomes.get(), dataDigest) : "",
         false);
+  }
+
+  private String computeOptionsDigest(boolean replaces) {
+    return Long.toHexString(Hashing.xxh3_64().hashCharsToLong(replaces + options.runId()));
   }
 
   private Set<Status> fetchCommitStatuses() {
@@ -165,7 +173,7 @@ record ExportImport(
     List<StorePlan> existingPlans =
         plans.stream().filter(plan -> plan.data().target().isListedIn(catalog)).toList();
     boolean overwritesKeys = false;
-    List<ImportTarget> changedTargets = new ArrayList<>();
+    List<StorePlan> changedPlans = new ArrayList<>();
     for (StorePlan plan : existingPlans) {
       if (plan.progress() != Progress.NEW) {
         checkBegunRun(run, plan.getState(catalog), plan);
@@ -175,14 +183,20 @@ record ExportImport(
       overwritesKeys |= hasSharedKeys;
       // A reload can also undo a delete.
       if (hasSharedKeys || (run.isReload() && hasUnwrittenRecords(run, plan.fileImport()))) {
-        changedTargets.add(plan.data().target());
+        changedPlans.add(plan);
       }
     }
-    if (!changedTargets.isEmpty() || run.digest().isLegacy()) {
+    if (!changedPlans.isEmpty() || run.digest().isLegacy()) {
       List<FileImport> imports = plans.stream().map(StorePlan::fileImport).toList();
-      CommitCheck check = CommitCheck.scanCluster(client, catalog, export, imports, changedTargets);
-      if (!changedTargets.isEmpty()) {
-        checkCommits(run, check, hasNewRunId(catalog, existingPlans));
+      List<ImportTarget> targets = changedPlans.stream().map(plan -> plan.data().target()).toList();
+      CommitCheck check = CommitCheck.scanCluster(client, catalog, export, imports, targets);
+      if (!changedPlans.isEmpty()) {
+        checkImportedCommits(check);
+        if (run.isReload() && (run.digest().isLegacy() || !hasNewRunId(catalog, existingPlans))) {
+          boolean hasEarlierRun =
+              changedPlans.stream().anyMatch(plan -> !plan.getState(catalog).runDigest().isEmpty());
+          checkReload(run, check, changedPlans, overwritesKeys || hasEarlierRun);
+        }
       }
       if (run.digest().isLegacy()) {
         check.requireCurrentBatches(overwritesKeys);
@@ -205,21 +219,35 @@ record ExportImport(
 
   /**
    * An export must have every imported commit, unless the operator declares the others independent
-   * and an unseen commit proves that they are not from a later export. A reload must also have the
-   * commits of this cluster's clients, unless a new {@code --run-id} asks to overwrite them.
+   * and an unseen commit proves that they are not from a later export.
    */
-  private void checkCommits(ImportRun run, CommitCheck check, boolean hasNewRunId) {
+  private void checkImportedCommits(CommitCheck check) {
     // Another import may have reserved the unseen commits before this one took the lock.
     if (check.lacksImportedCommit()
         && !(options.keepsExtraKeys() && fetchCommitStatuses().contains(Status.UNDECIDED))) {
       check.requireImportedCommits();
     }
-    if (run.isReload() && !run.digest().isLegacy() && !hasNewRunId) {
+  }
+
+  /**
+   * Compares the records of used stores, since the import of a file and an expired commit leave no
+   * id to compare. A run that completes pending commits or fills unused stores has to change
+   * records, so it must have the commits of the cluster's clients instead.
+   */
+  private void checkReload(
+      ImportRun run, CommitCheck check, List<StorePlan> changedPlans, boolean areStoresUsed) {
+    if (areStoresUsed && !run.hasNewCommits()) {
+      try (Snapshot snapshot = client.openSnapshot()) {
+        for (StorePlan plan : changedPlans) {
+          EqualRecordCheck.requireEqualRecords(snapshot, plan.data().file(), plan.data().target());
+        }
+      }
+    } else if (!run.digest().isLegacy() && !run.commitStatuses().isEmpty()) {
       check.requireClientCommits();
     }
   }
 
-  /** An id is not new if the export has run with it and the other value of {@code --replace}. */
+  /** An id is not new if this export or a store's latest one has run with it. */
   private boolean hasNewRunId(Catalog catalog, List<StorePlan> plans) throws IOException {
     if (options.runId().isEmpty()) {
       return false;
@@ -228,9 +256,13 @@ record ExportImport(
     SupersededRuns runs = new SupersededRuns(client, lookup);
     return plans.stream()
         .allMatch(
-            plan ->
-                runs.getProgress(other, plan.data().target(), plan.getState(catalog))
-                    == Progress.NEW);
+            plan -> {
+              StoreImport state = plan.getState(catalog);
+              String latestOptions = RunDigest.parseText(state.runDigest()).options();
+              return !latestOptions.equals(computeOptionsDigest(true))
+                  && !latestOptions.equals(computeOptionsDigest(false))
+                  && runs.getProgress(other, plan.data().target(), state) == Progress.NEW;
+            });
   }
 
   /** The run skips records, so they must not have been replaced by those of another export. */

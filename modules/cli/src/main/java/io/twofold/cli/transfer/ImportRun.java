@@ -24,8 +24,8 @@ record ImportRun(RunDigest digest, Set<Status> commitStatuses) {
     return !Collections.disjoint(commitStatuses, Set.of(Status.COMMITTED, Status.EXPIRED));
   }
 
-  /** Returns whether the export has commits, and the cluster has seen all of them. */
+  /** Returns whether the export has outcomes, but no commit that shows it to be a later one. */
   boolean isReload() {
-    return !commitStatuses.isEmpty() && !hasUnseenCommits();
+    return !digest.outcomes().isEmpty() && !hasUnseenCommits();
   }
 }

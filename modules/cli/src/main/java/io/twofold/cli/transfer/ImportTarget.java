@@ -2,6 +2,7 @@ package io.twofold.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.twofold.client.Snapshot;
 import io.twofold.document.participant.DocumentBinder;
@@ -49,6 +50,12 @@ sealed interface ImportTarget {
 
   /** Returns the stored keys, as {@link #formatKey} writes them. */
   Stream<String> streamKeys(Snapshot snapshot);
+
+  /** Returns the record that an operation writes, as text that is equal only for equal records. */
+  String formatRecord(Operation operation);
+
+  /** Returns the stored records, as {@link #formatRecord} writes them. */
+  Stream<String> streamRecords(Snapshot snapshot);
 
   /** Returns the catalog id, which differs once the target is dropped and created again. */
   int getId();
@@ -106,18 +113,41 @@ sealed interface ImportTarget {
 
     @Override
     public String formatKey(Operation operation) {
-      return formatRowKey(((Operation.RowOperation) operation).key(), Column::convert);
+      return formatColumns(keyNames, ((Operation.RowOperation) operation).key(), Column::convert);
     }
 
     @Override
     public Stream<String> streamKeys(Snapshot snapshot) {
-      String name = table.schema().name();
-      return snapshot.streamRows(name).map(row -> formatRowKey(row, Table::convertStoredValue));
+      return streamColumns(snapshot, keyNames);
     }
 
-    private String formatRowKey(
-        Map<String, Value> row, BiFunction<Column, Value, Value> converter) {
-      return keyNames.stream()
+    @Override
+    public String formatRecord(Operation operation) {
+      Map<String, Value> row = new HashMap<>(((Operation.RowOperation) operation).key());
+      row.putAll(
+          operation instanceof Operation.RowPut put
+              ? put.values()
+              : ((Operation.RowInsert) operation).values());
+      columns.forEach(
+          (name, column) ->
+              row.putIfAbsent(name, requireNonNullElse(column.defaultValue(), Value.NULL)));
+      return formatColumns(columns.keySet(), row, Column::convert);
+    }
+
+    @Override
+    public Stream<String> streamRecords(Snapshot snapshot) {
+      return streamColumns(snapshot, columns.keySet());
+    }
+
+    private Stream<String> streamColumns(Snapshot snapshot, Set<String> names) {
+      return snapshot
+          .streamRows(table.schema().name())
+          .map(row -> formatColumns(names, row, Table::convertStoredValue));
+    }
+
+    private String formatColumns(
+        Set<String> names, Map<String, Value> row, BiFunction<Column, Value, Value> converter) {
+      return names.stream()
           .sorted()
           .map(
               name ->
@@ -254,6 +284,18 @@ sealed interface ImportTarget {
     }
 
     @Override
+    public String formatRecord(Operation operation) {
+      return formatKey(operation) + getJson(operation);
+    }
+
+    @Override
+    public Stream<String> streamRecords(Snapshot snapshot) {
+      return snapshot
+          .streamDocuments(name, "")
+          .map(document -> formatValue(Value.of(document.key())) + document.json());
+    }
+
+    @Override
     public Operation parseRecord(JsonInput json) {
       JsonFields fields = json.asObject().allowOnly("key", "value");
       String key = fields.getString("key");
@@ -272,10 +314,13 @@ sealed interface ImportTarget {
     @Override
     public void validateOperation(Operation operation) {
       new DocumentBinder(ONE_SHARD_EACH).bind((Operation.DocumentOperation) operation, catalog);
-      limits.checkDocument(
-          operation instanceof Operation.DocumentPut put
-              ? put.json()
-              : ((Operation.DocumentInsert) operation).json());
+      limits.checkDocument(getJson(operation));
+    }
+
+    private static String getJson(Operation operation) {
+      return operation instanceof Operation.DocumentPut put
+          ? put.json()
+          : ((Operation.DocumentInsert) operation).json();
     }
   }
 }

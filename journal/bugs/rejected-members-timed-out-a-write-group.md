@@ -10,7 +10,7 @@ the queue multiplied the hold time of a few interactive clients by the number of
 **Fix.** The queue estimates committing and interactive waiters separately (`WaitEstimator`).
 A participant continues a group's commands after a rejection, prepares nothing, and reports all rejected members. The others run again together and the
 rejected ones alone, all at the group's position in the queues. The list is only a hint, since each outcome still comes from a later attempt.
-TOO_LARGE and MongoDB's validation still reveal one member for each attempt.
+TOO_LARGE and MongoDB's validation still reveal one member for each attempt. Large documents had [a further cause](rejected-edits-reloaded-a-large-document.md).
 
 **What failed.** A mean over 64 holds instead of 8 still refused 16 of 1,000. Splitting a slow group after a rejection committed all valid writes, but was undone
 (`recheck2-locks-2`, found by the tester of that fix): each part needed a replicated commit, which kept the queue slow, so after one stall of 1 s a document

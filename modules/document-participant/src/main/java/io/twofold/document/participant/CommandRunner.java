@@ -226,9 +226,10 @@ final class CommandRunner {
   }
 
   private void rejectEdit(DocumentBranch branch, DocumentHold hold, EditException cause) {
-    // The edit may have changed the body in part, and a write group continues with the draft.
-    branch.unloadBodies();
-    branch.addExaminedBytes(hold.getDraft().getSize());
+    branch.addPathCost(hold.getDraft());
+    if (!branch.isGroup() && cause.getCode() != ErrorCode.TOO_LARGE) {
+      participant.bodyCache().offerBody(hold);
+    }
     reject(branch, cause.getCode(), hold.key, "cannot be changed: " + cause.getMessage());
   }
 

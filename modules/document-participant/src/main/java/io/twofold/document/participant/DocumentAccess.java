@@ -159,25 +159,29 @@ final class DocumentAccess {
     if (branch.loadedBytes > participant.loop().getLimit(MAX_LOADED_BYTES)) {
       branch.unloadBodies();
     }
-    reread(
-        hold,
-        document -> {
-          int size = document.outline().size();
-          if (!branch.reserveData(size)) {
-            return;
-          }
-          branch.loadedBytes += size;
-          List<String> paths = participant.worker().isInline(size) ? List.of() : listPaths(hold);
-          long byteCount = (long) size + hold.getDraft().getPatch().size();
-          compute(
-              branch, byteCount, () -> replayEdits(hold, document, paths, retry), Runnable::run);
-        });
+    JsonTree cachedBody = participant.bodyCache().takeBody(hold);
+    if (cachedBody != null) {
+      installBody(hold, cachedBody, retry);
+    } else {
+      reread(hold, document -> installBody(hold, new JsonTree(document.value()), retry));
+    }
+  }
+
+  private void installBody(DocumentHold hold, JsonTree body, Runnable retry) {
+    DocumentBranch branch = hold.branch;
+    int size = body.getSize();
+    if (!branch.reserveData(size)) {
+      return;
+    }
+    branch.loadedBytes += size;
+    List<String> paths = participant.worker().isInline(size) ? List.of() : listPaths(hold);
+    long byteCount = (long) size + hold.getDraft().getPatch().size();
+    compute(branch, byteCount, () -> replayEdits(hold, body, paths, retry), Runnable::run);
   }
 
   /** May run on a worker, and returns how the loop continues. */
   private Runnable replayEdits(
-      DocumentHold hold, Document document, List<String> paths, Runnable retry) {
-    JsonTree body = new JsonTree(document.value());
+      DocumentHold hold, JsonTree body, List<String> paths, Runnable retry) {
     try {
       hold.getDraft().loadBody(body);
     } catch (EditException _) {

@@ -33,6 +33,7 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
   private final DocumentStore store;
   private final BodyWorker worker;
   private final IntentProtocol intents;
+  private final BodyCache bodyCache;
   private final DocumentAccess access = new DocumentAccess(this);
   private final CommandRunner commands = new CommandRunner(this, access);
   private final CollectionDirectory collections;
@@ -54,6 +55,7 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
     this.store = store;
     this.worker = worker;
     this.intents = new IntentProtocol(this, store, worker);
+    this.bodyCache = new BodyCache(loop, context.budgets().participants());
     this.collections = new CollectionDirectory(context.catalog());
     this.inheritedIntentCounter = context.meters().counter("twofold.document.inherited.intents");
     this.conflictCounter = context.meters().counter("twofold.document.version.conflicts");
@@ -81,8 +83,9 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
     return participant;
   }
 
-  /** Removes the participant's gauges. */
+  /** Frees the participant's gauges and memory. */
   public void close() {
+    bodyCache.close();
     server.close();
   }
 
@@ -212,6 +215,10 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
 
   BodyWorker worker() {
     return worker;
+  }
+
+  BodyCache bodyCache() {
+    return bodyCache;
   }
 
   DocumentAccess access() {

@@ -40,6 +40,7 @@ class MemoryDocumentStore implements DocumentStore {
   boolean dropsNextReply;
 
   int writeCount;
+  int bodyReadCount;
   String outage;
   private int invalidationCount;
 
@@ -91,6 +92,7 @@ class MemoryDocumentStore implements DocumentStore {
     Stored stored =
         (consistency == Consistency.LINEARIZABLE ? documents : staleDocuments)
             .getOrDefault(key, NEVER_WRITTEN);
+    bodyReadCount += projection == null ? 0 : 1;
     byte[] value = projection == null ? null : new JsonTree(stored.body).read(projection);
     callback.accept(
         new Document(stored.version, stored.attachment, Outline.ofText(stored.body), value));

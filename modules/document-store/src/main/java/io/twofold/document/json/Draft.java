@@ -98,15 +98,26 @@ public final class Draft {
     size = body.getSize();
   }
 
+  /**
+   * Unloads and returns the original version's body, or returns null if it is unloaded or edited.
+   */
+  public @Nullable JsonTree takeUneditedBody() {
+    if (hasEdits() || !dependsOnOriginal) {
+      return null;
+    }
+    JsonTree body = tree;
+    unloadBody();
+    return body;
+  }
+
   /** Releases the body, which {@link #loadBody} can supply again. */
   public void unloadBody() {
     tree = null;
   }
 
   /**
-   * Applies the edit at a cursor and copies it, or throws {@link EditException}, after which the
-   * draft must be discarded. Unless the code is TOO_LARGE, {@link #unloadBody} also undoes the
-   * edit.
+   * Applies the edit at a cursor and copies it, or throws {@link EditException}. After TOO_LARGE
+   * the draft must be discarded, and after any other code it is unchanged.
    *
    * @param prefix if the edit becomes the only one, the patch's array is exactly this and the edit
    * @return false, with nothing changed, if the edit needs {@link #loadBody} first
@@ -170,8 +181,11 @@ public final class Draft {
       arrays = Outline.moveAppendedFirst(requireNonNull(arrays), edit.getPath(), edit.paths);
     } else if (hasBody()) {
       Edit decoded = edit.decodeEdit();
-      getTree().apply(decoded);
-      getTree().compactNodes();
+      try {
+        getTree().apply(decoded);
+      } finally {
+        getTree().compactNodes();
+      }
       size = getTree().getSize();
       arrays = arrays == null ? null : Outline.recordEdit(arrays, decoded, edit.paths);
     } else {

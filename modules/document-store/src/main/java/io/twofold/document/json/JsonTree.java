@@ -115,7 +115,10 @@ public final class JsonTree {
     }
   }
 
-  /** Applies an edit, or throws {@link EditException}, after which the tree must be discarded. */
+  /**
+   * Applies an edit, or throws {@link EditException} and leaves the text unchanged: only a node
+   * that existed before can be of the wrong type.
+   */
   public void apply(Edit edit) {
     nodeBytes += ENTRY_BYTES;
     if (!(edit instanceof Edit.Append)) {

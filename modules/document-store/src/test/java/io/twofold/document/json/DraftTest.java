@@ -2,10 +2,13 @@ package io.twofold.document.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.runtime.ByteWriter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DraftTest {
   private static final byte[] ORIGINAL = "{\"a\":[1]}".getBytes(UTF_8);
@@ -48,6 +51,25 @@ class DraftTest {
     draft.tryApply(append("2"));
     draft.unloadBody();
     assertThat(draft.read("/a")).asString(UTF_8).isEqualTo("[2]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/a/0/x", "/a/0/x/y", "/a/x", "/a/x/y", "/a/2", "/a/2/x"})
+  void editThatDoesNotFitChangesNothing(String path) {
+    byte[] value = "7".getBytes(UTF_8);
+    draft.loadBody(new JsonTree(ORIGINAL));
+    draft.tryApply(append("2"));
+
+    for (Edit edit : List.of(new Edit.Append(path, value), new Edit.Assign(path, value))) {
+      assertThatThrownBy(() -> draft.tryApply(edit)).isInstanceOf(EditException.class);
+    }
+
+    draft.tryApply(append("3"));
+    assertThat(draft.read(""))
+        .asString(UTF_8)
+        .isEqualTo("{\"a\":[1,2,3]}")
+        .hasSize(draft.getSize());
+    assertThat(draft.getPatch().editCount()).isEqualTo(2);
   }
 
   private static Edit append(String json) {

@@ -33,7 +33,7 @@ and `--duration 15`, and passed their audits. "Fixed" rests on the linked file, 
 | 25 | Growth under load fails check-ins | Open | Not rerun: it needs 18 machines. |
 | 26 | An emptied replica catches up slowly | Open | The reported 213 s were never reproduced. Not rerun: it needs several machines. |
 | 27 | Snapshots are delayed or lost | Open | They [survive replica moves](bugs/snapshot-lost-to-a-replica-move.md), but not a node's stop: `SnapshotTest.survivesTheStopOfOneNode`. Not rerun: 40,000/s needs more cores. |
-| 28 | A deadlock through an inherited intent | Open | By reading, it still ends with LOCK_TIMEOUT after 500 ms. Not rerun, and no test has the cycle. |
+| 28 | A deadlock through an inherited intent | Open | It still ends with LOCK_TIMEOUT after 500 ms, as `InheritedIntentDeadlockTest` shows in a test that is expected to fail. No fix was tried: such waits bypass the lock table, which paces the reports to the detector. |
 | 29 | Scans and saturated keys block others | Open | A write outside all scanned pages committed beside 250 open scans of its shard, and got LOCK_TIMEOUT beside 260, as `ManyScansTest` shows. The other cases were not rerun. |
 | 30 | The Java client under overload | Speed target | It recovered in 6 s against 2 s. Not rerun. |
 | 31 | A damaged log halts its node | Open | The node could rejoin as an empty one by itself: `SelfHealingTest.nodeReplacesADamagedLogFromItsPeers`. |

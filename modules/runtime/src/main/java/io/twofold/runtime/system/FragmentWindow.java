@@ -42,7 +42,8 @@ final class FragmentWindow {
   /** A predicted limit is sent at once, so it must drain within this time. */
   private static final long MAX_BURST_DELAY_NS = MILLISECONDS.toNanos(40);
 
-  private static final int INITIAL_BURST_LIMIT_BYTES = 1 << 20;
+  /** A token bucket passes a burst at line rate, so only a sustained rate justifies more. */
+  private static final int INITIAL_BURST_LIMIT_BYTES = 64 << 10;
 
   /** Each delayed byte lowers {@link #burstLimitBytes} by this many. */
   private static final int BURST_LIMIT_DECAY_FACTOR = 4;

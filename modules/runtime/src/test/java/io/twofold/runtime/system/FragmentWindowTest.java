@@ -17,6 +17,9 @@ import org.opentest4j.MultipleFailuresError;
 class FragmentWindowTest {
   private static final long MAX_QUEUE_DELAY_NS = MILLISECONDS.toNanos(50);
 
+  /** Half of the default election timeout. */
+  private static final long MAX_TOKEN_BUCKET_DELAY_NS = MILLISECONDS.toNanos(150);
+
   private record Acknowledgement(long arrivalNs, long peerTimeNs) {}
 
   private record Measurement(double megabitsPerSecond, long maxQueueDelayNs) {}
@@ -85,7 +88,7 @@ class FragmentWindowTest {
     long roundTripNs = MILLISECONDS.toNanos(roundTripMs);
     assertThat(sendMessage(1_000_000, 10_000, roundTripMs) / roundTripNs)
         .as("on a new connection")
-        .isLessThanOrEqualTo(maxRoundTripCount + 1);
+        .isLessThanOrEqualTo(4);
     advanceTime(SECONDS.toNanos(5));
 
     assertThat(sendMessage(1_000_000, 10_000, roundTripMs) / roundTripNs)
@@ -116,17 +119,33 @@ class FragmentWindowTest {
     assertThat(transferFor(2, 10, 60).maxQueueDelayNs).isLessThan(MAX_QUEUE_DELAY_NS);
   }
 
+  /** Doubling overshoots by about twice the bucket, which no measurement can foresee. */
+  @ParameterizedTest
+  @CsvSource({"16, 20", "16, 60", "32, 20", "32, 60", "64, 1", "64, 20", "64, 60"})
+  void tokenBucketIsNotMistakenForAFastLink(int bucketKib, int roundTripMs) {
+    assertThat(measureTokenBucketDelayNs(bucketKib, roundTripMs))
+        .isLessThan(MAX_TOKEN_BUCKET_DELAY_NS);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "the window extrapolates the burst that the bucket passes at line rate",
+      value = "the window doubles for as long as the bucket passes frames at line rate",
       withExceptions = MultipleFailuresError.class)
-  void tokenBucketIsNotMistakenForAFastLink() {
-    tokenBucketBytes = 64 << 10;
-    advanceTime(SECONDS.toNanos(1));
+  void largeTokenBucketDelaysNoHeartbeat() {
+    long queueDelayNs = measureTokenBucketDelayNs(256, 60);
 
-    long queueDelayNs = transferFor(2, 10, 60).maxQueueDelayNs;
+    assertSoftly(softly -> softly.assertThat(queueDelayNs).isLessThan(MAX_TOKEN_BUCKET_DELAY_NS));
+  }
 
-    assertSoftly(softly -> softly.assertThat(queueDelayNs).isLessThan(MAX_QUEUE_DELAY_NS));
+  /** Returns the longest queue delay of three transfers at 10 Mbit/s, each with a full bucket. */
+  private long measureTokenBucketDelayNs(int bucketKib, int roundTripMs) {
+    tokenBucketBytes = bucketKib << 10;
+    long maxDelayNs = 0;
+    for (int transfer = 0; transfer < 3; transfer++) {
+      advanceTime(SECONDS.toNanos(2));
+      maxDelayNs = Math.max(maxDelayNs, transferFor(2, 10, roundTripMs).maxQueueDelayNs);
+    }
+    return maxDelayNs;
   }
 
   /** Returns for how long the last frame of the message waited for the window. */

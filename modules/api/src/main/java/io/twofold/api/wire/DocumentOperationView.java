@@ -159,7 +159,7 @@ public final class DocumentOperationView implements OperationView {
         case DocumentOperationWire.FROM -> from.read();
         case DocumentOperationWire.TO -> to.read();
         case DocumentOperationWire.LIMIT -> limit = reader.readInt();
-        case DocumentOperationWire.CURSOR -> cursor = reader.readString();
+        case DocumentOperationWire.CURSOR -> cursor = reader.readToken();
         default -> throw reader.createUnknownFieldException("the document operation");
       }
     }

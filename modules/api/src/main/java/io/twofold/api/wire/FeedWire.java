@@ -116,8 +116,8 @@ public final class FeedWire {
     int partitionCount = 0;
     for (int field; (field = reader.nextField()) != 0; ) {
       switch (field) {
-        case CHANGE_TOKEN_FIELD_NUMBER -> token = ChangeToken.parse(reader.readString());
-        case CURSOR_FIELD_NUMBER -> cursor = reader.readString();
+        case CHANGE_TOKEN_FIELD_NUMBER -> token = ChangeToken.parse(reader.readToken());
+        case CURSOR_FIELD_NUMBER -> cursor = reader.readToken();
         case LIMIT_FIELD_NUMBER -> limit = reader.readInt();
         case PARTITION_FIELD_NUMBER -> partition = reader.readInt();
         case PARTITION_COUNT_FIELD_NUMBER -> partitionCount = reader.readInt();

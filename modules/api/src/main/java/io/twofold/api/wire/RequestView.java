@@ -92,7 +92,7 @@ public final class RequestView {
         reader.beginMessage();
         for (int field; (field = reader.nextField()) != 0; reader.skipField()) {
           if (field == RequestWire.HANDLE) {
-            return reader.readString();
+            return reader.readToken();
           }
         }
       }
@@ -253,11 +253,11 @@ public final class RequestView {
         case RequestWire.ID -> id.read();
         case RequestWire.OPERATIONS -> skipOperation(start);
         case RequestWire.TIMEOUT_MS -> timeoutMs = reader.readInt();
-        case RequestWire.HANDLE -> handle = reader.readString();
+        case RequestWire.HANDLE -> handle = reader.readToken();
         case RequestWire.STEP -> step = reader.readInt();
         case RequestWire.LEASE_MS -> leaseMs = reader.readInt();
         case RequestWire.FINGERPRINT -> fingerprint = reader.readString();
-        case RequestWire.SNAPSHOT -> snapshot = reader.readString();
+        case RequestWire.SNAPSHOT -> snapshot = reader.readToken();
         default -> throw reader.createUnknownFieldException("the request");
       }
       fieldMask |= 1 << field;

@@ -147,7 +147,7 @@ public final class RowOperationView implements OperationView {
         case RowOperationWire.LOWER_BOUND -> lowerBound.readField(reader);
         case RowOperationWire.UPPER_BOUND -> upperBound.readField(reader);
         case RowOperationWire.LIMIT -> limit = reader.readInt();
-        case RowOperationWire.CURSOR -> cursor = reader.readString();
+        case RowOperationWire.CURSOR -> cursor = reader.readToken();
         case RowOperationWire.REVERSE -> reverse = reader.readBoolean();
         default -> throw reader.createUnknownFieldException("the row operation");
       }

@@ -24,7 +24,7 @@ final class WireReader {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  /** Far above any valid name or path. A longer one is not decoded (R31). */
+  /** Far above any valid name, path or token. A longer one is not decoded (R31). */
   private static final int MAX_DECODED_NAME_BYTES = 1 << 20;
 
   private static final int MIN_TAG = 1 << 3;
@@ -210,12 +210,23 @@ final class WireReader {
     return decodeName(skipMessage());
   }
 
-  /** Decodes a name from the {@code length} bytes before the position. */
-  String decodeName(int length) throws IOException {
+  /** Reads a handle, a cursor or another string that the cluster has issued. */
+  String readToken() throws IOException {
+    int length = skipMessage();
+    requireDecodableLength("a handle, cursor or token", length);
+    return decodeString(length);
+  }
+
+  private static void requireDecodableLength(String subject, int length) {
     if (length > MAX_DECODED_NAME_BYTES) {
       throw TwofoldException.invalid(
-          ErrorCode.TOO_LARGE, "a name or path has " + length + " bytes, more than any valid one");
+          ErrorCode.TOO_LARGE, subject + " has " + length + " bytes, more than any valid one");
     }
+  }
+
+  /** Decodes a name from the {@code length} bytes before the position. */
+  String decodeName(int length) throws IOException {
+    requireDecodableLength("a name or path", length);
     if (length > NameCache.MAX_NAME_BYTES) {
       return decodeString(length);
     }

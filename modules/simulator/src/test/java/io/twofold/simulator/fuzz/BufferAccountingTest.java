@@ -235,6 +235,22 @@ final class BufferAccountingTest {
   }
 
   @Test
+  void oversizeHandlesAndCursorsAreTooLarge() {
+    node.cluster.changeSchema(new SchemaChange.CreateCollection("c"));
+    String token = "1".repeat(2 << 20);
+
+    assertThat(
+            List.of(
+                new Request.Rollback(token),
+                new Request.Execute(token, 1, List.of(), 0),
+                new Request.CloseSnapshot(token),
+                new Request.OneShot(
+                    null, List.of(new Operation.DocumentScan("c", "", "", "", "", 1, token)))))
+        .map(request -> node.call(request).error().code())
+        .containsOnly(ErrorCode.TOO_LARGE);
+  }
+
+  @Test
   void checkOfALargeValueIsRefusedOnlyWhileTheBudgetIsFull() {
     node.cluster.changeSchema(new SchemaChange.CreateCollection("c"));
     putDocument("large", 2_000_000);

@@ -89,6 +89,18 @@ public final class RpcClient {
         writer -> request.encode(writer.writeVarint(responseAddress).writeLong(callId)));
   }
 
+  /** Like {@link #call}. Cancelling the call frees {@code callback} without running it. */
+  public Cancellable startCall(
+      int nodeId,
+      int address,
+      Message request,
+      long timeoutMs,
+      Consumer<@Nullable ByteReader> callback) {
+    long callId = nextCallId;
+    call(nodeId, address, request, timeoutMs, callback);
+    return () -> removeCall(callId);
+  }
+
   /**
    * Like {@link #call}, but {@code callback} also gets a response that follows the timeout, until
    * the call is cancelled.

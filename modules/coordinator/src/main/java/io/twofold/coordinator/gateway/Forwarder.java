@@ -13,6 +13,8 @@ import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.RpcClient;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -79,13 +81,13 @@ final class Forwarder {
     /** Replaces {@link #deadlineMs} while the link to the leader is saturated. */
     private final long maxDeadlineMs;
 
+    private final List<Cancellable> calls = new ArrayList<>(1);
     private int sendCount;
     private int refusalCount;
     private int unansweredSendCount;
     private long sentInTerm = NOT_SENT;
     private long sentAtMs;
     private long resendDelayMs = FIRST_RESEND_DELAY_MS;
-    private boolean isAnswered;
     private Cancellable timer = () -> {};
 
     /** The answer unless the reply to another send brings the results, or null. */
@@ -153,16 +155,17 @@ final class Forwarder {
           request.withTimeoutMs(
               (int)
                   Math.max(1, Math.min(request.timeoutMs(), deadlineMs - GRACE_MS - loop.nowMs())));
-      rpcClient.call(
-          nodeId,
-          leaderAddress,
-          writer -> copy.encode(writer.writeVarint(shard.index())),
-          maxDeadlineMs - loop.nowMs(),
-          response -> {
-            if (response != null && !isAnswered) {
-              onReply(sendNumber == sendCount, CoordinatorReply.decode(response));
-            }
-          });
+      calls.add(
+          rpcClient.startCall(
+              nodeId,
+              leaderAddress,
+              writer -> copy.encode(writer.writeVarint(shard.index())),
+              maxDeadlineMs - loop.nowMs(),
+              response -> {
+                if (response != null) {
+                  onReply(sendNumber == sendCount, CoordinatorReply.decode(response));
+                }
+              }));
     }
 
     private void onReply(boolean isToLatestSend, CoordinatorReply reply) {
@@ -221,9 +224,10 @@ final class Forwarder {
     }
 
     private void answer(CoordinatorReply reply) {
-      isAnswered = true;
       deliveryCount--;
       timer.cancel();
+      // An unanswered send would keep the request reachable after its reservation has ended.
+      calls.forEach(Cancellable::cancel);
       responder.accept(reply);
     }
   }

@@ -11,8 +11,8 @@ import java.util.ArrayDeque;
  * Fragments#getStream stream} is in order, and the streams are served round-robin.
  */
 final class FragmentQueue {
-  /** The bytes of large messages that may wait. Later ones are dropped, whatever their size. */
-  private static final int MAX_LARGE_MESSAGE_BYTES = 72 << 20;
+  /** A receiver allocates a run at its first fragment, so no bulk run starts past this sum. */
+  private static final int MAX_STARTED_RUN_BYTES = 8 << 20;
 
   /** A link is saturated once its queue has not been empty for this long. */
   private static final long SATURATION_DELAY_NS = MILLISECONDS.toNanos(150);
@@ -39,9 +39,11 @@ final class FragmentQueue {
   private final Int2ObjectLinkedOpenHashMap<ArrayDeque<Entry>> streams =
       new Int2ObjectLinkedOpenHashMap<>();
 
+  private final FragmentBudget.Share runMemory;
+  private final FragmentBudget.Share largeMessageMemory;
+
   private long nextSequence;
-  private long largeMessageBytes;
-  private long runBytes;
+  private long startedRunBytes;
   private long ordinaryRunBytes;
   private long lastEmptyTimeNs;
   private long overloadStartNs;
@@ -49,6 +51,11 @@ final class FragmentQueue {
   private long bulkSeriesEndNs = Long.MIN_VALUE;
   private long completedBulkCount;
   private boolean isBulkSeriesLong;
+
+  FragmentQueue(FragmentBudget runBudget, FragmentBudget largeMessageBudget) {
+    runMemory = runBudget.openShare();
+    largeMessageMemory = largeMessageBudget.openShare();
+  }
 
   boolean isEmpty() {
     return streams.isEmpty();
@@ -64,9 +71,7 @@ final class FragmentQueue {
 
   /** Queues a run or a large message, or returns false if too many wait. */
   boolean offer(Fragments fragments, long nowNs) {
-    if (fragments.isRun
-        ? runBytes > Outbox.MAX_QUEUED_BYTES
-        : largeMessageBytes > MAX_LARGE_MESSAGE_BYTES) {
+    if (!getMemory(fragments).tryReserve(fragments.estimateHeapBytes())) {
       return false;
     }
     if (isEmpty()) {
@@ -94,6 +99,13 @@ final class FragmentQueue {
           && frame.writerIndex() < endIndex
           && !followsRun(stream.getFirst())) {
         Fragments fragments = stream.getFirst().fragments;
+        boolean isBulkRun = fragments.isRun && isBulk(fragments);
+        if (isBulkRun && fragments.getRemainingBytes() == fragments.length) {
+          if (startedRunBytes >= MAX_STARTED_RUN_BYTES) {
+            break;
+          }
+          startedRunBytes += fragments.estimateHeapBytes();
+        }
         countBytes(
             fragments, -fragments.writeNext(frame, endIndex - frame.writerIndex(), isSaturated));
         if (isSaturated && isBulk(fragments)) {
@@ -101,6 +113,12 @@ final class FragmentQueue {
         }
         if (fragments.getRemainingBytes() == 0) {
           stream.removeFirst();
+          getMemory(fragments).releaseBytes(fragments.estimateHeapBytes());
+          if (isBulkRun) {
+            startedRunBytes -= fragments.estimateHeapBytes();
+            // The waiting runs of other streams start first.
+            break;
+          }
         }
       }
       if (stream.isEmpty()) {
@@ -122,8 +140,9 @@ final class FragmentQueue {
 
   void clear() {
     streams.clear();
-    largeMessageBytes = 0;
-    runBytes = 0;
+    runMemory.releaseAllBytes();
+    largeMessageMemory.releaseAllBytes();
+    startedRunBytes = 0;
     ordinaryRunBytes = 0;
   }
 
@@ -150,11 +169,10 @@ final class FragmentQueue {
   }
 
   private void countBytes(Fragments fragments, int byteCount) {
-    if (fragments.isRun) {
-      runBytes += byteCount;
-      ordinaryRunBytes += isBulk(fragments) ? 0 : byteCount;
-    } else {
-      largeMessageBytes += byteCount;
-    }
+    ordinaryRunBytes += fragments.isRun && !isBulk(fragments) ? byteCount : 0;
+  }
+
+  private FragmentBudget.Share getMemory(Fragments fragments) {
+    return fragments.isRun ? runMemory : largeMessageMemory;
   }
 }

@@ -5,6 +5,7 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
+import io.twofold.runtime.HeapFootprint;
 import io.twofold.runtime.SegmentBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -127,6 +128,11 @@ final class Fragments {
   /** The runs for each address are one stream, and all large messages are another. */
   int getStream() {
     return isRun ? address : LARGE_MESSAGE_STREAM;
+  }
+
+  /** A run is one array, whereas a large message has segments of any size. */
+  long estimateHeapBytes() {
+    return isRun ? HeapFootprint.estimateBytes(length) : length;
   }
 
   int getRemainingBytes() {

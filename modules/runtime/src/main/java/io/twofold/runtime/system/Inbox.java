@@ -2,6 +2,7 @@ package io.twofold.runtime.system;
 
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.HeapFootprint;
 import io.twofold.runtime.MessageGroup;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -12,10 +13,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A sender has only a few messages for each address. So the loop takes the runs of all senders
  * in order of address, and a handler preloads and handles them together.
+ *
+ * <p>The reusable views of each handler keep the array of its last message reachable. So all runs
+ * are delivered from the same two small buffers, and a backlog waits in chunks of their size.
  */
 final class Inbox {
   private static final int MAX_BYTES = 128 << 20;
-  private static final int MAX_IDLE_CAPACITY = 4 << 20;
+
+  /** Only a chunk with a single message is larger. */
+  private static final int MAX_CHUNK_BYTES = HeapFootprint.MAX_SINGLE_REGION_BYTES;
+
   private static final int RUN_HEADER_BYTES = 3 * Integer.BYTES;
   private static final int MESSAGES_PER_CLOCK_READ = 64;
 
@@ -29,9 +36,19 @@ final class Inbox {
     default void preload(int address, MessageGroup messages) {}
   }
 
-  private record LargeMessage(int senderNodeId, int address, ByteReader payload) {}
+  private record LargeMessage(
+      int senderNodeId, int address, ByteReader payload, long precedingChunkCount) {}
 
   private final ArrayDeque<LargeMessage> largeMessages = new ArrayDeque<>();
+
+  /** The runs between those of {@link #draining} and those of {@link #filling}. */
+  private final ArrayDeque<byte[]> chunks = new ArrayDeque<>();
+
+  private long chunkBytes;
+
+  /** The calls of {@link #takeChunk}. */
+  private long takenChunkCount;
+
   private ByteWriter filling = new ByteWriter();
   private ByteWriter draining = new ByteWriter();
   private volatile boolean isEmpty = true;
@@ -56,7 +73,7 @@ final class Inbox {
 
   private @Nullable LargeMessage drainingLarge;
 
-  /** Both buffers grow by doubling, so they can take four times this. */
+  /** The chunks can occupy twice this, in regions that they fill by half. */
   private final long maxRunBytes;
 
   private final long maxLargeMessageBytes;
@@ -72,11 +89,23 @@ final class Inbox {
 
   /** Adds a run of messages, or returns false if the inbox is full. */
   synchronized boolean offer(int senderNodeId, int address, byte[] source, int offset, int length) {
-    if (filling.size() > maxRunBytes) {
+    if (chunkBytes + filling.size() > maxRunBytes) {
       return false;
     }
-    filling.writeInt(senderNodeId).writeInt(address).writeInt(length);
-    filling.writeRaw(source, offset, length);
+    int start = offset;
+    if (exceedsChunk(length)) {
+      ByteReader messages = new ByteReader(source, offset, length);
+      while (messages.hasRemaining()) {
+        int messageStart = messages.position();
+        messages.skip(messages.readInt());
+        if (exceedsChunk(messages.position() - start)) {
+          appendRun(senderNodeId, address, source, start, messageStart - start);
+          closeChunk();
+          start = messageStart;
+        }
+      }
+    }
+    appendRun(senderNodeId, address, source, start, offset + length - start);
     if (isEmpty) {
       isEmpty = false;
     }
@@ -88,9 +117,30 @@ final class Inbox {
         > maxLargeMessageBytes) {
       return false;
     }
-    largeMessages.add(new LargeMessage(senderNodeId, message.address, message.openPayload()));
+    long chunkCount = takenChunkCount + chunks.size() + (filling.size() > 0 ? 1 : 0);
+    largeMessages.add(
+        new LargeMessage(senderNodeId, message.address, message.openPayload(), chunkCount));
     isEmpty = false;
     return true;
+  }
+
+  private boolean exceedsChunk(int runBytes) {
+    return filling.size() + RUN_HEADER_BYTES + runBytes > MAX_CHUNK_BYTES;
+  }
+
+  private void appendRun(int senderNodeId, int address, byte[] source, int offset, int length) {
+    if (length > 0) {
+      filling.writeInt(senderNodeId).writeInt(address).writeInt(length);
+      filling.writeRaw(source, offset, length);
+    }
+  }
+
+  private void closeChunk() {
+    if (filling.size() > 0) {
+      chunks.add(filling.toByteArray());
+      chunkBytes += filling.size();
+      filling.truncate(0);
+    }
   }
 
   /** Called by the loop. */
@@ -99,15 +149,26 @@ final class Inbox {
   }
 
   /**
-   * Passes the waiting small messages, and then one large one, to {@code receiver}. At {@code
-   * deadlineNs} it leaves the rest for the next call.
+   * Passes the waiting small messages to {@code receiver}, and one large one after each chunk. At
+   * {@code deadlineNs} it leaves the rest for the next call.
    */
   void drainTo(Receiver receiver, long deadlineNs) {
     if (isEmpty()) {
       return;
     }
+    int chunkCount = countChunks();
+    do {
+      drainChunk(receiver, deadlineNs);
+    } while (chunkCount-- > 0 && LoopThread.readClockNs() < deadlineNs);
+  }
+
+  private synchronized int countChunks() {
+    return chunks.size();
+  }
+
+  private void drainChunk(Receiver receiver, long deadlineNs) {
     if (!hasUnhandledRuns()) {
-      swapBuffers();
+      takeChunk();
     }
     for (int count = 0; hasUnhandledRuns(); count += group.size()) {
       if (count >= MESSAGES_PER_CLOCK_READ) {
@@ -122,7 +183,7 @@ final class Inbox {
         receiver.onMessage(senderNodeIds[index], address, group.read(index));
       }
     }
-    draining.clear(MAX_IDLE_CAPACITY);
+    draining.truncate(0);
     batch.wrap(draining.array(), 0, 0);
     runHeader.wrap(draining.array(), 0, 0);
     group.reset(draining.array());
@@ -177,12 +238,21 @@ final class Inbox {
     Arrays.sort(sortedRuns, 0, sortedRunCount);
   }
 
-  private synchronized void swapBuffers() {
-    ByteWriter full = filling;
-    filling = draining;
-    draining = full;
-    batch.wrap(full.array(), 0, full.size());
-    drainingLarge = largeMessages.poll();
-    isEmpty = largeMessages.isEmpty();
+  private synchronized void takeChunk() {
+    byte[] chunk = chunks.poll();
+    if (chunk == null) {
+      ByteWriter full = filling;
+      filling = draining;
+      draining = full;
+    } else {
+      chunkBytes -= chunk.length;
+      draining.writeRaw(chunk);
+    }
+    takenChunkCount++;
+    batch.wrap(draining.array(), 0, draining.size());
+    LargeMessage large = largeMessages.peek();
+    boolean isLargeDue = large != null && large.precedingChunkCount <= takenChunkCount;
+    drainingLarge = isLargeDue ? largeMessages.poll() : null;
+    isEmpty = largeMessages.isEmpty() && chunks.isEmpty() && filling.size() == 0;
   }
 }

@@ -38,7 +38,7 @@ final class PeerLink implements FlushScheduler.Link {
   private int expectedFrameSize;
 
   /** Unless it is empty, {@link #frame} is not null or a {@link FragmentWindow} is closed. */
-  private final FragmentQueue fragmentQueue = new FragmentQueue();
+  private final FragmentQueue fragmentQueue;
 
   private volatile long saturationEndNs = Long.MIN_VALUE;
 
@@ -49,7 +49,8 @@ final class PeerLink implements FlushScheduler.Link {
   private long backoffNs;
   private long failureTimeNs;
 
-  PeerLink(PeerTransport transport, int localNodeId, int peerNodeId) {
+  PeerLink(PeerTransport transport, int localNodeId, int peerNodeId, FragmentQueue fragmentQueue) {
+    this.fragmentQueue = fragmentQueue;
     this.transport = transport;
     this.localNodeId = localNodeId;
     this.peerNodeId = peerNodeId;

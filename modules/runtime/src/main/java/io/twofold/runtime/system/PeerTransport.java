@@ -55,6 +55,10 @@ final class PeerTransport {
   private final PeerAdmission admission;
   private final ChannelGroup channels;
   private final FlushScheduler scheduler;
+  private final FragmentBudget runBudget =
+      FragmentBudget.createForRuns(Runtime.getRuntime().maxMemory());
+  private final FragmentBudget largeMessageBudget =
+      FragmentBudget.createForLargeMessages(Runtime.getRuntime().maxMemory());
 
   private final Counter frameCounter;
   private final Counter byteCounter;
@@ -255,7 +259,11 @@ final class PeerTransport {
   }
 
   PeerLink getOrCreateLink(int nodeId) {
-    return links.computeIfAbsent(nodeId, _ -> new PeerLink(this, options.nodeId(), nodeId));
+    return links.computeIfAbsent(
+        nodeId,
+        _ ->
+            new PeerLink(
+                this, options.nodeId(), nodeId, new FragmentQueue(runBudget, largeMessageBudget)));
   }
 
   private ChannelInitializer<Channel> createInitializer(@Nullable PeerLink dialingLink) {

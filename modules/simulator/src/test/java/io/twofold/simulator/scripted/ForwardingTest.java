@@ -12,6 +12,7 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -41,6 +42,26 @@ final class ForwardingTest extends ScriptedCluster {
     Host gateway = findFollowerGateway();
 
     assertCommitsOnceDespiteLoss(gateway, getLeader(COORDINATOR), gateway);
+  }
+
+  /**
+   * The reply releases the request's reservation, so nothing may keep its bytes until its timeout.
+   */
+  @Test
+  void answeredRequestIsNotRetainedByItsLostSend() {
+    startCluster(StoreKind.ROWS);
+    network.blockOneWay(findFollowerGateway().id(), getLeader(COORDINATOR).id());
+    CompletableFuture<Reply> reply = forward(createOneShot(ID, LONG_TIMEOUT_MS, first.increment()));
+    world.runFor(50);
+    network.heal();
+    assertThat(waitFor(reply).isCommitted()).isTrue();
+    WeakReference<?> reference = new WeakReference<>(reply);
+    reply = null;
+    world.runFor(1_000);
+
+    System.gc();
+
+    assertThat(reference.get()).isNull();
   }
 
   @Test

@@ -6,8 +6,10 @@
 
 **Cause.** The attachment measured raw lengths, and requests measure the encoding.
 
-**Fix.** Both use `RowLimits`. PostgreSQL selects the rows whose raw size is near a limit, and the node encodes those, 32 at a time.
+**Fix.** `RowLimits` measures as the attachment does: only the content of strings and bytes counts. A key of more than 32 columns, which PostgreSQL cannot have, is still measured in its encoding, so that every key fits a scan's cursor.
 
-**Tests.** `AttachTableTest`: `keyThatExceedsTheLimitOnceEncodedIsRefused`, `keyAndRowJustWithinTheLimitsAreAttached`, and two cases of `refusalNamesTheObstacleAndLeavesTheTableOpen`.
+**What failed.** The first fix made the attachment measure the encoding. That left the rows unusable that an earlier release had attached.
 
-**Cost.** One more pass over a table with `text` or `bytea` columns. A table that an earlier release attached keeps such rows.
+**Test.** `AttachTableTest.rowAtTheRawLimitsIsReadByKeyUpdatedAndWrittenAgain`. The tests that expected a refusal of such rows are gone, and those of the limits now exceed them by one byte.
+
+**Cost.** An encoded key can take about 3 KiB instead of 1 KiB. A key that exceeds 1 KiB once encoded is decoded for the check.

@@ -220,7 +220,8 @@ public record Column(
     return convertOptional(new ValueConverter(name, type, precision, scale), value);
   }
 
-  private static int measureContent(@Nullable Value value) {
+  /** Returns the size of a string in UTF-8 or of bytes, and 0 for any other value. */
+  public static int measureContent(@Nullable Value value) {
     if (value instanceof Value.Text text) {
       return text.value().getBytes(UTF_8).length;
     }

@@ -9,7 +9,6 @@ import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -134,23 +133,6 @@ final class SqlSession implements AutoCloseable {
         rows.add(mapper.map(result));
       }
       return rows;
-    }
-  }
-
-  /**
-   * Returns the first value of {@code mapper}. In a transaction it holds {@code fetchSize} rows at
-   * a time.
-   */
-  <T> Optional<T> findFirst(String sql, int fetchSize, RowMapper<Optional<T>> mapper)
-      throws SQLException {
-    try (PreparedStatement statement = prepareStatement(sql)) {
-      statement.setFetchSize(fetchSize);
-      ResultSet result = statement.executeQuery();
-      Optional<T> found = Optional.empty();
-      while (found.isEmpty() && result.next()) {
-        found = mapper.map(result);
-      }
-      return found;
     }
   }
 

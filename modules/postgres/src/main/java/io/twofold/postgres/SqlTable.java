@@ -7,15 +7,12 @@ import static java.util.stream.Collectors.joining;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
-import io.twofold.model.Limits;
 import io.twofold.model.Value;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.rowstore.external.RowDatabase;
 import io.twofold.rowstore.external.RowRange;
-import io.twofold.rowstore.format.EncodedValues;
 import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.RowCodec;
-import io.twofold.rowstore.format.RowLimits;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteWriter;
 import java.sql.ResultSet;
@@ -23,7 +20,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -109,30 +105,6 @@ final class SqlTable {
             },
             parameters.toArray());
     return new Result(fences.getFirst(), rows);
-  }
-
-  /** Describes the first row that satisfies {@code condition} and that no request could write. */
-  Optional<String> findOversizedRow(SqlSession session, String condition) throws SQLException {
-    return session.findFirst(
-        "SELECT %s FROM ONLY %s t WHERE %s"
-            .formatted(join(columns, SqlTable::formatOutput), name, condition),
-        VARIABLE_LENGTH_ROW_COUNT,
-        this::findSizeDefect);
-  }
-
-  private Optional<String> findSizeDefect(ResultSet row) throws SQLException {
-    byte[] key = readKey(row, 1);
-    if (!RowLimits.fitsKey(layout, key.length, keyColumns.size())) {
-      return Optional.of(
-          "a key exceeds %d bytes once encoded, where a zero byte counts twice: %s"
-              .formatted(Limits.MAX_KEY_BYTES, layout.describeKey(key)));
-    }
-    EncodedValues values = new EncodedValues().wrapRow(readValues(row, 1 + keyColumns.size()));
-    return RowLimits.fitsRow(layout, values)
-        ? Optional.empty()
-        : Optional.of(
-            "the values of %s exceed %d bytes once encoded"
-                .formatted(layout.describeKey(key), Limits.MAX_ROW_BYTES));
   }
 
   /** Inserts, replaces or deletes each row. A key that cannot be stored needs no deletion. */

@@ -100,9 +100,6 @@ final class TableInspector {
 
   private static final Pattern DECIMAL_TYPE = Pattern.compile("numeric\\((\\d+),(\\d+)\\)");
 
-  /** The most that a column adds to an encoding beyond its strings: a UUID of zeros in a key. */
-  private static final int MAX_COLUMN_OVERHEAD_BYTES = 34;
-
   private final SqlSession session;
   private final String qualifiedName;
   private final String name;
@@ -207,23 +204,6 @@ final class TableInspector {
     addSizeCondition(listKeyColumns(schema), Limits.MAX_KEY_BYTES, conditions);
     addSizeCondition(schema.columns(), Limits.MAX_ROW_BYTES, conditions);
     requireRows(conditions);
-    if (schema.columns().stream().anyMatch(SqlType::hasVariableLength)) {
-      requireEncodedSizes(schema);
-    }
-  }
-
-  /** Encodes the rows whose raw size is near a limit. Escaping can double a key. */
-  private void requireEncodedSizes(TableSchema schema) throws SQLException {
-    List<Column> keyColumns = listKeyColumns(schema);
-    String isNearLimit =
-        "2 * (%s) > %d OR %s > %d"
-            .formatted(
-                formatRawSize(keyColumns),
-                Limits.MAX_KEY_BYTES - MAX_COLUMN_OVERHEAD_BYTES * keyColumns.size(),
-                formatRawSize(schema.columns()),
-                Limits.MAX_ROW_BYTES - MAX_COLUMN_OVERHEAD_BYTES * schema.columns().size());
-    SqlTable table = new SqlTable(qualifiedName, new Catalog.Table(0, schema));
-    requireNone(table.findOversizedRow(session, isNearLimit).stream().toList());
   }
 
   private void requireRows(List<String> conditions) throws SQLException {

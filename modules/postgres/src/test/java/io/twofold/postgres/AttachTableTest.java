@@ -8,6 +8,7 @@ import io.twofold.model.ChangeToken;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
 import io.twofold.model.Operation;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TableSchema;
@@ -143,8 +144,8 @@ class AttachTableTest extends TestServer {
         CREATE TABLE t (id int PRIMARY KEY, a numeric(4, 2) DEFAULT 'NaN') | default of column a
         CREATE TABLE t (id int PRIMARY KEY); CREATE UNIQUE INDEX i ON t (id); ALTER TABLE t REPLICA IDENTITY USING INDEX i; DROP INDEX i | replica identity
         CREATE TABLE t (id text PRIMARY KEY); INSERT INTO t VALUES (repeat('x', 1025)) | <= 1024
-        CREATE TABLE t (id text, a int8, PRIMARY KEY (id, a)); INSERT INTO t VALUES (repeat('x', 1024), 256) | a key exceeds 1024
-        CREATE TABLE t (id int PRIMARY KEY, a text); INSERT INTO t VALUES (1, repeat('x', 1048576)) | exceed 1048576
+        CREATE TABLE t (id text, a bytea, PRIMARY KEY (id, a)); INSERT INTO t VALUES (repeat('x', 1024), 'x') | <= 1024
+        CREATE TABLE t (id int PRIMARY KEY, a text); INSERT INTO t VALUES (1, repeat('x', 1048577)) | <= 1048576
         """;
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
       for (String line : cases.lines().toList()) {
@@ -245,14 +246,31 @@ class AttachTableTest extends TestServer {
     }
   }
 
+  /** Every release has attached such a row, whose encoding exceeds its raw size. */
   @Test
-  void keyThatExceedsTheLimitOnceEncodedIsRefused() {
+  void rowAtTheRawLimitsIsReadByKeyUpdatedAndWrittenAgain() {
     String url = createDatabase();
+    String selectSizes =
+        "SELECT concat_ws(' ', length(id), line, length(note), level) FROM t ORDER BY line";
     runSql(
-        url,
-        "CREATE TABLE t (id bytea PRIMARY KEY); INSERT INTO t VALUES (decode(repeat('00', 600), 'hex'))");
-    try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
-      assertThatThrownBy(() -> database.attachTable("founding", "t")).hasMessageContaining("1024");
+        url, "CREATE TABLE t (id bytea, line int8, note text, level int8, PRIMARY KEY (id, line))");
+    try (RowCluster cluster = RowCluster.createOnPostgres(1, url)) {
+      cluster.changeSchema(new SchemaChange.AttachTable("t"));
+      Value id = Value.of(new byte[Limits.MAX_KEY_BYTES]);
+      Map<String, Value> values = Map.of("note", Value.of("x".repeat(Limits.MAX_ROW_BYTES)));
+      for (int line : List.of(256, 257)) {
+        Map<String, Value> key = Map.of("id", id, "line", Value.of(line));
+        cluster.commit(new Operation.RowPut("t", key, values));
+        cluster.waitUntilFlushed();
+        cluster.restartNodes();
+        cluster.commit(new Operation.RowGet("t", key, false));
+        cluster.commit(new Operation.RowUpdate("t", key, Map.of("level", Value.of(1))));
+      }
+      cluster.waitUntilFlushed();
+
+      assertThat(runSql(url, selectSizes))
+          .containsExactly("1024 256 1048576 1", "1024 257 1048576 1");
+      assertThat(cluster.scanTable("t")).hasSize(2);
     }
   }
 

@@ -64,7 +64,7 @@ final class ColumnBinder {
         partitionPrefixLength = key.size();
       }
     }
-    if (!RowLimits.fitsKey(layout, key.size(), toIndex)) {
+    if (!RowLimits.fitsKey(layout, key, toIndex)) {
       throw createError(
           layout, ErrorCode.TOO_LARGE, fieldName + " exceeds " + Limits.MAX_KEY_BYTES + " bytes");
     }

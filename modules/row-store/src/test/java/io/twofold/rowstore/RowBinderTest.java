@@ -52,7 +52,7 @@ class RowBinderTest {
             new Operation.RowDelete("depots", toColumns("id", null)),
             ErrorCode.TYPE_MISMATCH,
             "id"),
-        arguments(insertEvent("x".repeat(1100), 1), ErrorCode.TOO_LARGE, "key"),
+        arguments(insertEvent("x".repeat(1025), 1), ErrorCode.TOO_LARGE, "key"),
         arguments(new Operation.RowPut("depots", KEY, none), ErrorCode.MALFORMED, "stock"),
         arguments(
             new Operation.RowUpdate("depots", KEY, toColumns("stock", null)),
@@ -61,7 +61,7 @@ class RowBinderTest {
         arguments(
             new Operation.RowUpdate("depots", KEY, toColumns("id", 2)), ErrorCode.MALFORMED, "id"),
         arguments(
-            new Operation.RowPut("events", eventKey, toColumns("note", "x".repeat(1 << 20))),
+            new Operation.RowPut("events", eventKey, toColumns("note", "x".repeat((1 << 20) + 1))),
             ErrorCode.TOO_LARGE,
             "events"),
         arguments(addToDepot(1, "stok", 1), ErrorCode.UNKNOWN_COLUMN, "stok"),

@@ -9,6 +9,10 @@
 **Fix.** The process of a trial holds a lease in each database: an advisory lock in PostgreSQL, and a counter in MongoDB that rises every second.
 A new cluster leaves a leased trial's tables alone, and is refused its MongoDB database. The nodes' fences and sessions would not do, since `verify` kills nodes.
 
-**Tests.** `PostgresDatabaseTest.clusterIsNotDroppedWhileItHasALease`, `MongoStoreTest.newClusterDropsNothingWhileADisposableClusterRenewsItsLease`.
+A suspended trial renews nothing, so the counter alone still let a new cluster drop its data after 10 s. The lease in MongoDB therefore names its host and process.
+Unless it was closed, it ends only if the new cluster sees that this process is gone, and the counter has stopped.
 
-**Cost.** One more connection for each database of a trial. After a trial was killed, the next cluster waits 10 s for its lease in MongoDB. A trial whose process is suspended for that long loses that lease.
+**Tests.** `PostgresDatabaseTest.clusterIsNotDroppedWhileItHasALease`. In `MongoStoreTest`: `newClusterDropsNothingWhileADisposableClusterRenewsItsLease`, `newClusterDropsNothingWhileTheProcessOfALeaseIsSuspended` and `leaseOfAnEndedProcessExpiresOnlyOnItsHost`.
+
+**Cost.** One more connection for each database of a trial. After a trial was killed, the next cluster waits 10 s for its lease in MongoDB.
+On another host, in another container, as another user, or if the process id is in use again, it is refused instead, with the command that deletes the lease.

@@ -78,8 +78,10 @@ public final class MongoStore implements DocumentDatabases {
             if (MongoLease.isHeld(connection, previous.clusterId())) {
               throw TwofoldException.invalid(
                   ErrorCode.ALREADY_EXISTS,
-                  "it belongs to a trial that still runs (id %s); wait for its end, or name another database"
-                      .formatted(previous.clusterId()));
+                  "it belongs to a trial that still runs (id %s); wait for its end, or name another database; if it was killed, run %s"
+                      .formatted(
+                          previous.clusterId(),
+                          MongoLease.formatReleaseCommand(previous.clusterId())));
             }
             previous
                 .collections()

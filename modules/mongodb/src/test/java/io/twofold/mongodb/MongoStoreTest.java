@@ -7,6 +7,8 @@ import com.mongodb.WriteConcern;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoDatabase;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.Updates;
 import io.twofold.databases.MongoReplicaSet;
 import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.store.DocumentKeys;
@@ -28,7 +30,9 @@ import java.util.concurrent.TimeUnit;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 import org.bson.BsonTimestamp;
+import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
+import org.bson.conversions.Bson;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -250,6 +254,40 @@ final class MongoStoreTest {
     MongoStore.prepareDatabase(url, "cluster"::equals);
 
     assertThat(database.listCollectionNames()).isEmpty();
+  }
+
+  @Test
+  void newClusterDropsNothingWhileTheProcessOfALeaseIsSuspended() {
+    raiseFence(store, 0, CATALOG, 1);
+    try (MongoLease lease = new MongoLease(url, "cluster")) {
+      assertThat(lease.tryRenew()).isTrue();
+
+      assertThatThrownBy(() -> MongoStore.prepareDatabase(url, "cluster"::equals))
+          .hasMessageContaining("still runs");
+      assertThat(database.listCollectionNames()).contains("c");
+    }
+  }
+
+  @Test
+  void leaseOfAnEndedProcessExpiresOnlyOnItsHost() {
+    raiseFence(store, 0, CATALOG, 1);
+    var metadata = database.getCollection(Registration.COLLECTION, BsonDocument.class);
+    Bson filter = Filters.eq("lease cluster");
+    try (MongoLease lease = new MongoLease(url, "cluster")) {
+      assertThat(lease.tryRenew()).isTrue();
+      BsonValue hostId = metadata.find(filter).first().get("hostId");
+      metadata.updateOne(
+          filter,
+          Updates.combine(
+              Updates.set("pid", (long) Integer.MAX_VALUE), Updates.set("hostId", "other")));
+      assertThatThrownBy(() -> MongoStore.prepareDatabase(url, "cluster"::equals))
+          .hasMessageContaining("deleteOne({_id: 'lease cluster'})");
+
+      metadata.updateOne(filter, Updates.set("hostId", hostId));
+      MongoStore.prepareDatabase(url, "cluster"::equals);
+
+      assertThat(database.listCollectionNames()).isEmpty();
+    }
   }
 
   @ParameterizedTest

@@ -7,10 +7,12 @@ the collection stays stopped, and `status` shows the command again. The tester s
 
 **Cause.** The repair is itself a foreign write. `ForeignWriteDetector` reads it up to 1 s later, and `Findings.recordWrite` sets `accepted: false`, although the write precedes the acceptance in the oplog.
 
-**Fix.** For a write to the finding's own document, `Findings.recordRepair` reads the finding in a snapshot at the write's cluster time. If it was not accepted then,
-any acceptance has followed the write, and is kept. `time` and `pendingShards` are still renewed. A write to another document, or one whose snapshot has expired, needs a new acceptance.
+**Fix.** For inserts, and for writes to the finding's own document, `Findings.recordRepair` reads the finding in a snapshot at the last write's cluster time. If it was not accepted then,
+any acceptance has followed the writes, and is kept. `time` and `pendingShards` are still renewed. So putting back any number of deleted documents needs one acceptance.
 
-**Tests.** `acceptanceImmediatelyAfterTheRepairResumesTheCollection` and `writeImmediatelyAfterTheAcceptanceStopsTheCollectionAgain` in `DeferredWritesTest`.
-`acceptanceImmediatelyAfterTheRepairOfAnotherDocumentResumesTheCollection` is expected to fail.
+**Tests.** In `DeferredWritesTest`: `acceptanceImmediatelyAfterTheRepairResumesTheCollection`, its variants for another document and for several, `writeImmediatelyAfterTheAcceptanceStopsTheCollectionAgain` and `acceptanceDoesNotCoverAnUnreportedDeleteOfAnotherDocument`.
 
 **Cost.** Up to two more reads and one more update for each recorded write of another program.
+
+**Left.** An update or a delete of another document, or a write whose snapshot has expired, needs a new acceptance. The change stream does not tell a repair from further damage, and keeping the acceptance would hide a loss that `status` has never named.
+`acceptanceImmediatelyAfterAnUpdateOfAnotherDocumentResumesTheCollection` is expected to fail.

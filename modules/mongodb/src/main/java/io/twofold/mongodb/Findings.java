@@ -131,21 +131,27 @@ final class Findings {
   }
 
   /**
-   * Records a repeated write to the document of a finding that was not accepted at {@code time},
-   * and otherwise does nothing. It keeps {@code accepted}, since any acceptance has followed the
-   * write.
+   * Records writes up to {@code time} if their finding was not accepted then, and they have changed
+   * or deleted no document but the one that it names. It keeps {@code accepted}, since any
+   * acceptance has followed them. Otherwise it does nothing.
+   *
+   * @param overwrittenIds the documents of the writes that are no inserts
    */
   void recordRepair(
       MongoDatabase database,
       ManagedCollection collection,
-      BsonValue documentId,
+      Set<BsonValue> overwrittenIds,
       BsonTimestamp time) {
-    Bson filter =
-        Filters.and(
-            Filters.eq(PREFIX + collection.name()),
-            Filters.eq("collectionId", collection.id()),
-            new BsonDocument("documentId", new BsonDocument("$eq", documentId)),
-            Filters.lt("time", time));
+    if (overwrittenIds.size() > 1) {
+      return;
+    }
+    List<Bson> conditions = new ArrayList<>();
+    conditions.add(Filters.eq(PREFIX + collection.name()));
+    conditions.add(Filters.eq("collectionId", collection.id()));
+    conditions.add(Filters.lt("time", time));
+    overwrittenIds.forEach(
+        id -> conditions.add(new BsonDocument("documentId", new BsonDocument("$eq", id))));
+    Bson filter = Filters.and(conditions);
     if (metadata.get().find(filter).first() != null
         && hasMatchAtTime(database, Filters.and(filter, Filters.eq("accepted", false)), time)) {
       metadata

@@ -14,6 +14,7 @@ import com.mongodb.client.model.Projections;
 import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
 import com.mongodb.client.model.changestream.ChangeStreamDocument;
+import com.mongodb.client.model.changestream.OperationType;
 import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.Registration.ManagedCollection;
 import java.util.HashMap;
@@ -29,6 +30,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.bson.BsonDocument;
+import org.bson.BsonNull;
 import org.bson.BsonTimestamp;
 import org.bson.BsonValue;
 import org.bson.conversions.Bson;
@@ -240,7 +242,7 @@ final class ForeignWriteDetector {
               .cursor();
     }
     Map<String, ChangeStreamDocument<BsonDocument>> latestByName = new HashMap<>();
-    Set<String> namesWithSeveralKeys = new HashSet<>();
+    Map<String, Set<BsonValue>> overwrittenIdsByName = new HashMap<>();
     int foreignCount = 0;
     boolean hasIndexChange = false;
     ChangeStreamDocument<BsonDocument> event;
@@ -256,10 +258,11 @@ final class ForeignWriteDetector {
         lastFlush = event.getTxnNumber() != null ? event : lastFlush;
       } else if (!isInLastFlush(event)
           && time > Math.max(start.time, registration.getCollection(name).startTime())) {
-        ChangeStreamDocument<BsonDocument> previous = latestByName.put(name, event);
-        if (previous != null
-            && !Objects.equals(previous.getDocumentKey(), event.getDocumentKey())) {
-          namesWithSeveralKeys.add(name);
+        latestByName.put(name, event);
+        if (event.getOperationType() != OperationType.INSERT) {
+          overwrittenIdsByName
+              .computeIfAbsent(name, _ -> new HashSet<>())
+              .add(requireNonNull(event.getDocumentKey()).get(RecordFormat.ID, BsonNull.VALUE));
         }
         foreignCount++;
       }
@@ -269,9 +272,11 @@ final class ForeignWriteDetector {
           ManagedCollection collection = registration.getCollection(name);
           BsonValue documentId = requireNonNull(latest.getDocumentKey()).get(RecordFormat.ID);
           BsonTimestamp time = requireNonNull(latest.getClusterTime());
-          if (documentId != null && !namesWithSeveralKeys.contains(name)) {
-            findings.recordRepair(connection.database(), collection, documentId, time);
-          }
+          findings.recordRepair(
+              connection.database(),
+              collection,
+              overwrittenIdsByName.getOrDefault(name, Set.of()),
+              time);
           findings.recordWrite(collection, documentId, time);
         });
     if (hasIndexChange) {

@@ -8,6 +8,7 @@ import com.mongodb.WriteConcern;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.InsertManyOptions;
 import com.mongodb.client.model.InsertOneOptions;
 import com.mongodb.client.model.ReplaceOptions;
 import com.mongodb.client.model.UpdateOptions;
@@ -566,9 +567,6 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a write to the finding's own document keeps the acceptance",
-      withExceptions = MultipleFailuresError.class)
   void acceptanceImmediatelyAfterTheRepairOfAnotherDocumentResumesTheCollection() {
     writeAndFlushArray();
     setArrayWithBypass("[7]");
@@ -577,6 +575,56 @@ final class DeferredWritesTest extends MongoStoreContract {
     trips.insertOne(
         BsonDocument.parse("{_id: 'other'}"),
         new InsertOneOptions().bypassDocumentValidation(true));
+    setAccepted();
+    world.runFor(5_000);
+
+    assertSoftly(softly -> softly.assertThat(state.isServing()).as("%s", state).isTrue());
+  }
+
+  @Test
+  void acceptanceImmediatelyAfterTheRepairOfSeveralDocumentsResumesTheCollection() {
+    writeAndFlushArray();
+    write(DocumentKeys.encode(1, "other"), replace("{}"));
+    awaitFlush();
+    List<BsonDocument> originals = trips.find().into(new ArrayList<>());
+    trips.deleteMany(new BsonDocument());
+    awaitProblem("collection trips");
+
+    trips.insertMany(originals, new InsertManyOptions().bypassDocumentValidation(true));
+    setAccepted();
+    world.runFor(5_000);
+
+    assertThat(state.isServing()).as("%s", state).isTrue();
+  }
+
+  @Test
+  void acceptanceDoesNotCoverAnUnreportedDeleteOfAnotherDocument() {
+    writeAndFlushArray();
+    write(DocumentKeys.encode(1, "other"), replace("{}"));
+    awaitFlush();
+    BsonDocument original = trips.findOneAndDelete(BsonDocument.parse("{_id: '1234567/12'}"));
+    awaitProblem("collection trips");
+
+    trips.deleteOne(BsonDocument.parse("{_id: 'other'}"));
+    trips.insertOne(original, new InsertOneOptions().bypassDocumentValidation(true));
+    setAccepted();
+    world.runFor(5_000);
+
+    awaitProblem("collection trips");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the update may have overwritten data that no finding has named",
+      withExceptions = MultipleFailuresError.class)
+  void acceptanceImmediatelyAfterAnUpdateOfAnotherDocumentResumesTheCollection() {
+    writeAndFlushArray();
+    write(DocumentKeys.encode(1, "other"), replace("{}"));
+    awaitFlush();
+    trips.deleteOne(BsonDocument.parse("{_id: 'other'}"));
+    awaitProblem("collection trips");
+
+    setArrayWithBypass("[7]");
     setAccepted();
     world.runFor(5_000);
 
@@ -817,6 +865,23 @@ final class DeferredWritesTest extends MongoStoreContract {
     runCommand("{dropIndexes: 'trips', index: 'i'}");
     world.runFor(3_000);
     assertThat(validate(append("/a", symbol))).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the vote preceded the index that rejects the document",
+      withExceptions = MultipleFailuresError.class)
+  void indexThatIsCreatedBetweenAVoteAndItsFlushLeavesTheCollectionServing() {
+    writeAndFlushArray();
+    Edit edit = append("/a", "{\"$symbol\":\"x\"}");
+    assertThat(validate(edit)).isEmpty();
+    runCommand(
+        "{createIndexes: 'trips', indexes: [{name: 'i', key: {a: 1}, collation: {locale: 'en'}}]}");
+
+    write(KEY, edit);
+    world.runFor(5_000);
+
+    assertSoftly(softly -> softly.assertThat(state.isServing()).as("%s", state).isTrue());
   }
 
   @Test

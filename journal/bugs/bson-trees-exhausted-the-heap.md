@@ -9,9 +9,10 @@ The check for repeated names kept a string for each name.
 
 **Fix.** A `BsonSource` passes a value in parts to a `BsonSink`. `FieldEncoder` stops writing at the size limit. Repeated names are found by sorting their offsets.
 
-A tree is still built for an object directly under a leading Extended JSON name such as `$scope`, for an object with such a name that an edit's path leads through,
-and for a record whose top-level fields may have to be merged: one with misplaced appends of release 0.2.0, or with reserved names that another program wrote.
+That first fix still built a tree for an object under a leading Extended JSON name such as `$scope`, for an object with such a name that an edit's path leads through, and for a record with a reserved name or with misplaced appends of release 0.2.0.
+Now `ObjectBuffer` holds such an object encoded, with one limit for all buffers of a conversion, and `BinaryBsonSource` passes a view of it. `MisplacedAppendMerger` merges the appends into the stream.
 
-**Test.** `ConversionMemoryTest` converts such documents in a process with 128 MiB. Its case for a large `$scope` is expected to fail.
+**Tests.** `ConversionMemoryTest` converts each such document in a process with 128 MiB. `BsonMappingTest.recordOfNestedWrapperNamesKeepsItsBytesThroughText` checks 20,000 random ones.
 
-**Cost.** The TOO_LARGE message names the limit but no longer the document's size as BSON.
+**Cost.** The TOO_LARGE message names the limit but no longer the document's size as BSON. An object under nested `$scope` names is copied once for each level.
+A record in which another program has stored both kinds of reserved name still has a map of its top-level fields.

@@ -17,6 +17,5 @@ The first version also escaped the `$numberLong` inside a real date, which `spel
 
 **Cost.** A date that 0.2.0 stored as an object no longer becomes a date in an unrelated edit or a restore, but only when it is written itself.
 
-**Left.** A backup that an earlier release made does not say which of the two a text was.
-A binary of subtype 7, a UUID of a wrong length or a regular expression with an option that is no
-letter is still restored as an object.
+**Left.** A backup that an earlier release made does not say which of the two a text was: the object `{"$oid": "..."}` and the ObjectId have the same bytes in it, so no restore can be right for both.
+`restoreOfAnEarlierBackupKeepsAnObjectInTheFormOfAWrapper` is expected to fail. [A later fix](values-without-a-wrapper-changed-type.md) covers the values that have no valid wrapper.

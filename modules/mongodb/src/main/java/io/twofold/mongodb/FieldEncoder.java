@@ -1,11 +1,10 @@
 package io.twofold.mongodb;
 
 import io.twofold.mongodb.bson.BsonSink;
+import io.twofold.mongodb.bson.BsonWriterSink;
 import java.util.Arrays;
 import org.bson.BsonBinaryWriter;
 import org.bson.BsonValue;
-import org.bson.codecs.BsonValueCodec;
-import org.bson.codecs.EncoderContext;
 import org.bson.io.BasicOutputBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,12 +13,11 @@ import org.jspecify.annotations.Nullable;
  * exceeds {@link RecordFormat#MAX_BODY_SIZE}.
  */
 final class FieldEncoder implements BsonSink {
-  private static final BsonValueCodec CODEC = new BsonValueCodec();
-  private static final EncoderContext CONTEXT = EncoderContext.builder().build();
   private static final int SPARE_BYTES = 256;
 
   private final BasicOutputBuffer buffer;
   private final BsonBinaryWriter writer;
+  private final BsonSink scalarSink;
   private final String valueField;
   private int depth;
   private boolean hasOnlyPlainNames = true;
@@ -29,6 +27,7 @@ final class FieldEncoder implements BsonSink {
     this.valueField = valueField;
     this.buffer = new BasicOutputBuffer(expectedSize + SPARE_BYTES);
     this.writer = new BsonBinaryWriter(buffer);
+    this.scalarSink = new BsonWriterSink(writer);
     writer.writeStartDocument();
   }
 
@@ -49,7 +48,7 @@ final class FieldEncoder implements BsonSink {
   public void writeValue(BsonValue value) {
     if (!tryExpandContainer(value) && !isOversize()) {
       writeValueField();
-      CODEC.encode(writer, value, CONTEXT);
+      scalarSink.writeValue(value);
     }
   }
 

@@ -9,7 +9,6 @@ import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import org.bson.BsonBinaryReader;
 import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
 
@@ -44,10 +43,8 @@ final class IndexKeySummary implements BsonSink {
   static IndexKeySummary summarizeFields(
       RawBsonDocument document, Predicate<List<String>> isCovered, boolean measuresStrings) {
     IndexKeySummary summary = new IndexKeySummary(isCovered, measuresStrings);
-    try (BsonBinaryReader reader = BinaryBsonSource.openReader(document)) {
-      BinaryBsonSource.streamValue(
-          reader, name -> isCovered.test(List.of(name)) ? name : null, summary);
-    }
+    BinaryBsonSource.streamObject(
+        document, name -> isCovered.test(List.of(name)) ? name : null, summary);
     return summary;
   }
 

@@ -1,23 +1,20 @@
 package io.twofold.mongodb;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
 import io.twofold.document.external.StoredDocument;
 import io.twofold.document.json.JsonPointers;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.bson.BinaryBsonSource;
+import io.twofold.mongodb.bson.BsonMapping;
 import io.twofold.mongodb.bson.BsonSink;
 import io.twofold.mongodb.bson.BsonToJson;
 import io.twofold.mongodb.bson.DecodingLossDetector;
-import io.twofold.mongodb.bson.JsonToBson;
 import io.twofold.mongodb.bson.PlainBson;
+import io.twofold.mongodb.bson.ValueVisitor;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.bson.BsonArray;
 import org.bson.BsonBinary;
 import org.bson.BsonBinaryReader;
 import org.bson.BsonBinaryWriter;
@@ -26,7 +23,6 @@ import org.bson.BsonDocument;
 import org.bson.BsonInt64;
 import org.bson.BsonString;
 import org.bson.BsonType;
-import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
 import org.bson.codecs.BsonDocumentCodec;
 import org.bson.codecs.EncoderContext;
@@ -66,7 +62,7 @@ final class RecordFormat {
   /**
    * What the top-level fields of a record show.
    *
-   * @param isCanonical false if fields may have to be merged, which only a tree allows
+   * @param isCanonical false if fields may have to be merged
    */
   private record Header(
       BsonDocument metadata, int bodySize, boolean hasValueField, boolean isCanonical) {}
@@ -97,15 +93,13 @@ final class RecordFormat {
     StoredDocument document = new StoredDocument(version, attachment, text, header.bodySize());
     AtomicBoolean isAmbiguous = new AtomicBoolean();
     if (version == ATTACHED_VERSION || !isPlain) {
-      streamBody(encoded, header, value -> isAmbiguous.compareAndSet(false, isAmbiguous(value)));
+      streamBody(
+          encoded,
+          header,
+          new ValueVisitor(
+              value -> isAmbiguous.compareAndSet(false, BsonMapping.lacksValidWrapper(value))));
     }
     return isAmbiguous.get() ? document.toUneditable() : document;
-  }
-
-  /** Another program can store a value that has no valid wrapper, such as a binary of subtype 7. */
-  private static boolean isAmbiguous(BsonValue value) {
-    String json = value.isString() ? "" : BsonToJson.format(value);
-    return json.contains("{\"$") && !JsonToBson.parse(json.getBytes(UTF_8)).equals(value);
   }
 
   private static Header readHeader(RawBsonDocument encoded) {
@@ -114,6 +108,7 @@ final class RecordFormat {
     int fieldCount = 0;
     boolean hasValueField = false;
     boolean isCanonical = true;
+    boolean hasEscapedField = false;
     try (BsonBinaryReader reader = BinaryBsonSource.openReader(encoded)) {
       BsonInput input = reader.getBsonInput();
       reader.readStartDocument();
@@ -132,32 +127,26 @@ final class RecordFormat {
           fieldCount++;
           hasValueField |= field.equals(VALUE);
           isCanonical &= field.equals(VALUE) || field.equals(toFieldName(member));
+          hasEscapedField |= field.startsWith(ESCAPE_PREFIX);
           reader.skipValue();
         }
       }
     }
     return new Header(
-        metadata, bodySize, hasValueField, hasValueField ? fieldCount == 1 : isCanonical);
+        metadata,
+        bodySize,
+        hasValueField,
+        hasValueField ? fieldCount == 1 : isCanonical || !hasEscapedField);
   }
 
   private static void streamBody(RawBsonDocument encoded, Header header, BsonSink sink) {
-    if (!header.isCanonical()) {
-      BsonDocument fields = encoded.decode(CODEC);
-      fields.remove(ID);
-      fields.remove(METADATA);
-      sink.writeValue(toBody(fields));
-      return;
-    }
-    try (BsonBinaryReader reader = BinaryBsonSource.openReader(encoded)) {
-      if (!header.hasValueField()) {
-        BinaryBsonSource.streamValue(reader, RecordFormat::toMemberName, sink);
-        return;
-      }
-      reader.readStartDocument();
-      while (!reader.readName().equals(VALUE)) {
-        reader.skipValue();
-      }
-      BinaryBsonSource.streamValue(reader, name -> name, sink);
+    if (header.hasValueField()) {
+      BinaryBsonSource.streamMember(
+          encoded, VALUE, header.isCanonical() ? sink : new MisplacedAppendMerger(encoded, sink));
+    } else if (header.isCanonical()) {
+      BinaryBsonSource.streamObject(encoded, RecordFormat::toMemberName, sink);
+    } else {
+      sink.writeValue(mergeFields(encoded));
     }
   }
 
@@ -231,36 +220,17 @@ final class RecordFormat {
     return Arrays.copyOf(buffer.getInternalBuffer(), buffer.getSize());
   }
 
-  private static BsonValue toBody(BsonDocument fields) {
-    BsonValue value = fields.get(VALUE);
-    if (value != null) {
-      if (value.isArray()) {
-        mergeMisplacedAppends(value, fields);
-      }
-      return value;
-    }
-    BsonDocument object = new BsonDocument();
-    fields.forEach((name, member) -> object.put(requireNonNull(toMemberName(name)), member));
-    return object;
-  }
-
-  /**
-   * Release 0.2.0 pushed an append below a top-level array to a new field beside {@code
-   * _twofold_value}, named by the index. Adds such elements to {@code target}.
-   */
-  private static void mergeMisplacedAppends(@Nullable BsonValue target, BsonValue pushed) {
-    if (target instanceof BsonArray array && pushed instanceof BsonArray elements) {
-      array.addAll(elements);
-    } else if (pushed instanceof BsonDocument members) {
-      members.forEach(
-          (token, member) -> {
-            int index = JsonPointers.parseIndex(token);
-            if (target instanceof BsonDocument object) {
-              mergeMisplacedAppends(object.get(token), member);
-            } else if (target instanceof BsonArray array && index >= 0 && index < array.size()) {
-              mergeMisplacedAppends(array.get(index), member);
-            }
-          });
-    }
+  /** Returns the body of a record in which another program may have stored a member twice. */
+  private static BsonDocument mergeFields(RawBsonDocument encoded) {
+    BsonDocument body = new BsonDocument();
+    BinaryBsonSource.readMembers(encoded)
+        .forEach(
+            (field, value) -> {
+              String member = toMemberName(field);
+              if (member != null) {
+                body.put(member, value);
+              }
+            });
+    return body;
   }
 }

@@ -3,6 +3,7 @@ package io.twofold.mongodb;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
 import io.twofold.mongodb.bson.BsonMapping;
 import io.twofold.mongodb.bson.BsonToJson;
@@ -11,14 +12,18 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Random;
 import org.bson.BsonArray;
+import org.bson.BsonBinary;
 import org.bson.BsonDateTime;
 import org.bson.BsonDecimal128;
 import org.bson.BsonDocument;
 import org.bson.BsonDouble;
 import org.bson.BsonInt64;
 import org.bson.BsonJavaScriptWithScope;
+import org.bson.BsonRegularExpression;
 import org.bson.BsonString;
+import org.bson.BsonTimestamp;
 import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
 import org.bson.types.Decimal128;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -124,6 +129,21 @@ final class BsonMappingTest {
   }
 
   @Test
+  void recordOfNestedWrapperNamesKeepsItsBytesThroughText() {
+    for (int index = 0; index < 20_000; index++) {
+      BsonDocument body = new BsonDocument("a", generateValue(4));
+      byte[] fields = RecordFormat.toBytes(body);
+
+      byte[] text = RecordFormat.decodeRecord(new RawBsonDocument(fields)).text();
+
+      assertThat(new String(text, UTF_8)).isEqualTo(BsonToJson.format(body));
+      assertThat(BsonMapping.INSTANCE.normalize(text)).isEqualTo(text);
+      MongoPatch patch = MongoPatch.encode(List.of(new Edit.Replace(text)), 0, null);
+      assertThat(((MongoPatch.Replacement) patch).fields()).as("%s", body).isEqualTo(fields);
+    }
+  }
+
+  @Test
   void wrapperWhoseWholeNameIsEscapedHasItsType() {
     assertThat(parse("{\"\\u0024\\u0064\\u0061\\u0074\\u0065\":5}").isDateTime()).isTrue();
   }
@@ -141,6 +161,36 @@ final class BsonMappingTest {
         assertThat(parse(BsonToJson.format(value))).isEqualTo(value);
       }
     }
+  }
+
+  /** Favors objects that have, or almost have, the form of a wrapper. */
+  private BsonValue generateValue(int depth) {
+    List<BsonValue> scalars =
+        List.of(
+            new BsonString("04"),
+            new BsonString("1234"),
+            new BsonInt64(1),
+            new BsonDateTime(-1),
+            new BsonBinary((byte) 4, new byte[2]),
+            new BsonRegularExpression("x", "1"),
+            new BsonTimestamp(-1, 1));
+    return switch (depth == 0 ? 0 : random.nextInt(8)) {
+      case 0, 1, 2 -> scalars.get(random.nextInt(scalars.size()));
+      case 3 -> new BsonArray(List.of(generateValue(depth - 1), generateValue(depth - 1)));
+      case 4 -> new BsonJavaScriptWithScope("x", generateObject(depth));
+      default -> generateObject(depth);
+    };
+  }
+
+  private BsonDocument generateObject(int depth) {
+    String[] shapes =
+        "|$code $scope|$scope $code|$scope $code a|$binary|$type $binary|base64 subType|$timestamp|t i|$date|$numberLong|$regularExpression|pattern options|a b c"
+            .split("\\|", -1);
+    BsonDocument object = new BsonDocument();
+    for (String name : shapes[random.nextInt(shapes.length)].split(" ", -1)) {
+      object.put(name, generateValue(depth - 1));
+    }
+    return object;
   }
 
   /** Favors the bounds of a decimal's digits and of the exponents of doubles and decimals. */

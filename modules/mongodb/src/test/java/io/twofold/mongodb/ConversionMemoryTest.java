@@ -3,37 +3,39 @@ package io.twofold.mongodb;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.twofold.document.json.Draft;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
+import io.twofold.document.json.Outline;
 import io.twofold.model.ErrorCode;
 import io.twofold.mongodb.bson.BsonMapping;
 import java.util.Arrays;
 import java.util.List;
+import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Converts documents of many small values in a process whose heap cannot hold their trees. */
 final class ConversionMemoryTest {
   @ParameterizedTest
-  @ValueSource(strings = {"objects", "members", "oversize"})
+  @ValueSource(
+      strings = {
+        "objects",
+        "members",
+        "oversize",
+        "scope",
+        "nestedScopes",
+        "branchingScopes",
+        "wrapperNames",
+        "oversizeScopes",
+        "edit",
+        "reservedName",
+        "misplacedAppends"
+      })
   void conversionFitsASmallHeap(String shape) throws Exception {
-    checkConversion(shape);
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-  void conversionOfALargeWrapperFitsASmallHeap() throws Exception {
-    checkConversion("wrapper");
-  }
-
-  private void checkConversion(String shape) throws Exception {
     Process process =
         new ProcessBuilder(
                 ProcessHandle.current().info().command().orElseThrow(),
@@ -49,7 +51,7 @@ final class ConversionMemoryTest {
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
 
     int exitCode = process.waitFor();
-    assertSoftly(softly -> softly.assertThat(exitCode).as(output).isZero());
+    assertThat(exitCode).as(output).isZero();
   }
 
   public static void main(String[] arguments) {
@@ -59,19 +61,75 @@ final class ConversionMemoryTest {
               "{\"$type\":\"trip\",\"a\":["
                   + "{\"p\":{\"q\":{\"r\":{\"v\":1}}}},".repeat(180_000)
                   + "{}]}");
-      case "wrapper" ->
+      case "scope" -> checkRoundTrip("{\"$code\":\"\",\"$scope\":" + createLargeObject() + "}");
+      case "nestedScopes" ->
           checkRoundTrip(
-              "{\"$code\":\"\",\"$scope\":{\"a\":["
-                  + "{\"p\":{\"q\":{\"r\":{\"v\":1}}}},".repeat(300_000)
-                  + "{}]}}");
+              "{\"$code\":\"\",\"$scope\":{\"a\":".repeat(40)
+                  + createLargeObject()
+                  + "}}".repeat(40));
+      case "branchingScopes" -> checkRoundTrip(createScopeTree(18));
+      case "wrapperNames" ->
+          checkRoundTrip(
+              "{\"$undefined\":{\"$binary\":{\"base64\":{\"$code\":\"\",\"$scope\":"
+                  + createLargeObject()
+                  + "},\"subType\":\"00\"}}}");
       case "members" -> checkRoundTrip(createWideObject(700_000));
-      default ->
-          assertThatThrownBy(
-                  () -> encodeFields(("[" + "0,".repeat(4_000_000) + "0]").getBytes(UTF_8)))
-              .isInstanceOfSatisfying(
-                  EditException.class,
-                  error -> assertThat(error.getCode()).isEqualTo(ErrorCode.TOO_LARGE));
+      case "edit" -> checkEdit("{\"$oid\":\"\",\"b\":" + createLargeObject() + "}");
+      case "reservedName" ->
+          checkRecord(
+              new BsonDocument("$a", encodeLargeObject()), "{\"$a\":" + createLargeObject() + "}");
+      case "misplacedAppends" ->
+          checkRecord(
+              new BsonDocument(
+                      RecordFormat.VALUE,
+                      new BsonArray(List.of(BsonArray.parse("[1]"), encodeLargeObject())))
+                  .append("0", BsonArray.parse("[2]")),
+              "[[1,2]," + createLargeObject() + "]");
+      case "oversizeScopes" ->
+          checkRejection(
+              ("{\"$scope\":{\"a\":[" + "0,".repeat(1_000_000) + "0],\"b\":").repeat(7)
+                  + "0"
+                  + "}}".repeat(7));
+      default -> checkRejection("[" + "0,".repeat(4_000_000) + "0]");
     }
+  }
+
+  private static String createLargeObject() {
+    return "{\"a\":[" + "{\"p\":{\"q\":{\"r\":{\"v\":1}}}},".repeat(300_000) + "{}]}";
+  }
+
+  private static String createScopeTree(int depth) {
+    if (depth == 0) {
+      return "0";
+    }
+    return "{\"$code\":\"\",\"$scope\":{\"a\":%1$s,\"b\":%1$s}}"
+        .formatted(createScopeTree(depth - 1));
+  }
+
+  private static RawBsonDocument encodeLargeObject() {
+    return new RawBsonDocument(encodeFields(createLargeObject().getBytes(UTF_8)));
+  }
+
+  private static void checkRejection(String json) {
+    assertThatThrownBy(() -> encodeFields(json.getBytes(UTF_8)))
+        .isInstanceOfSatisfying(
+            EditException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.TOO_LARGE));
+  }
+
+  private static void checkEdit(String json) {
+    Draft draft = new Draft(new Outline(0, null));
+    assertThat(draft.tryApply(new Edit.Replace(json.getBytes(UTF_8)))).isTrue();
+    assertThat(BsonMapping.INSTANCE.validateEdit(new Edit.Assign("/c", "1".getBytes(UTF_8)), draft))
+        .isTrue();
+  }
+
+  /** Decodes a record with {@code fields}, whose large values are already encoded. */
+  private static void checkRecord(BsonDocument fields, String expectedJson) {
+    RawBsonDocument record = new RawBsonDocument(RecordFormat.toBytes(fields));
+    assertThat(
+            Arrays.equals(RecordFormat.decodeRecord(record).text(), expectedJson.getBytes(UTF_8)))
+        .isTrue();
   }
 
   private static String createWideObject(int memberCount) {
@@ -90,7 +148,7 @@ final class ConversionMemoryTest {
   }
 
   private static byte[] encodeFields(byte[] text) {
-    BsonMapping.requireValidDates(text);
+    BsonMapping.requireWritable(text);
     MongoPatch patch =
         MongoPatch.encode(List.of(new Edit.Replace(BsonMapping.INSTANCE.normalize(text))), 0, null);
     IndexRestrictions.Index wildcard =

@@ -50,10 +50,13 @@ import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.bson.BsonBinary;
+import org.bson.BsonDecimal128;
 import org.bson.BsonDocument;
 import org.bson.BsonRegularExpression;
 import org.bson.BsonString;
 import org.bson.BsonValue;
+import org.bson.types.Decimal128;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -61,6 +64,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.commons.support.ReflectionSupport;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -357,16 +361,49 @@ abstract class MongoStoreContract extends DocumentStoreContract {
     assertThat(restoreAttachedValue(value)).isEqualTo(value);
   }
 
+  @ParameterizedTest
+  @MethodSource("listValuesWithoutAValidWrapper")
+  void restoreKeepsAValueWithoutAValidWrapper(BsonValue value) {
+    assertThat(restoreAttachedValue(value)).isEqualTo(value);
+  }
+
+  static List<BsonValue> listValuesWithoutAValidWrapper() {
+    return List.of(
+        new BsonRegularExpression("x", "1"),
+        new BsonBinary((byte) 4, new byte[] {1, 2}),
+        new BsonBinary((byte) 7, new byte[] {0x10, 0, 5, 0, 0, 0, 0}));
+  }
+
+  @Test
+  void restoreKeepsTheTypeOfADecimalWhoseCoefficientIsOutOfRange() {
+    BsonValue value =
+        new BsonDecimal128(Decimal128.fromIEEE754BIDEncoding(0x3041ffffffffffffL, -1));
+
+    assertThat(restoreAttachedValue(value)).isEqualTo(new BsonDecimal128(Decimal128.parse("0")));
+  }
+
+  @Test
+  void writeOfACompressedColumnIsRejectedBeforeTheVote() {
+    String column = "{\"$b\\u0069nary\":{\"base64\":\"AP8=\",\"subType\":\"07\"}}";
+
+    assertThat(validate(replace("[" + column + "]"))).contains(ErrorCode.TYPE_MISMATCH);
+    assertThat(validate(replace("{\"$code\":\"\",\"$scope\":{\"a\":" + column + "}}")))
+        .contains(ErrorCode.TYPE_MISMATCH);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "the value's text is a malformed wrapper, which is stored as an object",
+      value = "release 0.3.0 wrote the same text for the object and for an ObjectId",
       withExceptions = MultipleFailuresError.class)
-  void restoreKeepsAValueWithoutAValidWrapper() {
-    BsonValue value = new BsonRegularExpression("x", "1");
+  void restoreOfAnEarlierBackupKeepsAnObjectInTheFormOfAWrapper() {
+    String id = "0123456789abcdef01234567";
+    write(DocumentKeys.encode(1, "registers the database"));
 
-    BsonValue restored = restoreAttachedValue(value);
+    BsonValue restored = restoreDocument(toBytes("{\"b\":{\"$oid\":\"" + id + "\"}}")).get("b");
 
-    assertSoftly(softly -> softly.assertThat(restored).isEqualTo(value));
+    assertSoftly(
+        softly ->
+            softly.assertThat(restored).isEqualTo(new BsonDocument("$oid", new BsonString(id))));
   }
 
   private BsonValue restoreAttachedValue(BsonValue value) {
@@ -375,13 +412,15 @@ abstract class MongoStoreContract extends DocumentStoreContract {
     byte[] text = toBytes(read(""));
     write(KEY, new Edit.Delete());
     assertThat(findBodies()).isEmpty();
+    return restoreDocument(text).get("b");
+  }
 
+  private BsonDocument restoreDocument(byte[] text) {
     DocumentFormat.encodeDocument(KEY, text)
         .forEach(entry -> records.put(entry.key(), entry.value()));
     world.runFor(10);
     startLeader();
-
-    return findBodies().getFirst().get("b");
+    return findBodies().getFirst();
   }
 
   @ParameterizedTest

@@ -37,7 +37,7 @@ record ExternalLimits(boolean hasPostgres, boolean hasMongoDb) {
     }
     try {
       byte[] text = json.getBytes(UTF_8);
-      BsonMapping.requireValidDates(text);
+      BsonMapping.requireWritable(text);
       String storedText = new String(BsonMapping.INSTANCE.normalize(text), UTF_8);
       // The stored spelling may be larger or deeper than the given one.
       ParsedJson.parse(storedText, 0);

@@ -1,5 +1,6 @@
 package io.twofold.mongodb.bson;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.json.Draft;
@@ -10,10 +11,7 @@ import io.twofold.document.json.ValueMapping;
 import io.twofold.model.ErrorCode;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
-import org.bson.BsonArray;
 import org.bson.BsonDocument;
-import org.bson.BsonJavaScriptWithScope;
 import org.bson.BsonValue;
 
 /** JSON values as BSON stores them: a wrapper of Extended JSON is a scalar of its type. */
@@ -31,7 +29,7 @@ public enum BsonMapping implements ValueMapping {
   @Override
   public boolean validateEdit(Edit edit, Draft draft) {
     if (edit instanceof Edit.WithValue write) {
-      Set<String> dates = JsonToBson.listInvalidDates(write.value());
+      Set<String> dates = validateWrittenValue(write.value());
       if (!dates.isEmpty() && draft.exists()) {
         if (!draft.hasBody()) {
           return false;
@@ -39,7 +37,12 @@ public enum BsonMapping implements ValueMapping {
         // A program may write back what it has read, and its encoder drops the literal spelling.
         JsonToBson.streamValue(
             requireNonNull(draft.read("")),
-            value -> streamDateObjects(value).forEach(dates::remove));
+            new ValueVisitor(
+                value -> {
+                  if (value instanceof BsonDocument object && ExtendedJson.hasDateForm(object)) {
+                    dates.remove(object.getString("$date").getValue());
+                  }
+                }));
       }
       requireNoInvalidDate(dates);
     }
@@ -55,14 +58,28 @@ public enum BsonMapping implements ValueMapping {
     return true;
   }
 
-  /** Throws {@link EditException} if a new document may not have a date of {@code value}. */
-  public static void requireValidDates(byte[] value) {
-    requireNoInvalidDate(JsonToBson.listInvalidDates(value));
+  /** Throws {@link EditException} if a new document may not have {@code value}. */
+  public static void requireWritable(byte[] value) {
+    requireNoInvalidDate(validateWrittenValue(value));
+  }
+
+  /** Refuses a binary whose content the server could reject (R9). Returns the invalid dates. */
+  private static Set<String> validateWrittenValue(byte[] text) {
+    return JsonToBson.streamValue(
+        text,
+        new ValueVisitor(
+            value -> {
+              if (ExtendedJson.isCompressedColumn(value)) {
+                throw new EditException(
+                    ErrorCode.TYPE_MISMATCH,
+                    "only a restore can store a binary of subtype 7; without the escape in its name $binary, it is stored as an object");
+              }
+            }));
   }
 
   /** Returns a value that a cluster has stored, in a spelling that a new document may have. */
   public static byte[] allowInvalidDates(byte[] value) {
-    return JsonToBson.listInvalidDates(value).isEmpty() ? value : INSTANCE.normalize(value);
+    return JsonToBson.streamValue(value, _ -> {}).isEmpty() ? value : INSTANCE.normalize(value);
   }
 
   /** Refuses a date that would be stored as an object, which MongoDB's date queries would miss. */
@@ -73,17 +90,6 @@ public enum BsonMapping implements ValueMapping {
           "MongoDB cannot store the $date '%.60s': expected an RFC 3339 time with an offset and whole milliseconds, such as 2027-01-08T05:00:00.120Z"
               .formatted(dates.iterator().next()));
     }
-  }
-
-  /** Returns the texts of the ordinary objects in {@code value} that have the form of a date. */
-  private static Stream<String> streamDateObjects(BsonValue value) {
-    return switch (value) {
-      case BsonArray array -> array.stream().flatMap(BsonMapping::streamDateObjects);
-      case BsonDocument object when ExtendedJson.hasDateForm(object) ->
-          Stream.of(object.getString("$date").getValue());
-      case BsonDocument object -> object.values().stream().flatMap(BsonMapping::streamDateObjects);
-      default -> Stream.empty();
-    };
   }
 
   @Override
@@ -115,8 +121,8 @@ public enum BsonMapping implements ValueMapping {
   /** Parses the value at {@code path} only if it has a type's name, since it may be large. */
   private static void requireNoWrapper(Draft draft, String path) {
     if (ExtendedJson.TYPE_NAMES.stream().anyMatch(name -> draft.measure(path + '/' + name) > 0)) {
-      BsonValue value = JsonToBson.parse(requireNonNull(draft.read(path)));
-      if (!value.isDocument()) {
+      BsonValue value = JsonToBson.parseWrapper(requireNonNull(draft.read(path)));
+      if (value != null) {
         throw new EditException(
             ErrorCode.TYPE_MISMATCH,
             "the path leads into a value of the BSON type %s; set the whole value"
@@ -129,18 +135,22 @@ public enum BsonMapping implements ValueMapping {
   public static boolean hasObjectInWrapperForm(byte[] text) {
     AtomicBoolean isFound = new AtomicBoolean();
     JsonToBson.streamValue(
-        text, value -> isFound.compareAndSet(false, hasObjectInWrapperForm(value)));
+        text,
+        new ValueVisitor(
+            value ->
+                isFound.compareAndSet(
+                    false,
+                    value instanceof BsonDocument object && ExtendedJson.hasWrapperForm(object))));
     return isFound.get();
   }
 
-  private static boolean hasObjectInWrapperForm(BsonValue value) {
-    return switch (value) {
-      case BsonArray array -> array.stream().anyMatch(BsonMapping::hasObjectInWrapperForm);
-      case BsonDocument object ->
-          ExtendedJson.hasWrapperForm(object)
-              || object.values().stream().anyMatch(BsonMapping::hasObjectInWrapperForm);
-      case BsonJavaScriptWithScope code -> hasObjectInWrapperForm(code.getScope());
-      default -> false;
-    };
+  /** Returns whether the text of a scalar denotes it only with an escape, or not exactly. */
+  public static boolean lacksValidWrapper(BsonValue value) {
+    if (value.isString() || value.isDocument()) {
+      return false;
+    }
+    String json = BsonToJson.format(value);
+    return ExtendedJson.isIrregular(value)
+        || (json.startsWith("{") && !JsonToBson.parse(json.getBytes(UTF_8)).equals(value));
   }
 }

@@ -25,6 +25,12 @@ final class BsonNumbers {
   private static final int DECIMAL_DIGITS = 34;
   private static final int MIN_DECIMAL_SCALE = -6111;
   private static final int MAX_DECIMAL_SCALE = 6176;
+  private static final Decimal128 MAX_COEFFICIENT = Decimal128.parse("9".repeat(DECIMAL_DIGITS));
+  private static final long HIGH_COEFFICIENT_MASK = (1L << 49) - 1;
+
+  /** Are set in the high word of NaN, of an infinity, and of a form that the driver reads as 0. */
+  private static final long NO_COEFFICIENT_BITS = 3L << 61;
+
   private static final Pattern NON_FINITE =
       Pattern.compile("[-+]?(nan|inf|infinity)", Pattern.CASE_INSENSITIVE);
 
@@ -97,9 +103,28 @@ final class BsonNumbers {
     try {
       return parseNumber(decimal.getValue().toString()).isDecimal128();
     } catch (EditException _) {
-      // Another program can store a coefficient that is out of range.
+      // Another program can store an exponent that is out of range.
       return false;
     }
+  }
+
+  /** Another program can store a coefficient of 35 digits, which BSON defines as zero. */
+  static boolean hasValidCoefficient(BsonDecimal128 decimal) {
+    long high = decimal.getValue().getHigh();
+    int order =
+        Long.compare(
+            high & HIGH_COEFFICIENT_MASK, MAX_COEFFICIENT.getHigh() & HIGH_COEFFICIENT_MASK);
+    return (high & NO_COEFFICIENT_BITS) == NO_COEFFICIENT_BITS
+        || order < 0
+        || (order == 0
+            && Long.compareUnsigned(decimal.getValue().getLow(), MAX_COEFFICIENT.getLow()) <= 0);
+  }
+
+  /** Returns zero with the sign and the exponent of a decimal without a valid coefficient. */
+  static BsonDecimal128 clearCoefficient(BsonDecimal128 decimal) {
+    return new BsonDecimal128(
+        Decimal128.fromIEEE754BIDEncoding(
+            decimal.getValue().getHigh() & ~HIGH_COEFFICIENT_MASK, 0));
   }
 
   /**

@@ -6,6 +6,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A cursor over an encoded value, which it passes to a {@link BsonSink}. */
 abstract class BsonSource {
+  /** What the escapes in a member's name say about its object. */
+  enum NameSpelling {
+    PLAIN,
+    /** The object is no wrapper. */
+    LITERAL,
+    /** The object may denote a value for which {@link ExtendedJson#isIrregular} holds. */
+    IRREGULAR
+  }
+
   abstract boolean isObject();
 
   abstract boolean isArray();
@@ -16,8 +25,8 @@ abstract class BsonSource {
   /** Moves to the next member's value. At the end, leaves the object and returns null. */
   abstract @Nullable String readName();
 
-  /** Returns whether the name just read keeps its object from being a wrapper. */
-  abstract boolean isLiteralName();
+  /** Describes the name just read. */
+  abstract NameSpelling getNameSpelling();
 
   /** Moves to the next element. At the end, leaves the array and returns false. */
   abstract boolean advanceToElement();
@@ -25,9 +34,12 @@ abstract class BsonSource {
   /** Consumes the current value, which is no object or array. */
   abstract BsonValue readScalar();
 
+  /** Consumes the current value, which is an object or a wrapper. Builds no large tree. */
+  abstract BsonValue readObject();
+
   /** Returns the value that an object without a literal name denotes. */
-  BsonValue unwrapObject(BsonDocument object) {
-    return ExtendedJson.unwrap(object);
+  BsonValue unwrapObject(BsonDocument object, boolean allowsIrregular) {
+    return ExtendedJson.unwrap(object, allowsIrregular);
   }
 
   /** Consumes the current value and passes it to {@code sink}. */
@@ -51,15 +63,17 @@ abstract class BsonSource {
     enterContainer();
     BsonDocument buffered = new BsonDocument();
     boolean isLiteral = false;
+    boolean allowsIrregular = false;
     String name = readName();
     for (;
         name != null && !isArray() && ExtendedJson.isWrapperMemberName(name);
         name = readName()) {
-      isLiteral |= isLiteralName();
-      buffered.put(name, BsonTreeBuilder.buildTree(this::transferValue));
+      isLiteral |= getNameSpelling() == NameSpelling.LITERAL;
+      allowsIrregular |= getNameSpelling() == NameSpelling.IRREGULAR;
+      buffered.put(name, isObject() ? readObject() : readScalar());
     }
     if (name == null) {
-      sink.writeValue(isLiteral ? buffered : unwrapObject(buffered));
+      sink.writeValue(isLiteral ? buffered : unwrapObject(buffered, allowsIrregular));
       return;
     }
     sink.startObject();

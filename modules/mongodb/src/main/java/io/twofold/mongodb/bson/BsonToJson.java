@@ -18,6 +18,7 @@ import org.bson.BsonJavaScriptWithScope;
 import org.bson.BsonNull;
 import org.bson.BsonString;
 import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
 
 /** Writes compact JSON text. A value has a wrapper if plain JSON would give it another type. */
 public final class BsonToJson implements BsonSink {
@@ -85,6 +86,10 @@ public final class BsonToJson implements BsonSink {
 
   @Override
   public void writeValue(BsonValue value) {
+    if (value instanceof RawBsonDocument) {
+      tryExpandContainer(value);
+      return;
+    }
     writeSeparator();
     switch (value) {
       case BsonString string -> writeString(string.getValue());
@@ -93,6 +98,8 @@ public final class BsonToJson implements BsonSink {
           writeLiteral(integer.getValue());
       case BsonDouble binary when Double.isFinite(binary.getValue()) ->
           writeLiteral(BsonNumbers.formatDouble(binary.getValue()));
+      case BsonDecimal128 decimal when !BsonNumbers.hasValidCoefficient(decimal) ->
+          writeValue(BsonNumbers.clearCoefficient(decimal));
       case BsonDecimal128 decimal
           when decimal.getValue().isFinite()
               && (hasPlainNumbers || BsonNumbers.isImplicitDecimal(decimal)) ->
@@ -102,21 +109,35 @@ public final class BsonToJson implements BsonSink {
       case BsonBoolean flag -> writeLiteral(flag.getValue());
       case BsonNull _ -> writeLiteral("null");
       case BsonJavaScriptWithScope _ -> writeObject(ExtendedJson.wrap(value), this::writeValue);
-      default -> writeWrapperPart(ExtendedJson.wrap(value));
+      default -> writeWrapper(value);
     }
   }
 
-  /** Adds {@link JsonToBson#LITERAL_NAME_PREFIX} to an object that would be parsed as a wrapper. */
+  /** Escapes a name of an object that would be parsed as a wrapper. */
   private void writeOrdinaryObject(BsonDocument object) {
-    int nameIndex = text.size() + 1;
+    int objectOffset = text.size();
     writeObject(object, this::writeValue);
     if (ExtendedJson.hasDateForm(object) || ExtendedJson.hasWrapperForm(object)) {
-      int letterIndex = nameIndex + "\"$".length();
-      byte[] rest = Arrays.copyOfRange(text.array(), letterIndex, text.size());
-      text.truncate(nameIndex);
-      writeLiteral(JsonToBson.LITERAL_NAME_PREFIX + Integer.toHexString(rest[0]));
-      text.writeRaw(rest, 1, rest.length - 1);
+      escapeLetter(objectOffset, JsonToBson.LITERAL_ESCAPE_INDEX);
     }
+  }
+
+  /** Escapes the name of a wrapper that would be parsed as an object. */
+  private void writeWrapper(BsonValue value) {
+    int objectOffset = text.size();
+    writeWrapperPart(ExtendedJson.wrap(value));
+    if (ExtendedJson.isIrregular(value)) {
+      escapeLetter(objectOffset, JsonToBson.IRREGULAR_ESCAPE_INDEX);
+    }
+  }
+
+  /** Escapes the letter at {@code nameIndex} in the first name of the text's last object. */
+  private void escapeLetter(int objectOffset, int nameIndex) {
+    int letterOffset = objectOffset + "{\"".length() + nameIndex;
+    byte[] rest = Arrays.copyOfRange(text.array(), letterOffset, text.size());
+    text.truncate(letterOffset);
+    writeLiteral(JsonToBson.ESCAPE_PREFIX + Integer.toHexString(rest[0]));
+    text.writeRaw(rest, 1, rest.length - 1);
   }
 
   private void writeWrapperPart(BsonValue value) {

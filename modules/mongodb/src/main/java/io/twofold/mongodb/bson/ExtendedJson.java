@@ -3,6 +3,7 @@ package io.twofold.mongodb.bson;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.json.EditException;
+import io.twofold.model.Limits;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -38,6 +39,7 @@ import org.bson.BsonSymbol;
 import org.bson.BsonTimestamp;
 import org.bson.BsonUndefined;
 import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
 import org.bson.types.ObjectId;
 
 /**
@@ -86,13 +88,16 @@ final class ExtendedJson {
   /**
    * Returns the value that {@code object} denotes, or {@code object} itself if it is not a valid
    * wrapper. Its members must have been unwrapped already.
+   *
+   * @param allowsIrregular whether the result may be a value for which {@link #isIrregular} holds
    */
-  static BsonValue unwrap(BsonDocument object) {
+  static BsonValue unwrap(BsonDocument object, boolean allowsIrregular) {
     if (object.isEmpty() || object.size() > 2 || !object.getFirstKey().startsWith("$")) {
       return object;
     }
     try {
-      return object.size() == 1 ? unwrapOneMember(object) : unwrapTwoMembers(object);
+      BsonValue value = object.size() == 1 ? unwrapOneMember(object) : unwrapTwoMembers(object);
+      return allowsIrregular || !isIrregular(value) ? value : object;
     } catch (IllegalArgumentException
         | ArithmeticException
         | DateTimeException
@@ -100,6 +105,23 @@ final class ExtendedJson {
         | EditException _) {
       return object;
     }
+  }
+
+  /** Returns whether {@code value} is one that a wrapper in its plain spelling does not denote. */
+  static boolean isIrregular(BsonValue value) {
+    return switch (value) {
+      // Drivers cannot decode a document that has a UUID of another length.
+      case BsonBinary binary ->
+          isCompressedColumn(binary)
+              || (BsonBinarySubType.isUuid(binary.getType())
+                  && binary.getData().length != 2 * Long.BYTES);
+      case BsonRegularExpression regex -> !regex.getOptions().matches("[a-zA-Z]*");
+      default -> false;
+    };
+  }
+
+  static boolean isCompressedColumn(BsonValue value) {
+    return value instanceof BsonBinary binary && binary.getType() == COLUMN_SUBTYPE;
   }
 
   /** Returns whether any wrapper has a member with {@code name}. Its value is never an array. */
@@ -110,7 +132,7 @@ final class ExtendedJson {
 
   /** Returns whether {@code object} has the members of a valid wrapper. */
   static boolean hasWrapperForm(BsonDocument object) {
-    return !unwrap(object).isDocument();
+    return !unwrap(object, false).isDocument();
   }
 
   /** Returns whether the only member of {@code object} is a {@code $date} string, valid or not. */
@@ -173,7 +195,7 @@ final class ExtendedJson {
       case "$oid" -> new BsonObjectId(new ObjectId(getText(object, name)));
       case "$date" ->
           new BsonDateTime(value.isString() ? parseDate(getText(object, name)) : toLong(value));
-      case "$binary" -> parseBinary(value.asDocument(), "base64", "subType");
+      case "$binary" -> parseBinary(requirePair(value), "base64", "subType");
       case "$uuid" -> parseUuid(getText(object, name));
       case "$timestamp" -> parseTimestamp(requirePair(value));
       case "$regularExpression" -> parseRegularExpression(requirePair(value));
@@ -182,10 +204,10 @@ final class ExtendedJson {
       case "$dbPointer" ->
           new BsonDbPointer(
               getText(requirePair(value), "$ref"),
-              value.asDocument().getObjectId("$id").getValue());
+              requirePair(value).getObjectId("$id").getValue());
       case "$minKey" -> toLong(value) == 1 ? new BsonMinKey() : object;
       case "$maxKey" -> toLong(value) == 1 ? new BsonMaxKey() : object;
-      case "$undefined" -> value.equals(BsonBoolean.TRUE) ? new BsonUndefined() : object;
+      case "$undefined" -> BsonBoolean.TRUE.equals(value) ? new BsonUndefined() : object;
       default -> object;
     };
   }
@@ -204,13 +226,10 @@ final class ExtendedJson {
   }
 
   private static BsonBinary parseBinary(BsonDocument fields, String dataName, String subtypeName) {
-    String digits = getText(requirePair(fields), subtypeName);
+    String digits = getText(fields, subtypeName);
     int subtype = HexFormat.fromHexDigits(digits);
-    requireWellFormed((digits.length() == 1 || digits.length() == 2) && subtype != COLUMN_SUBTYPE);
-    byte[] data = Base64.getDecoder().decode(getText(fields, dataName));
-    // Drivers cannot decode a document that has a UUID of another length.
-    requireWellFormed(!BsonBinarySubType.isUuid((byte) subtype) || data.length == 2 * Long.BYTES);
-    return new BsonBinary((byte) subtype, data);
+    requireWellFormed(digits.length() == 1 || digits.length() == 2);
+    return new BsonBinary((byte) subtype, Base64.getDecoder().decode(getText(fields, dataName)));
   }
 
   private static BsonBinary parseUuid(String text) {
@@ -228,8 +247,13 @@ final class ExtendedJson {
   private static BsonRegularExpression parseRegularExpression(BsonDocument fields) {
     String pattern = getText(fields, "pattern");
     String options = getText(fields, "options");
-    requireWellFormed(pattern.indexOf('\0') < 0 && options.matches("[a-zA-Z]*"));
-    return new BsonRegularExpression(pattern, options);
+    BsonRegularExpression regex = new BsonRegularExpression(pattern, options);
+    // The driver sorts the options, which can separate the halves of a surrogate pair.
+    requireWellFormed(
+        pattern.indexOf('\0') < 0
+            && options.indexOf('\0') < 0
+            && Limits.isWellFormed(regex.getOptions()));
+    return regex;
   }
 
   private static long toLong(BsonValue integer) {
@@ -250,6 +274,11 @@ final class ExtendedJson {
 
   private static BsonDocument requirePair(BsonValue value) {
     requireWellFormed(value.asDocument().size() == 2);
+    if (value instanceof RawBsonDocument encoded) {
+      BsonDocument pair = new BsonDocument();
+      pair.putAll(BinaryBsonSource.readMembers(encoded));
+      return pair;
+    }
     return value.asDocument();
   }
 

@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonNull;
@@ -39,19 +40,27 @@ public final class JsonToBson extends BsonSource {
           .build();
 
   /**
-   * Starts a name with a plain dollar sign and an escaped letter. An object with such a name is no
-   * wrapper. The escape does not change the JSON value, and no ordinary encoder writes it.
+   * Starts the escape of a letter in a name that starts with a plain dollar sign. The escape does
+   * not change the JSON value, and no ordinary encoder writes it.
    */
-  static final String LITERAL_NAME_PREFIX = "\"$\\u00";
+  static final String ESCAPE_PREFIX = "\\u00";
+
+  // The index in a name of the escaped letter that gives it a NameSpelling.
+  static final int LITERAL_ESCAPE_INDEX = 1;
+  static final int IRREGULAR_ESCAPE_INDEX = 2;
 
   private static final int MAX_COPIED_BYTES = 32 << 10;
 
-  private static final byte[] LITERAL_PREFIX_BYTES = LITERAL_NAME_PREFIX.getBytes(UTF_8);
+  /** The size limit of a MongoDB document. */
+  private static final int MAX_BUFFERED_BYTES = 16 << 20;
+
+  private static final byte[] ESCAPE_PREFIX_BYTES = ESCAPE_PREFIX.getBytes(UTF_8);
 
   private final byte[] text;
   private final JsonParser parser;
   private final Set<String> invalidDates = new LinkedHashSet<>();
-  private boolean isLiteralName;
+  private NameSpelling nameSpelling = NameSpelling.PLAIN;
+  private int bufferedBytes;
 
   // The offsets in text of the quotes around the last name or string.
   private int openingOffset;
@@ -72,12 +81,29 @@ public final class JsonToBson extends BsonSource {
     return BsonTreeBuilder.buildTree(sink -> streamValue(text, sink));
   }
 
-  /** Returns each date that would be stored as an object, unless it is spelled as one. */
-  static Set<String> listInvalidDates(byte[] text) {
-    return streamValue(text, _ -> {});
+  /** Returns the value of a wrapper, or null for an ordinary object. Builds no large tree. */
+  static @Nullable BsonValue parseWrapper(byte[] text) {
+    AtomicReference<@Nullable BsonValue> last = new AtomicReference<>();
+    streamValue(
+        text,
+        new BsonSink() {
+          @Override
+          public void writeValue(BsonValue value) {
+            last.set(value.isDocument() ? null : value);
+          }
+
+          @Override
+          public void endObject() {
+            last.set(null);
+          }
+        });
+    return last.get();
   }
 
-  /** As {@link #parse}, but passes the value to {@code sink}. Returns {@link #listInvalidDates}. */
+  /**
+   * As {@link #parse}, but passes the value to {@code sink}. Returns each date that would be stored
+   * as an object, unless it is spelled as one.
+   */
   public static Set<String> streamValue(byte[] text, BsonSink sink) {
     try {
       JsonToBson source = new JsonToBson(text);
@@ -117,18 +143,46 @@ public final class JsonToBson extends BsonSource {
     if (readToken() == JsonToken.END_OBJECT) {
       return null;
     }
-    int prefixEnd = Math.min(openingOffset + LITERAL_PREFIX_BYTES.length, closingOffset);
-    isLiteralName =
-        Arrays.equals(
-            text, openingOffset, prefixEnd, LITERAL_PREFIX_BYTES, 0, LITERAL_PREFIX_BYTES.length);
+    nameSpelling = detectNameSpelling();
     String name = requireValidName(readText());
     readToken();
     return name;
   }
 
   @Override
-  boolean isLiteralName() {
-    return isLiteralName;
+  NameSpelling getNameSpelling() {
+    return nameSpelling;
+  }
+
+  private NameSpelling detectNameSpelling() {
+    if (!hasEscape || text[openingOffset + 1] != '$') {
+      return NameSpelling.PLAIN;
+    }
+    if (hasEscapeAt(LITERAL_ESCAPE_INDEX)) {
+      return NameSpelling.LITERAL;
+    }
+    return hasEscapeAt(IRREGULAR_ESCAPE_INDEX) ? NameSpelling.IRREGULAR : NameSpelling.PLAIN;
+  }
+
+  private boolean hasEscapeAt(int nameIndex) {
+    int start = openingOffset + 1 + nameIndex;
+    int end = start + ESCAPE_PREFIX_BYTES.length;
+    return end <= closingOffset
+        && Arrays.equals(text, start, end, ESCAPE_PREFIX_BYTES, 0, ESCAPE_PREFIX_BYTES.length);
+  }
+
+  @Override
+  BsonValue readObject() {
+    return ObjectBuffer.collectValue(this::transferValue, this::addBufferedBytes);
+  }
+
+  private void addBufferedBytes(int byteCount) {
+    bufferedBytes += byteCount;
+    if (bufferedBytes > MAX_BUFFERED_BYTES) {
+      throw new EditException(
+          ErrorCode.TOO_LARGE,
+          "the size in MongoDB would exceed %d bytes".formatted(MAX_BUFFERED_BYTES));
+    }
   }
 
   @Override
@@ -189,8 +243,8 @@ public final class JsonToBson extends BsonSource {
   }
 
   @Override
-  BsonValue unwrapObject(BsonDocument object) {
-    BsonValue value = super.unwrapObject(object);
+  BsonValue unwrapObject(BsonDocument object, boolean allowsIrregular) {
+    BsonValue value = super.unwrapObject(object, allowsIrregular);
     if (value.isDocument() && ExtendedJson.hasDateForm(object)) {
       invalidDates.add(object.getString("$date").getValue());
     }

@@ -47,6 +47,19 @@ record Configuration(
     return writer.toByteArray();
   }
 
+  /**
+   * Returns the highest incarnation that this configuration records. It never decreases along a
+   * log, and the first leader after a vouch raises it. So a log whose last configuration has a
+   * lower generation than a committed one lacks that entry, whatever its terms are.
+   */
+  long getGeneration() {
+    return incarnations.numbersByNode().values().stream().reduce(Incarnations.NONE, Math::max);
+  }
+
+  Configuration withIncarnations(Incarnations newIncarnations) {
+    return new Configuration(version, voters, outgoingVoters, newIncarnations);
+  }
+
   boolean isJoint() {
     return !outgoingVoters.isEmpty();
   }

@@ -10,6 +10,7 @@ final class ConfigurationHistory {
   private final TreeMap<Long, Configuration> configurations = new TreeMap<>();
   private Configuration latest;
   private long latestIndex;
+  private long latestGeneration;
 
   /** Begins with the bootstrap configuration, at index 0. */
   ConfigurationHistory(Configuration bootstrap) {
@@ -23,6 +24,10 @@ final class ConfigurationHistory {
 
   long getLatestIndex() {
     return latestIndex;
+  }
+
+  long getLatestGeneration() {
+    return latestGeneration;
   }
 
   Configuration getAt(long index) {
@@ -58,5 +63,6 @@ final class ConfigurationHistory {
   private void refreshLatest() {
     latestIndex = configurations.lastKey();
     latest = getAt(latestIndex);
+    latestGeneration = latest.getGeneration();
   }
 }

@@ -104,6 +104,16 @@ final class DiskRecovery {
     return !isProbing() && last.reaches(floor);
   }
 
+  /**
+   * Returns whether a log of {@code generation} lacks a configuration that this replica, or a peer
+   * that answered its probe, has committed. The terms show that too, unless a vouch discarded the log.
+   */
+  boolean isGenerationObsolete(long generation) {
+    return generation < state.getCommittedGeneration()
+        || (!answers.isEmpty()
+            && answers.values().stream().anyMatch(answer -> generation < answer.committedGeneration()));
+  }
+
   /** Notes the sender of a message, which may know voters that an old disk does not name. */
   void onContact(int nodeId) {
     if (phase != Phase.RECOVERED) {
@@ -203,6 +213,8 @@ final class DiskRecovery {
         state.getTerm(),
         state.getLastPosition(),
         state.getCommitIndex(),
+        state.configurations.getLatestGeneration(),
+        state.getCommittedGeneration(),
         state.getVotersToProbe(),
         phase == Phase.RECOVERED ? List.of() : findNewestVoters(),
         state.isEmpty(),
@@ -292,7 +304,9 @@ final class DiskRecovery {
     for (int nodeId : findOtherVoters()) {
       ProbeReply answer = answers.get(nodeId);
       if (answer != null) {
-        highest = LogPosition.max(highest, answer.last());
+        if (!isGenerationObsolete(answer.generation())) {
+          highest = LogPosition.max(highest, answer.last());
+        }
         allRecovered &= answer.probedVoters().isEmpty();
       }
     }
@@ -401,7 +415,8 @@ final class DiskRecovery {
     boolean recovered = false;
     for (ProbeReply answer : answers.values()) {
       int order = answer.last().compareTo(last);
-      if (order > 0 || (order == 0 && answer.commitIndex() > commitIndex)) {
+      if ((order > 0 || (order == 0 && answer.commitIndex() > commitIndex))
+          && !isGenerationObsolete(answer.generation())) {
         last = answer.last();
         commitIndex = answer.commitIndex();
         voters = new TreeSet<>(answer.voters());

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A request that asks for a vote or an acknowledgement carries a random {@code session}, which
  * the reply repeats. The requester draws a new one when it learns that the peer has restarted, and
  * so discards the replies that are still in flight from before the restart (R18). Every message is
- * followed by the incarnation of its sender (R22).
+ * followed by the incarnation of its sender (R22), and by the {@link Configuration#getGeneration
+ * generation} of the sender's last configuration.
  */
 sealed interface RaftMessage extends Message {
   /** The first byte of a message. New kinds go last. */
@@ -257,6 +258,8 @@ sealed interface RaftMessage extends Message {
    * A replica's state after it has discarded the prober's earlier votes and acknowledgements.
    *
    * @param incarnations the prober's is durable, and is the proposed one unless that was too low
+   * @param generation that of the last configuration
+   * @param committedGeneration that of the last committed configuration
    * @param voters the voters of the last committed configuration and of all later ones
    * @param probedVoters while the sender is itself recovering, the newest voters that it has heard
    *     of
@@ -270,6 +273,8 @@ sealed interface RaftMessage extends Message {
       long term,
       LogPosition last,
       long commitIndex,
+      long generation,
+      long committedGeneration,
       List<Integer> voters,
       List<Integer> probedVoters,
       boolean isEmpty,
@@ -282,6 +287,8 @@ sealed interface RaftMessage extends Message {
           reader.readVarint(),
           LogPosition.decode(reader),
           reader.readVarint(),
+          reader.readVarint(),
+          reader.readVarint(),
           Configuration.decodeNodeIds(reader),
           Configuration.decodeNodeIds(reader),
           reader.readBoolean(),
@@ -292,7 +299,8 @@ sealed interface RaftMessage extends Message {
     public void encode(ByteWriter writer) {
       incarnations.encode(writer.writeEnum(Kind.PROBE_REPLY).writeLong(nonce));
       last.encode(writer.writeVarint(term));
-      Configuration.encodeNodeIds(voters, writer.writeVarint(commitIndex));
+      writer.writeVarint(commitIndex).writeVarint(generation).writeVarint(committedGeneration);
+      Configuration.encodeNodeIds(voters, writer);
       Configuration.encodeNodeIds(probedVoters, writer);
       writer.writeBoolean(isEmpty).writeBoolean(admitsLearner);
     }

@@ -3,6 +3,7 @@ package io.twofold.raft;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.raft.RaftMessage.Append;
 import io.twofold.raft.RaftMessage.AppendReply;
+import io.twofold.raft.RaftMessage.DataMessage;
 import io.twofold.raft.RaftMessage.Probe;
 import io.twofold.raft.RaftMessage.ProbeReply;
 import io.twofold.raft.RaftMessage.SnapshotChunk;
@@ -233,6 +234,7 @@ public final class RaftReplica implements RaftGroup {
     recovery.onContact(senderNodeId);
     RaftMessage received = RaftMessage.decode(reader);
     long senderIncarnation = reader.readLong();
+    long senderGeneration = reader.readVarint();
     switch (received) {
       case Probe probe -> onProbe(senderNodeId, probe);
       case ProbeReply reply -> onProbeReply(senderNodeId, reply);
@@ -241,7 +243,8 @@ public final class RaftReplica implements RaftGroup {
         if (divergenceReason == null
             && checkIncarnation(senderNodeId, senderIncarnation)
             && !recovery.isProbing()
-            && checkTerm(senderNodeId, message)) {
+            && checkTerm(senderNodeId, message)
+            && !isFromDiscardedLog(message, senderGeneration)) {
           dispatch(senderNodeId, message);
         }
       }
@@ -277,6 +280,18 @@ public final class RaftReplica implements RaftGroup {
       return false;
     }
     return !state.isClosed();
+  }
+
+  /**
+   * Returns whether the sender leads or campaigns with a log that a vouch has discarded. Its term
+   * is adopted all the same, so that the next leader's is higher.
+   */
+  private boolean isFromDiscardedLog(TermMessage message, long senderGeneration) {
+    boolean claimsCompleteLog =
+        message instanceof DataMessage
+            || (message instanceof VoteRequest request
+                && request.last().reaches(state.getLastPosition()));
+    return claimsCompleteLog && recovery.isGenerationObsolete(senderGeneration);
   }
 
   private void dispatch(int senderNodeId, TermMessage message) {

@@ -44,6 +44,7 @@ final class ReplicaState {
   private long commitIndex;
   private long appendedByteCount;
   private long recordedConfigurationIndex;
+  private long committedGeneration;
   private long membershipVersion;
   private int pendingSyncCount;
   private int ticksSinceSync;
@@ -299,9 +300,15 @@ final class ReplicaState {
       saveHardState();
     }
     Configuration configuration = configurations.getAt(index);
+    committedGeneration = configuration.getGeneration();
     if (!configuration.isJoint()) {
       whenSynced(() -> membershipVersion = configuration.version());
     }
+  }
+
+  /** Returns {@link Configuration#getGeneration} of the last committed configuration. */
+  long getCommittedGeneration() {
+    return committedGeneration;
   }
 
   Configuration getConfiguration() {
@@ -409,17 +416,17 @@ final class ReplicaState {
     return ticksSinceSync;
   }
 
-  /** Sends a message, followed by this replica's incarnation. Only data waits for earlier data. */
+  /** Sends a message, followed by this replica's incarnation and generation. Only data waits for earlier data. */
   void send(int targetNodeId, RaftMessage message) {
     loop.send(
         targetNodeId,
         options.address(),
-        new SentMessage(message, incarnation, !(message instanceof DataMessage)));
+        new SentMessage(message, incarnation, configurations.getLatestGeneration(), !(message instanceof DataMessage)));
   }
 
   /** Like {@link #send}, for an empty append that overtakes the queued data. */
   void sendUrgent(int targetNodeId, RaftMessage.Append heartbeat) {
-    loop.send(targetNodeId, options.address(), new SentMessage(heartbeat, incarnation, true));
+    loop.send(targetNodeId, options.address(), new SentMessage(heartbeat, incarnation, configurations.getLatestGeneration(), true));
   }
 
   /** Returns whether a message with {@code payloadBytes} needs {@link #sendFragmented}. */
@@ -429,14 +436,14 @@ final class ReplicaState {
 
   /** Like {@link #send}, for a message of any size. Messages from that method overtake it. */
   void sendFragmented(int targetNodeId, DataMessage message) {
-    loop.send(targetNodeId, options.address(), new FragmentedMessage(message, incarnation));
+    loop.send(targetNodeId, options.address(), new FragmentedMessage(message, incarnation, configurations.getLatestGeneration()));
   }
 
-  private record FragmentedMessage(DataMessage message, long incarnation) implements Message {
+  private record FragmentedMessage(DataMessage message, long incarnation, long generation) implements Message {
     @Override
     public void encode(ByteWriter writer) {
       message.encode(writer, ByteWriter::writeShared);
-      writer.writeLong(incarnation);
+      writer.writeLong(incarnation).writeVarint(generation);
     }
 
     @Override
@@ -445,12 +452,12 @@ final class ReplicaState {
     }
   }
 
-  private record SentMessage(RaftMessage message, long incarnation, boolean isUrgent)
+  private record SentMessage(RaftMessage message, long incarnation, long generation, boolean isUrgent)
       implements Message {
     @Override
     public void encode(ByteWriter writer) {
       message.encode(writer);
-      writer.writeLong(incarnation);
+      writer.writeLong(incarnation).writeVarint(generation);
     }
 
     /** A follower rejects every append that overtakes an earlier one. */

@@ -12,8 +12,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica that meets a leader without its committed entries, which takes a wrong vouch. */
 class DivergenceTest {
@@ -129,23 +129,70 @@ class DivergenceTest {
         .isGreaterThan(lostTerm + RaftGroup.MIN_VOUCH_TERM_STEP);
   }
 
+  private enum VoterReturn {
+    AFTER_RESTART,
+    AS_LEADER,
+    WHILE_THE_OTHERS_PROBE,
+    WHILE_AN_EMPTY_VOTER_PROBES,
+    WHILE_THE_VOUCHED_VOTER_IS_DOWN
+  }
+
   /** No node that takes part in the second vouch knows the term of the first. */
-  @Test
-  @ExpectedToFail("the silent voter is more terms ahead than a vouch skips")
-  void secondWrongVouchContinuesAboveTheTermOfTheFirst() {
+  @ParameterizedTest
+  @EnumSource
+  void commitsAfterASecondWrongVouchSurviveTheHigherTermOfTheFirst(VoterReturn voterReturn) {
     DiskImage image = cluster.takeImage(2);
     cluster.getNode(1).crash(PROCESS_KILL);
     cluster.eraseDisk(2, POWER_LOSS);
     cluster.startNode(2);
     acceptLoss(2);
     cluster.commit(10);
+    assertThat(cluster.awaitLeader()).isEqualTo(3);
     long lostTerm = cluster.getStatus(3).term();
-    cluster.getNode(3).crash(PROCESS_KILL);
+    cluster.network.isolate(3);
+    cluster.getNode(3).pause();
     cluster.restoreImage(2, image, POWER_LOSS);
     List.of(1, 2).forEach(cluster::startNode);
     acceptLoss(2);
+    cluster.commit(3);
+    cluster.world.runFor(200);
+    assertThat(cluster.getStatus(1).term()).isLessThan(lostTerm);
+    List<Long> expectedCommands = List.copyOf(cluster.getCommittedCommands());
 
-    assertThat(cluster.getStatus(cluster.awaitLeader()).term()).isGreaterThan(lostTerm);
+    switch (voterReturn) {
+      case AFTER_RESTART, AS_LEADER -> {}
+      case WHILE_THE_OTHERS_PROBE ->
+          List.of(1, 2).forEach(nodeId -> cluster.getNode(nodeId).restart(POWER_LOSS));
+      case WHILE_AN_EMPTY_VOTER_PROBES -> {
+        cluster.eraseDisk(1, POWER_LOSS);
+        cluster.startNode(1);
+      }
+      case WHILE_THE_VOUCHED_VOTER_IS_DOWN -> {
+        cluster.getNode(2).crash(PROCESS_KILL);
+        cluster.getNode(1).restart(PROCESS_KILL);
+      }
+    }
+    cluster.network.heal();
+    if (voterReturn == VoterReturn.AS_LEADER) {
+      cluster.getNode(3).resume();
+    } else {
+      cluster.getNode(3).restart(PROCESS_KILL);
+    }
+    cluster.world.runFor(3_000);
+    if (voterReturn == VoterReturn.WHILE_THE_VOUCHED_VOTER_IS_DOWN) {
+      cluster.startNode(2);
+    }
+    cluster.commit(1);
+    cluster.world.runFor(1_000);
+
+    for (int nodeId : List.of(1, 2)) {
+      assertThat(cluster.getStatus(nodeId).stallReason()).isNull();
+      assertThat(cluster.getStateMachine(nodeId).getCommands())
+          .hasSize(5 + 3 + 1)
+          .containsSequence(expectedCommands);
+    }
+    assertThat(cluster.getStatus(3).stallReason())
+        .contains("lacks entries that this replica has committed");
   }
 
   /** Vouches for {@code nodeId}, and expects the loss of all but the 5 initial commands. */

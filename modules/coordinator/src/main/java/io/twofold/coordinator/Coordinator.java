@@ -50,7 +50,16 @@ public final class Coordinator {
       CoordinatorReply.ofError(
           Status.INVALID, ErrorCode.MALFORMED, "handle is not one that begin returned");
 
+  private static final CoordinatorReply SUSPENDED =
+      CoordinatorReply.ofError(
+          Status.RETRY,
+          ErrorCode.UNAVAILABLE,
+          "after a vouch for an empty disk, transactions wait until all shards serve or all nodes run");
+
   static final int TICK_MS = 25;
+
+  /** Exceeds the time by which the end of a suspension follows the last shard's recovery. */
+  private static final int SUSPENSION_WAIT_MS = 250;
 
   private static final int MAX_UNRESERVED_RESULT_BYTES = 1 << 10;
 
@@ -93,6 +102,7 @@ public final class Coordinator {
   private final Counter inheritedCommitCounter;
   private final Counter presumedAbortCounter;
   private boolean isClosed;
+  private boolean isSuspended;
   private long wallClockMs;
   private long wallClockReadAtMs = Long.MIN_VALUE;
 
@@ -161,6 +171,11 @@ public final class Coordinator {
   /** Has {@code listener} told by how much the queue of requests that await admission grows. */
   public void setQueueListener(IntConsumer listener) {
     admission.setQueueListener(listener);
+  }
+
+  /** Sets whether new transactions are refused, because a vouch has left the catalog in doubt. */
+  public void setSuspended(boolean isSuspended) {
+    this.isSuspended = isSuspended;
   }
 
   /** Returns whether {@code work} is bound to a catalog under which it may commit. */
@@ -415,7 +430,19 @@ public final class Coordinator {
     }
   }
 
+  private void handleUnlessSuspended(Call call) {
+    if (isSuspended) {
+      call.reply(SUSPENDED);
+    } else {
+      handle(call);
+    }
+  }
+
   private void startTransaction(Call call, @Nullable Transaction running) {
+    if (isSuspended) {
+      loop.schedule(SUSPENSION_WAIT_MS, () -> handleUnlessSuspended(call));
+      return;
+    }
     if (running != null) {
       if (running.isCommitting()) {
         running.defer(call);

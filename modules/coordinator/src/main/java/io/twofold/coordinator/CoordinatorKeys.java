@@ -30,6 +30,9 @@ public final class CoordinatorKeys {
   /** The newest stamp of the feed, by the time of its retention clock. */
   public static final byte FEED_AGE_SAMPLES = 7;
 
+  /** A recent term in which the shard served. A much higher one shows a vouch for an empty disk. */
+  public static final byte SERVED_TERM = 8;
+
   /** The time of an id that carries none. It is above every watermark. */
   static final long NO_TIME = Long.MAX_VALUE;
 

@@ -203,6 +203,11 @@ public record Catalog(
             version + 1, nextId, tables, collections, kept, feedId, pendingChanges, imports);
   }
 
+  public Catalog withVersion(long newVersion) {
+    return new Catalog(
+        newVersion, nextId, tables, collections, importedCatalogs, feedId, pendingChanges, imports);
+  }
+
   public boolean hasFeed() {
     return feedId != NO_FEED;
   }

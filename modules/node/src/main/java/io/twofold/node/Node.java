@@ -271,7 +271,7 @@ public final class Node implements AutoCloseable {
   }
 
   private boolean isMember(int nodeId) {
-    return topology.getMetadata().members().stream().anyMatch(member -> member.id() == nodeId);
+    return topology.getMetadata().hasMember(nodeId);
   }
 
   private void watchMachine(MachineLoad load) {
@@ -313,10 +313,14 @@ public final class Node implements AutoCloseable {
       }
       case COORDINATOR -> {
         services.add(
-            gateway.createCoordinatorService(
-                loop,
-                new ClusterRetentionPolicy(topology, CoordinatorSettings.OUTCOME_RETENTION),
-                new ClusterRetentionPolicy(topology, CoordinatorSettings.FEED_RETENTION)));
+            new LossBarrier(
+                topology,
+                initializer ->
+                    gateway.createCoordinatorService(
+                        loop,
+                        new ClusterRetentionPolicy(topology, CoordinatorSettings.OUTCOME_RETENTION),
+                        new ClusterRetentionPolicy(topology, CoordinatorSettings.FEED_RETENTION),
+                        initializer)));
         services.add(documentServices.forCoordinatorShard());
       }
     }

@@ -40,9 +40,6 @@ final class DiskRecovery {
   /** A MongoDB fence has 25 bits for a term. Half of that range is left to elections. */
   private static final long MAX_VOUCH_TERM = 1L << 24;
 
-  /** Larger, because the history that an empty disk has lost may contain vouches. */
-  private static final long MIN_LOSS_TERM_STEP = 1L << 15;
-
   private enum Phase {
     PROBING,
     BELOW_FLOOR,
@@ -106,12 +103,14 @@ final class DiskRecovery {
 
   /**
    * Returns whether a log of {@code generation} lacks a configuration that this replica, or a peer
-   * that answered its probe, has committed. The terms show that too, unless a vouch discarded the log.
+   * that answered its probe, has committed. The terms show that too, unless a vouch discarded the
+   * log.
    */
   boolean isGenerationObsolete(long generation) {
     return generation < state.getCommittedGeneration()
         || (!answers.isEmpty()
-            && answers.values().stream().anyMatch(answer -> generation < answer.committedGeneration()));
+            && answers.values().stream()
+                .anyMatch(answer -> generation < answer.committedGeneration()));
   }
 
   /** Notes the sender of a message, which may know voters that an old disk does not name. */
@@ -318,7 +317,7 @@ final class DiskRecovery {
 
   private void setFloor(LogPosition position) {
     if (isLossAccepted() && (isProbing() || !position.reaches(floor))) {
-      skipTerms(MIN_LOSS_TERM_STEP);
+      skipTerms(RaftGroup.MIN_LOSS_TERM_STEP);
     } else if (isProbing()) {
       endProbing(0);
     }

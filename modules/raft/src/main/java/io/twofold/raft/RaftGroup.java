@@ -7,6 +7,9 @@ public interface RaftGroup {
   /** The fewest terms that a replica skips when a vouch may have discarded entries. */
   long MIN_VOUCH_TERM_STEP = 1L << 11;
 
+  /** The same for an empty replica. It is larger, because the lost history may contain vouches. */
+  long MIN_LOSS_TERM_STEP = 1L << 15;
+
   /**
    * Appends a command to the leader's log and returns its index. Legal only between {@link
    * StateMachine#onLeadershipAcquired} and {@link StateMachine#onLeadershipLost}, where it always

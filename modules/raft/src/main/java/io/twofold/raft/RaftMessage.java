@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A request that asks for a vote or an acknowledgement carries a random {@code session}, which
  * the reply repeats. The requester draws a new one when it learns that the peer has restarted, and
  * so discards the replies that are still in flight from before the restart (R18). Every message is
- * followed by the incarnation of its sender (R22), and by the {@link Configuration#getGeneration
- * generation} of the sender's last configuration.
+ * followed by the incarnation of its sender (R22).
  */
 sealed interface RaftMessage extends Message {
   /** The first byte of a message. New kinds go last. */
@@ -46,6 +45,14 @@ sealed interface RaftMessage extends Message {
 
   static RaftMessage decode(ByteReader reader) {
     return reader.readEnum(Kind.VALUES).decoder.apply(reader);
+  }
+
+  /**
+   * Returns whether the sender leads or campaigns. The {@link Configuration#getGeneration
+   * generation} of its last configuration then follows its incarnation.
+   */
+  default boolean carriesGeneration() {
+    return this instanceof DataMessage || this instanceof VoteRequest;
   }
 
   /** A message with entries or a snapshot's data, whose size has no limit. */

@@ -3,7 +3,6 @@ package io.twofold.raft;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.raft.RaftMessage.Append;
 import io.twofold.raft.RaftMessage.AppendReply;
-import io.twofold.raft.RaftMessage.DataMessage;
 import io.twofold.raft.RaftMessage.Probe;
 import io.twofold.raft.RaftMessage.ProbeReply;
 import io.twofold.raft.RaftMessage.SnapshotChunk;
@@ -234,17 +233,22 @@ public final class RaftReplica implements RaftGroup {
     recovery.onContact(senderNodeId);
     RaftMessage received = RaftMessage.decode(reader);
     long senderIncarnation = reader.readLong();
-    long senderGeneration = reader.readVarint();
     switch (received) {
       case Probe probe -> onProbe(senderNodeId, probe);
       case ProbeReply reply -> onProbeReply(senderNodeId, reply);
       case Superseded(long incarnation) -> recovery.onSuperseded(incarnation);
       case TermMessage message -> {
+        boolean isDiscarded =
+            message.carriesGeneration()
+                && isFromDiscardedLog(senderNodeId, message, reader.readVarint());
+        // The next leader's term must pass a voter's. Other nodes may be a rival group, which
+        // would compete for terms.
         if (divergenceReason == null
+            && (!isDiscarded || state.getConfiguration().isVoter(senderNodeId))
             && checkIncarnation(senderNodeId, senderIncarnation)
             && !recovery.isProbing()
             && checkTerm(senderNodeId, message)
-            && !isFromDiscardedLog(message, senderGeneration)) {
+            && !isDiscarded) {
           dispatch(senderNodeId, message);
         }
       }
@@ -282,16 +286,14 @@ public final class RaftReplica implements RaftGroup {
     return !state.isClosed();
   }
 
-  /**
-   * Returns whether the sender leads or campaigns with a log that a vouch has discarded. Its term
-   * is adopted all the same, so that the next leader's is higher.
-   */
-  private boolean isFromDiscardedLog(TermMessage message, long senderGeneration) {
-    boolean claimsCompleteLog =
-        message instanceof DataMessage
-            || (message instanceof VoteRequest request
-                && request.last().reaches(state.getLastPosition()));
-    return claimsCompleteLog && recovery.isGenerationObsolete(senderGeneration);
+  /** Returns whether the sender leads or campaigns with a log that lacks committed entries. */
+  private boolean isFromDiscardedLog(int senderNodeId, TermMessage message, long senderGeneration) {
+    // A voter that merely lags is refused for its position, and may get a handover.
+    boolean isLaggingVoter =
+        message instanceof VoteRequest request
+            && !request.last().reaches(state.getLastPosition())
+            && state.getConfiguration().isVoter(senderNodeId);
+    return !isLaggingVoter && recovery.isGenerationObsolete(senderGeneration);
   }
 
   private void dispatch(int senderNodeId, TermMessage message) {

@@ -416,17 +416,24 @@ final class ReplicaState {
     return ticksSinceSync;
   }
 
-  /** Sends a message, followed by this replica's incarnation and generation. Only data waits for earlier data. */
+  /** Sends a message, followed by this replica's incarnation. Only data waits for earlier data. */
   void send(int targetNodeId, RaftMessage message) {
     loop.send(
         targetNodeId,
         options.address(),
-        new SentMessage(message, incarnation, configurations.getLatestGeneration(), !(message instanceof DataMessage)));
+        new SentMessage(
+            message,
+            incarnation,
+            configurations.getLatestGeneration(),
+            !(message instanceof DataMessage)));
   }
 
   /** Like {@link #send}, for an empty append that overtakes the queued data. */
   void sendUrgent(int targetNodeId, RaftMessage.Append heartbeat) {
-    loop.send(targetNodeId, options.address(), new SentMessage(heartbeat, incarnation, configurations.getLatestGeneration(), true));
+    loop.send(
+        targetNodeId,
+        options.address(),
+        new SentMessage(heartbeat, incarnation, configurations.getLatestGeneration(), true));
   }
 
   /** Returns whether a message with {@code payloadBytes} needs {@link #sendFragmented}. */
@@ -436,10 +443,14 @@ final class ReplicaState {
 
   /** Like {@link #send}, for a message of any size. Messages from that method overtake it. */
   void sendFragmented(int targetNodeId, DataMessage message) {
-    loop.send(targetNodeId, options.address(), new FragmentedMessage(message, incarnation, configurations.getLatestGeneration()));
+    loop.send(
+        targetNodeId,
+        options.address(),
+        new FragmentedMessage(message, incarnation, configurations.getLatestGeneration()));
   }
 
-  private record FragmentedMessage(DataMessage message, long incarnation, long generation) implements Message {
+  private record FragmentedMessage(DataMessage message, long incarnation, long generation)
+      implements Message {
     @Override
     public void encode(ByteWriter writer) {
       message.encode(writer, ByteWriter::writeShared);
@@ -452,12 +463,15 @@ final class ReplicaState {
     }
   }
 
-  private record SentMessage(RaftMessage message, long incarnation, long generation, boolean isUrgent)
-      implements Message {
+  private record SentMessage(
+      RaftMessage message, long incarnation, long generation, boolean isUrgent) implements Message {
     @Override
     public void encode(ByteWriter writer) {
       message.encode(writer);
-      writer.writeLong(incarnation).writeVarint(generation);
+      writer.writeLong(incarnation);
+      if (message.carriesGeneration()) {
+        writer.writeVarint(generation);
+      }
     }
 
     /** A follower rejects every append that overtakes an earlier one. */

@@ -86,6 +86,11 @@ public record ClusterMetadata(
     return members.stream().map(Member::node).toList();
   }
 
+  /** Returns whether {@code nodeId} is a member, removed or not. */
+  public boolean hasMember(int nodeId) {
+    return members.stream().anyMatch(member -> member.id() == nodeId);
+  }
+
   List<Integer> listCurrentMemberIds() {
     return members.stream()
         .filter(member -> member.state() != NodeState.REMOVED)

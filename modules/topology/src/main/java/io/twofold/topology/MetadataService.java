@@ -34,10 +34,15 @@ public final class MetadataService {
   private final ReplicatedStore store;
   private final MetadataCodec codec = new MetadataCodec();
   private final Supplier<ClusterMetadata> localCopy;
+  private final boolean skipsCatalogVersions;
   private ClusterMetadata current;
 
   private MetadataService(
-      ReplicatedStore store, Supplier<ClusterMetadata> localCopy, ClusterMetadata current) {
+      ReplicatedStore store,
+      Supplier<ClusterMetadata> localCopy,
+      boolean skipsCatalogVersions,
+      ClusterMetadata current) {
+    this.skipsCatalogVersions = skipsCatalogVersions;
     this.localCopy = localCopy;
     this.store = store;
     this.current = current;
@@ -48,12 +53,14 @@ public final class MetadataService {
       ClusterMetadata initial,
       Supplier<ClusterMetadata> localCopy,
       Predicate<ClusterMetadata> mayStartEpoch,
+      boolean skipsCatalogVersions,
       Consumer<ClusterMetadata> observer) {
     loadMetadata(
         store,
         initial,
         stored -> {
-          MetadataService service = new MetadataService(store, localCopy, stored);
+          MetadataService service =
+              new MetadataService(store, localCopy, skipsCatalogVersions, stored);
           RpcServer.register(
               store.loop(), Endpoint.METADATA.getAddress(ShardId.METADATA), service::onRequest);
           observer.accept(stored);
@@ -88,8 +95,10 @@ public final class MetadataService {
     if (!isReadOnly()) {
       return;
     }
-    if (mayStartEpoch.test(current)) {
-      ClusterMetadata first = current.withVersion(MetadataEpochs.getFirstVersion(store.term()));
+    if (isMember() && mayStartEpoch.test(current)) {
+      ClusterMetadata first =
+          MetadataEpochs.startEpoch(
+              current, store.term(), store.loop().wallClockMs(), skipsCatalogVersions);
       storeMetadata(first);
       store.whenDurable(() -> observer.accept(first));
     } else {
@@ -99,6 +108,11 @@ public final class MetadataService {
 
   private boolean isReadOnly() {
     return MetadataEpochs.isReadOnly(current, store.term());
+  }
+
+  /** A node whose addition a vouch has discarded may lead a rival of the shard. */
+  private boolean isMember() {
+    return current.hasMember(store.loop().nodeId());
   }
 
   private void adoptNewerCopy() {
@@ -116,7 +130,7 @@ public final class MetadataService {
                 request, List.of(codec.describeCatalog(current.catalog())))
             : null;
     if (proposal != null && proposal.version() == current.version() + 1) {
-      if (isReadOnly()) {
+      if (isReadOnly() || !isMember()) {
         // The client resends the proposal until its timeout.
         return;
       }

@@ -74,6 +74,18 @@ final class PeerDirectory {
         .toList();
   }
 
+  /** Returns the reachable nodes that have any metadata, in ascending order. */
+  List<Integer> listNodeIdsWithMetadata() {
+    return peers.keySet().stream()
+        .filter(
+            nodeId -> {
+              Heartbeat heartbeat = findHeartbeat(nodeId);
+              return heartbeat != null && heartbeat.metadataVersion() > 0;
+            })
+        .sorted()
+        .toList();
+  }
+
   boolean isReachable(int nodeId) {
     return findHeartbeat(nodeId) != null;
   }

@@ -292,7 +292,16 @@ public final class Topology {
     return client.update(change);
   }
 
+  /** Returns whether no copy that a vouch has discarded can still replace {@code metadata}. */
+  public boolean hasStartedEpoch(ClusterMetadata metadata) {
+    return !MetadataEpochs.isReadOnly(metadata, getKnownTerm(ShardId.METADATA));
+  }
+
   public LeaderService createMetadataService() {
+    // An external database refuses a catalog that lacks its changes only by the lower version.
+    boolean skipsCatalogVersions =
+        config.settings().get(TopologySettings.ROW_STORE_SERVERS) == 0
+            && config.settings().get(TopologySettings.DOCUMENT_STORE_SERVERS) == 0;
     return store ->
         MetadataService.start(
             store,
@@ -300,6 +309,7 @@ public final class Topology {
             this::getMetadata,
             current ->
                 MetadataEpochs.mayStartEpoch(current, peers, createStatusBuilder()::describeShard),
+            skipsCatalogVersions,
             stored -> loop.execute(() -> adoptIfNewer(stored)));
   }
 
@@ -541,6 +551,12 @@ public final class Topology {
         loop.send(member.id(), HEARTBEAT_ADDRESS, heartbeat);
       }
     }
+    // A node whose addition a vouch has discarded must learn that, and delete its replicas.
+    for (int nodeId : peers.listNodeIdsWithMetadata()) {
+      if (nodeId != runtime.nodeId() && !getMetadata().hasMember(nodeId)) {
+        loop.send(nodeId, HEARTBEAT_ADDRESS, heartbeat);
+      }
+    }
     onHeartbeat(runtime.nodeId(), heartbeat);
   }
 
@@ -558,8 +574,8 @@ public final class Topology {
       return;
     }
     // The ids in a catalog of an earlier epoch may denote other stores at the sender's leaders.
-    if (MetadataEpochs.getFirstTerm(heartbeat.metadataVersion())
-        <= MetadataEpochs.getFirstTerm(getMetadata().version())) {
+    if (MetadataEpochs.getEpoch(heartbeat.metadataVersion())
+        <= MetadataEpochs.getEpoch(getMetadata().version())) {
       for (Heartbeat.Leadership leadership : heartbeat.leaderships()) {
         directory.onAnnouncement(senderNodeId, leadership);
       }

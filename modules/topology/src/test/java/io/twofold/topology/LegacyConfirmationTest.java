@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nine nodes, of which each three hold the same two shards. */
 class LegacyConfirmationTest {
@@ -104,6 +105,22 @@ class LegacyConfirmationTest {
     rebootNodes(NODE_IDS);
 
     assertThat(listWaitReasons()).hasSize(9).containsOnly("");
+  }
+
+  /** The only replica of the row shards is another cluster's, which ran the same setup. */
+  @Test
+  @ExpectedToFail(
+      value = "data of release 0.1.0 holds nothing that could contradict the upgrade id",
+      withExceptions = AssertionError.class)
+  void foreignDirectoryWithTheUpgradeIdWaits() {
+    replicaCount = 1;
+    memberIds = List.of(0, 3);
+    identities.clear();
+    lineage = EMPTY.withUpgradeId("tuesday");
+    rebootNodes(memberIds);
+    mountDirectory(3, OWN, FOREIGN);
+
+    assertThat(listWaitReasons()).doesNotContain("");
   }
 
   private void rebootNodes(List<Integer> nodeIds) {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -57,14 +58,20 @@ public final class Gateway implements CallService {
    * @param retentionPolicy decides when ids expire
    */
   public LeaderService createCoordinatorService(
-      EventLoop loop, Retention.Policy retentionPolicy, Retention.Policy feedPolicy) {
+      EventLoop loop,
+      Retention.Policy retentionPolicy,
+      Retention.Policy feedPolicy,
+      Consumer<Coordinator> initializer) {
     return store ->
         Coordinator.start(
             store,
             context,
             retentionPolicy,
             feedPolicy,
-            coordinator -> router.addLocalLeader(store, loop, coordinator));
+            coordinator -> {
+              initializer.accept(coordinator);
+              router.addLocalLeader(store, loop, coordinator);
+            });
   }
 
   /** Returns the leader of a coordinator shard that serves on this node, for use on its loop. */

@@ -129,7 +129,7 @@ class DivergenceTest {
         .isGreaterThan(lostTerm + RaftGroup.MIN_VOUCH_TERM_STEP);
   }
 
-  private enum VoterReturn {
+  enum VoterReturn {
     AFTER_RESTART,
     AS_LEADER,
     WHILE_THE_OTHERS_PROBE,

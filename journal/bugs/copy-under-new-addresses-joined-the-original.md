@@ -14,4 +14,6 @@ Letting the file override the metadata was rejected: the copy would still dial m
 **Test.** `ChangedAddressTest`.
 
 **Cost.** A file whose addresses were edited without effect, or a single node whose ports were changed, must return to the stored addresses, which the error names.
-A copy under an unchanged file cannot be told from the original.
+
+**What remains.** A copy under an unchanged file presents the same handshake as the original, and is accepted. A fix would have to dial the member's address back before it
+accepts a connection, and was not tried. `SystemRuntimeTest.ignoresACopyOfARunningPeer` is expected to fail.

@@ -19,10 +19,17 @@ A vouch for a replica below its floor skipped no terms, and now does.
 **Rejected.** Skipping schema ids marks them as dropped, and PostgreSQL and MongoDB would then drop the tables, attached ones included.
 Skipping versions only at the first change lets a discarded drop delete later commits.
 
+**A drop that returned before the epoch.** While a shard had not served since the vouch, a returning node's changes still took effect. On nine processes, a discarded drop
+thus deleted a commit made after the vouch. A coordinator now starts no transaction from a vouch for an empty replica until the epoch has started (`LossBarrier`).
+It recognizes such a vouch by the step from a term that it stores.
+
 **Tests.** `OutdatedDirectoryTest.collectionCreatedAfterAVouchSurvivesTheReturnOfANodeWithDiscardedMetadata`, `DiscardedMetadataTest` and `DivergenceTest.vouchBelowTheFloorSkipsTerms`.
 
-**What remains.** While some shard has not served since the vouch, a returning node's changes still take effect. A drop among them also deletes later commits to that table.
-`DiscardedMetadataTest.discardedDropDeletesNoCommitThatPrecedesTheReturnOfASilentShard` is expected to fail.
+**What remains.** The drop still returns if the vouched disk was an old image, which the operator declared intact.
+`DiscardedMetadataTest.dropThatAnOldImageLacksDeletesNoCommitThatPrecedesTheReturnOfASilentShard` is expected to fail.
+Suspending transactions after every vouch made that test pass, and was undone: no running node can tell this vouch from a right one, which must resume
+its shards while another is silent (`vouchForAnIntactDiskResumesTransactionsWhileAShardIsSilent`). With `replicas: 1`, that is every vouch for a silent node's peer.
 
 **Cost.** After a vouch for a replica of the metadata shard, schema changes, cluster changes and moves wait while a shard does not serve and a member is unreachable.
-The same holds once in 2,048 elections of that shard. A vouch for a replica that is catching up forces an election. No format changed.
+The same holds once in 2,048 elections of that shard. After a vouch for an empty disk, all transactions wait as well.
+A vouch for a replica that is catching up forces an election. A coordinator shard stores one more key after a vouch.

@@ -21,12 +21,17 @@ A step of 2^20 was rejected, because a lock token has 24 bits for the term.
 Raising a term's high bits to the time in seconds made the test of the remainder below pass. It was undone, because a MongoDB fence
 has [25 bits for the term](vouches-exhausted-the-terms.md).
 
-**Tests.** `DivergenceTest.commitsAfterAVouchSurviveTermsThatOnlyTheSilentVoterKnows`,
-`DivergenceTest.commitIndexOfADivergedReplicaAcknowledgesNoEntryOfTheLeader` and `SelfHealingTest.eachVouchContinuesAboveTheTermsThatTheGatewayKnows`.
+**A voter that is further ahead than the step.** After an earlier vouch that no running node knew, the returning voter had the higher term, and was elected.
+Its copy of the metadata had the higher epoch too. On three processes, a table created after the second vouch was UNKNOWN_TABLE.
+The first leader after a vouch now logs a configuration with the incarnations that it knows. The highest is the log's
+[generation](../../docs/replication.md#copied-directories-and-host-moves), which orders the two histories without using terms. An epoch of the metadata begins with its time.
 
-**What remains.** The silent voter can be further ahead than the step, after an earlier vouch or over 2,048 elections. If the vouched disk has lost
-those terms, and neither the answering peers nor the node that takes the request know them, the returning voter can be elected and undo later commits.
-`DivergenceTest.secondWrongVouchContinuesAboveTheTermOfTheFirst` is expected to fail.
+**Tests.** `DivergenceTest.commitsAfterAVouchSurviveTermsThatOnlyTheSilentVoterKnows`, `commitIndexOfADivergedReplicaAcknowledgesNoEntryOfTheLeader` and
+`commitsAfterASecondWrongVouchSurviveTheHigherTermOfTheFirst`, `SelfHealingTest.eachVouchContinuesAboveTheTermsThatTheGatewayKnows`, and
+`DiscardedMetadataTest.collectionCreatedAfterASecondVouchSurvivesTheEpochOfTheFirst`.
 
-**Cost.** One varint in each acknowledgement. A vouch for a probing replica forces an election. A shard's 2^24 terms suffice for about 4,000 vouches,
-or 250 for empty replicas, at the largest steps. No stored format changed.
+**What remains.** Only clocks order two vouches that no running node connects. The first still wins if the clocks put the second less than 8 s after it, or before it.
+`DivergenceTest.commitsAfterASecondWrongVouchSurviveAClockThatIsSetBack` is expected to fail.
+
+**Cost.** One varint in each acknowledgement, append, snapshot chunk and vote request. A vouch for a probing replica forces an election. A shard's 2^24 terms suffice for about 4,000 vouches,
+or 250 for empty replicas, at the largest steps. A returning voter whose discarded history has a vouch stays stopped until it gets an empty directory. No stored format changed.

@@ -14,5 +14,6 @@ file system, where no wrong volume is possible.
 
 **What remains.** A foreign directory that is given the id joins, as does one that was copied into a local cluster.
 [The data holds no evidence](../lineage.md#directories-of-010) that could contradict the operator.
+`LegacyConfirmationTest.foreignDirectoryWithTheUpgradeIdWaits` is expected to fail.
 
 **Cost.** An operator who skipped the id and rebooted must write it and restart the nodes, unless they all hold the same shards.

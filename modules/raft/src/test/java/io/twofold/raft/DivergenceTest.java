@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica that meets a leader without its committed entries, which takes a wrong vouch. */
 class DivergenceTest {
@@ -141,6 +142,16 @@ class DivergenceTest {
   @ParameterizedTest
   @EnumSource
   void commitsAfterASecondWrongVouchSurviveTheHigherTermOfTheFirst(VoterReturn voterReturn) {
+    assertSecondVouchLosesNoCommit(voterReturn, 0);
+  }
+
+  @Test
+  @ExpectedToFail("only clocks order two vouches that no running node connects")
+  void commitsAfterASecondWrongVouchSurviveAClockThatIsSetBack() {
+    assertSecondVouchLosesNoCommit(VoterReturn.AFTER_RESTART, -60_000);
+  }
+
+  private void assertSecondVouchLosesNoCommit(VoterReturn voterReturn, long clockOffsetMs) {
     DiskImage image = cluster.takeImage(2);
     cluster.getNode(1).crash(PROCESS_KILL);
     cluster.eraseDisk(2, POWER_LOSS);
@@ -151,6 +162,7 @@ class DivergenceTest {
     long lostTerm = cluster.getStatus(3).term();
     cluster.network.isolate(3);
     cluster.getNode(3).pause();
+    cluster.getNode(2).setWallClockOffsetMs(clockOffsetMs);
     cluster.restoreImage(2, image, POWER_LOSS);
     List.of(1, 2).forEach(cluster::startNode);
     acceptLoss(2);

@@ -17,6 +17,7 @@ import io.twofold.replication.Endpoint;
 import io.twofold.runtime.Cancellable;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulator.Host;
+import io.twofold.topology.TopologySettings;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -149,8 +150,20 @@ final class DiscardedMetadataTest extends ScriptedCluster {
 
   @Test
   void catalogFenceOfADiscardedChangeRefusesNoLaterWrite() {
+    assertDiscardedFenceRefusesNoWrite();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an epoch skips no catalog version in a cluster with an external database",
+      withExceptions = MultipleFailuresError.class)
+  void catalogFenceOfADiscardedChangeRefusesNoLaterWriteToAnExternalDatabase() {
+    assertDiscardedFenceRefusesNoWrite(TopologySettings.ROW_STORE_SERVERS.key() + "=1");
+  }
+
+  private void assertDiscardedFenceRefusesNoWrite(String... overrides) {
     nodeRoles = Collections.nCopies(3, ROLES);
-    startCluster(StoreKind.ROWS);
+    startCluster(StoreKind.ROWS, overrides);
     cluster.waitUntilSettled();
     Cancellable metadataLoss =
         network.drop(
@@ -166,8 +179,8 @@ final class DiscardedMetadataTest extends ScriptedCluster {
     eraseAndVouch();
     world.runFor(5_000);
 
-    assertThat(call(createOneShot(ID, 2_000, first.increment())).status())
-        .isEqualTo(Status.COMMITTED);
+    Reply write = call(createOneShot(ID, 2_000, first.increment()));
+    assertSoftly(softly -> softly.assertThat(write.status()).isEqualTo(Status.COMMITTED));
   }
 
   @Test

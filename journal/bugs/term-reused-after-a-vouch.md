@@ -30,7 +30,7 @@ The first leader after a vouch now logs a configuration with the incarnations th
 `commitsAfterASecondWrongVouchSurviveTheHigherTermOfTheFirst`, `SelfHealingTest.eachVouchContinuesAboveTheTermsThatTheGatewayKnows`, and
 `DiscardedMetadataTest.collectionCreatedAfterASecondVouchSurvivesTheEpochOfTheFirst`.
 
-**What remains.** Only clocks order two vouches that no running node connects. The first still wins if the clocks put the second less than 8 s after it, or before it.
+**What remains.** Only clocks order two vouches that no running node connects. The first can still win if the clocks put the second less than 8 s after it, or before it. In the test, the two other replicas then stop.
 `DivergenceTest.commitsAfterASecondWrongVouchSurviveAClockThatIsSetBack` is expected to fail.
 
 **Cost.** One varint in each acknowledgement, append, snapshot chunk and vote request. A vouch for a probing replica forces an election. A shard's 2^24 terms suffice for about 4,000 vouches,

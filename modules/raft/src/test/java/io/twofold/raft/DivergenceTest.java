@@ -153,6 +153,8 @@ class DivergenceTest {
 
   private void assertSecondVouchLosesNoCommit(VoterReturn voterReturn, long clockOffsetMs) {
     DiskImage image = cluster.takeImage(2);
+    // The random step of an incarnation equals up to 4 s of its clock.
+    cluster.world.runFor(5_000);
     cluster.getNode(1).crash(PROCESS_KILL);
     cluster.eraseDisk(2, POWER_LOSS);
     cluster.startNode(2);
@@ -160,6 +162,7 @@ class DivergenceTest {
     cluster.commit(10);
     assertThat(cluster.awaitLeader()).isEqualTo(3);
     long lostTerm = cluster.getStatus(3).term();
+    cluster.world.runFor(5_000);
     cluster.network.isolate(3);
     cluster.getNode(3).pause();
     cluster.getNode(2).setWallClockOffsetMs(clockOffsetMs);

@@ -41,7 +41,7 @@ and `--duration 15`, and passed their audits. "Fixed" rests on the linked file, 
 | 33 | An unacknowledged id stays UNDECIDED | Limit | An unsent request looks like a delayed one, so a final answer needs a logged abort. `resolve` is that call. A lookup that aborted would let readers end live transactions. |
 | 34 | Wrong clocks expire ids early | Open | With a retention of 1,000 s, all clocks were 400 s ahead at the first commit. After their correction, an id aged 700 s got EXPIRED. `ExpiryTest` has the case. |
 | 35 | A true resend gets ID_CONFLICT | Open | Reproduced after a column's rename. The reply had the right `outcome`. `UncomparableResendTest.requestWhoseColumnWasRenamedIsADuplicate` has the case. A fix must keep old catalogs for as long as their outcomes. |
-| 36 | A stopped import leaves partial data | Open | [Reads see its batches](../docs/backup.md#import); not rerun. A row of totals and a space after a comma still loaded, as valid CSV. |
+| 36 | A stopped import leaves partial data | Partly | [No read sees the batches of an export](bugs/reads-see-an-unfinished-import.md). Those of a single file stay visible. A row of totals and a space after a comma still loaded, as valid CSV. |
 | 37 | Residue of 0.2.0 in MongoDB and the feed | Limit | What that release overwrote or never stored cannot be derived. |
 | 38 | The dashboard misleads | Fixed | [Lookup](bugs/dashboard-lookup-with-whitespace.md), [green](bugs/dashboard-green-beside-a-stuck-lock.md), [red](bugs/dashboard-red-after-an-abandon.md), [waiters](bugs/dashboard-undercounts-waiters.md), [keys](bugs/dashboard-cuts-off-long-keys.md), [statements](bugs/dashboard-makes-untrue-statements.md). |
 | 39 | A client cannot decode a newer code | Limit | The released client of 0.2.0 cannot change. Those of 0.3.0 and 0.4.0 know every code and column type that a node sends. A release that adds one must first make `ReplyWire` and `SchemaProtos` tolerate it. |

@@ -5,6 +5,7 @@ import static io.twofold.cli.ImportedOutcomeTest.exportCluster;
 import static io.twofold.cli.ImportedOutcomeTest.exportInFormat3;
 import static io.twofold.cli.ImportedOutcomeTest.getStatus;
 import static io.twofold.cli.ImportedOutcomeTest.readAmount;
+import static io.twofold.cli.ImportedOutcomeTest.readImportedAmounts;
 import static io.twofold.cli.ImportedOutcomeTest.runImport;
 import static io.twofold.cli.ImportedOutcomeTest.sendBatch;
 import static io.twofold.cli.ImportedOutcomeTest.sendOutcomes;
@@ -16,6 +17,7 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.backup.cut.DriverRequest;
 import io.twofold.backup.cut.OutcomeBatch;
+import io.twofold.client.Operations;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
@@ -99,6 +101,36 @@ class ImportLockTest {
     assertThat(target.commit("deposit", ADD).duplicate()).isFalse();
     runImport(target, export, "--replace").assertSuccess();
     assertThat(readAmount(target)).isEqualTo(Value.of(6));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void stoppedImportIsUnreadableUntilItHasFinished(boolean usesSnapshot) throws IOException {
+    changeSchema(target, new SchemaChange.CreateCollection("other"));
+    runImport(target, copyWithRepeatedDocument()).assertFailure("trips.jsonl, line 2");
+    Operation getRow = new Operation.RowGet("stock", KEY, false);
+    Operation getDocument = Operations.getDocument("trips", "a", "");
+
+    for (Operation get : List.of(getRow, getDocument)) {
+      Reply reply = readTarget(usesSnapshot, get);
+      assertThat(reply.status()).isEqualTo(Status.RETRY);
+      assertThat(reply.error().message()).contains("unfinished import");
+    }
+    assertThat(target.submit("read", getRow).join().status()).isEqualTo(Status.RETRY);
+    assertThat(target.submit("setup", getRow).join().status()).isEqualTo(Status.UNKNOWN);
+    assertThat(readTarget(usesSnapshot, Operations.getDocument("other", "a", "")).error()).isNull();
+
+    runImport(target, export, "--replace").assertSuccess();
+    assertThat(readTarget(usesSnapshot, getRow, getDocument).results())
+        .isEqualTo(source.commit(null, getRow, getDocument).results());
+  }
+
+  private Reply readTarget(boolean usesSnapshot, Operation... operations) {
+    if (!usesSnapshot) {
+      return target.submit(null, operations).join();
+    }
+    String handle = submit(target, new Request.OpenSnapshot(0)).handle();
+    return submit(target, new Request.ReadSnapshot(handle, List.of(operations), 0));
   }
 
   @Test
@@ -767,13 +799,12 @@ class ImportLockTest {
     CompletableFuture<CommandRun> run =
         CompletableFuture.supplyAsync(
             () -> runImport(target, arguments), Thread.ofPlatform().daemon()::start);
-    Operation get = new Operation.RowGet("stock", KEY, false);
     assertThat(
             Waiting.waitUntil(
                 Duration.ofMinutes(1),
                 () ->
-                    target.submit(null, get).join().results().stream()
-                        .anyMatch(Result.Row.class::isInstance)))
+                    target.getService().getCatalog().join().tables().containsKey("stock")
+                        && !readImportedAmounts(target).isEmpty()))
         .isTrue();
     return run;
   }

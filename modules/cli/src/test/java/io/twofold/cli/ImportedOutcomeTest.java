@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twofold.backup.Backup;
 import io.twofold.backup.cut.DriverRequest;
 import io.twofold.backup.cut.OutcomeBatch;
+import io.twofold.cli.transfer.ImportSnapshots;
+import io.twofold.client.Snapshot;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.ClusterService;
 import io.twofold.model.Column;
@@ -360,7 +362,7 @@ class ImportedOutcomeTest {
       cluster.getService().changeSchema(new SchemaChange.AddColumn("wide", added)).join();
 
       // A run that did not resume would be refused at this row.
-      assertThat(readAmount(cluster)).isEqualTo(Value.of(5));
+      assertThat(readImportedAmounts(cluster)).containsExactly(Value.of(5));
       runImport(cluster, export).assertSuccess();
       assertResendsAreDuplicates(cluster);
       cluster.commit("new", ADD_AND_GET);
@@ -465,6 +467,14 @@ class ImportedOutcomeTest {
   static Value readAmount(EmbeddedCluster cluster) {
     Reply reply = cluster.commit(null, new Operation.RowGet("stock", KEY, false));
     return ((Result.Row) reply.results().getFirst()).columns().get("amount");
+  }
+
+  /** Reads {@code stock} even if its import has not finished. */
+  static List<Value> readImportedAmounts(EmbeddedCluster cluster) {
+    try (TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()));
+        Snapshot snapshot = ImportSnapshots.openSnapshot(client)) {
+      return snapshot.streamRows("stock").map(row -> row.get("amount")).toList();
+    }
   }
 
   static Path exportInFormat3(EmbeddedCluster cluster, Path directory) throws IOException {

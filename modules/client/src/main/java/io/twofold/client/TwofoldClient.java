@@ -171,6 +171,11 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
     return new Snapshot(this, requireNonNull(reply.handle()), page == null ? null : page.cursor());
   }
 
+  /** Returns the open snapshot with this {@link Snapshot#getHandle}, without its feed cursor. */
+  public Snapshot getSnapshot(String handle) {
+    return new Snapshot(this, handle, null);
+  }
+
   public ChangeFeed getFeed() {
     return new ChangeFeed(this);
   }

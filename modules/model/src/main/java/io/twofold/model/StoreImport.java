@@ -6,7 +6,8 @@ package io.twofold.model;
  *
  * @param runDigest identifies the export and the options of the last run that passed its checks
  * @param runVersion the {@code checkVersion} of that run, which its batch ids start with
- * @param isWriting whether that run has not finished
+ * @param isWriting whether that run has not finished, so the store may hold half of a transaction
+ *     and admits no reader
  * @param checkVersion the catalog version in which a run locked the store to check it, or 0
  */
 public record StoreImport(String runDigest, long runVersion, boolean isWriting, long checkVersion) {
@@ -14,6 +15,9 @@ public record StoreImport(String runDigest, long runVersion, boolean isWriting, 
 
   /** Starts the ids of an import's batches, which run only while their import is writing. */
   public static final String BATCH_ID_PREFIX = "twofold-import/";
+
+  /** The id under which a node reads a store that admits no reader, to check its bounds. */
+  public static final String INTERNAL_READ_ID = BATCH_ID_PREFIX + "read";
 
   /** Returns a table's key in {@link Catalog#imports}. */
   public static String getTableKey(String name) {
@@ -48,6 +52,11 @@ public record StoreImport(String runDigest, long runVersion, boolean isWriting, 
     return id.startsWith(BATCH_ID_PREFIX)
         ? isWriting && checkVersion == 0 && id.startsWith(getBatchIdPrefix())
         : !isLocked();
+  }
+
+  /** Returns whether a one-shot transaction that writes nothing may use the store. */
+  public boolean admitsReader(String id) {
+    return !isWriting || id.equals(INTERNAL_READ_ID);
   }
 
   public StoreImport withCheckVersion(long version) {

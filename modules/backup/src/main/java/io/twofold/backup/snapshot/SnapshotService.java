@@ -20,6 +20,7 @@ import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
+import io.twofold.model.StoreImport;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.ClusterContext;
@@ -131,6 +132,7 @@ public final class SnapshotService {
     ShardReads reads =
         new ShardReads(loop, client, cut, loop.nowMs() + timeoutMs, context.budgets().replies());
     return getCatalog(cut, reads)
+        .thenApply(catalog -> requireFinishedImports(cut, catalog, read.operations()))
         .thenCompose(
             catalog ->
                 CompletableFuture.supplyAsync(
@@ -158,6 +160,33 @@ public final class SnapshotService {
       throw new TwofoldException(Status.ABORTED, OperationCodec.OVERSIZE_RESULTS);
     }
     return results;
+  }
+
+  /**
+   * Returns {@code catalog}, unless the cut has only some of an import's batches in a store of
+   * {@code operations}. An import checks such a store under a backup's lease.
+   */
+  private static Catalog requireFinishedImports(
+      Cut cut, Catalog catalog, List<Operation> operations) {
+    if (cut.lease().isForBackup() || catalog.imports().isEmpty()) {
+      return catalog;
+    }
+    for (Operation operation : operations) {
+      String storeKey =
+          switch (operation) {
+            case Operation.RowOperation row -> StoreImport.getTableKey(row.table());
+            case Operation.DocumentOperation document ->
+                StoreImport.getCollectionKey(document.collection());
+          };
+      if (catalog.getImport(storeKey).isWriting()) {
+        throw new TwofoldException(
+            Status.RETRY,
+            new TransactionError(
+                ErrorCode.SNAPSHOT_LOST,
+                "in this snapshot, " + StoreImport.describeLock(storeKey)));
+      }
+    }
+    return catalog;
   }
 
   private static void requireReadOnly(List<Operation> operations) {
@@ -209,7 +238,8 @@ public final class SnapshotService {
     return cursor == null ? List.of() : List.of(new Result.Feed(List.of(), cursor.format()));
   }
 
-  private static String formatName(Cut cut) {
+  /** Returns the name under which clients read {@code cut}. */
+  public static String formatName(Cut cut) {
     return NAME_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(cut.toBytes());
   }
 

@@ -237,7 +237,7 @@ record ExportImport(
   private void checkReload(
       ImportRun run, CommitCheck check, List<StorePlan> changedPlans, boolean areStoresUsed) {
     if (areStoresUsed && !run.hasNewCommits()) {
-      try (Snapshot snapshot = client.openSnapshot()) {
+      try (Snapshot snapshot = ImportSnapshots.openSnapshot(client)) {
         for (StorePlan plan : changedPlans) {
           EqualRecordCheck.requireEqualRecords(snapshot, plan.data().file(), plan.data().target());
         }
@@ -304,7 +304,7 @@ record ExportImport(
     ExistingKeyCheck check =
         new ExistingKeyCheck(
             plan.data().file(), plan.data().target(), plan.fileImport(), doneBatches);
-    try (Snapshot snapshot = client.openSnapshot()) {
+    try (Snapshot snapshot = ImportSnapshots.openSnapshot(client)) {
       return check.checkKeys(snapshot, allowsSharedKeys, allowsExtraKeys);
     }
   }
@@ -364,7 +364,7 @@ record ExportImport(
   private static void reportLock(ImportLock lock) {
     if (lock.mayBeLocked()) {
       System.err.println(
-          "The export's tables and collections may refuse other writers until their import has been run to its end. To unlock them and keep their data, see 'Other writers' in docs/backup.md.");
+          "The export's tables and collections may refuse readers and writers until their import has been run to its end. To unlock them and keep their data, see 'Other clients' in docs/backup.md.");
     }
   }
 

@@ -140,7 +140,11 @@ final class CallRunner {
     call.operationCount = request.getOperationCount();
     call.setRequest(bound);
     String importRefusal = importFence.findRefusal(request, bound, call.catalog);
-    if (importRefusal != null) {
+    if (importRefusal != null && isUnloggedId) {
+      CoordinatorRequest check = RequestBinder.createIdCheck(request, call);
+      checkId(
+          call, check, () -> refuseAsUnavailable(call, importRefusal), UnaryOperator.identity());
+    } else if (importRefusal != null) {
       refuseUnlessDecided(call, importRefusal);
     } else if (hasPendingChange(request, call.catalog)) {
       timerLoop.execute(() -> restartWithNextCatalog(call, waitedMs));

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps other transactions off the stores of an unfinished import, and an import's batches off the
- * stores that it no longer holds. One-shot reads pass. Thread-safe.
+ * stores that it no longer holds. One-shot reads pass until the import begins to write.
+ * Thread-safe.
  */
 final class ImportFence {
   /** The last catalog in which no store was locked. It spares most requests the lookups. */
@@ -21,10 +22,10 @@ final class ImportFence {
   /** Returns why {@code request}, bound under {@code catalog}, must not run, or null. */
   @Nullable String findRefusal(RequestView request, CoordinatorRequest bound, Catalog catalog) {
     String id = requireNonNullElse(bound.id(), "");
-    if ((!hasLockedStore(catalog) && !id.startsWith(StoreImport.BATCH_ID_PREFIX))
-        || (request.kind() == RequestView.Kind.TRANSACT && !bound.work().writes())) {
+    if (!hasLockedStore(catalog) && !id.startsWith(StoreImport.BATCH_ID_PREFIX)) {
       return null;
     }
+    boolean isOneShotRead = request.kind() == RequestView.Kind.TRANSACT && !bound.work().writes();
     for (int index = 0; index < request.getOperationCount(); index++) {
       String storeKey =
           switch (request.readOperation(index)) {
@@ -33,7 +34,7 @@ final class ImportFence {
                 StoreImport.getCollectionKey(document.collection());
           };
       StoreImport state = catalog.getImport(storeKey);
-      if (!state.admitsWriter(id)) {
+      if (isOneShotRead ? !state.admitsReader(request.id().toString()) : !state.admitsWriter(id)) {
         return state.isLocked()
             ? StoreImport.describeLock(storeKey)
             : "an id that starts with %s belongs to an import, and none holds %s"

@@ -13,6 +13,7 @@ That first fix still built a tree for an object under a leading Extended JSON na
 Now `ObjectBuffer` holds such an object encoded, with one limit for all buffers of a conversion, and `BinaryBsonSource` passes a view of it. `MisplacedAppendMerger` merges the appends into the stream.
 
 **Tests.** `ConversionMemoryTest` converts each such document in a process with 128 MiB. `BsonMappingTest.recordOfNestedWrapperNamesKeepsItsBytesThroughText` checks 20,000 random ones.
+On real processes with 384 MiB, a put of 350,000 nested objects under `$scope` ended the document node before the second fix, and was committed and read back after it.
 
 **Cost.** The TOO_LARGE message names the limit but no longer the document's size as BSON. An object under nested `$scope` names is copied once for each level.
 A record in which another program has stored both kinds of reserved name still has a map of its top-level fields.

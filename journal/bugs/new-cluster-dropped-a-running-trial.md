@@ -13,6 +13,7 @@ A suspended trial renews nothing, so the counter alone still let a new cluster d
 Unless it was closed, it ends only if the new cluster sees that this process is gone, and the counter has stopped.
 
 **Tests.** `PostgresDatabaseTest.clusterIsNotDroppedWhileItHasALease`. In `MongoStoreTest`: `newClusterDropsNothingWhileADisposableClusterRenewsItsLease`, `newClusterDropsNothingWhileTheProcessOfALeaseIsSuspended` and `leaseOfAnEndedProcessExpiresOnlyOnItsHost`.
+On real processes, `local start` dropped the collections of a `demo` that SIGSTOP had suspended. Now it is refused, and succeeds once that is killed.
 
 **Cost.** One more connection for each database of a trial. After a trial was killed, the next cluster waits 10 s for its lease in MongoDB.
 On another host, in another container, as another user, or if the process id is in use again, it is refused instead, with the command that deletes the lease.

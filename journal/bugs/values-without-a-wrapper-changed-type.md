@@ -11,6 +11,7 @@ So was a decimal with a coefficient of 35 digits.
 The decimal is read as zero, which is its value in BSON.
 
 **Tests.** In `MongoStoreContract`: `restoreKeepsAValueWithoutAValidWrapper`, `restoreKeepsTheTypeOfADecimalWhoseCoefficientIsOutOfRange` and `writeOfACompressedColumnIsRejectedBeforeTheVote`.
+On real processes, a restore changed the first three values, attached by 0.3.0, before the fix and none after it.
 
 **Cost.** MongoDB validates the content of subtype 7, and the vote cannot. So a write or an import of it in the new spelling gives `TYPE_MISMATCH`, where it used to store an object.
 A restore stores it unchecked: if the new server rejects what the old one held, that collection stops.

@@ -56,6 +56,9 @@ final class Call extends CompletableFuture<Reply> {
   /** Whether the call has been in flight on a stream that failed as silent or slow. */
   boolean hasFailedOver;
 
+  /** The silence that a stream tolerates while this call is in flight, if above its own limit. */
+  int minSilenceTicks;
+
   /** The time of the last send, or of the next one while the call is in its backoff. */
   long sendNanos;
 

@@ -51,6 +51,9 @@ final class NodeStream {
   /** A shorter upload is not worth the new connection that cancelling it needs. */
   private static final int SLOW_UPLOAD_TICKS = 400 / TICK_MS;
 
+  /** The upload of a smaller request explains no silence of seconds. */
+  private static final int MIN_SLOW_REQUEST_BYTES = 4 << 10;
+
   /** The connection counts as congested while gRPC holds this many unwritten bytes. */
   private static final int MAX_BUFFERED_BYTES = 2 * Batcher.TARGET_MESSAGE_BYTES;
 
@@ -217,11 +220,23 @@ final class NodeStream {
       isSlow = false;
       allowedTicks = Math.max(allowedTicks, CONNECT_TICKS);
     }
-    if (isSlow || silentTicks > allowedTicks) {
+    if (isSlow || (silentTicks > allowedTicks && !hasCallThatToleratesSilence())) {
       String symptom = isSlow ? " did not receive a request within " : " was silent for ";
       fail(TwofoldException.unavailable(address + symptom + allowedTicks * TICK_MS + " ms"), true);
     } else if (isReady && silentTicks == PING_TICKS) {
       sendPing();
+    }
+  }
+
+  private boolean hasCallThatToleratesSilence() {
+    return calls.anyMatch(call -> silentTicks <= call.minSilenceTicks && !call.isDone());
+  }
+
+  /** A node reports only whole HTTP/2 frames of 16 KiB, which can outlast any fixed timeout. */
+  private void recordFailover(Call call) {
+    call.hasFailedOver = true;
+    if (silentTicks >= CONNECT_TICKS / 2 && call.getRequestSize() >= MIN_SLOW_REQUEST_BYTES) {
+      call.minSilenceTicks = 2 * silentTicks;
     }
   }
 
@@ -235,7 +250,9 @@ final class NodeStream {
       isClosed = true;
       channel.shutdownNow();
       List<Call> unansweredCalls = calls.removeIf(call -> true);
-      unansweredCalls.forEach(call -> call.hasFailedOver |= isSilentOrSlow);
+      if (isSilentOrSlow) {
+        unansweredCalls.forEach(this::recordFailover);
+      }
       listener.onFailure(this, cause, unansweredCalls);
     }
   }

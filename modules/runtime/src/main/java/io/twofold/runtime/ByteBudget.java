@@ -51,6 +51,11 @@ public final class ByteBudget {
       return totalBytes <= SMALL_BUFFER_BYTES ? HIGH : FORWARDED;
     }
 
+    /** Returns the priority of a reply that its client can ask for again. */
+    public static Priority ofRepeatableReplySize(long totalBytes) {
+      return totalBytes <= SMALL_BUFFER_BYTES ? HIGH : MEDIUM;
+    }
+
     /** Returns the priority of a request from a client. */
     public static Priority ofRequestSize(long totalBytes) {
       return totalBytes > MIN_BULK_BYTES ? BULK : ofSize(totalBytes);

@@ -52,6 +52,18 @@ final class SlowUploadTest {
     assertThat(reply.join().status()).isEqualTo(Status.COMMITTED);
   }
 
+  /** The node sees whole HTTP/2 frames of 16 KiB, each of which takes 6.5 s at this rate. */
+  @Test
+  void uploadWhoseFramesOutlastTheSilenceTimeoutArrives() {
+    assertThat(client.transact("first", Operations.putDocument("c", "k", "1")).isCommitted())
+        .isTrue();
+    proxy.uploadBytesPerSecond = 2_500;
+
+    Reply reply = client.transact("id", Operations.putDocument("c", "k", "1".repeat(25_000)));
+
+    assertThat(reply.status()).isEqualTo(Status.COMMITTED);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void uploadOfAnEndedCallDoesNotBlockLaterCalls(boolean isCancelled) {

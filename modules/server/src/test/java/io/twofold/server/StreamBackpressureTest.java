@@ -5,19 +5,27 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
 import io.twofold.api.v1.Proto;
 import io.twofold.api.v1.TwofoldGrpc;
 import io.twofold.api.wire.RequestWire;
 import io.twofold.client.Operations;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
+import io.twofold.model.TableSchema;
 import io.twofold.runtime.ByteBudget;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -29,10 +37,13 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.logging.Logger;
 import java.util.logging.SimpleFormatter;
 import java.util.logging.StreamHandler;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The limits of one stream, against a client of generated classes that ignores them. */
 @Timeout(60)
@@ -126,6 +137,31 @@ class StreamBackpressureTest {
   }
 
   @Test
+  void clientThatLeavesAUnaryReplyUnreadIsDisconnectedOnceAnotherIsRefused() {
+    cluster.script = _ -> CompletableFuture.completedFuture(LARGE_REPLY);
+    ByteBudget budget = cluster.budgets.replies();
+    channel.shutdownNow();
+    // An automatic window would grow until the client has buffered the replies.
+    channel =
+        NettyChannelBuilder.forAddress("127.0.0.1", cluster.servers.getFirst().getGrpcPort())
+            .usePlaintext()
+            .flowControlWindow(64 << 10)
+            .build();
+    for (int index = 0; index < 10; index++) {
+      ClientCall<Proto.TransactRequest, Proto.Reply> call =
+          channel.newCall(TwofoldGrpc.getTransactMethod(), CallOptions.DEFAULT);
+      call.start(new ClientCall.Listener<>() {}, new Metadata());
+      call.sendMessage(Proto.TransactRequest.getDefaultInstance());
+      call.halfClose();
+    }
+    waitUntil("the replies are reserved", () -> budget.getUsedBytes() >= 20 << 20);
+
+    assertThat(budget.tryReserve(40 << 20, ByteBudget.Priority.LOW)).isFalse();
+
+    waitUntil("the replies are freed", () -> budget.getUsedBytes() == 0);
+  }
+
+  @Test
   void largeRequestsOfAllStreamsShareOneBudget() {
     cluster.script = _ -> new CompletableFuture<>();
     Request large =
@@ -142,6 +178,47 @@ class StreamBackpressureTest {
     assertThat(replies)
         .extracting(tagged -> tagged.getReply().getStatus())
         .containsExactly(Proto.Reply.Status.RETRY);
+  }
+
+  @Test
+  void requestOfOverHalfAHeapRegionReservesTheWholeRegion() {
+    cluster.script = _ -> new CompletableFuture<>();
+    Request request =
+        new Request.OneShot("id", List.of(Operations.putDocument("c", "k", "1".repeat(530_000))));
+
+    openStream().onNext(createBatch(request, 10));
+
+    waitUntil("the node has every request", () -> cluster.received.size() == 10);
+    assertThat(cluster.budgets.requests().getUsedBytes()).isBetween(10L << 20, 11L << 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 75", "5, 100"})
+  void catalogIsChargedAndLeavesAPartOfTheBudgetToSmallRepliesIfLarge(
+      int tableCount, int usedPercent) {
+    List<Column> columns =
+        IntStream.range(0, 100)
+            .mapToObj(index -> Column.of("c".repeat(50) + index, ColumnType.INT64))
+            .toList();
+    for (int index = 0; index < tableCount; index++) {
+      var _ =
+          cluster.changeSchema(
+              new SchemaChange.CreateTable(
+                  new TableSchema(
+                      "t" + index, List.of(columns.getFirst().name()), List.of(), columns)),
+              null);
+    }
+    ByteBudget replies = cluster.budgets.replies();
+    assertThat(
+            replies.tryReserve(
+                replies.getCapacityBytes() / 100 * usedPercent, ByteBudget.Priority.HIGH))
+        .isTrue();
+
+    assertThatThrownBy(
+            () ->
+                TwofoldGrpc.newBlockingStub(channel)
+                    .getCatalog(Proto.GetCatalogRequest.getDefaultInstance()))
+        .hasMessageContaining("buffer_budget");
   }
 
   @Test

@@ -15,6 +15,7 @@ import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.HeapFootprint;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.RpcServer;
 import io.twofold.transaction.TransactionSettings;
@@ -154,7 +155,7 @@ final class CoordinatorRouter {
       responder.accept(Coordinator.NOT_LEADER);
       return;
     }
-    int byteCount = reader.countMessageBytes();
+    long byteCount = HeapFootprint.estimateBytes(reader.countMessageBytes());
     CoordinatorRequest request = CoordinatorRequest.decode(reader);
     if (request.startsTransaction() && !backlog.admitsTransaction(request.isBatched())) {
       responder.accept(Backlog.REFUSAL);

@@ -47,6 +47,10 @@ public final class ClientBuffer {
     return true;
   }
 
+  public synchronized boolean isEmpty() {
+    return byteCount == 0;
+  }
+
   /** Reserves what is missing to hold {@code totalBytes}. */
   public synchronized boolean tryGrowTo(long totalBytes, ByteBudget.Priority priority) {
     return totalBytes <= byteCount || tryReserve(totalBytes - byteCount, priority);

@@ -46,10 +46,11 @@ record ResultLimits(ClientBuffer buffer, @Nullable AtomicLong batchBytes) {
         byteCount <= Limits.MAX_STORED_RESULT_BYTES
             || reply.status() == Status.ACTIVE
             || call.isReadOnly();
-    boolean isLarge = byteCount > ByteBudget.SMALL_BUFFER_BYTES;
     if (buffer.tryReserve(
         byteCount,
-        isRepeatable && isLarge ? ByteBudget.Priority.MEDIUM : ByteBudget.Priority.HIGH)) {
+        isRepeatable
+            ? ByteBudget.Priority.ofRepeatableReplySize(byteCount)
+            : ByteBudget.Priority.HIGH)) {
       return reply;
     }
     return isRepeatable

@@ -37,6 +37,9 @@ import java.util.function.Function;
 
 /** Maps each call of {@code twofold.proto} to the caller's {@link Session}. */
 final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
+  /** The allowance of an open call covers a message of this size. */
+  private static final int MAX_UNRESERVED_MESSAGE_BYTES = 1 << 10;
+
   private final EventLoopGroup ioThreads;
   private final ByteBudget requestBudget;
   private final CallService service;
@@ -174,11 +177,11 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
   }
 
   private CompletableFuture<Reply> submit(Session session, byte[] request) {
-    int byteCount = request.length + RequestStream.REQUEST_OVERHEAD_BYTES;
+    long byteCount = RequestStream.estimateMemoryBytes(request.length);
     if (!requestBudget.tryReserve(byteCount, ByteBudget.Priority.ofRequestSize(byteCount))) {
       return CompletableFuture.completedFuture(createOverloadReply(request));
     }
-    return LargeRequests.start(byteCount, () -> session.submitEncoded(request))
+    return LargeRequests.start(request.length, () -> session.submitEncoded(request))
         .whenComplete((_, _) -> requestBudget.release(byteCount));
   }
 
@@ -216,17 +219,19 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
               if (failure == null) {
                 observer.onNext(response);
                 observer.onCompleted();
+                replyBuffer.awaitClient();
               } else {
                 observer.onError(GrpcErrors.toGrpc(Session.toTwofoldException(failure)));
               }
             });
   }
 
-  /** Charges a large generated message, such as the catalog. Results are charged already. */
+  /** Charges a generated message, such as the catalog. Results are charged already. */
   private static <P> P reserveMessage(ClientBuffer replyBuffer, P response) {
     int byteCount = response instanceof MessageLite message ? message.getSerializedSize() : 0;
-    if (byteCount > ByteBudget.SMALL_BUFFER_BYTES
-        && !replyBuffer.tryReserve(byteCount, ByteBudget.Priority.HIGH)) {
+    if (byteCount > MAX_UNRESERVED_MESSAGE_BYTES
+        && !replyBuffer.tryReserve(
+            byteCount, ByteBudget.Priority.ofRepeatableReplySize(byteCount))) {
       throw Session.createOverloadError(true);
     }
     return response;

@@ -11,6 +11,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Reply;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteBudget;
+import io.twofold.runtime.HeapFootprint;
 import io.twofold.server.access.ClientBuffer;
 import io.twofold.server.access.LargeRequests;
 import io.twofold.server.access.Session;
@@ -32,7 +33,7 @@ final class RequestStream implements StreamObserver<InputStream> {
   private static final int TICK_MS = 50;
 
   /** What a request counts against the node's budget beyond its encoded size. */
-  static final int REQUEST_OVERHEAD_BYTES = 256;
+  private static final int REQUEST_OVERHEAD_BYTES = 256;
 
   private static final Reply TRANSACTION_REFUSAL = createRefusal(false);
   private static final Reply STEP_REFUSAL = createRefusal(true);
@@ -115,7 +116,7 @@ final class RequestStream implements StreamObserver<InputStream> {
           ErrorCode.TOO_LARGE, "a batch has more than " + MAX_IN_FLIGHT_REQUESTS + " requests");
     }
     boolean startsTransaction = RequestWire.startsTransaction(requests, offset, length);
-    if (!tryAdmit(length + REQUEST_OVERHEAD_BYTES, startsTransaction)) {
+    if (!tryAdmit(length, startsTransaction)) {
       batchRefusalCount++;
       window.onPassed();
       StreamWire.addReply(batch, tag, startsTransaction ? TRANSACTION_REFUSAL : STEP_REFUSAL);
@@ -135,7 +136,8 @@ final class RequestStream implements StreamObserver<InputStream> {
   }
 
   /** Keeps room for lock holders to finish while the waiters for their locks fill the stream. */
-  private boolean tryAdmit(int byteCount, boolean startsTransaction) {
+  private boolean tryAdmit(int requestBytes, boolean startsTransaction) {
+    long byteCount = estimateMemoryBytes(requestBytes);
     ByteBudget.Priority priority = ByteBudget.Priority.ofRequestSize(byteCount);
     if (!startsTransaction) {
       return requestMemory.tryReserve(byteCount, priority);
@@ -144,6 +146,10 @@ final class RequestStream implements StreamObserver<InputStream> {
         && requestMemory.tryReserve(
             byteCount,
             priority == ByteBudget.Priority.HIGH ? ByteBudget.Priority.MEDIUM : priority);
+  }
+
+  static long estimateMemoryBytes(int requestBytes) {
+    return HeapFootprint.estimateBytes((long) requestBytes + REQUEST_OVERHEAD_BYTES);
   }
 
   private static Reply createRefusal(boolean hasHandle) {
@@ -181,7 +187,7 @@ final class RequestStream implements StreamObserver<InputStream> {
   void addAnswer(StreamCall call) {
     hasUnflushedAnswers = true;
     inFlightCount--;
-    requestMemory.release(call.requestBytes + REQUEST_OVERHEAD_BYTES);
+    requestMemory.release(estimateMemoryBytes(call.requestBytes));
     if (!isClosed) {
       batchResultBytes += call.encodeReply(batch);
       sendBatchIfFull();

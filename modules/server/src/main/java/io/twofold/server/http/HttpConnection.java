@@ -24,6 +24,7 @@ import io.twofold.model.Limits;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.BufferBudgets;
 import io.twofold.runtime.ByteBudget;
+import io.twofold.runtime.HeapFootprint;
 import io.twofold.server.access.ClientBuffer;
 import io.twofold.server.access.LargeRequests;
 import io.twofold.server.access.Session;
@@ -185,7 +186,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (totalBytes > Limits.MAX_REQUEST_BYTES) {
       exchange.refusal = createTooLargeResponse();
     } else if (!exchange.bodyBuffer.tryGrowTo(
-        totalBytes, ByteBudget.Priority.ofRequestSize(totalBytes))) {
+        HeapFootprint.estimateBytes(totalBytes), ByteBudget.Priority.ofRequestSize(totalBytes))) {
       exchange.refusal = createOverloadResponse(exchange.request);
     }
   }
@@ -262,11 +263,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   /**
    * Escapes can make the JSON of one legal reply exceed the budget, so it counts as most of that.
+   * Only a reply with results, which are reserved already, may not be repeatable.
    */
   private boolean tryReserveBody(ClientBuffer replyBuffer, int byteCount) {
     return replyBuffer.tryGrowTo(
         Math.min(byteCount, budgets.replies().getCapacityBytes() * 3 / 4),
-        ByteBudget.Priority.HIGH);
+        replyBuffer.isEmpty()
+            ? ByteBudget.Priority.ofRepeatableReplySize(byteCount)
+            : ByteBudget.Priority.HIGH);
   }
 
   /** Encodes into the buffer that the socket sends, which lies outside the heap. */

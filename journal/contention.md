@@ -221,3 +221,19 @@ The second row reported every short wait of an overload, which the old version h
 On the same 4 cores with 50 depots, the peak was 2,950/s. Twice that offered committed 2,670 and 3,020/s, and four times 2,640/s, with the released retry loop. With 400 depots, 13,000/s were served. Twice that
 gave 9,700/s in a process's first overload, which recompiles the refusal paths, and 16,200 and 12,300/s in later ones. At most one transaction for each depot is under way, so batches stay small:
 at 12,000/s system calls and wake-ups were 40 to 50% of the loops' and the gRPC threads' time, and no step of the protocol was above 2%. The lock hold was not shortened.
+
+### 40 depots on four busy cores
+
+Entry 6 of [the earlier issues](earlier-issues.md): `bench exclusive --vehicles 200000 --duration 15` with nine nodes, 4 row and 4 document shards, on four cores of a busy machine.
+Each figure is the commits a second of one run, and all audits passed.
+
+| Offered | 0.4.0 | 0.3.0 | Failed |
+|--:|---|---|---|
+| 400 | 397 | Not run | None |
+| 800 | 816, 810 | 809 | None |
+| 1,500 | 427, 907 | 1,194 | 62%, 24%; 3% on 0.3.0 |
+| 3,000 | 569, 836 | 594, 884 | 70%, 56%; 68%, 55% on 0.3.0 |
+
+The keys are saturated. A vote took 10 to 28 ms and a decision 5 to 14 ms, so a depot served 11 to 30 check-ins a second, and the cores were busy from 400/s on.
+The figures follow the machine's other load: the last figure of each cell is from one series of six minutes, in which an overload did not lower the goodput of 0.4.0 below the sustained 800/s.
+0.3.0 was ahead in all three adjacent pairs of overloaded runs, by 4%, 6% and 32%. That is less than two equal runs differed, so a small regression is neither shown nor excluded.

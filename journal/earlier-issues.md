@@ -11,7 +11,7 @@ and `--duration 15`, and passed their audits. "Fixed" rests on the linked file, 
 | 3 | Convoy on busy keys after an outage | [Fixed](bugs/convoy-on-busy-keys-after-an-outage.md) | Measured on four cores. The run at 80,000/s was not repeated. |
 | 4 | No outcome within 30 s of an outage | Open | [A possible cause is fixed](bugs/timed-out-resolves-stay-buffered.md). Not rerun: 40,000/s needs more cores. |
 | 5 | Slow recovery after all nodes restart | Open | Not rerun: it needs nine machines. |
-| 6 | Exclusive locks on hot keys saturate | Open | `bench exclusive --rate 3000 --vehicles 200000` committed 295/s, and 82% failed. |
+| 6 | Exclusive locks on hot keys saturate | Limit | A lock is held until its decision is logged. On four busy cores, 40 keys sustained 800/s; offered 3,000/s, they committed 295, 569 and 836/s, and on 0.3.0 594 and 884/s. See [the figures](contention.md#40-depots-on-four-busy-cores). |
 | 7 | Coordinator placement stays collapsed | Open | Not rerun, for lack of time. It is not the default. |
 | 8 | An outside change in PostgreSQL drops an add | [Fixed](bugs/prepared-add-dropped-after-an-outside-change.md) | The rerun of `known-8` passed. Overwritten flushed data falls under entry 14. |
 | 9 | Full disks do not recover | [Fixed](bugs/node-did-not-recover-from-a-full-disk.md) | |

@@ -26,6 +26,9 @@ Seconds until recovery, with the elections and a window of 5 s, on four cores of
 | 3,500 check-ins a second | | 20 | 15 |
 | 10% of the check-ins interactive | | None in 45 s | 21, 12 |
 
+On a machine with a load average of 50 to 100 on 32 cores, later runs of the tester's load took over 25, 25 and 14 s, and 23 and 10 s just before the
+[fix for rejected edits](rejected-edits-reloaded-a-large-document.md), which that load does not reach. The first missed the script's limit of 25 s, although its backlog had drained by then.
+
 Simulated one-shots that lock two rows exclusively had a backlog of 5,000 at the healing. After 10 s it was 13,378 without the third fix, and 16 with it.
 
 ## What failed

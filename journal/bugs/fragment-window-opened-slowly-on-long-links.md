@@ -18,5 +18,5 @@ although they queue behind a larger batch for their address.
 
 **Tests.** `FragmentWindowTest.megabyteOnAnIdleLinkWaitsForFewRoundTrips` and `occasionalLargeBatchesOfOrdinaryTrafficDoNotWait`.
 
-**Cost.** At 60 ms, a large message on an idle link still waits one round trip for each hop, and two on a new connection; at 20 ms, up to three and four. Without that probe, a link that has
+**Cost.** At 60 ms, a large message on an idle link still waits one round trip for each hop, and [four](token-bucket-is-mistaken-for-a-fast-link.md) on a new connection; at 20 ms, up to three and four. Without that probe, a link that has
 become slow while idle would delay heartbeats past the election timeout.

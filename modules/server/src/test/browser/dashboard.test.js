@@ -265,6 +265,24 @@ test("a database outage marks its shards, and a database without leaders has an 
   await page.locator("#legend").getByText("shard without its database").waitFor();
 });
 
+test("a problem of a database that still serves turns the header red", async () => {
+  const page = await openDashboard({
+    "/v1/status": (status) => {
+      status.databases = [{ name: "postgresql://db", serving: true, problem: "flushes fail", unflushed_count: 1, flush_lag_ms: 20_000 }];
+    },
+  });
+
+  await page.locator("#summary.bad").getByText("1 database(s) with a problem").waitFor();
+});
+
+test("the abort command has brackets around an IPv6 host", async (context) => {
+  await beginTransaction(context, [createLock("ipv6")]);
+  await post("/v1/transactions", { id: randomUUID(), timeout_ms: 1200, operations: [createLock("ipv6")] });
+  const page = await openDashboard({ "/v1/status": (status) => status.nodes.forEach((node) => (node.host = "::1")) });
+
+  assert.match(await page.locator("#locks code").textContent(), / --connect '\[::1\]:\d+'$/);
+});
+
 test("a deadlock shows both of its keys of 128 bytes", async (context) => {
   const keys = ["W".repeat(128), "M".repeat(128)];
   const cycle = await Promise.all(keys.map((key) => beginTransaction(context, [createLock(key)])));

@@ -71,7 +71,9 @@ const CREDENTIAL_OPTIONS = ' --ca-file "${TWOFOLD_CA_FILE:-ca.pem}" --token-file
 /** Says how to free a lock. `transaction` is undefined if the holder's coordinator did not list it. */
 function createAdvice(attempt, transaction, status) {
   const gateway = status.nodes.find((node) => node.reachable && node.roles.includes("coordinator"));
-  const options = `--connect ${gateway?.host}:${gateway?.grpc_port}${token === "" ? "" : CREDENTIAL_OPTIONS}`;
+  // The quotes keep a shell from reading the brackets as a pattern.
+  const address = gateway?.host.includes(":") ? `'[${gateway.host}]:${gateway.grpc_port}'` : `${gateway?.host}:${gateway?.grpc_port}`;
+  const options = `--connect ${address}${token === "" ? "" : CREDENTIAL_OPTIONS}`;
   const command = createElement("code", "", `twofold transaction abort ${attempt} ${options}`);
   const coordinator = `coordinator-${attempt.split(".")[0]}`;
   const awaitedShards = transaction?.awaited_shards.join(", ");
@@ -163,6 +165,7 @@ function summarizeCluster(status, inspection) {
     [failureShare < NOTABLE_FAILURE_SHARE ? 0 : Math.round(100 * failureShare), "% of the latest requests were refused or timed out"],
     [inspection.locks.filter(isStuck).length, " stuck lock(s)"],
     [status.databases.filter((database) => !database.serving && isReported(database, status)).length, " database(s) unavailable"],
+    [status.databases.filter((database) => database.serving && database.problem !== null).length, " database(s) with a problem"],
     [status.shards.filter((shard) => shard.lacks_database).length, " shard(s) cannot use their database"],
     [status.nodes.filter((node) => node.warnings.length > 0).length, " node(s) with a warning"],
     [inspection.unanswered_shards.length, " shard(s) did not answer and are missing from the lists"],

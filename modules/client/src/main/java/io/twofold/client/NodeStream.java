@@ -48,6 +48,9 @@ final class NodeStream {
   /** A ping queues behind earlier requests. This allows for their upload at 5 MiB/s. */
   private static final int UPLOAD_BYTES_PER_TICK = 256 << 10;
 
+  /** A node reports the progress of an upload only after each whole HTTP/2 frame. */
+  private static final int FRAME_BYTES = 16 << 10;
+
   /** A shorter upload is not worth the new connection that cancelling it needs. */
   private static final int SLOW_UPLOAD_TICKS = 400 / TICK_MS;
 
@@ -213,10 +216,7 @@ final class NodeStream {
         (isReady ? silenceTicks : CONNECT_TICKS) + largestInFlightBytes / UPLOAD_BYTES_PER_TICK;
     boolean isSlow = canFailOver && upload.getDurationTicks() > allowedTicks;
     silentTicks++;
-    if ((isSlow || silentTicks > allowedTicks)
-        && upload.isActive()
-        && calls.anyMatch(call -> call.hasFailedOver)) {
-      // The previous node was no faster, and each failover restarts the upload.
+    if ((isSlow || silentTicks > allowedTicks) && hasImmovableUpload(canFailOver)) {
       isSlow = false;
       allowedTicks = Math.max(allowedTicks, CONNECT_TICKS);
     }
@@ -238,6 +238,13 @@ final class NodeStream {
     if (silentTicks >= CONNECT_TICKS / 2 && call.getRequestSize() >= MIN_SLOW_REQUEST_BYTES) {
       call.minSilenceTicks = 2 * silentTicks;
     }
+  }
+
+  /** A call moves only once, since the previous node was no faster and each move restarts it. */
+  private boolean hasImmovableUpload(boolean canFailOver) {
+    return canFailOver
+        ? upload.isActive() && calls.anyMatch(call -> call.hasFailedOver)
+        : calls.anyMatch(call -> call.getRequestSize() > FRAME_BYTES);
   }
 
   /** Closes the connection and reports the unanswered calls. */

@@ -7,6 +7,8 @@ import io.twofold.api.TopologyProtos;
 import io.twofold.api.v1.Proto;
 import io.twofold.api.v1.TwofoldGrpc;
 import io.twofold.model.ClusterStatus;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -22,7 +24,7 @@ record StatusProbe(EventLoop loop, ClientOptions options) {
    */
   CompletableFuture<ClusterStatus> replaceIfFromRemovedNode(
       ClusterStatus status, Consumer<String> onMemberFound) {
-    if (!status.isFromRemovedNode()) {
+    if (!status.isFromRemovedNode() && findIsolatedNode(status).isEmpty()) {
       return CompletableFuture.completedFuture(status);
     }
     CompletableFuture<ClusterStatus> result = new CompletableFuture<>();
@@ -35,7 +37,7 @@ record StatusProbe(EventLoop loop, ClientOptions options) {
                     fetchStatus(address)
                         .thenAcceptAsync(
                             answer -> {
-                              if (!answer.isFromRemovedNode() && !result.isDone()) {
+                              if (replacesStatus(answer, status) && !result.isDone()) {
                                 onMemberFound.accept(address);
                                 result.complete(answer);
                               }
@@ -44,6 +46,29 @@ record StatusProbe(EventLoop loop, ClientOptions options) {
             .toArray(CompletableFuture<?>[]::new);
     CompletableFuture.allOf(probes).whenComplete((unused, failure) -> result.complete(status));
     return result;
+  }
+
+  /** A removed node that has restarted does not know of its removal, but the members omit it. */
+  private static boolean replacesStatus(ClusterStatus answer, ClusterStatus status) {
+    if (status.isFromRemovedNode()) {
+      return !answer.isFromRemovedNode();
+    }
+    String isolatedNode = findIsolatedNode(status).orElseThrow();
+    return hasLeader(answer)
+        && answer.nodes().stream().noneMatch(node -> node.name().equals(isolatedNode));
+  }
+
+  /** Returns the name of the node that answered, if it reaches no other node and no leader. */
+  private static Optional<String> findIsolatedNode(ClusterStatus status) {
+    List<ClusterStatus.NodeStatus> reachableNodes =
+        status.nodes().stream().filter(ClusterStatus.NodeStatus::reachable).toList();
+    return reachableNodes.size() == 1 && !hasLeader(status)
+        ? Optional.of(reachableNodes.get(0).name())
+        : Optional.empty();
+  }
+
+  private static boolean hasLeader(ClusterStatus status) {
+    return status.shards().stream().anyMatch(shard -> shard.leader() != null);
   }
 
   /** Asks the node at {@code address} once. */

@@ -86,6 +86,22 @@ final class ConnectivityTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void statusWithoutLeadersIsReplacedOnlyIfAMemberOmitsItsNode(boolean isRemoved)
+      throws IOException {
+    try (FakeNode isolated = new FakeNode();
+        FakeNode member = new FakeNode()) {
+      isolated.knowsLeaders = false;
+      isolated.advertisedPorts = List.of(isolated.getPort(), member.getPort());
+      member.advertisedPorts = isRemoved ? List.of(member.getPort()) : isolated.advertisedPorts;
+      try (TwofoldClient client = isolated.createClientBuilder().connect()) {
+        assertThat(client.getStatus().join().shards().get(0).leader())
+            .isEqualTo(isRemoved ? "n" : null);
+      }
+    }
+  }
+
   @Test
   void resolvesThatTimeOutOnACongestedConnectionAreNotSent() throws IOException {
     int callCount = 100_000; // 13 MB, which is more than the largest flow control window.

@@ -172,6 +172,8 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
     for (int port : advertisedPorts) {
       status
           .addNodesBuilder()
+          .setName("node-" + port)
+          .setReachable(port == getPort())
           .addRoles(Proto.Role.COORDINATOR)
           .setHost(advertisedHost)
           .setGrpcPort(port);

@@ -359,13 +359,21 @@ final class InteractiveTransaction extends Transaction {
         return;
       }
     }
-    call.replyWithError(
-        Status.INVALID,
-        ErrorCode.MALFORMED,
-        "step "
-            + request.number()
-            + " already ran, with other operations or too long ago to repeat its reply; the next step is "
-            + (lastStep + 1));
+    // The operations may be the step's own, bound after one of their names was reused.
+    activeCall = call;
+    awaitCatalog(
+        () -> {
+          if (!endIfSchemaChanged()) {
+            String message =
+                "step "
+                    + request.number()
+                    + " already ran, with other operations or too long ago to repeat its reply; the next step is "
+                    + (lastStep + 1);
+            finishCall(
+                CoordinatorReply.ofError(
+                    Status.INVALID, new TransactionError(ErrorCode.MALFORMED, message)));
+          }
+        });
   }
 
   /**

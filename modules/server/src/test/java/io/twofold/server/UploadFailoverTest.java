@@ -11,6 +11,8 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The Java client moves a slow upload to another node, but only once. */
 @Timeout(90)
@@ -25,14 +27,17 @@ final class UploadFailoverTest {
   private final PausableProxy followerProxy =
       new PausableProxy(cluster.servers.getLast().getGrpcPort());
 
-  @AutoClose private final TwofoldClient client;
+  @AutoClose private TwofoldClient client;
 
-  UploadFailoverTest() throws IOException {
+  UploadFailoverTest() throws IOException {}
+
+  private void connectClient(boolean resend) {
     cluster.advertisedPorts.put(0, leaderProxy.getPort());
     cluster.advertisedPorts.put(1, followerProxy.getPort());
     client =
         TwofoldClient.builder(List.of("127.0.0.1:" + leaderProxy.getPort()))
             .ioThreads(1)
+            .resend(resend)
             .timeout(Duration.ofSeconds(30))
             .connect();
     moveLeadership(1);
@@ -41,13 +46,16 @@ final class UploadFailoverTest {
 
   @Test
   void slowUploadMovesToANodeWithAFastLink() {
+    connectClient(true);
     leaderProxy.uploadBytesPerSecond = 100_000;
 
     assertThat(putDocument(4_000_000)).isEqualTo(Status.COMMITTED);
   }
 
-  @Test
-  void uploadCompletesIfEveryLinkIsSlow() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void uploadCompletesIfEveryLinkIsSlow(boolean resend) {
+    connectClient(resend);
     // An HTTP/2 frame of 16 KiB takes longer than the client's shortest silence timeout.
     leaderProxy.uploadBytesPerSecond = 25_000;
     followerProxy.uploadBytesPerSecond = 25_000;

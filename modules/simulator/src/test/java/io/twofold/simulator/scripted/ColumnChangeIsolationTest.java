@@ -284,6 +284,30 @@ final class ColumnChangeIsolationTest extends ScriptedCluster {
         .isEqualTo(Status.RETRY);
   }
 
+  @Test
+  void stepThatHasRunEndsItsTransactionIfItsLateReplyMeetsAReusedName() {
+    startCluster(StoreKind.ROWS);
+    cluster.changeSchema(createAddition("fee"));
+    Host gateway = findFollowerGateway();
+    ClusterService changer = getLeader(ShardId.METADATA).node().cluster();
+    String holder = beginWith(createId(), first.readForUpdate());
+    String handle = call(new Request.Begin(ID, LONG_TIMEOUT_MS, null)).handle();
+    CompletableFuture<Reply> step =
+        gateway.node().transactions().submit(createStep(handle, 1, first.add(25), first.read()));
+    world.runFor(20);
+    waitFor(changer.changeSchema(createAddition("reserved")));
+    gateway.machine().pause();
+    callGateway(getLeader(COORDINATOR), createCommit(holder));
+    world.runFor(20);
+    waitFor(changer.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total")));
+    waitFor(changer.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "fee", "count")));
+    gateway.machine().resume();
+
+    assertThat(waitFor(step).status()).isEqualTo(Status.RETRY);
+    cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "fee"));
+    assertThat(call(createCommit(handle)).status()).isEqualTo(Status.RETRY);
+  }
+
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void resendThroughANodeWithAStaleCatalogGetsTheOriginalResults(

@@ -11,3 +11,4 @@ Entry: `imports5-1`. Found by a reader of the import's checks, and shown in an e
 **Test.** `ImportLockTest.reloadDoesNotUndoACommitBelowTheWatermarkOfTheExport`.
 
 **Cost.** None measured. An outcome does not name its cluster, so an imported id below the watermark still counts as the export's own: an export with a new commit overwrites its keys with `--replace` alone.
+`ImportLockTest.exportDoesNotUndoAnotherClustersImportedCommitBelowItsWatermark` shows that, and is expected to fail.

@@ -21,6 +21,7 @@ import io.twofold.client.Operations;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
+import io.twofold.model.FeedTransaction;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
@@ -50,6 +51,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** An export's import locks its tables and collections, and checks what they hold. */
 @Timeout(120)
@@ -123,6 +126,40 @@ class ImportLockTest {
     runImport(target, export, "--replace").assertSuccess();
     assertThat(readTarget(usesSnapshot, getRow, getDocument).results())
         .isEqualTo(source.commit(null, getRow, getDocument).results());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the feed has each batch as a transaction",
+      withExceptions = MultipleFailuresError.class)
+  void feedShowsNoPartOfAnExportedTransaction() throws IOException {
+    try (TwofoldClient client = TwofoldClient.connect(List.of(target.getGrpcAddress()))) {
+      String cursor = client.getFeed().enable();
+      runImport(target, copyWithRepeatedDocument()).assertFailure("trips.jsonl, line 2");
+
+      List<Operation> writes = new ArrayList<>();
+      for (FeedTransaction transaction : client.getFeed().read(cursor, 100).transactions()) {
+        writes.addAll(transaction.operations());
+      }
+
+      assertSoftly(softly -> softly.assertThat(writes).isEmpty());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an export does not carry the lock of an unfinished import",
+      withExceptions = MultipleFailuresError.class)
+  void exportOfAnUnfinishedImportShowsNoPartOfATransaction() throws IOException {
+    runImport(target, copyWithRepeatedDocument()).assertFailure("trips.jsonl, line 2");
+    try (EmbeddedCluster cluster = startCluster(directory.resolve("third"))) {
+      runImport(cluster, exportCluster(target, directory.resolve("partial")));
+
+      Reply reply = cluster.submit(null, new Operation.RowGet("stock", KEY, false)).join();
+
+      assertSoftly(
+          softly -> softly.assertThat(reply.results()).noneMatch(Result.Row.class::isInstance));
+    }
   }
 
   private Reply readTarget(boolean usesSnapshot, Operation... operations) {
@@ -555,6 +592,37 @@ class ImportLockTest {
   }
 
   @Test
+  void runIdOfALegacyImportIsNotNew() throws IOException {
+    importWithLegacyBatchIds(export, "--run-id=migration");
+    target.commit("own", ADD);
+
+    CommandRun run = runImport(target, export, "--replace", "--run-id=migration");
+
+    assertThat(readAmount(target)).isEqualTo(Value.of(6));
+    run.assertFailure("id=1", "--run-id");
+    runImport(target, export, "--replace", "--run-id=reset").assertSuccess();
+    assertThat(readAmount(target)).isEqualTo(Value.of(5));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void usedRunIdIsNotNewForASecondExportOfTheSameCommits(boolean replaces, boolean isSuperseded) {
+    runImport(target, export, "--replace=" + replaces, "--run-id=migration").assertSuccess();
+    if (isSuperseded) {
+      runImport(target, export, "--replace", "--run-id=other").assertSuccess();
+    }
+    target.commit("own", ADD);
+    Path second = exportSource("second");
+
+    CommandRun run = runImport(target, second, "--replace", "--run-id=migration");
+
+    assertThat(readAmount(target)).isEqualTo(Value.of(6));
+    run.assertFailure("id=1", "--run-id");
+    runImport(target, second, "--replace", "--run-id=reset").assertSuccess();
+    assertThat(readAmount(target)).isEqualTo(Value.of(5));
+  }
+
+  @Test
   void exportWithoutCommitsDoesNotUndoTheDeletesOfALaterOne() throws IOException {
     Path earlier;
     try (EmbeddedCluster cluster = startCluster(directory.resolve("loaded"))) {
@@ -669,6 +737,27 @@ class ImportLockTest {
     runImport(target, exportSource("unchanged"), "--replace").assertFailure("--run-id");
 
     assertThat(readAmount(target)).isEqualTo(Value.of(6));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an imported outcome does not name its cluster",
+      withExceptions = MultipleFailuresError.class)
+  void exportDoesNotUndoAnotherClustersImportedCommitBelowItsWatermark() throws IOException {
+    long idTimeMs = System.currentTimeMillis() - Duration.ofDays(2).toMillis();
+    try (EmbeddedCluster cluster = startCluster(directory.resolve("other-source"))) {
+      createTable(cluster, "stock", "amount");
+      cluster.commit("other@" + idTimeMs, createPut(1), ADD);
+      runImport(target, exportCluster(cluster, directory.resolve("other"))).assertSuccess();
+    }
+    try (TwofoldClient client = TwofoldClient.connect(List.of(source.getGrpcAddress()))) {
+      sendBatch(client, new OutcomeBatch(null, idTimeMs + 1, List.of()));
+    }
+    runImport(target, export, "--replace").assertFailure("other@", "--keep-extra-keys");
+
+    runImport(target, exportSource("second"), "--replace");
+
+    assertSoftly(softly -> softly.assertThat(readAmount(target)).isEqualTo(Value.of(6)));
   }
 
   @Test

@@ -71,7 +71,7 @@ record ExportImport(
     }
     // The lock fails if a store's state has changed since this catalog.
     catalog = client.await(client.getCatalog());
-    ImportRun run = new ImportRun(computeRunDigest(options.replaces()), fetchCommitStatuses());
+    ImportRun run = new ImportRun(computeRunDigest(), fetchCommitStatuses());
     Map<String, StorePlan> plans = new LinkedHashMap<>();
     for (DataFile data : files) {
       String storeKey = data.target().getStoreKey();
@@ -103,12 +103,12 @@ record ExportImport(
     return new FileImport.Counts(importedCount, recordCount - importedCount);
   }
 
-  private RunDigest computeRunDigest(boolean replaces) throws IOException {
+  private RunDigest computeRunDigest() throws IOException {
     String dataDigest = export.computeDataDigest();
     Optional<OutcomeFiles> outcomes = export.findOutcomes();
     return new RunDigest(
         dataDigest,
-        computeOptionsDigest(replaces),
+        computeOptionsDigest(options.replaces()),
         outcomes.isPresent() ? export.computeOutcomesDigest(outcomes.get(), dataDigest) : "",
         false);
   }
@@ -247,22 +247,28 @@ record ExportImport(
     }
   }
 
-  /** An id is not new if this export or a store's latest one has run with it. */
+  /** An id is not new if an export has run with it in one of the stores. */
   private boolean hasNewRunId(Catalog catalog, List<StorePlan> plans) throws IOException {
     if (options.runId().isEmpty()) {
       return false;
     }
-    RunDigest other = computeRunDigest(!options.replaces());
-    SupersededRuns runs = new SupersededRuns(client, lookup);
-    return plans.stream()
-        .allMatch(
-            plan -> {
-              StoreImport state = plan.getState(catalog);
-              String latestOptions = RunDigest.parseText(state.runDigest()).options();
-              return !latestOptions.equals(computeOptionsDigest(true))
-                  && !latestOptions.equals(computeOptionsDigest(false))
-                  && runs.getProgress(other, plan.data().target(), state) == Progress.NEW;
-            });
+    for (StorePlan plan : plans) {
+      if (hasUsedRunId(catalog, plan, true) || hasUsedRunId(catalog, plan, false)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Releases up to 0.3.0 left only the batch ids, which match for an equal file. */
+  private boolean hasUsedRunId(Catalog catalog, StorePlan plan, boolean replaces)
+      throws IOException {
+    DataFile data = plan.data();
+    String fileOptions = options.format().describe(data.file().path(), replaces, options.runId());
+    return new SupersededRuns(client, lookup)
+            .hasRunWithOptions(
+                computeOptionsDigest(replaces), data.target(), plan.getState(catalog))
+        || !plan.fileImport().withOptions(fileOptions).listCommittedBatches(lookup).isEmpty();
   }
 
   /** The run skips records, so they must not have been replaced by those of another export. */

@@ -113,6 +113,13 @@ final class FileImport {
     return copy;
   }
 
+  /** Returns the import of the same validated file under the batch ids of {@code newOptions}. */
+  FileImport withOptions(String newOptions) {
+    FileImport copy = new FileImport(transactions, file, target, newOptions, idPrefix);
+    copy.recordCount = recordCount;
+    return copy;
+  }
+
   long getRecordCount() {
     return recordCount;
   }

@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * The runs whose {@link StoreImport} a later run has replaced. Each is an aborted id without a
- * time, so it never expires and the catalog does not grow.
+ * The runs whose {@link StoreImport} a later run has replaced. A run and its options are each an
+ * aborted id without a time, so they never expire and the catalog does not grow.
  */
 record SupersededRuns(TwofoldClient client, OutcomeLookup lookup) {
   /** How far a run has come in one store. */
@@ -28,7 +28,22 @@ record SupersededRuns(TwofoldClient client, OutcomeLookup lookup) {
   /** Records the run of {@code state}, which the caller is about to replace. */
   void addRun(StoreImport state, ImportTarget target) {
     Progress progress = state.isWriting() ? Progress.ABANDONED : Progress.FINISHED;
-    String id = formatId(RunDigest.parseText(state.runDigest()), target, progress);
+    RunDigest digest = RunDigest.parseText(state.runDigest());
+    abortId(formatId(digest.options(), target));
+    abortId(formatId(digest, target, progress));
+  }
+
+  /** Returns whether the run of {@code state} or an earlier one had {@code optionsDigest}. */
+  boolean hasRunWithOptions(String optionsDigest, ImportTarget target, StoreImport state) {
+    return RunDigest.parseText(state.runDigest()).options().equals(optionsDigest)
+        || isAborted(formatId(optionsDigest, target));
+  }
+
+  private boolean isAborted(String id) {
+    return client.await(lookup.getStatus(id)) == Status.ABORTED;
+  }
+
+  private void abortId(String id) {
     Reply reply = client.await(client.submit(new Request.Resolve(id)));
     if (reply.status() != Status.ABORTED) {
       throw new TwofoldException(reply.status(), Objects.requireNonNull(reply.error()));
@@ -46,7 +61,7 @@ record SupersededRuns(TwofoldClient client, OutcomeLookup lookup) {
         return state.isWriting() ? Progress.WRITING : Progress.FINISHED;
       }
       for (Progress progress : List.of(Progress.FINISHED, Progress.ABANDONED)) {
-        if (client.await(lookup.getStatus(formatId(digest, target, progress))) == Status.ABORTED) {
+        if (isAborted(formatId(digest, target, progress))) {
           return progress;
         }
       }
@@ -54,12 +69,13 @@ record SupersededRuns(TwofoldClient client, OutcomeLookup lookup) {
     return Progress.NEW;
   }
 
-  /** The id has the form of a batch id, which exports omit. No run has version 0. */
   private static String formatId(RunDigest digest, ImportTarget target, Progress progress) {
-    byte[] hash =
-        Hashing.xxh3_128()
-            .hashCharsTo128Bits(digest.withLegacy(false).formatText() + progress)
-            .toByteArray();
+    return formatId(digest.withLegacy(false).formatText() + progress, target);
+  }
+
+  /** The id has the form of a batch id, which exports omit. No run has version 0. */
+  private static String formatId(String content, ImportTarget target) {
+    byte[] hash = Hashing.xxh3_128().hashCharsTo128Bits(content).toByteArray();
     return StoreImport.BATCH_ID_PREFIX
         + "0/"
         + HexFormat.of().formatHex(hash)

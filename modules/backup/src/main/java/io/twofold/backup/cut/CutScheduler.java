@@ -12,6 +12,7 @@ import io.twofold.model.TwofoldException;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Message;
@@ -42,6 +43,10 @@ public final class CutScheduler {
 
   private static final long MIN_PAUSE_MS = 250;
   private static final long FORWARD_TIMEOUT_MS = 5_000;
+
+  /** Covers a running cut, the pause after it and the request's own cut. */
+  private static final long LATE_RESPONSE_TIMEOUT_MS = 60_000;
+
   private static final InternalLimit MAX_WAITING_COUNT =
       new InternalLimit("waiting_snapshot_count", 1_024, 1);
 
@@ -65,20 +70,49 @@ public final class CutScheduler {
     RpcServer.register(loop, ADDRESS, this::onForwarded);
   }
 
-  /** Like {@link #requestCut}, on the one node through which the whole cluster shares cuts. */
+  /**
+   * Like {@link #requestCut}, on the one node through which the whole cluster shares cuts. Closes
+   * {@code lease} if its cut arrives after the timeout, since no client learns its name.
+   */
   public CompletableFuture<Cut> requestSharedCut(Lease lease) {
-    return client
-        .callNode(
-            context.router().getLeaderNodeId(Endpoint.BACKUP, SCHEDULING_SHARD),
-            ADDRESS,
-            lease,
-            FORWARD_TIMEOUT_MS,
-            FORWARD_TIMEOUT_MS,
+    CompletableFuture<ByteReader> response = new CompletableFuture<>();
+    Cancellable timer =
+        loop.schedule(
             FORWARD_TIMEOUT_MS,
             () ->
-                ShardResponse.createError(
-                    ErrorCode.UNAVAILABLE, SCHEDULING_SHARD, "no leader answered"))
-        .thenApply(Cut::decode);
+                response.completeExceptionally(
+                    TwofoldException.unavailable(
+                        "the snapshot did not open within %d ms: a node or a database is slow or unreachable, or another program locks a table"
+                            .formatted(FORWARD_TIMEOUT_MS))));
+    var _ =
+        forwardRequest(lease)
+            .whenComplete(
+                (body, failure) -> {
+                  timer.cancel();
+                  if (failure != null) {
+                    response.completeExceptionally(failure);
+                  } else if (!response.complete(body)) {
+                    closeLease(Cut.decode(body));
+                  }
+                });
+    return response.thenApply(Cut::decode);
+  }
+
+  private CompletableFuture<ByteReader> forwardRequest(Lease lease) {
+    return client.callNode(
+        context.router().getLeaderNodeId(Endpoint.BACKUP, SCHEDULING_SHARD),
+        ADDRESS,
+        lease,
+        LATE_RESPONSE_TIMEOUT_MS,
+        LATE_RESPONSE_TIMEOUT_MS,
+        LATE_RESPONSE_TIMEOUT_MS,
+        () ->
+            ShardResponse.createError(
+                ErrorCode.UNAVAILABLE, SCHEDULING_SHARD, "no leader answered"));
+  }
+
+  private void closeLease(Cut cut) {
+    var _ = client.broadcastRequest(cut.views(), cut.createRequest(ShardRequest.Kind.CLOSE));
   }
 
   /** Returns a cut that begins after this call. Called on the loop. */

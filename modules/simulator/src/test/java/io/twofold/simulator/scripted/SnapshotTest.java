@@ -18,11 +18,13 @@ import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
+import io.twofold.replication.Endpoint;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Cancellable;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
+import io.twofold.simulator.SimulatedRowDatabase;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse;
 import java.util.ArrayList;
@@ -108,6 +110,23 @@ final class SnapshotTest extends ScriptedCluster {
     assertThat(snapshots).doesNotContainNull();
     assertLost(snapshots.get(98));
     assertThat(readCounts(snapshots.get(99), first)).containsExactly(0L);
+  }
+
+  @Test
+  void cutThatEndsAfterItsRequestTimedOutIsClosed() {
+    startCluster(StoreKind.ROWS, "row_store_servers=1");
+    Interceptor requests =
+        network.hold(envelope -> envelope.address() == Endpoint.BACKUP_NODE_ADDRESS + 1);
+    Reply reply = callGateway(findFollowerGateway(), new Request.OpenSnapshot(LONG_TIMEOUT_MS));
+    assertThat(reply.status()).isEqualTo(Status.RETRY);
+    SimulatedRowDatabase database = cluster.listRowDatabases().getFirst();
+    int earlierSnapshotCount = database.getSnapshotCount(0);
+
+    requests.release();
+    world.runFor(CLEANUP_TIMEOUT_MS);
+
+    assertThat(database.getSnapshotCount(0)).isGreaterThan(earlierSnapshotCount);
+    assertThat(database.getOpenSnapshotCount()).isZero();
   }
 
   @Test

@@ -20,10 +20,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The view of a shard whose rows are external: a view of its replicated store, which has the dirty
  * rows, over a snapshot of the database. Flushes pause until that snapshot is open, so it has no
- * row that is newer than the view.
+ * row that is newer than the view, or until the view is closed.
  */
 final class ExternalView implements ShardView {
   private static final int POLL_INTERVAL_MS = 10;
+  private static final String CLOSED_CAUSE = "the view is closed";
 
   private final DatabaseLink link;
   private final ShardView localView;
@@ -37,6 +38,10 @@ final class ExternalView implements ShardView {
 
   private final CompletableFuture<Boolean> catalogConfirmation = new CompletableFuture<>();
 
+  /** Is also read by the worker that opens the snapshot. */
+  private volatile boolean isClosed;
+
+  private @Nullable Flusher pausedFlusher;
   private boolean isBusy = true;
   private RowDatabase.@Nullable Snapshot snapshot;
   private List<Entry> dirtyRows = List.of();
@@ -51,16 +56,22 @@ final class ExternalView implements ShardView {
 
   void open(Flusher flusher, PendingTables pendingTables) {
     flusher.pause();
-    openSnapshot(flusher, pendingTables, flusher.getMinFence(), flusher.getMaxFence());
+    pausedFlusher = flusher;
+    openSnapshot(pendingTables, flusher.getMinFence(), flusher.getMaxFence());
   }
 
-  private void openSnapshot(
-      Flusher flusher, PendingTables pendingTables, long minFence, long maxFence) {
+  private void resumeFlusher() {
+    Flusher flusher = pausedFlusher;
+    pausedFlusher = null;
+    if (flusher != null) {
+      flusher.resume();
+    }
+  }
+
+  private void openSnapshot(PendingTables pendingTables, long minFence, long maxFence) {
     boolean isCatalogCurrent = link.getCatalog().version() == caller.catalog().version();
     if (isCatalogCurrent && pendingTables.hasUnexpiredWait()) {
-      link.loop()
-          .schedule(
-              POLL_INTERVAL_MS, () -> openSnapshot(flusher, pendingTables, minFence, maxFence));
+      link.loop().schedule(POLL_INTERVAL_MS, () -> openSnapshot(pendingTables, minFence, maxFence));
       return;
     }
     List<Catalog.Table> tables = new ArrayList<>();
@@ -74,12 +85,20 @@ final class ExternalView implements ShardView {
     }
     link.submit(
         link.workers().viewReaders(),
-        () -> link.getDatabase().openView(caller, tables),
+        () -> {
+          if (isClosed) {
+            throw new DatabaseException(CLOSED_CAUSE, null);
+          }
+          return link.getDatabase().openView(caller, tables);
+        },
         opened -> {
-          flusher.resume();
+          resumeFlusher();
           snapshot = opened;
           catalogConfirmation.complete(true);
-          String defect = FlushState.findFenceDefect(opened.getFence(), minFence, maxFence);
+          String defect =
+              isClosed
+                  ? CLOSED_CAUSE
+                  : FlushState.findFenceDefect(opened.getFence(), minFence, maxFence);
           if (defect == null) {
             localView.scan(
                 DirtySet.FIRST_KEY,
@@ -92,7 +111,7 @@ final class ExternalView implements ShardView {
           }
         },
         failure -> {
-          flusher.resume();
+          resumeFlusher();
           catalogConfirmation.complete(!failure.isCatalogStale());
           fail(failure.getMessage());
         });
@@ -135,6 +154,8 @@ final class ExternalView implements ShardView {
 
   @Override
   public void close() {
+    isClosed = true;
+    resumeFlusher();
     enqueueTask(
         () -> {
           localView.close();
@@ -142,7 +163,7 @@ final class ExternalView implements ShardView {
             link.workers().viewReaders().execute(snapshot::close);
             snapshot = null;
           }
-          fail("the view is closed");
+          fail(CLOSED_CAUSE);
         });
   }
 

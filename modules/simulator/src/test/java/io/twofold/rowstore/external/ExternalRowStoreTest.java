@@ -1,6 +1,7 @@
 package io.twofold.rowstore.external;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
@@ -12,6 +13,8 @@ import io.twofold.model.ShardId;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.replication.ClusterContext;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.ShardView;
 import io.twofold.replication.external.OldestWriteTime;
 import io.twofold.rowstore.format.RowCodec;
 import io.twofold.rowstore.format.RowKeys;
@@ -22,11 +25,15 @@ import io.twofold.simulation.SimulatedNode;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.simulation.store.SimulatedStore;
 import io.twofold.simulator.SimulatedRowDatabase;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Writes that overlap a call of the database, in orders that random delays rarely produce. */
 class ExternalRowStoreTest {
@@ -48,6 +55,7 @@ class ExternalRowStoreTest {
   private final SimulatedStore replicated =
       new SimulatedStore(SHARD, 1, node.loop(), new TreeMap<>());
   private final List<Runnable> heldFlushes = new ArrayList<>();
+  private final List<Runnable> heldViewCalls = new ArrayList<>();
   private ExternalRowStore store;
 
   @BeforeEach
@@ -67,12 +75,12 @@ class ExternalRowStoreTest {
             new ByteWindow(DatabaseWorkers.SCAN_WINDOW_BYTES),
             Runnable::run,
             Runnable::run,
-            Runnable::run,
+            heldViewCalls::add,
             heldFlushes::add,
             Runnable::run);
     store =
         new ExternalRowStore(
-            replicated,
+            addEmptyViews(replicated),
             new DatabaseLink(workers, "founding", SHARD, context, node.loop()),
             (_, _) -> {},
             FlushState.decode(null),
@@ -114,6 +122,87 @@ class ExternalRowStoreTest {
     runOnLoop(() -> store.get(KEY, results::add));
 
     assertThat(results).containsExactly(encodeRow(2), encodeRow(2));
+  }
+
+  @Test
+  void viewThatClosesBeforeItsSnapshotOpensPausesNoFlushAndOpensNone() {
+    ShardView view = openViewBeforeAWrite();
+    assertThat(heldFlushes).isEmpty();
+
+    runOnLoop(view::close);
+    assertThat(heldFlushes).hasSize(1);
+
+    runOnLoop(heldViewCalls.removeFirst());
+    assertThat(database.getSnapshotCount(0)).isZero();
+    // A second resume for the closed view would cancel this pause.
+    openViewBeforeAWrite();
+    assertThat(heldFlushes).isEmpty();
+    runOnLoop(heldViewCalls.removeFirst());
+    assertThat(heldFlushes).hasSize(1);
+  }
+
+  @Test
+  void viewThatClosesWhileItsSnapshotOpensServesNoRowAndClosesTheSnapshot() {
+    ShardView view = openViewBeforeAWrite();
+    List<String> failures = new ArrayList<>();
+
+    runOnLoop(
+        () -> {
+          view.scan(KEY, RowKeys.encodeTablePrefix(2), Integer.MAX_VALUE, _ -> {}, failures::add);
+          heldViewCalls.removeFirst().run();
+          view.close();
+        });
+
+    assertThat(failures).singleElement().asString().contains("closed");
+    runOnLoop(heldViewCalls.removeFirst());
+    assertThat(database.getSnapshotCount(0)).isEqualTo(1);
+    assertThat(database.getOpenSnapshotCount()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "flushes pause until the snapshot is open or its cut has failed",
+      withExceptions = MultipleFailuresError.class)
+  void viewThatWaitsForItsSnapshotDelaysNoFlushForSeconds() {
+    openViewBeforeAWrite();
+
+    world.runFor(2_000);
+
+    assertAll(() -> assertThat(heldFlushes).isNotEmpty());
+  }
+
+  private ShardView openViewBeforeAWrite() {
+    runOnLoop(heldFlushes.removeFirst());
+    List<ShardView> views = new ArrayList<>();
+    runOnLoop(() -> views.add(store.openView()));
+    runOnLoop(() -> store.put(KEY, encodeRow(world.nowUs())));
+    return views.getFirst();
+  }
+
+  private static ReplicatedStore addEmptyViews(SimulatedStore delegate) {
+    return (ReplicatedStore)
+        Proxy.newProxyInstance(
+            ReplicatedStore.class.getClassLoader(),
+            new Class<?>[] {ReplicatedStore.class},
+            (_, method, arguments) ->
+                method.getName().equals("openView")
+                    ? new EmptyView()
+                    : method.invoke(delegate, arguments));
+  }
+
+  private static final class EmptyView implements ShardView {
+    @Override
+    public void scan(Query query, Consumer<Page> onPage, Consumer<String> onFailure) {
+      onPage.accept(new Page(List.of(), false));
+    }
+
+    @Override
+    public Cost getCost() {
+      return new Cost(0, 0);
+    }
+
+    @Override
+    public void close() {}
   }
 
   private void runOnLoop(Runnable task) {

@@ -12,4 +12,4 @@ Entry: `tools4-2`. Found by a tester of the operator's tools.
 
 **Cost.** A reload with `--run-id` reads its files twice more, and looks up two ids for each batch.
 
-**Remaining limit.** A batch id is a hash of the file and the options, so a run id of 0.3.0 cannot be recognized if every file has changed.
+**Remaining limit.** A batch id is a hash of the file and the options, so a run id of 0.3.0 cannot be recognized if every file has changed. `runIdOfALegacyImportOfOtherFilesIsNotNew` is expected to fail.

@@ -604,6 +604,22 @@ class ImportLockTest {
     assertThat(readAmount(target)).isEqualTo(Value.of(5));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a legacy batch id is a hash of both the file and the run id",
+      withExceptions = MultipleFailuresError.class)
+  void runIdOfALegacyImportOfOtherFilesIsNotNew() throws IOException {
+    importWithLegacyBatchIds(export, "--run-id=migration");
+    target.commit("own", ADD);
+    importAmount(source, 9);
+    Path file = Files.writeString(directory.resolve("trips.jsonl"), "{\"key\":\"a\",\"value\":2}");
+    runImport(source, file, "--collection=trips", "--replace").assertSuccess();
+
+    runImport(target, exportSource("second"), "--replace", "--run-id=migration");
+
+    assertSoftly(softly -> softly.assertThat(readAmount(target)).isEqualTo(Value.of(6)));
+  }
+
   @ParameterizedTest
   @CsvSource({"true,true", "true,false", "false,true", "false,false"})
   void usedRunIdIsNotNewForASecondExportOfTheSameCommits(boolean replaces, boolean isSuperseded) {

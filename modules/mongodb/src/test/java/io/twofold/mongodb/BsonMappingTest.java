@@ -2,9 +2,12 @@ package io.twofold.mongodb;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twofold.document.json.Draft;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
+import io.twofold.document.json.Outline;
 import io.twofold.mongodb.bson.BsonMapping;
 import io.twofold.mongodb.bson.BsonToJson;
 import io.twofold.mongodb.bson.JsonToBson;
@@ -28,6 +31,7 @@ import org.bson.types.Decimal128;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class BsonMappingTest {
   private final Random random = new Random(1);
@@ -88,6 +92,21 @@ final class BsonMappingTest {
   void checkComparesValuesWhateverTheirSpelling(String left, String right, boolean expected) {
     assertThat(BsonMapping.INSTANCE.areEqual(left.getBytes(UTF_8), right.getBytes(UTF_8)))
         .isEqualTo(expected);
+  }
+
+  /** A later member of a write group can remove the name before the body is encoded. */
+  @ParameterizedTest
+  @ValueSource(strings = {"/x/a\0b", "/a\0b/x"})
+  void editThatCreatesAnUnstorableNameIsRefused(String path) {
+    byte[] value = "1".getBytes(UTF_8);
+    Draft draft = new Draft(Outline.ABSENT, Integer.MAX_VALUE);
+
+    for (Edit edit : List.of(new Edit.Assign(path, value), new Edit.Append(path, value))) {
+      assertThatThrownBy(() -> BsonMapping.INSTANCE.validateEdit(edit, draft))
+          .isInstanceOf(EditException.class)
+          .hasMessageContaining("U+0000");
+    }
+    assertThat(BsonMapping.INSTANCE.validateEdit(new Edit.Unset(path), draft)).isTrue();
   }
 
   @Test

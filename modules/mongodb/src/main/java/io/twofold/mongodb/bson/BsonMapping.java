@@ -29,6 +29,8 @@ public enum BsonMapping implements ValueMapping {
   @Override
   public boolean validateEdit(Edit edit, Draft draft) {
     if (edit instanceof Edit.WithValue write) {
+      // A later edit can remove the names that the path creates before the body is encoded.
+      JsonToBson.requireValidName(edit.path());
       Set<String> dates = validateWrittenValue(write.value());
       if (!dates.isEmpty() && draft.exists()) {
         if (!draft.hasBody()) {

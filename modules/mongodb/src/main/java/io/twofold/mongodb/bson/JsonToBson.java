@@ -117,7 +117,7 @@ public final class JsonToBson extends BsonSource {
   }
 
   /** Returns a member's name, or throws {@link EditException} if BSON cannot represent it. */
-  private static String requireValidName(String name) {
+  static String requireValidName(String name) {
     if (name.indexOf('\0') >= 0) {
       throw new EditException(
           ErrorCode.TYPE_MISMATCH, "MongoDB cannot store a member name that contains U+0000");

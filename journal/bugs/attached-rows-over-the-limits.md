@@ -11,6 +11,8 @@
 **What failed.** The first fix made the attachment measure the encoding. That left the rows unusable that an earlier release had attached.
 
 **Test.** `AttachTableTest.rowAtTheRawLimitsIsReadByKeyUpdatedAndWrittenAgain`. The tests that expected a refusal of such rows are gone, and those of the limits now exceed them by one byte.
+A second developer reviewed the replacements. The limits were as strict, but the new test wrote its rows after attaching an empty table, so none showed that an attachment and a request agree.
+`rowThatPrecedesItsAttachmentAtTheRawLimitsIsUsable` now does. `keyAndRowJustWithinTheLimitsAreAttached` uses the exact limit, and the refusals include keys of zero bytes and of two-byte characters.
 On real processes, both rows, attached by 0.3.0, are now read, updated, exported and imported.
 
 **Cost.** An encoded key can take about 3 KiB instead of 1 KiB. A key that exceeds 1 KiB once encoded is decoded for the check.

@@ -15,4 +15,4 @@ The second passed without the fix until it waited for a leader to apply the end 
 **Rejected.** Deleting the record once the attachment succeeds: its reply can still be lost.
 
 **Cost.** A table that was released and attached again outlives its drop, and needs `DROP TABLE`. The catalog has format 4.
-By reading, the removal of a guard after INVALID can overlap another attachment that succeeds. The table then stays refused until it is attached again.
+The removal of a guard after INVALID [caused `connectors4-4`](refused-attachment-disabled-another-guard.md).

@@ -190,7 +190,7 @@ final class ClusterTables {
   }
 
   /** Implements {@link io.twofold.rowstore.external.RowDatabase#reattachTable}. */
-  void reattachTable(Catalog catalog, String name) throws SQLException {
+  long reattachTable(Catalog catalog, String name) throws SQLException {
     RecordedCatalog recorded = requireNoNewerCatalog(catalog);
     Catalog.Table table = catalog.getTable(name);
     if (table.alteredVersion() > recorded.version()
@@ -198,9 +198,22 @@ final class ClusterTables {
       throw createPendingError(name);
     }
     requireOrdinaryTable(name);
-    if (!isTableChanged(table) || hasRecord(table.id(), name, TableGuard.HAS_PENDING_GUARD)) {
-      return;
+    if (isTableChanged(table) && !hasRecord(table.id(), name, TableGuard.HAS_PENDING_GUARD)) {
+      installPendingGuard(table);
     }
+    // The transaction that last wrote the table's record identifies the last user of its guard.
+    return session
+        .query(
+            "UPDATE twofold_internal.tables SET name = name WHERE founding_id = ? AND table_id = ? RETURNING xmin::text::int8",
+            row -> row.getLong(1),
+            foundingId,
+            table.id())
+        .getFirst();
+  }
+
+  private void installPendingGuard(Catalog.Table table) throws SQLException {
+    String name = table.schema().name();
+    ViewExclusion.requireNoChange(session, foundingId);
     if (!isOwner(name)) {
       releasedTables.addTable(table.id());
     }
@@ -231,6 +244,7 @@ final class ClusterTables {
     if (isOwner(name) && TableGuard.hasCheckedRows(session, qualifyName(name))) {
       return inspector.readSchema();
     }
+    ViewExclusion.requireNoChange(session, foundingId);
     TableGuard.install(session, qualifyName(name), foundingId);
     TableSchema schema = inspector.readSchema();
     inspector.requireRepresentableRows(schema);
@@ -243,10 +257,15 @@ final class ClusterTables {
   void cancelAttachment(String name) throws SQLException {
     if (!isRelationRecorded(name)) {
       TableGuard.dropTriggers(session, qualifyName(name), foundingId);
-      return;
     }
+  }
+
+  /** Implements {@link io.twofold.rowstore.external.RowDatabase#cancelReattachment}. */
+  void cancelReattachment(String name, long callId) throws SQLException {
+    String isOwnGuard =
+        "xmin::text::int8 = %s AND %s".formatted(callId, TableGuard.HAS_PENDING_GUARD);
     for (StoredTable table : queryRecords().tables()) {
-      if (table.name().equals(name) && hasRecord(table.id(), name, TableGuard.HAS_PENDING_GUARD)) {
+      if (table.name().equals(name) && hasRecord(table.id(), name, isOwnGuard)) {
         if (releasedTables.containsTable(table.id())) {
           TableGuard.dropTriggers(session, qualifyName(name), foundingId);
         } else {

@@ -41,7 +41,11 @@ public final class PostgresDatabase implements RowDatabase {
   private static final Set<String> REJECTION_STATES =
       Set.of("25006", DISK_FULL_STATE, "55000", "P0001");
 
+  /** Frees the locks of a paused node's snapshots. A shorter pause does not end a backup. */
+  private static final int SNAPSHOT_IDLE_TIMEOUT_MS = 20_000;
+
   private final PostgresUrl url;
+  private final int snapshotIdleTimeoutMs;
   private final String clusterId;
   private final SessionPool pool;
   private final TableMonitor monitor = new TableMonitor();
@@ -60,11 +64,20 @@ public final class PostgresDatabase implements RowDatabase {
     T run(SqlSession session) throws SQLException, DatabaseException;
   }
 
+  private interface AttachmentCall<T> {
+    T run(ClusterTables cluster) throws SQLException;
+  }
+
   /**
    * Throws {@link IllegalArgumentException} unless {@code url} is a valid {@code postgresql://}
    * URL.
    */
   public PostgresDatabase(String url, String clusterId) {
+    this(url, clusterId, SNAPSHOT_IDLE_TIMEOUT_MS);
+  }
+
+  PostgresDatabase(String url, String clusterId, int snapshotIdleTimeoutMs) {
+    this.snapshotIdleTimeoutMs = snapshotIdleTimeoutMs;
     this.url = new PostgresUrl(url);
     this.clusterId = clusterId;
     this.pool = new SessionPool(this.url);
@@ -162,17 +175,23 @@ public final class PostgresDatabase implements RowDatabase {
         selectTables,
         (session, tables) -> {
           Collection<SqlTable> lockedTables = selectTables.apply(tables);
-          SnapshotLocks locks = SnapshotLocks.beginSnapshot(session, lockedTables);
+          SnapshotLocks locks =
+              SnapshotLocks.beginSnapshot(session, lockedTables, snapshotIdleTimeoutMs);
           if (isView && !ViewExclusion.tryRegisterView(session, caller.foundingId())) {
             throw DatabaseException.ofRunningChange(ShardFence.queryBatchNumber(session, caller));
           }
-          return new SqlSnapshot(
-              session,
-              locks,
-              pool,
-              caller,
-              tables.byId(),
-              requireOwnTables(ShardFence.query(session, caller, lockedTables), caller));
+          SqlSnapshot snapshot =
+              new SqlSnapshot(
+                  session,
+                  locks,
+                  pool,
+                  caller,
+                  tables.byId(),
+                  requireOwnTables(ShardFence.query(session, caller, lockedTables), caller));
+          if (isView) {
+            snapshot.scheduleKeepalive(snapshotIdleTimeoutMs / 10);
+          }
+          return snapshot;
         });
   }
 
@@ -249,14 +268,7 @@ public final class PostgresDatabase implements RowDatabase {
 
   @Override
   public TableSchema attachTable(String foundingId, String name) throws DatabaseException {
-    return changeSchema(
-        session -> {
-          ClusterTables cluster = ClusterTables.open(session, clusterId, foundingId);
-          session.replaceTimeoutWithProbes(url);
-          TableSchema schema = cluster.attachTable(name);
-          session.commit();
-          return schema;
-        });
+    return runAttachment(foundingId, cluster -> cluster.attachTable(name));
   }
 
   @Override
@@ -281,16 +293,34 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   @Override
-  public void reattachTable(String foundingId, Catalog catalog, String name)
+  public long reattachTable(String foundingId, Catalog catalog, String name)
+      throws DatabaseException {
+    return runAttachment(foundingId, cluster -> cluster.reattachTable(catalog, name));
+  }
+
+  @Override
+  public void cancelReattachment(String foundingId, String name, long callId)
       throws DatabaseException {
     changeSchema(
         session -> {
-          ClusterTables cluster = ClusterTables.open(session, clusterId, foundingId);
-          session.replaceTimeoutWithProbes(url);
-          cluster.reattachTable(catalog, name);
+          ClusterTables.open(session, clusterId, foundingId).cancelReattachment(name, callId);
           session.commit();
           return name;
         });
+  }
+
+  private <T> T runAttachment(String foundingId, AttachmentCall<T> call) throws DatabaseException {
+    return changeSchema(
+        session ->
+            ViewExclusion.retryWhileLockIsHeld(
+                session,
+                () -> {
+                  ClusterTables cluster = ClusterTables.open(session, clusterId, foundingId);
+                  session.replaceTimeoutWithProbes(url);
+                  T result = call.run(cluster);
+                  session.commit();
+                  return result;
+                }));
   }
 
   /**

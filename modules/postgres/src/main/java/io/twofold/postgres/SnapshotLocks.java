@@ -23,13 +23,17 @@ record SnapshotLocks(SqlSession session, boolean holdsTableLocks) {
           AND attname <> (pg_identify_object_as_address('pg_class'::regclass, attrelid, attnum)).object_names[3])
       """;
 
-  /** Begins the snapshot's transaction. */
-  static SnapshotLocks beginSnapshot(SqlSession session, Collection<SqlTable> tables)
-      throws SQLException {
+  /**
+   * Begins the snapshot's transaction, which the server ends after {@code idleTimeoutMs} without a
+   * statement.
+   */
+  static SnapshotLocks beginSnapshot(
+      SqlSession session, Collection<SqlTable> tables, int idleTimeoutMs) throws SQLException {
     boolean locksTables = tables.size() <= MAX_LOCKED_TABLE_COUNT;
     session.begin();
     session.execute(
-        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY; SET LOCAL idle_in_transaction_session_timeout = 0; "
+        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY; SET LOCAL idle_in_transaction_session_timeout = %s; "
+                .formatted(idleTimeoutMs)
             + (locksTables
                 ? tables.stream().map(SnapshotLocks::formatTableLock).collect(joining("; "))
                 : ""));

@@ -31,6 +31,15 @@ final class TableDefinition {
    */
   private static final int MAX_INLINE_BYTES = 8_160 - 224;
 
+  /** The indexes that equal a table's primary key, but have no collation other than "C". */
+  private static final String SELECT_KEY_ORDER_INDEX =
+      """
+      SELECT FROM pg_index p JOIN pg_index i USING (indrelid, indclass, indoption)
+      WHERE indrelid = ?::regclass AND p.indisprimary AND i.indisvalid AND i.indpred ISNULL
+        AND (i.indkey::int2[])[0:i.indnkeyatts - 1] = (p.indkey::int2[])[0:p.indnkeyatts - 1]
+        AND NOT EXISTS (SELECT FROM pg_collation WHERE oid = ANY (i.indcollation) AND collname <> 'C')
+      """;
+
   private final SqlSession session;
   private final String qualifiedName;
   private final Catalog.Table table;
@@ -89,17 +98,10 @@ final class TableDefinition {
                     .collect(joining(", "))));
   }
 
-  /** Adds an index in key order, if the collation of the primary key sorts differently. */
+  /** Adds an index in key order, unless the primary key or another index has that order. */
   void prepareAttachedTable() throws SQLException {
     requireRowsFitPage();
-    List<String> collations =
-        session.queryStrings(
-            """
-            SELECT collname FROM pg_index JOIN pg_collation c ON c.oid = ANY (indcollation)
-            WHERE indrelid = ?::regclass AND indisprimary AND collname <> 'C'
-            """,
-            qualifiedName);
-    if (!collations.isEmpty()) {
+    if (!session.hasResult(SELECT_KEY_ORDER_INDEX, qualifiedName)) {
       session.execute(
           "CREATE INDEX ON %s (%s)"
               .formatted(

@@ -91,13 +91,18 @@ final class TableGuard {
 
   /** Selects the guard's comment after a check of the rows of the table in parameter 1. */
   private static final String SELECT_ROW_CHECK =
-      "SELECT 'rows checked at ' || md5(concat_ws(' ', relation::oid, %s, %s)) FROM to_regclass(?) relation"
+      """
+      SELECT 'rows checked at ' || md5(concat_ws(' ', relation::oid, %s, %s,
+        (SELECT indexrelid FROM pg_index WHERE indrelid = relation AND indisprimary)))
+      FROM to_regclass(?) relation
+      """
           .formatted(VERSION, COLUMN_SIGNATURE);
 
   private TableGuard() {}
 
   /**
-   * Records in the guard's comment that the rows were checked under this guard and these columns.
+   * Records in the guard's comment that the rows were checked under this guard, these columns and
+   * this primary key.
    */
   static void recordRowCheck(SqlSession session, String qualifiedName) throws SQLException {
     String comment = session.queryStrings(SELECT_ROW_CHECK, qualifiedName).getFirst();
@@ -106,7 +111,7 @@ final class TableGuard {
             .formatted(qualifiedName, SqlSession.quoteText(comment)));
   }
 
-  /** Returns whether the guard and the columns are unchanged since {@link #recordRowCheck}. */
+  /** Returns whether all that {@link #recordRowCheck} recorded is unchanged. */
   static boolean hasCheckedRows(SqlSession session, String qualifiedName) throws SQLException {
     return session.hasResult(
         "SELECT FROM pg_trigger WHERE tgrelid = to_regclass(?) AND tgname = 'twofold_guard' AND obj_description(oid, 'pg_trigger') = (%s)"

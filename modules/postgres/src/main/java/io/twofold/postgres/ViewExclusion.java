@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A view holds the advisory view lock in shared mode, and opens only if nobody holds the change
  * lock. A rehearsal holds the view lock exclusively while it takes the shared change lock, which
- * lasts until the change ends. Neither side queues for a lock.
+ * lasts until the change ends. Neither side queues for a lock. The change lock also delays the scan
+ * of an attachment.
  */
 final class ViewExclusion {
   private static final int MAX_POLL_COUNT = 30;
@@ -20,10 +21,13 @@ final class ViewExclusion {
 
   private int changeCount;
 
-  private static final class OpenViewException extends SQLException {
-    OpenViewException() {
-      super(
-          "lock timeout: a table cannot be altered or dropped while a snapshot or backup is open");
+  /** Another session holds the advisory lock {@code key} in shared mode. */
+  private static final class HeldLockException extends SQLException {
+    final String key;
+
+    HeldLockException(String key, String message) {
+      super(message);
+      this.key = key;
     }
   }
 
@@ -39,7 +43,20 @@ final class ViewExclusion {
   static void requireNoViews(SqlSession session, String foundingId) throws SQLException {
     if (!session.hasResult(
         "SELECT WHERE pg_try_advisory_xact_lock(%s)".formatted(formatViewKey(foundingId)))) {
-      throw new OpenViewException();
+      throw new HeldLockException(
+          formatViewKey(foundingId),
+          "lock timeout: a table cannot be altered or dropped while a snapshot or backup is open");
+    }
+  }
+
+  /**
+   * Throws if a rehearsed change has not ended. Its DDL needs the lock of {@link
+   * InternalSchema#beginTransaction}, which the caller holds, so no other change can begin.
+   */
+  static void requireNoChange(SqlSession session, String foundingId) throws SQLException {
+    String key = formatChangeKey(foundingId);
+    if (session.hasResult(formatHolderQuery(key))) {
+      throw new HeldLockException(key, "another schema change is in progress");
     }
   }
 
@@ -60,37 +77,44 @@ final class ViewExclusion {
     }
   }
 
-  /** Begins a transaction, and returns whether it called {@link #requireNoViews}. */
-  interface Rehearsal {
-    boolean run() throws SQLException;
+  /** Begins a transaction. */
+  interface Attempt<T> {
+    T run() throws SQLException;
   }
 
   /**
-   * Runs {@code rehearsal} and rolls it back. Waits briefly for open views to close, outside any
-   * transaction. Returns whether {@code session} now holds the change lock.
+   * Runs {@code rehearsal}, which returns whether it called {@link #requireNoViews}, and rolls it
+   * back. Returns whether {@code session} now holds the change lock.
    */
-  static boolean rehearseChange(SqlSession session, String foundingId, Rehearsal rehearsal)
+  static boolean rehearseChange(SqlSession session, String foundingId, Attempt<Boolean> rehearsal)
       throws SQLException {
     // The timeout frees the change lock of a paused node.
     session.execute("SET idle_session_timeout = '5s'");
+    boolean excludesViews = retryWhileLockIsHeld(session, rehearsal);
+    if (excludesViews) {
+      session.execute("SELECT pg_advisory_lock_shared(%s)".formatted(formatChangeKey(foundingId)));
+    }
+    session.rollBack();
+    return excludesViews;
+  }
+
+  /**
+   * Runs {@code attempt}. If {@link #requireNoViews} or {@link #requireNoChange} throws, waits
+   * briefly for that lock's release, outside any transaction, and runs it again.
+   */
+  static <T> T retryWhileLockIsHeld(SqlSession session, Attempt<T> attempt) throws SQLException {
     int pollCount = 0;
     while (true) {
       try {
-        boolean excludesViews = rehearsal.run();
-        if (excludesViews) {
-          session.execute(
-              "SELECT pg_advisory_lock_shared(%s)".formatted(formatChangeKey(foundingId)));
-        }
-        session.rollBack();
-        return excludesViews;
-      } catch (OpenViewException e) {
+        return attempt.run();
+      } catch (HeldLockException e) {
         session.rollBack();
         do {
           if (++pollCount > MAX_POLL_COUNT) {
             throw e;
           }
           session.queryStrings("SELECT pg_sleep(?)", POLL_INTERVAL_SECONDS);
-        } while (session.hasResult(formatHolderQuery(formatViewKey(foundingId))));
+        } while (session.hasResult(formatHolderQuery(e.key)));
       }
     }
   }

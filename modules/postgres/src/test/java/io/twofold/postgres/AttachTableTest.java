@@ -145,6 +145,7 @@ class AttachTableTest extends TestServer {
         CREATE TABLE t (id int PRIMARY KEY); CREATE UNIQUE INDEX i ON t (id); ALTER TABLE t REPLICA IDENTITY USING INDEX i; DROP INDEX i | replica identity
         CREATE TABLE t (id text PRIMARY KEY); INSERT INTO t VALUES (repeat('x', 1025)) | <= 1024
         CREATE TABLE t (id text, a bytea, PRIMARY KEY (id, a)); INSERT INTO t VALUES (repeat('x', 1024), 'x') | <= 1024
+        CREATE TABLE t (id text PRIMARY KEY); INSERT INTO t VALUES (repeat(chr(233), 513)) | <= 1024
         CREATE TABLE t (id int PRIMARY KEY, a text); INSERT INTO t VALUES (1, repeat('x', 1048577)) | <= 1048576
         """;
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
@@ -246,6 +247,51 @@ class AttachTableTest extends TestServer {
     }
   }
 
+  @Test
+  void attachmentChecksTheRowsAgainIfThePrimaryKeyChangedUnderALeftoverGuard()
+      throws DatabaseException {
+    String url = createDatabase();
+    runSql(
+        url,
+        "CREATE TABLE t (id int8 PRIMARY KEY, note text); INSERT INTO t VALUES (1, repeat('x', 1025))");
+    try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
+      database.attachTable("founding", "t");
+      runSql(url, "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (note)");
+
+      assertThatThrownBy(() -> database.attachTable("founding", "t"))
+          .hasMessageContaining("<= 1024");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          (id COLLATE "C", line)                  | 2
+          (id, line)                              | 3
+          (line, id COLLATE "C")                  | 3
+          (id COLLATE "C", line DESC)             | 3
+          (id COLLATE "C") INCLUDE (line)         | 3
+          (id COLLATE "C" text_pattern_ops, line) | 3
+          """)
+  void attachmentsBuildAnIndexInKeyOrderOnlyIfNoneExists(String ownIndex, String expectedCount)
+      throws DatabaseException {
+    String url = createDatabase();
+    runSql(
+        url,
+        "CREATE TABLE t (id text, line int8, PRIMARY KEY (id, line)); CREATE INDEX ON t "
+            + ownIndex);
+    try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
+      database.attachTable("founding", "t");
+      runSql(url, "DROP TRIGGER twofold_guard ON t");
+      database.attachTable("founding", "t");
+    }
+
+    assertThat(runSql(url, "SELECT count(*) FROM pg_indexes WHERE tablename = 't'"))
+        .containsExactly(expectedCount);
+  }
+
   /** Every release has attached such a row, whose encoding exceeds its raw size. */
   @Test
   void rowAtTheRawLimitsIsReadByKeyUpdatedAndWrittenAgain() {
@@ -275,11 +321,39 @@ class AttachTableTest extends TestServer {
   }
 
   @Test
+  void rowThatPrecedesItsAttachmentAtTheRawLimitsIsUsable() {
+    String url = createDatabase();
+    runSql(
+        url,
+        """
+        CREATE TABLE t (id bytea, line int8, note text, level int8, PRIMARY KEY (id, line));
+        INSERT INTO t VALUES (decode(repeat('00', 1024), 'hex'), 256, '', 0),
+          (decode(repeat('00', 1024), 'hex'), 257, repeat('x', 1048576 - 1024), 0),
+          ('', 258, repeat('x', 1048576), 0)
+        """);
+    try (RowCluster cluster = RowCluster.createOnPostgres(1, url)) {
+      cluster.changeSchema(new SchemaChange.AttachTable("t"));
+
+      List<Map<String, Value>> rows = cluster.scan("t", Map.of(), Map.of(), Map.of(), 1, false);
+      for (Map<String, Value> row : rows) {
+        Map<String, Value> key = Map.of("id", row.get("id"), "line", row.get("line"));
+        cluster.commit(new Operation.RowGet("t", key, false));
+        cluster.commit(new Operation.RowUpdate("t", key, Map.of("level", Value.of(1))));
+        cluster.commit(
+            new Operation.RowPut("t", key, Map.of("note", row.get("note"), "level", Value.of(2))));
+      }
+      cluster.waitUntilFlushed();
+
+      assertThat(runSql(url, "SELECT level FROM t")).containsExactly("2", "2", "2");
+    }
+  }
+
+  @Test
   void keyAndRowJustWithinTheLimitsAreAttached() throws DatabaseException {
     String url = createDatabase();
     runSql(
         url,
-        "CREATE TABLE t (id text PRIMARY KEY, a text); INSERT INTO t VALUES (repeat('x', 1024), ''), ('', repeat('x', 1048570))");
+        "CREATE TABLE t (id text PRIMARY KEY, a text); INSERT INTO t VALUES (repeat('x', 1024), ''), ('', repeat('x', 1048576))");
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
       assertThat(database.attachTable("founding", "t").name()).isEqualTo("t");
     }

@@ -12,6 +12,9 @@ import io.twofold.model.Request;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
+import io.twofold.rowstore.external.DatabaseException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -162,6 +165,96 @@ class OverlappingAttachmentTest extends TestServer {
   }
 
   @Test
+  void refusedAttachmentKeepsAGuardThatAnotherHasReused() {
+    String firstUrl = createDatabase();
+    String secondUrl = createDatabase();
+    try (RowCluster twoServers = RowCluster.createOnPostgres(1, firstUrl, secondUrl)) {
+      Catalog catalog = twoServers.changeSchema(new SchemaChange.CreateTable(schema));
+      runSql(firstUrl, RELEASE);
+      runSql(secondUrl, RELEASE + "; ALTER TABLE t DROP level");
+      overlapFirstReattachment(
+          twoServers,
+          firstUrl,
+          (database, foundingId) -> database.reattachTable(foundingId, catalog, "t"));
+
+      assertThatThrownBy(() -> twoServers.waitForChange(ATTACHMENT)).hasMessageContaining("level");
+
+      assertThatThrownBy(() -> runSql(firstUrl, UPDATE)).hasMessageContaining("managed by Twofold");
+    }
+  }
+
+  @Test
+  void attachmentRestoresAGuardThatARefusedOneHasReusedAndRemoved() {
+    String firstUrl = createDatabase();
+    String secondUrl = createDatabase();
+    try (RowCluster twoServers = RowCluster.createOnPostgres(1, firstUrl, secondUrl)) {
+      Catalog catalog = twoServers.changeSchema(new SchemaChange.CreateTable(schema));
+      runSql(firstUrl, RELEASE);
+      runSql(secondUrl, RELEASE);
+      overlapFirstReattachment(
+          twoServers,
+          firstUrl,
+          (database, foundingId) ->
+              database.cancelReattachment(
+                  foundingId, "t", database.reattachTable(foundingId, catalog, "t")));
+
+      twoServers.waitForChange(ATTACHMENT);
+
+      assertThatThrownBy(() -> runSql(firstUrl, UPDATE)).hasMessageContaining("managed by Twofold");
+      assertThat(twoServers.scanTable("t")).isEmpty();
+    }
+  }
+
+  /** A scan holds the schema lock, without which the recorded change would stay pending. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void attachmentScansNoTableDuringAColumnChange(boolean isListed) {
+    SchemaChange otherAttachment = new SchemaChange.AttachTable("other");
+    runSql(url, "CREATE TABLE other (id int8 PRIMARY KEY)");
+    if (isListed) {
+      cluster.waitForChange(otherAttachment);
+      runSql(url, "DROP TRIGGER twofold_guard ON other");
+    }
+    SchemaChange addition =
+        new SchemaChange.AddColumn("t", Column.of("note", ColumnType.STRING).withNullable());
+
+    CompletableFuture<Catalog> reply =
+        cluster.changeSchemaWithPause(
+            addition,
+            "checkCatalog",
+            () ->
+                assertThatThrownBy(() -> cluster.waitForChange(otherAttachment))
+                    .hasMessageContaining("another schema change is in progress"));
+
+    assertThat(reply).isCompleted();
+    assertThat(runSql(url, SELECT_GUARDS)).hasSize(1);
+    cluster.waitForChange(otherAttachment);
+    assertThat(cluster.scanTable("other")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a creation holds no change lock",
+      withExceptions = MultipleFailuresError.class)
+  void attachmentScansNoTableDuringACreation() {
+    runSql(url, "CREATE TABLE other (id int8 PRIMARY KEY)");
+    TableSchema created = new TableSchema("created", List.of("id"), List.of(), schema.columns());
+    List<String> guards = new ArrayList<>();
+
+    var _ =
+        cluster.changeSchemaWithPause(
+            new SchemaChange.CreateTable(created),
+            "checkCatalog",
+            () -> {
+              var reply = cluster.getService().changeSchema(new SchemaChange.AttachTable("other"));
+              cluster.cluster.waitUntil("the attachment ends", 10_000, reply::isDone);
+              guards.addAll(runSql(url, SELECT_GUARDS));
+            });
+
+    assertSoftly(softly -> softly.assertThat(guards).hasSize(1));
+  }
+
+  @Test
   void attachmentThatAnotherOvertookLeavesAReleasedTableOpen() {
     runSql(url, RELEASE);
 
@@ -259,6 +352,28 @@ class OverlappingAttachmentTest extends TestServer {
     cluster.cluster.waitUntil("the attachment ends", 10_000, reply::isDone);
 
     assertSoftly(softly -> softly.assertThat(runSql(url, SELECT_GUARDS)).isEmpty());
+  }
+
+  private interface DatabaseAction {
+    void run(PostgresDatabase database, String foundingId) throws DatabaseException;
+  }
+
+  /** Runs {@code action} as another node would, after the next call of {@code reattachTable}. */
+  private static void overlapFirstReattachment(
+      RowCluster target, String databaseUrl, DatabaseAction action) {
+    String foundingId =
+        runSql(databaseUrl, "SELECT founding_id FROM twofold_internal.clusters").getFirst();
+    target.afterCall =
+        name -> {
+          if (name.equals("reattachTable")) {
+            target.afterCall = _ -> {};
+            try (PostgresDatabase database = new PostgresDatabase(databaseUrl, "test")) {
+              action.run(database, foundingId);
+            } catch (DatabaseException e) {
+              throw new IllegalStateException(e);
+            }
+          }
+        };
   }
 
   /** Runs an attachment to its end, with {@code action} after its call of {@code methodName}. */

@@ -1,17 +1,22 @@
 package io.twofold.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twofold.model.Catalog;
+import io.twofold.model.SchemaChange;
+import io.twofold.rowstore.external.RowDatabase;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
-/** Calls to a server that neither answers nor closes the connection. */
+/** Sessions in which one side neither sends nor closes the connection. */
 class StalledSessionTest extends TestServer {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
@@ -46,6 +51,31 @@ class StalledSessionTest extends TestServer {
     try (ServerSocket silent = new ServerSocket(0, 8, InetAddress.ofLiteral("127.0.0.1"))) {
       String bothHostsUrl = url.replace("@", "@127.0.0.1:" + silent.getLocalPort() + ",");
       assertThat(startCall(() -> runSql(bothHostsUrl, "SELECT 1"))).succeedsWithin(TIMEOUT);
+    }
+  }
+
+  @Test
+  void viewOutlastsItsIdleTimeoutOnlyWhileItsNodeRuns() throws Exception {
+    String url = createDatabase();
+    runSql(url, "CREATE TABLE t (id int8 PRIMARY KEY)");
+    try (PostgresDatabase database = new PostgresDatabase(url, "test", 3_000)) {
+      Catalog catalog =
+          Catalog.EMPTY.apply(new SchemaChange.CreateTable(database.attachTable("founding", "t")));
+      applyCatalog(database, "founding", catalog);
+      Catalog next = catalog.apply(new SchemaChange.DropTable("t"));
+      RowDatabase.Caller caller = new RowDatabase.Caller("founding", 0, catalog);
+
+      try (RowDatabase.Snapshot view = database.openView(caller, List.of(catalog.getTable("t")))) {
+        runSql(url, "SELECT pg_sleep(3)");
+        assertThatThrownBy(() -> database.checkCatalog("founding", catalog, next))
+            .hasMessageContaining("a snapshot or backup is open");
+
+        // The view's monitor stops its keepalives, as a pause of the process does.
+        synchronized (view) {
+          runSql(url, "SET lock_timeout = '20s'; DO $$ BEGIN LOCK t; END $$");
+          database.checkCatalog("founding", catalog, next).run();
+        }
+      }
     }
   }
 

@@ -53,6 +53,8 @@ class RowBinderTest {
             ErrorCode.TYPE_MISMATCH,
             "id"),
         arguments(insertEvent("x".repeat(1025), 1), ErrorCode.TOO_LARGE, "key"),
+        arguments(insertEvent("\0".repeat(1025), 1), ErrorCode.TOO_LARGE, "key"),
+        arguments(insertEvent("\u00e9".repeat(513), 1), ErrorCode.TOO_LARGE, "key"),
         arguments(new Operation.RowPut("depots", KEY, none), ErrorCode.MALFORMED, "stock"),
         arguments(
             new Operation.RowUpdate("depots", KEY, toColumns("stock", null)),

@@ -197,7 +197,12 @@ public final class SimulatedRowDatabase implements RowDatabase {
   public void cancelAttachment(String foundingId, String name) {}
 
   @Override
-  public void reattachTable(String foundingId, Catalog catalog, String name) {}
+  public long reattachTable(String foundingId, Catalog catalog, String name) {
+    return 0;
+  }
+
+  @Override
+  public void cancelReattachment(String foundingId, String name, long callId) {}
 
   @Override
   public boolean isTableChanged(String foundingId, Catalog.Table table) {

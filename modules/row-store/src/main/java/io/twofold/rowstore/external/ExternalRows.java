@@ -15,10 +15,10 @@ import io.twofold.replication.external.OldestWriteTime;
 import io.twofold.rowstore.RowStore;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.NodeRuntime;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -124,27 +124,40 @@ public final class ExternalRows implements ExternalStore {
   /** If one server refuses the table as INVALID, the others reopen it to its owner. */
   @Override
   public CompletableFuture<?> reattach(Catalog catalog, String name) {
-    Set<RowDatabase> guardedDatabases = ConcurrentHashMap.newKeySet();
-    CompletableFuture<?> result =
-        callServers(
-            database -> {
-              database.reattachTable(foundingId.get(), catalog, name);
-              guardedDatabases.add(database);
-            });
-    SchemaCall cancellation =
-        database -> {
-          if (guardedDatabases.contains(database)) {
-            database.cancelAttachment(foundingId.get(), name);
-          }
-        };
-    return result
-        .handle(
-            (_, failure) ->
-                failure != null
-                    && failure.getCause() instanceof TwofoldException cause
-                    && cause.getStatus() == Status.INVALID)
-        .thenCompose(isInvalid -> isInvalid ? callServers(cancellation) : CompletableFuture.allOf())
-        .thenCompose(_ -> result);
+    return CompletableFuture.runAsync(() -> reattachOnServers(catalog, name), schemaWorker);
+  }
+
+  /**
+   * Overlapping requests share a guard, which only its last user cancels. A refused request has
+   * used only the servers before the refusing one, and did so before a successful request passed
+   * that one. So the second round of a successful request makes it the later user of each guard, or
+   * installs the guard again.
+   */
+  private void reattachOnServers(Catalog catalog, String name) {
+    List<RowDatabase> databases = servers.stream().map(DatabaseWorkers::database).toList();
+    Map<RowDatabase, Long> callIds = new LinkedHashMap<>();
+    try {
+      for (List<RowDatabase> round :
+          List.of(databases, databases.subList(0, databases.size() - 1))) {
+        for (RowDatabase database : round) {
+          callIds.put(
+              database,
+              runCall(database, () -> database.reattachTable(foundingId.get(), catalog, name)));
+        }
+      }
+    } catch (TwofoldException e) {
+      if (e.getStatus() == Status.INVALID) {
+        callIds.forEach(
+            (database, callId) ->
+                runCall(
+                    database,
+                    () -> {
+                      database.cancelReattachment(foundingId.get(), name, callId);
+                      return database;
+                    }));
+      }
+      throw e;
+    }
   }
 
   @Override
@@ -269,15 +282,15 @@ public final class ExternalRows implements ExternalStore {
 
   private static <T> CompletableFuture<T> submit(
       RowDatabase database, DatabaseLink.Call<T> call, Executor worker) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          try {
-            return call.run();
-          } catch (DatabaseException e) {
-            throw TwofoldException.unavailable(
-                "cannot use " + database.getName() + ": " + e.getMessage());
-          }
-        },
-        worker);
+    return CompletableFuture.supplyAsync(() -> runCall(database, call), worker);
+  }
+
+  private static <T> T runCall(RowDatabase database, DatabaseLink.Call<T> call) {
+    try {
+      return call.run();
+    } catch (DatabaseException e) {
+      throw TwofoldException.unavailable(
+          "cannot use " + database.getName() + ": " + e.getMessage());
+    }
   }
 }

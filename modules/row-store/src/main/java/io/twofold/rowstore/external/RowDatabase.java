@@ -135,18 +135,23 @@ public interface RowDatabase extends AutoCloseable {
   /** Closes an existing table to other writers and returns its schema, or throws INVALID. */
   TableSchema attachTable(String foundingId, String name) throws DatabaseException;
 
-  /**
-   * Reopens a table of {@link #attachTable} or {@link #reattachTable} to other writers, unless a
-   * catalog has adopted it.
-   */
+  /** Reopens a table of {@link #attachTable} to other writers, unless a catalog has adopted it. */
   void cancelAttachment(String foundingId, String name) throws DatabaseException;
 
   /**
    * Accepts the present rows of a table of {@code catalog} that someone else has changed, or throws
    * INVALID if they do not fit its schema. The table keeps its id, and so its unflushed rows. It
    * stays unreadable until a later catalog alters it. Does nothing if nobody has changed the table.
+   *
+   * @return the id of this call, for {@link #cancelReattachment}
    */
-  void reattachTable(String foundingId, Catalog catalog, String name) throws DatabaseException;
+  long reattachTable(String foundingId, Catalog catalog, String name) throws DatabaseException;
+
+  /**
+   * Reopens a table to other writers, unless {@link #reattachTable} was called for it after {@code
+   * callId}, or a catalog has recorded its attachment.
+   */
+  void cancelReattachment(String foundingId, String name, long callId) throws DatabaseException;
 
   /** Returns whether a table differs from its record, or has none. Changes nothing. */
   boolean isTableChanged(String foundingId, Catalog.Table table) throws DatabaseException;

@@ -8,7 +8,6 @@ import io.twofold.api.v1.Proto;
 import io.twofold.api.v1.TwofoldGrpc;
 import io.twofold.model.ClusterStatus;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -24,7 +23,7 @@ record StatusProbe(EventLoop loop, ClientOptions options) {
    */
   CompletableFuture<ClusterStatus> replaceIfFromRemovedNode(
       ClusterStatus status, Consumer<String> onMemberFound) {
-    if (!status.isFromRemovedNode() && findIsolatedNode(status).isEmpty()) {
+    if (!status.isFromRemovedNode() && listIsolatedNodes(status).isEmpty()) {
       return CompletableFuture.completedFuture(status);
     }
     CompletableFuture<ClusterStatus> result = new CompletableFuture<>();
@@ -53,18 +52,21 @@ record StatusProbe(EventLoop loop, ClientOptions options) {
     if (status.isFromRemovedNode()) {
       return !answer.isFromRemovedNode();
     }
-    String isolatedNode = findIsolatedNode(status).orElseThrow();
+    List<String> isolatedNodes = listIsolatedNodes(status);
     return hasLeader(answer)
-        && answer.nodes().stream().noneMatch(node -> node.name().equals(isolatedNode));
+        && answer.nodes().stream().noneMatch(node -> isolatedNodes.contains(node.name()));
   }
 
-  /** Returns the name of the node that answered, if it reaches no other node and no leader. */
-  private static Optional<String> findIsolatedNode(ClusterStatus status) {
-    List<ClusterStatus.NodeStatus> reachableNodes =
-        status.nodes().stream().filter(ClusterStatus.NodeStatus::reachable).toList();
-    return reachableNodes.size() == 1 && !hasLeader(status)
-        ? Optional.of(reachableNodes.get(0).name())
-        : Optional.empty();
+  /** Returns the names of the reachable nodes, if they hear no leader and miss another node. */
+  private static List<String> listIsolatedNodes(ClusterStatus status) {
+    List<String> reachableNodes =
+        status.nodes().stream()
+            .filter(ClusterStatus.NodeStatus::reachable)
+            .map(ClusterStatus.NodeStatus::name)
+            .toList();
+    return reachableNodes.size() < status.nodes().size() && !hasLeader(status)
+        ? reachableNodes
+        : List.of();
   }
 
   private static boolean hasLeader(ClusterStatus status) {

@@ -103,6 +103,22 @@ final class ConnectivityTest {
   }
 
   @Test
+  void statusOfRemovedNodesThatReachEachOtherIsReplaced() throws IOException {
+    try (FakeNode removed = new FakeNode();
+        FakeNode otherRemoved = new FakeNode();
+        FakeNode member = new FakeNode()) {
+      removed.knowsLeaders = false;
+      otherRemoved.knowsLeaders = false;
+      removed.advertisedPorts =
+          List.of(removed.getPort(), otherRemoved.getPort(), member.getPort());
+      removed.reachablePorts = List.of(otherRemoved.getPort());
+      try (TwofoldClient client = removed.createClientBuilder().connect()) {
+        assertThat(client.getStatus().join().shards().get(0).leader()).isNotNull();
+      }
+    }
+  }
+
+  @Test
   void resolvesThatTimeOutOnACongestedConnectionAreNotSent() throws IOException {
     int callCount = 100_000; // 13 MB, which is more than the largest flow control window.
     try (FakeNode node = new FakeNode()) {

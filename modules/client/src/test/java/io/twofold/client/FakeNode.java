@@ -72,6 +72,9 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
   /** Whether the status names a leader, which that of a removed node does not. */
   volatile boolean knowsLeaders = true;
 
+  /** The other nodes that the status calls reachable. */
+  volatile List<Integer> reachablePorts = List.of();
+
   volatile List<String> shardWarnings = List.of();
 
   volatile long initialRequestLimit;
@@ -173,7 +176,7 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
       status
           .addNodesBuilder()
           .setName("node-" + port)
-          .setReachable(port == getPort())
+          .setReachable(port == getPort() || reachablePorts.contains(port))
           .addRoles(Proto.Role.COORDINATOR)
           .setHost(advertisedHost)
           .setGrpcPort(port);

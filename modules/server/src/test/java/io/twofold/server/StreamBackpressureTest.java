@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Grpc;
@@ -159,6 +160,33 @@ class StreamBackpressureTest {
     assertThat(budget.tryReserve(40 << 20, ByteBudget.Priority.LOW)).isFalse();
 
     waitUntil("the replies are freed", () -> budget.getUsedBytes() == 0);
+  }
+
+  @Test
+  void slowBackupKeepsItsPageWhileOthersAreRefused() throws InterruptedException {
+    ByteBudget budget = cluster.budgets.replies();
+    long occupiedBytes = budget.getCapacityBytes() * 3 / 4;
+    assertThat(budget.tryReserve(occupiedBytes, ByteBudget.Priority.HIGH)).isTrue();
+    channel.shutdownNow();
+    channel =
+        NettyChannelBuilder.forAddress("127.0.0.1", cluster.servers.getFirst().getGrpcPort())
+            .usePlaintext()
+            .flowControlWindow(64 << 10)
+            .build();
+    ClientCall<Proto.BackupMessage, Proto.BackupMessage> call =
+        channel.newCall(TwofoldGrpc.getExchangeBackupMessageMethod(), CallOptions.DEFAULT);
+    call.start(new ClientCall.Listener<>() {}, new Metadata());
+    call.sendMessage(
+        Proto.BackupMessage.newBuilder()
+            .setPayload(ByteString.copyFrom(new byte[2 << 20]))
+            .build());
+    call.halfClose();
+    waitUntil("the page is reserved", () -> budget.getUsedBytes() >= occupiedBytes + (2 << 20));
+
+    assertThat(budget.tryReserve(40 << 20, ByteBudget.Priority.LOW)).isFalse();
+    Thread.sleep(3_500); // Other slow clients are disconnected after 3 s.
+
+    assertThat(budget.getUsedBytes()).isGreaterThanOrEqualTo(occupiedBytes + (2 << 20));
   }
 
   @Test

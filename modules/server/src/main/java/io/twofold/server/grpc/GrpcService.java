@@ -219,7 +219,9 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
               if (failure == null) {
                 observer.onNext(response);
                 observer.onCompleted();
-                replyBuffer.awaitClient();
+                if (!isBackupPage(response)) {
+                  replyBuffer.awaitClient();
+                }
               } else {
                 observer.onError(GrpcErrors.toGrpc(Session.toTwofoldException(failure)));
               }
@@ -229,12 +231,19 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
   /** Charges a generated message, such as the catalog. Results are charged already. */
   private static <P> P reserveMessage(ClientBuffer replyBuffer, P response) {
     int byteCount = response instanceof MessageLite message ? message.getSerializedSize() : 0;
-    if (byteCount > MAX_UNRESERVED_MESSAGE_BYTES
-        && !replyBuffer.tryReserve(
-            byteCount, ByteBudget.Priority.ofRepeatableReplySize(byteCount))) {
+    ByteBudget.Priority priority =
+        isBackupPage(response)
+            ? ByteBudget.Priority.HIGH
+            : ByteBudget.Priority.ofRepeatableReplySize(byteCount);
+    if (byteCount > MAX_UNRESERVED_MESSAGE_BYTES && !replyBuffer.tryReserve(byteCount, priority)) {
       throw Session.createOverloadError(true);
     }
     return response;
+  }
+
+  /** A page holds its memory until its deadline, so that a backup can finish on a slow link. */
+  private static boolean isBackupPage(Object response) {
+    return response instanceof Proto.BackupMessage;
   }
 
   static EventExecutor findCurrentThread(EventLoopGroup ioThreads) {

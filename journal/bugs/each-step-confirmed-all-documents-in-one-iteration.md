@@ -12,5 +12,7 @@ Entry: the elections in `stress-5`. Found by a developer who reran that script o
 
 **What remains.** With three nodes and two busy loops on two cores, all four attempts still got LOCK_LOST, before and after the fix. The nodes then paused for up to 1.2 s
 to collect garbage. Peers cannot tell such a node from a stopped one, so they elect another leader, and RETRY is the promised answer.
+No deterministic test shows this remainder. The defect is the length of the collector's pause, which depends on the cores that other programs leave, and the simulator has no collector.
+A simulated pause of 1.2 s is an ordinary fault, after which a test must expect an election and the loss of unprepared locks.
 
 **Cost.** None. A step's total work still grows with the size of its transaction.

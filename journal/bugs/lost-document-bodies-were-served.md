@@ -8,6 +8,8 @@
 - **Tests.** `LostBodyTest` and `BodyRewriteTest.lostBodyIsNeverRewritten`.
 - **Cost.** A view scans the heads of each page and copies its records once more. The effect on speed was not measured.
 - **Limits.** A body that an earlier release rewrote or backed up after the loss matches its head. A follower's damage shows only once it leads.
+- **No test shows the undetected loss.** Those backups hold bodies without heads, so one that lacks a body is also a valid backup of a cluster without that document. A rewritten body and its head are likewise
+  those of a shorter document. A test that expects an error for such data would expect it for intact data too.
 
 The first version of the fix added its flag to `Document`'s encoding, which the logs of MongoDB shards store too. Nodes with unflushed changes of an earlier release then halted
 at their start. `CrashCompatibilityTest.clusterOnMongodbMigratesFromEitherWriteMode` showed it, and only the peer message has the flag now.

@@ -40,6 +40,8 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Commits, snapshots and imports that meet a restriction of MongoDB. */
 @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
@@ -80,6 +82,32 @@ final class MongoRestrictionsTest {
                   .assertThat(isFlushed)
                   .as("the document is flushed after %s", reply.status())
                   .isEqualTo(reply.isCommitted()));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "entry 23: a lost collection stops every shard of its database",
+      withExceptions = MultipleFailuresError.class)
+  void foreignDropStopsNoOtherCollection() throws IOException {
+    try (EmbeddedCluster cluster = startCluster(database.getName());
+        TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()))) {
+      client.createCollection("c");
+      client.createCollection("dropped");
+      client.transact("put", Operations.putDocument("dropped", "k", "{}"));
+      waitUntil(() -> database.getCollection("dropped").countDocuments() == 1);
+
+      database.getCollection("dropped").drop();
+      waitUntil(
+          () ->
+              CommandRun.run("status", "--connect", cluster.getGrpcAddress())
+                  .output()
+                  .contains("collection dropped"));
+
+      Reply reply =
+          client.call(
+              new Request.OneShot(null, List.of(Operations.getDocument("c", "k", "")), 500));
+      assertSoftly(softly -> softly.assertThat(reply.error()).isNull());
     }
   }
 

@@ -73,6 +73,7 @@ public final class Coordinator {
   final CommitDelivery commitDelivery;
   final DurabilityQueue<Transaction> committing;
   final DecisionGate decisionGate = new DecisionGate();
+  final HandoverDrain handoverDrain;
   final RunningReads reads = new RunningReads();
   final Admission admission;
   final WriteGroups writeGroups;
@@ -132,6 +133,8 @@ public final class Coordinator {
     commitDelivery = new CommitDelivery(store, decisionLog, links, preparedGauge);
     preloader = new AttemptPreloader(table);
     committing = new DurabilityQueue<>(store, preloader::handleCommitted);
+    handoverDrain = new HandoverDrain(store, decisionGate);
+    store.setHandoverCheck(handoverDrain::prepareHandover);
     int minWindow = Math.max(1, context.settings().get(CoordinatorSettings.ADMISSION_WINDOW));
     admission = new Admission(minWindow, call -> handle(call, true));
     participantLoad =

@@ -3,8 +3,8 @@ package io.twofold.coordinator;
 import java.util.ArrayDeque;
 
 /**
- * Lets a cut delay a coordinator shard's commit decisions. A delayed attempt has all its votes but
- * no commit record, so it keeps its locks and can still abort.
+ * Lets a cut or a handover delay a coordinator shard's commit decisions. A delayed attempt has all
+ * its votes but no commit record, so it keeps its locks and can still abort.
  */
 public final class DecisionGate {
   private final ArrayDeque<Runnable> delayedDecisions = new ArrayDeque<>();

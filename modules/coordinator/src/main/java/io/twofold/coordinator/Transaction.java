@@ -277,6 +277,9 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     coordinator.decisionLog.logCommit(
         outcomeKey, attempt, fingerprint, stored, commitTimeMs, listStepDigests(true));
     coordinator.committing.add(this);
+    if (!Outcome.canStore(results)) {
+      coordinator.handoverDrain.addCommit();
+    }
   }
 
   /** Decides to abort for good. The client hears of it only once that is logged (R16). */

@@ -298,9 +298,12 @@ final class Leader implements RaftRole {
       return;
     }
     if (phase != Phase.HANDING_OVER) {
+      transferTicks = 0;
+      if (phase == Phase.SERVING && !stateMachine.prepareHandover()) {
+        return;
+      }
       state.logInfo("handing leadership to node " + successorNodeId);
       state.counters.transfers().increment();
-      transferTicks = 0;
       endService(Phase.HANDING_OVER);
     }
     Replicator successor = peers.find(successorNodeId);

@@ -17,6 +17,14 @@ public interface StateMachine {
   /** Signals that this replica leads {@code term} and has applied an entry of that term. */
   void onLeadershipAcquired(long term);
 
+  /**
+   * Returns whether a planned handover may end the leadership now. Raft repeats the call until it
+   * may or the handover is abandoned, and the result must become true within a bounded time.
+   */
+  default boolean prepareHandover() {
+    return true;
+  }
+
   /** Ends a leadership, before any entry of a later term is applied. */
   void onLeadershipLost();
 

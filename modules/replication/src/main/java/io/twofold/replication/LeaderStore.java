@@ -56,6 +56,7 @@ final class LeaderStore implements ReplicatedStore {
 
   private long appliedBatchNumber;
   private long unappliedBytes;
+  private BooleanSupplier handoverCheck = () -> true;
   private boolean closed;
 
   private record Waiter(long batchNumber, Runnable callback) {}
@@ -98,6 +99,15 @@ final class LeaderStore implements ReplicatedStore {
     if (!closed) {
       closeCallbacks.add(callback);
     }
+  }
+
+  @Override
+  public void setHandoverCheck(BooleanSupplier check) {
+    handoverCheck = check;
+  }
+
+  boolean prepareHandover() {
+    return handoverCheck.getAsBoolean();
   }
 
   @Override

@@ -37,6 +37,12 @@ public interface ReplicatedStore {
   /** Runs {@code callback} when the leadership ends. It may still send messages. */
   void onClose(Runnable callback);
 
+  /**
+   * Delays a planned handover until {@code check} returns true, which it must within a bounded time
+   * after its first call. It is called only while a successor is ready.
+   */
+  default void setHandoverCheck(BooleanSupplier check) {}
+
   void put(byte[] key, byte[] value);
 
   default void put(ByteSlice key, ByteSlice value) {

@@ -74,6 +74,11 @@ final class ShardStateMachine implements StateMachine {
   }
 
   @Override
+  public boolean prepareHandover() {
+    return requireNonNull(leaderStore).prepareHandover();
+  }
+
+  @Override
   public void onLeadershipLost() {
     LeaderStore closing = requireNonNull(leaderStore);
     leaderStore = null;

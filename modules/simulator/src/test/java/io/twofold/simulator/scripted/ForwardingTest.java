@@ -10,6 +10,7 @@ import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
+import io.twofold.model.TransactionService;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
 import java.lang.ref.WeakReference;
@@ -96,6 +97,35 @@ final class ForwardingTest extends ScriptedCluster {
     assertThat(waitFor(reply).status()).isEqualTo(Status.COMMITTED);
     assertThat(reply.join().resultsOmitted()).isFalse();
     assertThat(reply.join().results().getFirst()).isEqualTo(new Result.Document(LARGE_JSON));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void handoverKeepsTheLargeResultsOfLoggedCommits(boolean isSentToLeader) {
+    startCluster(StoreKind.ROWS);
+    commit(new Operation.DocumentPut(StoreKind.COLLECTION, "large", LARGE_JSON));
+    Host leader = getLeader(COORDINATOR);
+    TransactionService service =
+        (isSentToLeader ? leader : findFollowerGateway()).node().transactions();
+    Interceptor replication = holdReplication();
+    CompletableFuture<Reply> logged =
+        service.submit(createOneShot(ID, LONG_TIMEOUT_MS, LARGE_READ, first.increment()));
+    world.runFor(15);
+
+    leader.node().handOverLeadership();
+    world.runFor(2);
+    CompletableFuture<Reply> later =
+        service.submit(createOneShot(createId(), LONG_TIMEOUT_MS, LARGE_READ, second.increment()));
+    world.runFor(15);
+    replication.release();
+
+    for (Reply reply : List.of(waitFor(logged), waitFor(later))) {
+      assertThat(reply.status()).isEqualTo(Status.COMMITTED);
+      assertThat(reply.resultsOmitted()).isFalse();
+      assertThat(reply.results().getFirst()).isEqualTo(new Result.Document(LARGE_JSON));
+    }
+    assertThat(readCounts(first, second)).containsExactly(1L, 1L);
+    assertThat(getLeader(COORDINATOR)).isNotEqualTo(leader);
   }
 
   @ParameterizedTest

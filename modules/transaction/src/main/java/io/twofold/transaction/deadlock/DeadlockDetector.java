@@ -1,6 +1,7 @@
 package io.twofold.transaction.deadlock;
 
 import io.twofold.model.Role;
+import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
@@ -8,6 +9,7 @@ import io.twofold.replication.LeaderService;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.MessageHandler;
 import io.twofold.transaction.lock.Conflict;
 import java.util.List;
@@ -31,6 +33,10 @@ public final class DeadlockDetector implements LeaderService {
   private static final int FULL_SEARCH_CONTENDERS_PER_MS = 10;
   private static final int MAX_KEYS_IN_MESSAGE = 8;
 
+  /** Bounds the graph's memory and the duration of a search, whatever the size of the cluster. */
+  private static final InternalLimit MAX_CONTENDERS =
+      new InternalLimit("deadlock_detector_contenders", 200_000, 32);
+
   private final ClusterContext context;
 
   public DeadlockDetector(ClusterContext context) {
@@ -47,7 +53,7 @@ public final class DeadlockDetector implements LeaderService {
   private final class ReportHandler implements MessageHandler {
     private final EventLoop loop;
     private final Victims victims;
-    private final ReportedConflicts reports = new ReportedConflicts();
+    private final ReportedConflicts reports;
     private boolean isSearchScheduled;
     private long searchDelayMs = 1;
     private long nextFullSearchMs;
@@ -55,6 +61,9 @@ public final class DeadlockDetector implements LeaderService {
     ReportHandler(EventLoop loop) {
       this.loop = loop;
       this.victims = new Victims(loop, context);
+      ShardCounts counts = context.shardCounts();
+      this.reports =
+          new ReportedConflicts(loop.getLimit(MAX_CONTENDERS), counts.row() + counts.document());
     }
 
     @Override

@@ -13,13 +13,17 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The conflicts of all participants, as their reports describe them. */
+/**
+ * The conflicts of all participants, as their reports describe them. One that exceeds the limit is
+ * ignored until a complete report repeats it, so a cycle through it may end by a timeout.
+ */
 final class ReportedConflicts {
   /** A participant with many conflicts is slow, so each adds a millisecond. */
   private static final long MIN_LIFETIME_MS = 3 * WaitReporter.REFRESH_INTERVAL_MS;
 
   private static final class Source {
     final Map<Long, Entry> entriesByNumber = new LinkedHashMap<>();
+    int contenderCount;
     long expiryMs;
   }
 
@@ -38,6 +42,19 @@ final class ReportedConflicts {
   private final Map<AttemptId, List<Entry>> entriesByHolder = new HashMap<>();
   private Set<Entry> newEntries = new LinkedHashSet<>();
 
+  private final int maxSharedContenderCount;
+  private final int reservedContenderCount;
+  private int contenderCount;
+
+  /**
+   * Half of {@code maxContenderCount} is reserved in equal parts, so that one participant's backlog
+   * does not hide the deadlocks of the others.
+   */
+  ReportedConflicts(int maxContenderCount, int participantCount) {
+    maxSharedContenderCount = maxContenderCount / 2;
+    reservedContenderCount = maxContenderCount / 2 / participantCount;
+  }
+
   void applyReport(WaitReport report, long nowMs) {
     Source source = sources.computeIfAbsent(report.participant(), _ -> new Source());
     if (report.isComplete()) {
@@ -47,11 +64,8 @@ final class ReportedConflicts {
     report.removedNumbers().forEach(number -> removeEntry(source.entriesByNumber.remove(number)));
     long number = report.firstNumber();
     for (Conflict conflict : report.addedConflicts()) {
-      Entry entry = new Entry(source, conflict);
-      removeEntry(source.entriesByNumber.put(number++, entry));
-      addToIndex(entriesByWaiter, conflict.waiters(), entry);
-      addToIndex(entriesByHolder, conflict.holders(), entry);
-      newEntries.add(entry);
+      removeEntry(source.entriesByNumber.remove(number));
+      addIfWithinLimit(source, number++, conflict);
     }
     source.expiryMs = nowMs + MIN_LIFETIME_MS + source.entriesByNumber.size();
   }
@@ -93,8 +107,25 @@ final class ReportedConflicts {
     return conflicts;
   }
 
+  private void addIfWithinLimit(Source source, long number, Conflict conflict) {
+    int addedCount = conflict.countContenders();
+    if (contenderCount + addedCount > maxSharedContenderCount
+        && source.contenderCount + addedCount > reservedContenderCount) {
+      return;
+    }
+    contenderCount += addedCount;
+    source.contenderCount += addedCount;
+    Entry entry = new Entry(source, conflict);
+    source.entriesByNumber.put(number, entry);
+    addToIndex(entriesByWaiter, conflict.waiters(), entry);
+    addToIndex(entriesByHolder, conflict.holders(), entry);
+    newEntries.add(entry);
+  }
+
   private void removeEntry(@Nullable Entry entry) {
     if (entry != null) {
+      contenderCount -= entry.conflict.countContenders();
+      entry.source.contenderCount -= entry.conflict.countContenders();
       newEntries.remove(entry);
       removeFromIndex(entriesByWaiter, entry.conflict.waiters(), entry);
       removeFromIndex(entriesByHolder, entry.conflict.holders(), entry);

@@ -25,9 +25,13 @@ public record Conflict(String keyDescription, List<Contender> waiters, List<Cont
   public static int countContenders(List<Conflict> conflicts) {
     int count = 0;
     for (Conflict conflict : conflicts) {
-      count += conflict.waiters.size() + conflict.holders.size();
+      count += conflict.countContenders();
     }
     return count;
+  }
+
+  public int countContenders() {
+    return waiters.size() + holders.size();
   }
 
   @Override

@@ -13,9 +13,6 @@
 
 **Cost.** The vote compares each value's path with those of the index.
 
-**Partial indexes.** The limits also applied to documents that a partial index omits. `PartialFilter` now evaluates `partialFilterExpression` for missing fields and for comparisons of scalars.
-Under a collation, an append to a field of the filter reads the document, since it may add that to the index. The tests are `documentThatAPartialIndexOmitsDoesNotCountTowardItsLimit`,
-`appendThatAddsADocumentToAPartialIndexIsValidated`, and `MongoStoreTest.partialFilterAdmitsEveryDocumentThatTheServerMatches`, which compares with the server's results.
+**What failed.** Exempting the documents that a partial index omits [let a delete end `mongod`](delete-of-an-omitted-document-ended-mongod.md), so that is undone.
 
-**Left.** An array, a decimal, a string under a collation or a value of another type than its operand counts as a match: a wrong omission would commit a write that MongoDB then rejects.
-`documentThatAPartialIndexOmitsByAnArrayIsNotRestricted` is expected to fail.
+**Left.** Such a document cannot have a `$symbol` in a field of a collated index, although MongoDB would accept it. `documentThatAPartialIndexOmitsMayHaveASymbol` is expected to fail.

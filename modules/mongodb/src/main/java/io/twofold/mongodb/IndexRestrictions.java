@@ -26,12 +26,7 @@ record IndexRestrictions(List<Index> indexes) {
   /** A smaller body is within {@link #MAX_PATH_BYTES}, since each value takes at least 3 bytes. */
   private static final int MIN_MEASURED_SIZE = 16 << 10;
 
-  record Index(
-      String name,
-      IndexCoverage coverage,
-      PartialFilter filter,
-      boolean isWildcard,
-      boolean hasCollation) {}
+  record Index(String name, IndexCoverage coverage, boolean isWildcard, boolean hasCollation) {}
 
   static IndexRestrictions read(MongoConnection connection, String collectionName) {
     List<Index> indexes = new ArrayList<>();
@@ -43,9 +38,6 @@ record IndexRestrictions(List<Index> indexes) {
                 index.getString("name").getValue(),
                 new IndexCoverage(
                     path, index.getDocument("wildcardProjection", new BsonDocument())),
-                new PartialFilter(
-                    index.getDocument("partialFilterExpression", new BsonDocument()),
-                    index.containsKey("collation")),
                 path.endsWith(IndexCoverage.WILDCARD),
                 index.containsKey("collation")));
       }
@@ -68,20 +60,13 @@ record IndexRestrictions(List<Index> indexes) {
     }
     if (!indexes.isEmpty()) {
       RawBsonDocument fields = new RawBsonDocument(((MongoPatch.Replacement) patch).fields());
-      indexes.stream()
-          .filter(index -> index.filter.mayMatch(fields))
-          .forEach(index -> requireIndexable(fields, index));
+      indexes.forEach(index -> requireIndexable(fields, index));
     }
     return true;
   }
 
   private static boolean mayViolateCollation(MongoPatch.Push push, Index index) {
-    String field = getFirstToken(push.field());
-    if (index.filter.readsField(field)) {
-      // The append may add a document that the index has omitted so far.
-      return true;
-    }
-    return index.coverage.coversPath(List.of(field))
+    return index.coverage.coversPath(List.of(getFirstToken(push.field())))
         && (push.storedSize() * MAX_DECOMPOSITION_FACTOR > MAX_DECOMPOSED_BYTES
             || IndexKeySummary.summarizeFields(push.each(), _ -> true, false).hasSymbol());
   }

@@ -153,11 +153,7 @@ final class ConversionMemoryTest {
         MongoPatch.encode(List.of(new Edit.Replace(BsonMapping.INSTANCE.normalize(text))), 0, null);
     IndexRestrictions.Index wildcard =
         new IndexRestrictions.Index(
-            "all",
-            new IndexCoverage("$**", new BsonDocument()),
-            new PartialFilter(new BsonDocument(), true),
-            true,
-            true);
+            "all", new IndexCoverage("$**", new BsonDocument()), true, true);
     assertThat(new IndexRestrictions(List.of(wildcard)).tryValidate(patch)).isTrue();
     return ((MongoPatch.Replacement) patch).fields();
   }

@@ -932,7 +932,8 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @Test
-  void documentThatAPartialIndexOmitsDoesNotCountTowardItsLimit() {
+  void documentThatAPartialIndexOmitsCountsTowardItsLimit() {
+    // A delete makes the server generate the document's keys, whatever the filter says.
     write(KEY, replace("{\"" + "n".repeat(1_000) + "\":[" + "0,".repeat(40_000) + "0]}"));
     awaitFlush();
     Edit edit = new Edit.Assign("/state", toBytes("1"));
@@ -941,38 +942,20 @@ final class DeferredWritesTest extends MongoStoreContract {
         "{createIndexes: 'trips', indexes: [{name: 'i', key: {'$**': 1}, partialFilterExpression: {state: 2}}]}");
     world.runFor(3_000);
 
-    Optional<ErrorCode> error = validate(edit);
-
-    assertThat(error).isEmpty();
-    assertThat(validate(new Edit.Assign("/state", toBytes("2")))).contains(ErrorCode.TOO_LARGE);
-  }
-
-  @Test
-  void appendThatAddsADocumentToAPartialIndexIsValidated() {
-    writeAndFlushArray();
-    runCommand(
-        "{createIndexes: 'trips', indexes: [{name: 'i', key: {a: 1}, collation: {locale: 'en'}, partialFilterExpression: {state: 2}}]}");
-    world.runFor(3_000);
-    Edit symbol = append("/a", "{\"$symbol\":\"x\"}");
-
-    assertThat(validate(symbol)).isEmpty();
-    write(KEY, symbol);
-    awaitFlush();
-
-    assertThat(validate(append("/state", "2"))).contains(ErrorCode.TYPE_MISMATCH);
+    assertThat(validate(edit)).contains(ErrorCode.TOO_LARGE);
   }
 
   @Test
   @ExpectedToFail(
-      value = "an array on a path of the filter counts as a match",
+      value = "the vote does not evaluate partialFilterExpression",
       withExceptions = MultipleFailuresError.class)
-  void documentThatAPartialIndexOmitsByAnArrayIsNotRestricted() {
+  void documentThatAPartialIndexOmitsMayHaveASymbol() {
     writeAndFlushArray();
     runCommand(
         "{createIndexes: 'trips', indexes: [{name: 'i', key: {a: 1}, collation: {locale: 'en'}, partialFilterExpression: {state: 2}}]}");
     world.runFor(3_000);
 
-    Optional<ErrorCode> error = validate(replace("{\"a\":{\"$symbol\":\"x\"},\"state\":[1]}"));
+    Optional<ErrorCode> error = validate(replace("{\"a\":{\"$symbol\":\"x\"},\"state\":1}"));
 
     assertSoftly(softly -> softly.assertThat(error).isEmpty());
   }

@@ -27,11 +27,8 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
-import org.bson.BsonArray;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
-import org.bson.BsonString;
 import org.bson.BsonTimestamp;
 import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
@@ -308,47 +305,6 @@ final class MongoStoreTest {
         .hasMessageMatching(".*(authentication failed|URL is invalid).*")
         .hasMessageNotContaining("secret")
         .hasNoCause();
-  }
-
-  @Test
-  void partialFilterAdmitsEveryDocumentThatTheServerMatches() {
-    BsonArray values =
-        BsonArray.parse(
-            """
-            [null, true, false, 0, -0.0, 2, 2.5, NumberLong(9007199254740993), 9007199254740992.0, NaN,
-             NumberDecimal('2'), '', 'a', 'B', '\\uffff', '\\ud83d\\ude00', {$symbol: 'a'}, {$date: -1}, {$date: 1},
-             {$minKey: 1}, {$maxKey: 1}, [], [2], [{b: 2}], {}, {b: 2}, {b: [2]}, {b: null}]
-            """);
-    List<BsonDocument> documents = new ArrayList<>(List.of(new BsonDocument()));
-    values.forEach(value -> documents.add(new BsonDocument("a", value)));
-    var collection = database.getCollection("c", RawBsonDocument.class);
-    documents.forEach(
-        each -> collection.insertOne(new RawBsonDocument(RecordFormat.toBytes(each))));
-    List<RawBsonDocument> records = collection.find().into(new ArrayList<>());
-    List<BsonValue> conditions = new ArrayList<>(values);
-    conditions.addAll(BsonArray.parse("[{$exists: true}, {$type: 'null'}, {$gt: 0, $lt: 2.5}]"));
-    for (BsonValue value : values) {
-      Stream.of("$eq", "$gt", "$gte", "$lt", "$lte")
-          .forEach(operator -> conditions.add(new BsonDocument(operator, value)));
-      conditions.add(new BsonDocument("$in", new BsonArray(List.of(new BsonString("x"), value))));
-    }
-    int omittedCount = 0;
-    for (BsonValue condition : conditions) {
-      BsonDocument top = new BsonDocument("a", condition);
-      BsonDocument nested = new BsonDocument("a.b", condition);
-      BsonArray both = new BsonArray(List.of(top, nested));
-      for (BsonDocument expression :
-          List.of(top, nested, new BsonDocument("$or", both), new BsonDocument("$and", both))) {
-        List<RawBsonDocument> omitted = new ArrayList<>(records);
-        omitted.removeIf(new PartialFilter(expression, false)::mayMatch);
-        omittedCount += omitted.size();
-
-        assertThat(collection.find(expression).into(new ArrayList<>()))
-            .as("%s", expression)
-            .noneMatch(omitted::contains);
-      }
-    }
-    assertThat(omittedCount).isPositive();
   }
 
   @Test

@@ -60,20 +60,10 @@ public final class BinaryBsonSource extends BsonSource {
     }
   }
 
-  /** Returns the value of the member {@code name}, as {@link #readMembers} does, or null. */
-  public static @Nullable BsonValue findMember(RawBsonDocument object, String name) {
-    return readMembers(object, each -> each.equals(name) ? each : null).get(name);
-  }
-
   /** Returns the members of {@code object}, whose objects and arrays stay encoded. */
   public static Map<String, BsonValue> readMembers(RawBsonDocument object) {
-    return readMembers(object, name -> name);
-  }
-
-  private static Map<String, BsonValue> readMembers(
-      RawBsonDocument object, Function<String, @Nullable String> nameMapper) {
     Map<String, BsonValue> members = new LinkedHashMap<>();
-    BinaryBsonSource source = new BinaryBsonSource(object, nameMapper);
+    BinaryBsonSource source = new BinaryBsonSource(object, name -> name);
     try (source.reader) {
       source.enterContainer();
       for (String name = source.readName(); name != null; name = source.readName()) {

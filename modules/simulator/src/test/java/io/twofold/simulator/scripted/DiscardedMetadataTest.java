@@ -201,6 +201,38 @@ final class DiscardedMetadataTest extends ScriptedCluster {
     commit(first.increment());
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a node believes any peer's report of its removal, whatever that peer's epoch",
+      withExceptions = MultipleFailuresError.class)
+  void discardedRemovalStopsNoMember() {
+    nodeRoles = Collections.nCopies(3, ROLES);
+    startClusterWithoutLaggingNode();
+    ClusterChange.NewNode node = cluster.startJoiningHost(ROLES).config().toNewNode();
+    changeCluster(new ClusterChange.AddNodes(List.of(node)));
+    cluster.hosts().forEach(host -> host.setClusterConfig(cluster.config()));
+    changeCluster(new ClusterChange.RemoveNodes(List.of("node-1")));
+    cluster.waitUntil(
+        "node-1 is removed",
+        60_000,
+        () -> getHost(3).node().cluster().getStatus().join().nodes().size() == 3);
+    world.runFor(2_000);
+    List.of(2, 3).forEach(nodeId -> getHost(nodeId).machine().crash(CrashMode.PROCESS_KILL));
+    eraseAndVouch();
+    world.runFor(5_000);
+    commit(first.increment());
+
+    // The node presents its removed nodes before it can receive the newer metadata.
+    network.isolate(3);
+    getHost(3).machine().start();
+    world.runFor(1_000);
+    network.heal();
+    world.runFor(5_000);
+
+    Reply write = call(createOneShot(ID, 2_000, first.increment()));
+    assertSoftly(softly -> softly.assertThat(write.status()).isEqualTo(Status.COMMITTED));
+  }
+
   /** Moves all shards to nodes 0, 3 and 4, and discards that. Returns the stopped nodes 3 and 4. */
   private List<ClusterChange.NewNode> discardAddition() {
     nodeRoles = Collections.nCopies(3, ROLES);

@@ -16,9 +16,9 @@ On a new connection that was 1 MiB, which the link had never sustained. Heartbea
 | After | 52 ms | 107 ms | 211 ms | 416 ms |
 
 **What remains.** Until a bucket is empty it cannot be told from a fast link, so the doubling window overshoots by about twice the bucket. Without an initial burst limit, 64 KiB still queued 102 ms.
-The first test demanded 50 ms, and was replaced by one that demands half an election timeout for seven combinations of bucket and round trip.
+Seven combinations of bucket and round trip stay under 127 ms. A second reader found no initial limit that reaches the goal of 50 ms.
 Puts that follow each other within a second still moved the sender's leaderships once, as [a backlog does](link-backlogs-deposed-the-wrong-leaders.md), also with a bucket of 3 kB.
 
-**Tests.** `FragmentWindowTest.tokenBucketIsNotMistakenForAFastLink`, and `largeTokenBucketDelaysNoHeartbeat`, which is expected to fail.
+**Tests.** `FragmentWindowTest.tokenBucketIsNotMistakenForAFastLink`, and two that are expected to fail: `largeTokenBucketDelaysNoHeartbeat` and `tokenBucketQueuesNoLongerThanAnyOtherLink`.
 
 **Cost.** The first megabyte on a new connection waits four round trips instead of two, at 20 and at 60 ms. `megabyteOnAnIdleLinkWaitsForFewRoundTrips` now allows that.

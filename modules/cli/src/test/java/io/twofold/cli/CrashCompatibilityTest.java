@@ -66,7 +66,7 @@ class CrashCompatibilityTest {
 
   /** With {@code direct}, the database has intents. With {@code deferred}, it lacks commits. */
   @ParameterizedTest
-  @CsvSource({"0.2.0, direct", "0.2.0, deferred", "0.3.0, deferred"})
+  @CsvSource({"0.2.0, direct", "0.2.0, deferred", "0.3.0, deferred", "0.4.0, deferred"})
   @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
   void clusterOnMongodbMigratesFromEitherWriteMode(String release, String mode) throws IOException {
     extractArchive(Path.of("src/test/fixtures", release, "crashed-mongodb-" + mode + ".zip"));

@@ -17,8 +17,8 @@ import org.opentest4j.MultipleFailuresError;
 class FragmentWindowTest {
   private static final long MAX_QUEUE_DELAY_NS = MILLISECONDS.toNanos(50);
 
-  /** Half of the default election timeout. */
-  private static final long MAX_TOKEN_BUCKET_DELAY_NS = MILLISECONDS.toNanos(150);
+  /** The strictest bound that holds for buckets of up to 64 KiB. */
+  private static final long MAX_TOKEN_BUCKET_DELAY_NS = MILLISECONDS.toNanos(127);
 
   private record Acknowledgement(long arrivalNs, long peerTimeNs) {}
 
@@ -135,6 +135,19 @@ class FragmentWindowTest {
     long queueDelayNs = measureTokenBucketDelayNs(256, 60);
 
     assertSoftly(softly -> softly.assertThat(queueDelayNs).isLessThan(MAX_TOKEN_BUCKET_DELAY_NS));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the window overshoots by about twice the bucket",
+      withExceptions = MultipleFailuresError.class)
+  void tokenBucketQueuesNoLongerThanAnyOtherLink() {
+    tokenBucketBytes = 64 << 10;
+    advanceTime(SECONDS.toNanos(1));
+
+    long queueDelayNs = transferFor(2, 10, 60).maxQueueDelayNs;
+
+    assertSoftly(softly -> softly.assertThat(queueDelayNs).isLessThan(MAX_QUEUE_DELAY_NS));
   }
 
   /** Returns the longest queue delay of three transfers at 10 Mbit/s, each with a full bucket. */

@@ -3,16 +3,17 @@
 A review of release 0.3.0's journal, documents and issues listed these 46 entries. This is their state in 0.4.0.
 Each rerun was one run of `457ce50e` on four cores of a busy machine, and some overlapped. The `bench` runs had nine nodes, 4 row and 4 document shards
 and `--duration 15`, and passed their audits. "Fixed" rests on the linked file, unless a rerun is named.
+Entries 4, 5, 7, 16, 17, 22 and 23 were rerun later, as their rows and linked files describe.
 
 | Entry | Issue | Verdict | Reason or evidence |
 |--:|---|---|---|
 | 1 | Mixed state after an accepted MongoDB write | [Fixed](bugs/mixed-reads-after-an-accepted-mongodb-write.md) | The rerun of `known-1` passed. |
 | 2 | Bodies that 0.1.0 and 0.2.0 lost | Limit | Bytes that no replica has cannot return. Others are [detected and repaired](bugs/lost-document-bodies-were-served.md), unless an earlier release rewrote them or backed them up. |
 | 3 | Convoy on busy keys after an outage | [Fixed](bugs/convoy-on-busy-keys-after-an-outage.md) | Measured on four cores. The run at 80,000/s was not repeated. |
-| 4 | No outcome within 30 s of an outage | Open | [A possible cause is fixed](bugs/timed-out-resolves-stay-buffered.md). Not rerun: 40,000/s needs more cores. |
-| 5 | Slow recovery after all nodes restart | Open | Not rerun: it needs nine machines. |
+| 4 | No outcome within 30 s of an outage | Open | [A possible cause is fixed](bugs/timed-out-resolves-stay-buffered.md). [Not reproduced at 10,000/s](bugs/goodput-collapses-under-a-backlog.md#resolves): 226,000 waiting resolves ended within 11 s of the recovery. The original 40,000/s needs more cores, so no test shows a miss. |
+| 5 | Slow recovery after all nodes restart | Open | [Reproduced with three nodes](bugs/goodput-collapses-under-a-backlog.md#commits) at 5,000/s: the backlog remained 70 s after the restart. The run on nine machines was not repeated. |
 | 6 | Exclusive locks on hot keys saturate | Limit | A lock is held until its decision is logged. On four busy cores, 40 keys sustained 800/s; offered 3,000/s, they committed 295, 569 and 836/s, and on 0.3.0 594 and 884/s. See [the figures](contention.md#40-depots-on-four-busy-cores). |
-| 7 | Coordinator placement stays collapsed | Open | Not rerun, for lack of time. It is not the default. |
+| 7 | Coordinator placement stays collapsed | Open | [Reproduced](bugs/goodput-collapses-under-a-backlog.md#commits) at 5,000/s: the backlog remained 70 s after a restart, but so it did with the default placement. `OverloadGoodputTest` has the case. |
 | 8 | An outside change in PostgreSQL drops an add | [Fixed](bugs/prepared-add-dropped-after-an-outside-change.md) | The rerun of `known-8` passed. Overwritten flushed data falls under entry 14. |
 | 9 | Full disks do not recover | [Fixed](bugs/node-did-not-recover-from-a-full-disk.md) | |
 | 10 | A foreign directory of 0.1.0 joins an upgrade | [Fixed](bugs/upgrade-trusted-equal-catalogs.md), with a limit | Such a directory names no cluster, so nothing contradicts a wrong `upgrade-id`. The upgrade still awaits all members, and can refuse a node that is far behind. |
@@ -21,14 +22,14 @@ and `--duration 15`, and passed their audits. "Fixed" rests on the linked file, 
 | 13 | Two damaged disks, or a wrong vouch | Limit | A commit may exist on only two disks. |
 | 14 | The external database has the only copy | Limit | It is the store, so its own replication protects flushed data. A MongoDB validator cannot reject a delete. |
 | 15 | One dead and one rebooted replica stop a shard | Limit | The rebooted disk may be an older copy, and only the dead replica could show that. Serving could lose commits. |
-| 16 | The single deadlock detector collapses | Open | Not rerun: it needs 96 machines. |
-| 17 | Goodput collapses under overload | Open | Not rerun: it needs 24 machines. |
+| 16 | The single deadlock detector collapses | Open | [Its graph is now bounded](bugs/deadlock-detector-accepted-unbounded-reports.md); it kept 1,000,000 conflicts in 447 MiB. The collapse needs 96 machines, and was not rerun. `DetectorOutageTest` shows that no cycle is broken while shard 0 has no leader. |
+| 17 | Goodput collapses under overload | Open | [Reproduced in the simulator](bugs/goodput-collapses-under-a-backlog.md#simulator), as `OverloadGoodputTest` shows. `bench overload` at 12,000/s barely exceeded the capacity, and committed 11,190/s. The moving leaderships need 24 machines, and were not rerun. |
 | 18 | Large puts delay other transactions | Speed target | Unrelated p99 was 183 ms against 50 ms. Not rerun. |
 | 19 | A write burst beside wide reads | Speed target | `bench write-burst --rate 1000 --warm-up 5` drained in 3.18 s, against 1.26 s alone. No check-in failed. |
 | 20 | Small requests with unbounded cost | Open | [Decoding is fixed](bugs/decoded-requests-and-replies-exhausted-the-heap.md). With one replica, 10,000 `document.unset` of `/0` on 4,000,000 elements took 1.3 s, and other writes at most 0.16 s. Other costly requests were not rerun. |
 | 21 | Coordinator loss on slow machines | Open | Check-ins failed too. Not rerun: it needs nine machines. |
-| 22 | Slow recovery with real databases | Open | Not rerun, for lack of time. The peak rate is only a speed target. |
-| 23 | One MongoDB event stops many documents | Open | [The snapshots are fixed](bugs/mongodb-snapshots-lost-to-unrelated-drops.md). A foreign drop [still stops its database's shards](../docs/mongodb.md#requirements). Not rerun. |
+| 22 | Slow recovery with real databases | Open | [Reproduced](bugs/goodput-collapses-under-a-backlog.md#commits) at 300/s: commits resumed about 20 s after a restart, and the backlog remained after 70 s; on 0.3.0 it was gone after 60 s. `OverloadGoodputTest` models it. The peak rate is only a speed target. |
+| 23 | One MongoDB event stops many documents | Open | [The snapshots are fixed](bugs/mongodb-snapshots-lost-to-unrelated-drops.md). A foreign drop [still stops its database's shards](../docs/mongodb.md#requirements): with a real server, a read of an intact collection failed, as `MongoRestrictionsTest.foreignDropStopsNoOtherCollection` shows. No fix was tried. The other events were not rerun. |
 | 24 | Bulk reads cause elections | No longer reproduces | `bench bulk-read` and `bench sparse-scan` with `--rate 1000 --warm-up 5` and heaps of 768 MiB had no election and no failure. The audit of 10 million readings was not rerun. |
 | 25 | Growth under load fails check-ins | Open | Not rerun: it needs 18 machines. |
 | 26 | An emptied replica catches up slowly | Open | The reported 213 s were never reproduced. Not rerun: it needs several machines. |

@@ -25,6 +25,14 @@ final class ClusterTables {
       "UPDATE twofold_internal.tables SET column_signature = %s, guard_version = %s WHERE founding_id = ? AND table_id = ?"
           .formatted(TableGuard.COLUMN_SIGNATURE, TableGuard.VERSION);
 
+  /**
+   * Adds the row triggers to a recorded guard version. Keeps the other parts, so that a concurrent
+   * change of the guard or of its function is still detected.
+   */
+  private static final String RECORD_ROW_TRIGGER_VERSIONS =
+      "UPDATE twofold_internal.tables SET guard_version = regexp_replace(guard_version, '(:[0-9]+)*/', %s || '/') WHERE founding_id = ? AND table_id = ?"
+          .formatted(TableGuard.ROW_TRIGGER_VERSIONS);
+
   private final SqlSession session;
   private final String foundingId;
   private final String schemaName;
@@ -468,8 +476,7 @@ final class ClusterTables {
   }
 
   /**
-   * Migrates from format version 2, and leaves each guard's version as it is. Records the new
-   * format version once no table fails.
+   * Migrates from format version 2. Records the new format version once no table fails.
    *
    * @return by table id, why a table still lacks its row triggers
    */
@@ -486,7 +493,10 @@ final class ClusterTables {
         tryChange(
             table.id(),
             table.name(),
-            () -> TableGuard.installRowTriggers(session, qualifyName(table.name()), foundingId),
+            () -> {
+              TableGuard.installRowTriggers(session, qualifyName(table.name()), foundingId);
+              session.update(RECORD_ROW_TRIGGER_VERSIONS, foundingId, table.id());
+            },
             failures);
       }
     }

@@ -28,15 +28,25 @@ final class TableGuard {
       """;
 
   /**
-   * The transactions that last wrote the guard of {@code relation} and its function, or null unless
-   * it is enabled. So it differs even after the guard was disabled and enabled in one transaction.
-   * It is also null while a crash, a parent table or a subscription could change rows without a
-   * statement on the table. The function's transaction is that of its dependency, which a
-   * replacement rewrites and a grant does not.
+   * The transactions that last wrote the row triggers of {@code relation}, each after a colon.
+   * Empty for a table of format version 1 or 2, which has none.
+   */
+  static final String ROW_TRIGGER_VERSIONS =
+      """
+      array_to_string(ARRAY(SELECT concat(':', r.xmin) FROM pg_trigger r
+        WHERE r.tgrelid = relation AND r.tgname IN ('twofold_guard_write', 'twofold_guard_delete') ORDER BY r.tgname), '')
+      """;
+
+  /**
+   * The transactions that last wrote the guard of {@code relation}, its row triggers and, after a
+   * slash, its function, or null unless the guard is enabled. So it differs even after the guard
+   * was disabled and enabled in one transaction. It is also null while a crash, a parent table or a
+   * subscription could change rows without a statement on the table. The function's transaction is
+   * that of its dependency, which a replacement rewrites and a grant does not.
    */
   static final String VERSION =
       """
-      (SELECT concat(g.xmin, '/',
+      (SELECT concat(g.xmin, %s, '/',
           (SELECT xmin FROM pg_depend
             WHERE classid = 'pg_proc'::regclass AND objid = tgfoid AND refclassid = 'pg_namespace'::regclass),
           (SELECT md5(proconfig::text) FROM pg_proc WHERE oid = tgfoid))
@@ -45,7 +55,8 @@ final class TableGuard {
           AND (SELECT relpersistence FROM pg_class WHERE oid = relation) = 'p'
           AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = relation)
           AND NOT EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = relation))
-      """;
+      """
+          .formatted(ROW_TRIGGER_VERSIONS);
 
   /** The {@link #VERSION} that format version 2 recorded. */
   static final String FORMAT_2_VERSION =

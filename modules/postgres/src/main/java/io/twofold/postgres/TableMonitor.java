@@ -62,7 +62,7 @@ final class TableMonitor {
 
   /** Returns the message for a table whose rows someone else may have changed. */
   static String describeForeignChange(String tableName) {
-    return ("table %s was replaced, or its columns or its trigger twofold_guard were changed outside Twofold,"
+    return ("table %s was replaced, or its columns or its twofold_guard triggers were changed outside Twofold,"
             + " so its rows may have changed; 'table attach' accepts them as they are")
         .formatted(tableName);
   }

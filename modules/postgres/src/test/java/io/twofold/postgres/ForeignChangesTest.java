@@ -48,6 +48,13 @@ class ForeignChangesTest extends TestServer {
       ALTER TABLE bills ENABLE ALWAYS TRIGGER twofold_guard
       """;
 
+  private static final String UPDATE_THROUGH_PARENT =
+      """
+      DROP TRIGGER twofold_guard_delete ON bills;
+      CREATE TABLE parent (LIKE bills) PARTITION BY RANGE (id); ALTER TABLE parent ATTACH PARTITION bills DEFAULT;
+      UPDATE parent SET amount = amount * 100; ALTER TABLE parent DETACH PARTITION bills
+      """;
+
   private static final String REVERT_TO_FORMAT_2 =
       """
       DROP TRIGGER twofold_guard_write ON bills; DROP TRIGGER twofold_guard_delete ON bills;
@@ -124,6 +131,44 @@ class ForeignChangesTest extends TestServer {
       assertThatThrownBy(() -> runSql(url, statements)).hasMessageContaining("twofold_guard");
     }
     assertThat(readAmount(3)).isEqualTo("10.55");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void updateThroughATemporaryParentIsDetected(boolean isMigratedFromFormat2) {
+    if (isMigratedFromFormat2) {
+      cluster.restartNodes(() -> runSql(url, REVERT_TO_FORMAT_2));
+      cluster.cluster.waitUntilHealthy();
+      assertThat(readAmount(1)).isEqualTo("10.55");
+    }
+    runSql(url, UPDATE_THROUGH_PARENT);
+
+    assertRefused(cluster.execute(List.of(getBill(1), getBill(3))), "table attach");
+    attachAgain();
+    assertThat(readAmount(1)).isEqualTo("1055.00");
+    assertThat(runSql(url, "SELECT tgname FROM pg_trigger WHERE tgrelid = 'bills'::regclass"))
+        .contains("twofold_guard_delete");
+  }
+
+  @Test
+  void changeOfOwnershipDoesNotAcceptAnUpdateThroughATemporaryParent() {
+    runSql(url, UPDATE_THROUGH_PARENT);
+    reassignOwnership();
+
+    assertRefused(cluster.execute(List.of(getBill(1), getBill(3))), "table attach");
+    cluster.commit(addOne("other", 1));
+  }
+
+  @Test
+  void temporarilyDisabledRowTriggerIsDetected() {
+    runSql(
+        url,
+        """
+        ALTER TABLE bills DISABLE TRIGGER twofold_guard_write;
+        ALTER TABLE bills ENABLE REPLICA TRIGGER twofold_guard_write
+        """);
+
+    assertRefused(cluster.execute(List.of(getBill(3))), "table attach");
   }
 
   @Test

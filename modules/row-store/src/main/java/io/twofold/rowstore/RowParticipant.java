@@ -201,7 +201,13 @@ final class RowParticipant implements Participant<RowBranch> {
 
   /** Ends a request whose commands have run. A large prepare first waits for the node's window. */
   void completeExecution(RowBranch branch) {
-    if (branch.isPrepareRequested() && largeWrites.isLarge(branch.changeBytes)) {
+    TransactionError overload =
+        branch.isPrepareRequested() && branch.writtenBytes > 0
+            ? restrictions.findWriteOverload(branch.writtenBytes)
+            : null;
+    if (overload != null) {
+      branch.refuse(overload);
+    } else if (branch.isPrepareRequested() && largeWrites.isLarge(branch.changeBytes)) {
       largeWrites.submitWrite(branch.changeBytes, branch::completeExecution);
     } else {
       branch.completeExecution();

@@ -32,6 +32,11 @@ public interface StoreRestrictions {
     return null;
   }
 
+  /** Returns the error for a prepare whose {@code writtenBytes} do not fit in memory, or null. */
+  default @Nullable TransactionError findWriteOverload(long writtenBytes) {
+    return null;
+  }
+
   /** Returns whether a table's alteration may bring rows that no transaction has written. */
   default boolean mayAcceptForeignRows() {
     return false;

@@ -47,6 +47,8 @@ public final class SimulatedRowDatabase implements RowDatabase {
   private final Map<Integer, Integer> snapshotCounts = new HashMap<>();
   private int openSnapshotCount;
 
+  private boolean areWritesBlocked;
+
   public SimulatedRowDatabase(SimulatedWorld world) {
     this.world = world;
   }
@@ -76,6 +78,12 @@ public final class SimulatedRowDatabase implements RowDatabase {
   /** Returns how many snapshots a shard has opened, which is one for each scan. */
   public int getSnapshotCount(int shardIndex) {
     return snapshotCounts.getOrDefault(shardIndex, 0);
+  }
+
+  /** Makes every flush time out, as a lock on the tables does, until the returned task runs. */
+  public Runnable blockWrites() {
+    areWritesBlocked = true;
+    return () -> areWritesBlocked = false;
   }
 
   public int getOpenSnapshotCount() {
@@ -153,6 +161,9 @@ public final class SimulatedRowDatabase implements RowDatabase {
 
   @Override
   public void write(Caller caller, Batch batch) throws DatabaseException {
+    if (areWritesBlocked) {
+      throw new DatabaseException("an injected lock timeout", null);
+    }
     failAtRandom(
         () ->
             world.schedule(

@@ -5,7 +5,9 @@ import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.replication.external.OldestWriteTime;
 import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.RowKeys;
+import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.HeapFootprint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,6 +36,8 @@ final class DirtySet {
 
   private final ReplicatedStore store;
   private final OldestWriteTime oldestWrite;
+  private final DirtyMemory memory;
+  private final ByteBudget.Account account;
   private final Map<ByteKey, Row> rows = new HashMap<>();
   private final ArrayDeque<Row> queue = new ArrayDeque<>();
 
@@ -58,11 +62,19 @@ final class DirtySet {
     int getByteCount() {
       return OVERHEAD_BYTES_PER_ROW + 2 * recordKey.length + value.length;
     }
+
+    long estimateHeapBytes() {
+      return getByteCount() - value.length + HeapFootprint.estimateBytes(value.length);
+    }
   }
 
-  DirtySet(ReplicatedStore store, List<Entry> records, OldestWriteTime oldestWrite) {
+  DirtySet(
+      ReplicatedStore store, List<Entry> records, OldestWriteTime oldestWrite, DirtyMemory memory) {
     this.store = store;
     this.oldestWrite = oldestWrite;
+    this.memory = memory;
+    this.account = memory.openAccount();
+    store.onClose(account::close);
     records.stream().map(DirtySet::toRow).forEach(row -> putInMemory(row.key(), row.value()));
     queue.forEach(row -> row.dirtySinceMs = oldestWrite.getTimeMs());
   }
@@ -96,6 +108,11 @@ final class DirtySet {
 
   long getByteCount() {
     return byteCount;
+  }
+
+  /** Returns whether the node has memory for {@code addedBytes} more in this set. */
+  boolean hasCapacity(long addedBytes) {
+    return memory.hasCapacity(byteCount + addedBytes);
   }
 
   boolean hasFullBatch() {
@@ -145,6 +162,7 @@ final class DirtySet {
       } else {
         rows.remove(row.key);
         byteCount -= row.getByteCount();
+        account.release(row.estimateHeapBytes());
         store.deleteTransient(row.recordKey);
       }
     }
@@ -160,7 +178,14 @@ final class DirtySet {
   private Row putInMemory(byte[] key, byte[] value) {
     Row row = rows.computeIfAbsent(new ByteKey(key), this::enqueueRow);
     byteCount += value.length - row.value.length;
+    long previousHeapBytes = row.estimateHeapBytes();
     row.value = value;
+    long addedHeapBytes = row.estimateHeapBytes() - previousHeapBytes;
+    if (addedHeapBytes > 0) {
+      account.forceReserve(addedHeapBytes);
+    } else {
+      account.release(-addedHeapBytes);
+    }
     row.isChangedSinceBatch = true;
     return row;
   }
@@ -169,6 +194,7 @@ final class DirtySet {
     Row row = new Row(key);
     row.dirtySinceMs = store.loop().nowMs();
     byteCount += row.getByteCount();
+    account.forceReserve(row.estimateHeapBytes());
     queue.addLast(row);
     return row;
   }

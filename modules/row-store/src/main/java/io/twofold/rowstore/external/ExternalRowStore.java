@@ -1,6 +1,7 @@
 package io.twofold.rowstore.external;
 
 import io.twofold.model.ClusterStatus;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
 import io.twofold.model.Value;
 import io.twofold.replication.ReplicatedStore;
@@ -53,13 +54,14 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
       DatabaseMonitor monitor,
       FlushState state,
       List<Entry> dirtyRecords,
-      OldestWriteTime oldestWrite) {
+      OldestWriteTime oldestWrite,
+      DirtyMemory dirtyMemory) {
     super(store);
     this.link = replicaLink.withLoop(store.loop());
     this.replicaLoop = replicaLink.loop();
     this.monitor = monitor;
     this.cache = new RowCache(store.getCache(), link::getCatalog);
-    this.dirtySet = new DirtySet(store, dirtyRecords, oldestWrite);
+    this.dirtySet = new DirtySet(store, dirtyRecords, oldestWrite, dirtyMemory);
     this.pendingTables = new PendingTables(link);
     this.pinnedRows = new PinnedRows(store);
     this.flusher = new Flusher(store, link, dirtySet, pendingTables, state);
@@ -176,6 +178,15 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
     return dirtySet.getByteCount() > MAX_DIRTY_BYTES
         || reads.getPendingCount() > MAX_PENDING_READ_COUNT
         || delegate.isCongested();
+  }
+
+  @Override
+  public @Nullable TransactionError findWriteOverload(long writtenBytes) {
+    return dirtySet.hasCapacity(writtenBytes)
+        ? null
+        : new TransactionError(
+            ErrorCode.OVERLOADED,
+            "unflushed rows fill their part of buffer_budget on the leader of shard " + shard());
   }
 
   @Override

@@ -34,6 +34,7 @@ public final class ExternalRows implements ExternalStore {
   private final Supplier<String> foundingId;
   private final DatabaseMonitor monitor;
   private final List<DatabaseWorkers> servers;
+  private final DirtyMemory dirtyMemory;
   private final Executor schemaWorker;
   private final EventLoop timerLoop;
 
@@ -53,6 +54,7 @@ public final class ExternalRows implements ExternalStore {
     this.monitor = monitor;
     this.servers =
         databases.stream().map(database -> DatabaseWorkers.create(runtime, database)).toList();
+    this.dirtyMemory = new DirtyMemory(context);
     this.schemaWorker = runtime.createWorker("row-database-schema", 1);
     this.timerLoop = runtime.loops().getFirst();
   }
@@ -215,7 +217,7 @@ public final class ExternalRows implements ExternalStore {
         Integer.MAX_VALUE,
         records -> {
           ExternalRowStore rows =
-              new ExternalRowStore(store, link, monitor, state, records, oldestWrite);
+              new ExternalRowStore(store, link, monitor, state, records, oldestWrite, dirtyMemory);
           rows.start(
               () -> {
                 new RowStore(context).start(rows, rows);

@@ -34,7 +34,7 @@ final class RestoredRowLoader {
 
   /** {@code cursor} is null until a row has been moved. */
   private void loadPage(byte @Nullable [] cursor) {
-    if (cursor != null && target.isCongested()) {
+    if (cursor != null && (target.isCongested() || target.findWriteOverload(0) != null)) {
       source.loop().schedule(POLL_INTERVAL_MS, () -> loadPage(cursor));
       return;
     }

@@ -85,7 +85,8 @@ class ExternalRowStoreTest {
             (_, _) -> {},
             FlushState.decode(null),
             List.of(),
-            new OldestWriteTime(replicated, DirtySet.OLDEST_WRITE_KEY));
+            new OldestWriteTime(replicated, DirtySet.OLDEST_WRITE_KEY),
+            new DirtyMemory(context));
     runOnLoop(() -> store.start(() -> store.put(KEY, encodeRow(1))));
   }
 

@@ -1,0 +1,36 @@
+package io.twofold.rowstore.external;
+
+import io.twofold.replication.ClusterContext;
+import io.twofold.runtime.ByteBudget;
+
+/**
+ * Limits the heap that the dirty sets of a node's row shards occupy together. Thread-safe.
+ *
+ * <p>A commit cannot be refused, so the limit only stops further prepares, and the last ones may
+ * exceed it by what {@code buffer_budget} allows open transactions. It is separate from that
+ * budget, so that blocked flushes refuse no read.
+ */
+final class DirtyMemory {
+  private static final int BUDGET_BYTES_PER_DIRTY_BYTE = 4;
+
+  private final ByteBudget budget;
+
+  /** What a shard may hold even past the limit, so that blocked shards do not stop the others. */
+  private final long shardShareBytes;
+
+  DirtyMemory(ClusterContext context) {
+    budget =
+        new ByteBudget(
+            context.budgets().participants().getCapacityBytes() / BUDGET_BYTES_PER_DIRTY_BYTE);
+    shardShareBytes = budget.getCapacityBytes() / context.shardCounts().row();
+  }
+
+  ByteBudget.Account openAccount() {
+    return budget.openAccount();
+  }
+
+  /** Returns whether a shard may grow its dirty set to {@code shardBytes}. */
+  boolean hasCapacity(long shardBytes) {
+    return shardBytes <= shardShareBytes || budget.getUsedBytes() < budget.getCapacityBytes();
+  }
+}

@@ -23,7 +23,7 @@ record StatusProbe(EventLoop loop, ClientOptions options) {
    */
   CompletableFuture<ClusterStatus> replaceIfFromRemovedNode(
       ClusterStatus status, Consumer<String> onMemberFound) {
-    if (!status.isFromRemovedNode() && listIsolatedNodes(status).isEmpty()) {
+    if (!status.isFromRemovedNode() && !isIsolated(status)) {
       return CompletableFuture.completedFuture(status);
     }
     CompletableFuture<ClusterStatus> result = new CompletableFuture<>();
@@ -47,26 +47,27 @@ record StatusProbe(EventLoop loop, ClientOptions options) {
     return result;
   }
 
-  /** A removed node that has restarted does not know of its removal, but the members omit it. */
+  /** The members omit a node that has not been added, and one that has forgotten its removal. */
   private static boolean replacesStatus(ClusterStatus answer, ClusterStatus status) {
     if (status.isFromRemovedNode()) {
       return !answer.isFromRemovedNode();
     }
-    List<String> isolatedNodes = listIsolatedNodes(status);
+    List<String> isolatedNodes = listReachableNodes(status);
     return hasLeader(answer)
         && answer.nodes().stream().noneMatch(node -> isolatedNodes.contains(node.name()));
   }
 
-  /** Returns the names of the reachable nodes, if they hear no leader and miss another node. */
-  private static List<String> listIsolatedNodes(ClusterStatus status) {
-    List<String> reachableNodes =
-        status.nodes().stream()
-            .filter(ClusterStatus.NodeStatus::reachable)
-            .map(ClusterStatus.NodeStatus::name)
-            .toList();
-    return reachableNodes.size() < status.nodes().size() && !hasLeader(status)
-        ? reachableNodes
-        : List.of();
+  /** Returns whether the answering node hears no leader and misses another node. */
+  private static boolean isIsolated(ClusterStatus status) {
+    return listReachableNodes(status).size() < status.nodes().size() && !hasLeader(status);
+  }
+
+  /** Is empty for a node that has not been added, since its status omits the node itself. */
+  private static List<String> listReachableNodes(ClusterStatus status) {
+    return status.nodes().stream()
+        .filter(ClusterStatus.NodeStatus::reachable)
+        .map(ClusterStatus.NodeStatus::name)
+        .toList();
   }
 
   private static boolean hasLeader(ClusterStatus status) {

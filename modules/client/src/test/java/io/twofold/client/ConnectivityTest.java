@@ -103,6 +103,18 @@ final class ConnectivityTest {
   }
 
   @Test
+  void statusOfANodeThatHasNotBeenAddedIsReplaced() throws IOException {
+    try (FakeNode unlisted = new FakeNode();
+        FakeNode member = new FakeNode()) {
+      unlisted.knowsLeaders = false;
+      unlisted.advertisedPorts = List.of(member.getPort());
+      try (TwofoldClient client = unlisted.createClientBuilder().connect()) {
+        assertThat(client.getStatus().join().shards().get(0).leader()).isNotNull();
+      }
+    }
+  }
+
+  @Test
   void statusOfRemovedNodesThatReachEachOtherIsReplaced() throws IOException {
     try (FakeNode removed = new FakeNode();
         FakeNode otherRemoved = new FakeNode();

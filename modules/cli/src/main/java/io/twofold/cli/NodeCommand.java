@@ -6,11 +6,13 @@ import io.twofold.cli.local.BlockedPeersFile;
 import io.twofold.cli.local.InterruptCore;
 import io.twofold.cli.local.MachineSize;
 import io.twofold.cli.security.NodeSecurity;
+import io.twofold.runtime.process.Processes;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,6 +22,8 @@ import picocli.CommandLine.Option;
 @Command(name = "node", description = "Run one node in the foreground, until it is signalled.")
 @SuppressWarnings("NullAway.Init")
 final class NodeCommand implements Callable<Integer> {
+  private static final long OWNER_POLL_INTERVAL_NANOS = 1_000_000_000;
+
   @Mixin private NodeOptions node;
 
   @Option(
@@ -45,10 +49,10 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (ownerPid != null) {
-      ProcessHandle.of(ownerPid)
-          .map(ProcessHandle::onExit)
-          .orElseThrow(() -> new CommandException("process " + ownerPid + " has exited"))
-          .thenRun(() -> Runtime.getRuntime().halt(1));
+      ProcessHandle owner =
+          ProcessHandle.of(ownerPid)
+              .orElseThrow(() -> new CommandException("process " + ownerPid + " has exited"));
+      Thread.ofPlatform().daemon().name("owner-monitor").start(() -> haltAfterExit(owner));
     }
     InterruptCore.excludeFromAffinity();
     ClusterConfig config = node.readConfig();
@@ -63,5 +67,13 @@ final class NodeCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(process::close, "shutdown"));
     Thread.currentThread().join();
     return 0;
+  }
+
+  /** Polls, because {@link ProcessHandle#onExit} waits until the owner's parent has reaped it. */
+  private static void haltAfterExit(ProcessHandle owner) {
+    while (!Processes.hasExited(owner)) {
+      LockSupport.parkNanos(OWNER_POLL_INTERVAL_NANOS);
+    }
+    Runtime.getRuntime().halt(1);
   }
 }

@@ -9,6 +9,10 @@ final class NodeCommands {
   private NodeCommands() {}
 
   static List<String> createCommand(Path configFile, String... javaOptions) {
+    return createCommand(configFile, ProcessHandle.current().pid(), javaOptions);
+  }
+
+  static List<String> createCommand(Path configFile, long ownerPid, String... javaOptions) {
     List<String> command = new ArrayList<>();
     command.add(ProcessHandle.current().info().command().orElseThrow());
     command.addAll(List.of(javaOptions));
@@ -21,7 +25,7 @@ final class NodeCommands {
             "--config=" + configFile,
             "--name=" + EmbeddedCluster.NODE_NAME,
             "--loops=1",
-            "--exit-with-process=" + ProcessHandle.current().pid()));
+            "--exit-with-process=" + ownerPid));
     return command;
   }
 }

@@ -1,6 +1,7 @@
 package io.twofold.databases;
 
 import io.twofold.runtime.process.Ports;
+import io.twofold.runtime.process.Processes;
 import io.twofold.runtime.process.Signal;
 import io.twofold.runtime.process.Waiting;
 import java.io.File;
@@ -176,21 +177,8 @@ public abstract class ServerProcess implements AutoCloseable {
         TIMEOUT,
         () ->
             processes.isEmpty()
-                || (Ports.isFree(port) && processes.stream().allMatch(ServerProcess::hasExited)))) {
+                || (Ports.isFree(port) && processes.stream().allMatch(Processes::hasExited)))) {
       throw new IllegalStateException(this + " still runs after " + TIMEOUT.toSeconds() + " s");
-    }
-  }
-
-  /**
-   * A process that has exited is alive until its parent reaps it, but has no command. On Linux it
-   * loses that before it detaches its shared memory, which keeps PostgreSQL from starting.
-   */
-  private static boolean hasExited(ProcessHandle process) {
-    try {
-      return !process.isAlive()
-          || Files.readString(Path.of("/proc/" + process.pid() + "/status")).contains("State:\tZ");
-    } catch (IOException _) {
-      return process.info().command().isEmpty();
     }
   }
 }

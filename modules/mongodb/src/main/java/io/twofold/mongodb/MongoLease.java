@@ -6,6 +6,7 @@ import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
 import io.twofold.replication.external.DatabaseLease;
+import io.twofold.runtime.process.Processes;
 import io.twofold.runtime.process.Waiting;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -58,7 +59,9 @@ public final class MongoLease implements DatabaseLease {
 
   private static boolean hasProcessEnded(BsonDocument lease) {
     return new BsonString(HOST_ID).equals(lease.get("hostId"))
-        && ProcessHandle.of(lease.getNumber("pid").longValue()).isEmpty();
+        && ProcessHandle.of(lease.getNumber("pid").longValue())
+            .map(Processes::hasExited)
+            .orElse(true);
   }
 
   /** Is equal for processes that can see each other by their ids. */

@@ -19,6 +19,7 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteKey;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -265,6 +266,28 @@ final class MongoStoreTest {
       assertThatThrownBy(() -> MongoStore.prepareDatabase(url, "cluster"::equals))
           .hasMessageContaining("still runs");
       assertThat(database.listCollectionNames()).contains("c");
+    }
+  }
+
+  @Test
+  void leaseOfAnUnreapedProcessExpires() throws IOException {
+    raiseFence(store, 0, CATALOG, 1);
+    // The second sleep is the parent of the first, and never reaps it.
+    Process parent = new ProcessBuilder("sh", "-c", "sleep 120 & echo $!; exec sleep 120").start();
+    try (MongoLease lease = new MongoLease(url, "cluster")) {
+      long pid = Long.parseLong(parent.inputReader().readLine());
+      assertThat(lease.tryRenew()).isTrue();
+      ProcessHandle.of(pid).orElseThrow().destroyForcibly();
+      database
+          .getCollection(Registration.COLLECTION)
+          .updateOne(Filters.eq("lease cluster"), Updates.set("pid", pid));
+
+      MongoStore.prepareDatabase(url, "cluster"::equals);
+
+      assertThat(database.listCollectionNames()).isEmpty();
+    } finally {
+      parent.children().forEach(ProcessHandle::destroyForcibly);
+      parent.destroyForcibly();
     }
   }
 

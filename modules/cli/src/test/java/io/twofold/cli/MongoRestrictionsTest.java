@@ -226,6 +226,27 @@ final class MongoRestrictionsTest {
     }
   }
 
+  @Test
+  void reloadIsComparedInTheSpellingThatMongoDbStores() throws IOException {
+    try (EmbeddedCluster source = ImportedOutcomeTest.startCluster(directory.resolve("source"));
+        EmbeddedCluster target = startCluster(database.getName())) {
+      source.getService().changeSchema(new SchemaChange.CreateCollection("c")).join();
+      source.commit(
+          "setup",
+          Operations.putDocument("c", "k", "{\"city\":\"Orl\\u00e9ans\",\"n\":1e2}"),
+          Operations.putDocument("c", "scalar", "\"\\/\""));
+      Path first = ImportedOutcomeTest.exportCluster(source, directory.resolve("first"));
+      Path second = ImportedOutcomeTest.exportCluster(source, directory.resolve("second"));
+      Path third = ImportedOutcomeTest.exportCluster(source, directory.resolve("third"));
+      ImportedOutcomeTest.runImport(target, first).assertSuccess();
+
+      ImportedOutcomeTest.runImport(target, second, "--replace").assertSuccess();
+
+      target.commit("later", Operations.putDocument("c", "k", "{\"city\":\"Orléans\",\"n\":100}"));
+      ImportedOutcomeTest.runImport(target, third, "--replace").assertFailure("could undo");
+    }
+  }
+
   private EmbeddedCluster startCluster(String databaseName) throws IOException {
     DatabaseUrls urls = new DatabaseUrls(List.of(), List.of(server.getUrl(databaseName)));
     Path configFile =

@@ -36,15 +36,21 @@ record ExternalLimits(boolean hasPostgres, boolean hasMongoDb) {
       return;
     }
     try {
-      byte[] text = json.getBytes(UTF_8);
-      BsonMapping.requireWritable(text);
-      String storedText = new String(BsonMapping.INSTANCE.normalize(text), UTF_8);
+      BsonMapping.requireWritable(json.getBytes(UTF_8));
+      String storedText = normalizeDocument(json);
       // The stored spelling may be larger or deeper than the given one.
       ParsedJson.parse(storedText, 0);
       MongoStore.checkDocument(storedText);
     } catch (EditException e) {
       throw FieldParser.createError(String.valueOf(e.getMessage()));
     }
+  }
+
+  /** Returns a valid document in the spelling that the cluster reads back. */
+  String normalizeDocument(String json) {
+    return hasMongoDb
+        ? new String(BsonMapping.INSTANCE.normalize(json.getBytes(UTF_8)), UTF_8)
+        : json;
   }
 
   /** Returns the text that stores an export's document as a restore would. */

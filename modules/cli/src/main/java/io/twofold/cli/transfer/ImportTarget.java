@@ -285,7 +285,7 @@ sealed interface ImportTarget {
 
     @Override
     public String formatRecord(Operation operation) {
-      return formatKey(operation) + getJson(operation);
+      return formatKey(operation) + limits.normalizeDocument(getJson(operation));
     }
 
     @Override

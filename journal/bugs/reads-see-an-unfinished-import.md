@@ -13,6 +13,6 @@ One catalog change unlocks all stores, so the export appears at once. The import
 
 **Cost.** The stores of an export are unreadable from the end of its checks until its import finishes, is taken over or they are dropped. The Java client has a new method, `getSnapshot`.
 
-**Remaining limit.** The change feed shows each batch as a transaction. A backup copies the batches, and the import of its export makes them readable, with a warning and their ids UNKNOWN. So does the emptied copy that ends a lock.
+**Remaining limit.** The change feed shows each batch as a transaction. The emptied copy that ends a lock makes the batches readable. A backup copies them, and [its export carries the lock](export-dropped-the-lock-of-an-unfinished-import.md).
 Direct reads of PostgreSQL and MongoDB pass no lock, and a single file takes none: its batches are the transactions that the docs promise.
-`ImportLockTest.feedShowsNoPartOfAnExportedTransaction` and `exportOfAnUnfinishedImportShowsNoPartOfATransaction` are expected to fail. No fix of either was attempted.
+`ImportLockTest.feedShowsNoPartOfAnExportedTransaction` is expected to fail. No fix was attempted.

@@ -146,20 +146,65 @@ class ImportLockTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "an export does not carry the lock of an unfinished import",
-      withExceptions = MultipleFailuresError.class)
-  void exportOfAnUnfinishedImportShowsNoPartOfATransaction() throws IOException {
-    runImport(target, copyWithRepeatedDocument()).assertFailure("trips.jsonl, line 2");
-    try (EmbeddedCluster cluster = startCluster(directory.resolve("third"))) {
-      runImport(cluster, exportCluster(target, directory.resolve("partial")));
-
-      Reply reply = cluster.submit(null, new Operation.RowGet("stock", KEY, false)).join();
-
-      assertSoftly(
-          softly -> softly.assertThat(reply.results()).noneMatch(Result.Row.class::isInstance));
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void exportOfAnUnfinishedImportShowsNoPartOfATransaction(boolean hasOutcomes) throws IOException {
+    Path stopped = copyWithRepeatedDocument();
+    if (!hasOutcomes) {
+      Directories.deleteRecursively(stopped.resolve("outcomes"));
     }
+    changeSchema(target, new SchemaChange.CreateCollection("other"));
+    runImport(target, stopped).assertFailure("trips.jsonl, line 2");
+    Path partial = exportCluster(target, directory.resolve("partial"));
+    Operation getRow = new Operation.RowGet("stock", KEY, false);
+    Operation getDocument = Operations.getDocument("trips", "a", "");
+    try (EmbeddedCluster cluster = startCluster(directory.resolve("third"))) {
+      for (int runIndex = 0; runIndex < 2; runIndex++) {
+        runImport(cluster, partial).assertSuccess();
+
+        assertThat(cluster.submit(null, getRow).join().status()).isEqualTo(Status.RETRY);
+        assertThat(cluster.submit("deposit", ADD).join().status()).isEqualTo(Status.RETRY);
+        cluster.commit(null, Operations.getDocument("other", "a", ""));
+      }
+
+      runImport(cluster, hasOutcomes ? export : copyWithoutOutcomes(), "--replace").assertSuccess();
+      assertThat(cluster.commit(null, getRow, getDocument).results())
+          .isEqualTo(source.commit(null, getRow, getDocument).results());
+
+      runImport(cluster, partial).assertFailure("Nothing was imported");
+      cluster.commit("deposit", ADD);
+    }
+  }
+
+  @Test
+  void laterExportEndsTheLockThatAnExportCarries() throws IOException {
+    try (EmbeddedCluster cluster = startCluster(directory.resolve("stopped"))) {
+      changeSchema(cluster, new SchemaChange.CreateCollection("other"));
+      cluster.commit("own", new Operation.DocumentPut("other", "a", "1"));
+      runImport(cluster, copyWithRepeatedDocument()).assertFailure("trips.jsonl, line 2");
+      runImport(target, exportCluster(cluster, directory.resolve("partial"))).assertSuccess();
+      runImport(target, export, "--replace").assertFailure("lacks id \"own\"");
+      assertThat(target.submit("deposit", ADD).join().status()).isEqualTo(Status.RETRY);
+      runImport(cluster, export, "--replace", "--run-id=intact").assertSuccess();
+
+      runImport(target, exportCluster(cluster, directory.resolve("whole")), "--replace")
+          .assertSuccess();
+    }
+    assertThat(readAmount(target)).isEqualTo(Value.of(5));
+    assertThat(getStatus(target, "setup")).isEqualTo(Status.COMMITTED);
+  }
+
+  @Test
+  void emptiedCopyEndsTheLockThatAnExportCarries() throws IOException {
+    try (EmbeddedCluster cluster = startCluster(directory.resolve("stopped"))) {
+      runImport(cluster, copyWithRepeatedDocument()).assertFailure("trips.jsonl, line 2");
+      runImport(target, exportCluster(cluster, directory.resolve("partial"))).assertSuccess();
+    }
+    assertThat(target.submit("deposit", ADD).join().status()).isEqualTo(Status.RETRY);
+
+    importEmptiedCopy();
+
+    assertThat(readAmount(target)).isEqualTo(Value.of(5));
   }
 
   private Reply readTarget(boolean usesSnapshot, Operation... operations) {

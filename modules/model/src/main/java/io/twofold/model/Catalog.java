@@ -166,6 +166,11 @@ public record Catalog(
     return imports.getOrDefault(storeKey, StoreImport.NONE);
   }
 
+  /** Returns the keys of the stores that an import has begun to write and has not finished. */
+  public List<String> listUnfinishedImports() {
+    return imports.keySet().stream().filter(storeKey -> getImport(storeKey).isWriting()).toList();
+  }
+
   /** Returns the next version, or this one if {@link #imports} has all of {@code changes}. */
   public Catalog withImports(Map<String, StoreImport> changes) {
     Map<String, StoreImport> newImports = new LinkedHashMap<>(imports);

@@ -52,6 +52,7 @@ public final class ExportCommand implements Callable<Integer> {
     try (var _ = OutputDirectory.claim(directory)) {
       writeFiles(backup);
     }
+    BackupCommand.reportUnfinishedImports(backup.getManifest().catalog());
     output.print(BackupCommand.describeBackup(backup.getManifest()));
     return 0;
   }

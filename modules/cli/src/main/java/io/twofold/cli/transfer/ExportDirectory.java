@@ -45,6 +45,7 @@ record ExportDirectory(Path path) {
     }
     OutcomeFiles outcomes = new OutcomeFiles(path.resolve(OUTCOMES));
     OutcomeFiles.Header header = outcomes.validate();
+    BackupCommand.reportUnfinishedImports(header.catalog());
     List<Path> requiredFiles = new ArrayList<>(List.of(outcomes.getIdsFile()));
     for (String name : header.catalog().tables().keySet()) {
       requiredFiles.add(path.resolve(TABLES).resolve(name + DATA_SUFFIX));

@@ -135,7 +135,7 @@ record ExportImport(
     }
     importOutcomes(true);
     if (!lockedKeys.isEmpty()) {
-      createLock(catalog, lockedKeys).finishWrites();
+      createLock(catalog, lockedKeys).finishWrites(List.of());
     }
   }
 
@@ -343,7 +343,12 @@ record ExportImport(
     }
     lock.requireHeld();
     importOutcomes(true);
-    lock.finishWrites();
+    // A store that was unreadable in the export's cluster may hold half of a transaction.
+    lock.finishWrites(
+        export
+            .findOutcomes()
+            .map(present -> present.readSource().catalog().listUnfinishedImports())
+            .orElse(List.of()));
     return importedCount;
   }
 

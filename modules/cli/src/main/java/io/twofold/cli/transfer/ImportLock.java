@@ -69,8 +69,11 @@ final class ImportLock {
     return updateStates((storeKey, state, _) -> transition.apply(storeKey, state));
   }
 
-  void finishWrites() {
-    updateStates((_, state, _) -> state.withWriting(false));
+  /** Unlocks the stores, except those of {@code incompleteKeys} that this run has written. */
+  void finishWrites(List<String> incompleteKeys) {
+    updateStates(
+        (storeKey, state, _) ->
+            state.withWriting(state.isWriting() && incompleteKeys.contains(storeKey)));
   }
 
   /** Returns the current catalog. */

@@ -13,5 +13,8 @@ The rows are not charged to the budget of open transactions, as MongoDB's are, b
 **Test.** `UnflushedRowLimitTest`.
 
 **Cost.** At the smallest budget, blocked flushes stop a node's writes at 24 MiB instead of 8 MiB for each shard. A blocked table or server then also stops large writes to the node's other shards.
+Without a lock, one client that sent 31 MiB every 50 ms after a reply had 4 of 9 transactions refused while the previous one was flushed.
+`bench checkin --rate 2000` on PostgreSQL kept its rate in two alternating runs on a busy machine. A row node used 540 and 549 µs of CPU for each commit before, and 563 and 571 after. The highest rate was not measured.
 
 **Left.** A new leader loads its shard's whole dirty set, so a node that takes over shards while flushes are blocked can exceed the limit by what their leaders held.
+In one run with three row nodes and transactions of 31 MiB, the others survived the kill of one.

@@ -161,6 +161,9 @@ final class LogWriter {
     syncCounter.increment();
     byteCounter.increment(frame.size());
     chain.advance(frame.size());
+    if (frame.array().length > 4 * FRAME_SIZE_TARGET) {
+      frame = new ByteWriter();
+    }
     nextFrameNumber++;
     framesSincePoll++;
     sealed = false;
@@ -194,9 +197,6 @@ final class LogWriter {
   }
 
   private void encodeFrame() {
-    if (frame.array().length > 4 * FRAME_SIZE_TARGET) {
-      frame = new ByteWriter();
-    }
     frame.truncate(0);
     frame.writeRaw(new byte[FrameHeader.SIZE]);
     while (frame.size() < FRAME_SIZE_TARGET && !queue.isEmpty()) {

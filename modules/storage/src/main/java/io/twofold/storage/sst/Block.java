@@ -29,6 +29,12 @@ final class Block {
    * @param commonLength at most the length of the prefix that {@code key} shares with the last one
    */
   void add(ByteWriter key, int commonLength, byte[] value, int valueOffset, int valueLength) {
+    beginEntry(key, commonLength, valueLength);
+    entries.writeRaw(value, valueOffset, valueLength);
+  }
+
+  /** Adds an entry without its value, which belongs at offset {@link #getByteCount}. */
+  void beginEntry(ByteWriter key, int commonLength, int valueLength) {
     int sharedLength = commonLength;
     if (entriesUntilRestart-- == 0) {
       restartOffsets.writeInt(Integer.reverseBytes(entries.size()));
@@ -39,8 +45,7 @@ final class Block {
         .writeVarint(sharedLength)
         .writeVarint(key.size() - sharedLength)
         .writeVarint(valueLength)
-        .writeRaw(key.array(), sharedLength, key.size() - sharedLength)
-        .writeRaw(value, valueOffset, valueLength);
+        .writeRaw(key.array(), sharedLength, key.size() - sharedLength);
   }
 
   void add(ByteWriter key, ByteWriter value) {

@@ -1,6 +1,8 @@
 package io.twofold.storage.sst;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import java.io.IOException;
 import net.jpountz.lz4.LZ4Factory;
@@ -59,6 +61,20 @@ final class BlockOutput {
     return endBlock(start, LZ4_COMPRESSION);
   }
 
+  /**
+   * Like {@link #write} for {@code contents} with {@code value} inserted at {@code valueOffset},
+   * but buffers only a chunk of the block at a time.
+   */
+  ByteWriter writeStreamed(ByteWriter contents, int valueOffset, ByteSlice value)
+      throws IOException {
+    long blockOffset = getOffset();
+    HashStream64 hash = Hashing.xxh3_64().hashStream();
+    streamBytes(contents.array(), 0, valueOffset, hash);
+    streamBytes(value.array(), value.offset(), value.length(), hash);
+    streamBytes(contents.array(), valueOffset, contents.size() - valueOffset, hash);
+    return writeTrailer(blockOffset, NO_COMPRESSION, hash.getAsLong());
+  }
+
   void finish(ByteWriter footer) throws IOException {
     chunk.writeRaw(footer);
     flushChunk();
@@ -68,11 +84,25 @@ final class BlockOutput {
     compressor.close();
   }
 
+  private void streamBytes(byte[] bytes, int offset, int length, HashStream64 hash)
+      throws IOException {
+    hash.putBytes(bytes, offset, length);
+    for (int writtenBytes = 0; writtenBytes < length; writtenBytes += CHUNK_BYTES) {
+      chunk.writeRaw(bytes, offset + writtenBytes, Math.min(CHUNK_BYTES, length - writtenBytes));
+      flushChunk();
+    }
+  }
+
   private ByteWriter endBlock(int start, int compressionType) throws IOException {
-    ByteWriter handle =
-        new ByteWriter(32).writeVarint(chunkOffset + start).writeVarint(chunk.size() - start);
     // RocksJava computes its other checksum, CRC32C, without the processor's instruction.
     long hash = Hashing.xxh3_64().hashBytesToLong(chunk.array(), start, chunk.size() - start);
+    return writeTrailer(chunkOffset + start, compressionType, hash);
+  }
+
+  private ByteWriter writeTrailer(long blockOffset, int compressionType, long hash)
+      throws IOException {
+    ByteWriter handle =
+        new ByteWriter(32).writeVarint(blockOffset).writeVarint(getOffset() - blockOffset);
     int checksum = (int) hash ^ (compressionType * CHECKSUM_TYPE_FACTOR);
     chunk.writeByte(compressionType).writeInt(Integer.reverseBytes(checksum));
     if (chunk.size() >= CHUNK_BYTES) {

@@ -33,6 +33,9 @@ public final class SstBuilder implements AutoCloseable {
   /** Such a value has a block to itself, so that no read of a nearby key decompresses it. */
   private static final int MIN_LARGE_VALUE_BYTES = 64 << 10;
 
+  /** A longer value is stored uncompressed, because compression needs two more copies of it. */
+  private static final int MAX_BUFFERED_VALUE_BYTES = 16 << 20;
+
   private static final int PARTITION_BYTES = 4 << 10;
   private static final int RESTART_INTERVAL = 16;
   private static final int FORMAT_VERSION = 5;
@@ -82,13 +85,19 @@ public final class SstBuilder implements AutoCloseable {
     lastKey.truncate(commonLength);
     lastKey.writeRaw(key.array(), key.offset() + commonLength, key.length() - commonLength);
     lastKey.writeLong(Long.reverseBytes(type.ordinal()));
-    dataBlock.add(lastKey, commonLength, value.array(), value.offset(), value.length());
     filter.add(key);
     recordCounts[type.ordinal()]++;
     keyBytes += lastKey.size();
     valueBytes += value.length();
-    if (isLarge) {
-      finishDataBlock();
+    if (value.length() > MAX_BUFFERED_VALUE_BYTES) {
+      dataBlock.beginEntry(lastKey, commonLength, value.length());
+      int valueOffset = dataBlock.getByteCount();
+      indexDataBlock(output.writeStreamed(dataBlock.finish(), valueOffset, value));
+    } else {
+      dataBlock.add(lastKey, commonLength, value.array(), value.offset(), value.length());
+      if (isLarge) {
+        finishDataBlock();
+      }
     }
   }
 
@@ -156,7 +165,11 @@ public final class SstBuilder implements AutoCloseable {
   }
 
   private void finishDataBlock() throws IOException {
-    indexBlock.add(lastKey, output.writeCompressed(dataBlock.finish()));
+    indexDataBlock(output.writeCompressed(dataBlock.finish()));
+  }
+
+  private void indexDataBlock(ByteWriter handle) {
+    indexBlock.add(lastKey, handle);
     dataBlock.clear();
     dataBlockCount++;
     if (Math.max(indexBlock.getByteCount(), filter.getByteCount()) >= PARTITION_BYTES) {

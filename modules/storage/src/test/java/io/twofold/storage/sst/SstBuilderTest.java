@@ -12,7 +12,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -107,6 +109,17 @@ class SstBuilderTest {
       assertThat(statistics.getTickerCount(TickerType.BLOCK_CACHE_DATA_BYTES_INSERT))
           .isLessThan(1 << 10);
     }
+  }
+
+  @Test
+  void valueOfALargestTransactionIsNotBuffered() throws IOException {
+    List<Integer> bufferSizes = new ArrayList<>();
+    try (SstBuilder builder = new SstBuilder((bytes, _) -> bufferSizes.add(bytes.length))) {
+      builder.add(RecordType.PUT, ByteSlice.of(new byte[] {1}), ByteSlice.of(new byte[32 << 20]));
+      builder.finish();
+    }
+
+    assertThat(Collections.max(bufferSizes)).isLessThan(1 << 20);
   }
 
   @ParameterizedTest

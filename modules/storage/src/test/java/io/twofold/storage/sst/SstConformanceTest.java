@@ -98,6 +98,26 @@ class SstConformanceTest {
   }
 
   @Test
+  void streamedValuesAreReadBetweenBufferedOnes() throws IOException {
+    int[] valueSizes = {(16 << 20) + 1, 10, 17 << 20, (17 << 20) + 777, 100_000, 10};
+    List<Write> writes = new ArrayList<>();
+    for (int i = 0; i < valueSizes.length; i++) {
+      byte[] value = new byte[valueSizes[i]];
+      random.nextBytes(value);
+      writes.add(new Write(RecordType.PUT, new byte[] {1, 7, (byte) i}, value));
+    }
+    NavigableMap<byte[], byte[]> expected = new TreeMap<>(Arrays::compareUnsigned);
+    try (StorageEngine engine = RocksStorageEngine.open(directory, Settings.DEFAULTS)) {
+      Database database = engine.openDatabase(NAME);
+      ingestWrites(database, writes, expected);
+
+      try (Checkpoint checkpoint = database.openCheckpoint()) {
+        checkReads(checkpoint, List.copyOf(expected.keySet()), expected);
+      }
+    }
+  }
+
+  @Test
   void countsEqualThoseOfRocksDbsWriter() throws IOException, RocksDBException {
     RocksStorageEngine.open(directory, Settings.DEFAULTS).close(); // Loads the native library.
     Workload workload = new Workload(1, 20_000, 10, 100);

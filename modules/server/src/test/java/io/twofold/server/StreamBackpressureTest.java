@@ -30,6 +30,7 @@ import io.twofold.model.TableSchema;
 import io.twofold.runtime.ByteBudget;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
@@ -62,6 +63,7 @@ class StreamBackpressureTest {
 
   private final Queue<Proto.TaggedReply> replies = new ConcurrentLinkedQueue<>();
   private final CompletableFuture<io.grpc.Status> failure = new CompletableFuture<>();
+  private final List<Runnable> callDrainers = new ArrayList<>();
   private StubCluster cluster;
   private ManagedChannel channel;
 
@@ -76,8 +78,27 @@ class StreamBackpressureTest {
             .build();
   }
 
+  /** A client keeps the buffers of a reply until it is requested, even after a disconnection. */
+  private <R> void startUnreadCall(ClientCall<?, R> call) {
+    CompletableFuture<io.grpc.Status> end = new CompletableFuture<>();
+    call.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onClose(io.grpc.Status status, Metadata trailers) {
+            end.complete(status);
+          }
+        },
+        new Metadata());
+    callDrainers.add(
+        () -> {
+          call.request(2);
+          end.join();
+        });
+  }
+
   @AfterEach
   void stopCluster() {
+    callDrainers.forEach(Runnable::run);
     channel.shutdownNow();
     cluster.close();
   }
@@ -151,7 +172,7 @@ class StreamBackpressureTest {
     for (int index = 0; index < 10; index++) {
       ClientCall<Proto.TransactRequest, Proto.Reply> call =
           channel.newCall(TwofoldGrpc.getTransactMethod(), CallOptions.DEFAULT);
-      call.start(new ClientCall.Listener<>() {}, new Metadata());
+      startUnreadCall(call);
       call.sendMessage(Proto.TransactRequest.getDefaultInstance());
       call.halfClose();
     }
@@ -175,7 +196,7 @@ class StreamBackpressureTest {
             .build();
     ClientCall<Proto.BackupMessage, Proto.BackupMessage> call =
         channel.newCall(TwofoldGrpc.getExchangeBackupMessageMethod(), CallOptions.DEFAULT);
-    call.start(new ClientCall.Listener<>() {}, new Metadata());
+    startUnreadCall(call);
     call.sendMessage(
         Proto.BackupMessage.newBuilder()
             .setPayload(ByteString.copyFrom(new byte[2 << 20]))

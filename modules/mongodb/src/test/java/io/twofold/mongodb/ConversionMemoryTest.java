@@ -1,6 +1,7 @@
 package io.twofold.mongodb;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,10 +9,13 @@ import io.twofold.document.json.Draft;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.Outline;
+import io.twofold.document.store.DocumentFormat;
 import io.twofold.model.ErrorCode;
 import io.twofold.mongodb.bson.BsonMapping;
+import io.twofold.runtime.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
@@ -20,6 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Converts documents of many small values in a process whose heap cannot hold their trees. */
 final class ConversionMemoryTest {
+  private static final int DEEP_EDIT_COUNT = 10_000;
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -32,6 +38,8 @@ final class ConversionMemoryTest {
         "wrapperNames",
         "oversizeScopes",
         "edit",
+        "deepPathsPatch",
+        "deepPathsBodyRecord",
         "reservedName",
         "misplacedAppends"
       })
@@ -75,6 +83,18 @@ final class ConversionMemoryTest {
                   + "},\"subType\":\"00\"}}}");
       case "members" -> checkRoundTrip(createWideObject(700_000));
       case "edit" -> checkEdit("{\"$oid\":\"\",\"b\":" + createLargeObject() + "}");
+      case "deepPathsPatch" ->
+          assertThat(MongoPatch.encode(createDeepEdits(), 0, null))
+              .isInstanceOfSatisfying(
+                  MongoPatch.Replacement.class,
+                  patch ->
+                      checkRecord(new RawBsonDocument(patch.fields()), createDeepEditsResult()));
+      case "deepPathsBodyRecord" -> {
+        ByteWriter record = new ByteWriter();
+        createDeepEdits().forEach(edit -> edit.encode(record));
+        byte[] text = DocumentFormat.decodeBody(record.toByteArray()).read("");
+        assertThat(Arrays.equals(text, createDeepEditsResult().getBytes(UTF_8))).isTrue();
+      }
       case "reservedName" ->
           checkRecord(
               new BsonDocument("$a", encodeLargeObject()), "{\"$a\":" + createLargeObject() + "}");
@@ -96,6 +116,18 @@ final class ConversionMemoryTest {
 
   private static String createLargeObject() {
     return "{\"a\":[" + "{\"p\":{\"q\":{\"r\":{\"v\":1}}}},".repeat(300_000) + "{}]}";
+  }
+
+  private static List<Edit> createDeepEdits() {
+    return IntStream.range(0, DEEP_EDIT_COUNT)
+        .<Edit>mapToObj(index -> new Edit.Assign("/a" + index + "/a".repeat(90), new byte[] {'1'}))
+        .toList();
+  }
+
+  private static String createDeepEditsResult() {
+    return IntStream.range(0, DEEP_EDIT_COUNT)
+        .mapToObj(index -> "\"a" + index + "\":" + "{\"a\":".repeat(90) + "1" + "}".repeat(90))
+        .collect(joining(",", "{", "}"));
   }
 
   private static String createScopeTree(int depth) {

@@ -120,6 +120,8 @@ public final class JsonTree {
    * that existed before can be of the wrong type.
    */
   public void apply(Edit edit) {
+    // Bounds the nodes of any series of edits. It comes first, since continueAppend may follow.
+    compactNodes();
     nodeBytes += ENTRY_BYTES;
     if (!(edit instanceof Edit.Append)) {
       appendTarget = null;

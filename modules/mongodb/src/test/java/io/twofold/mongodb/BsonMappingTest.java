@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.twofold.document.json.Draft;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
@@ -11,6 +12,7 @@ import io.twofold.document.json.Outline;
 import io.twofold.mongodb.bson.BsonMapping;
 import io.twofold.mongodb.bson.BsonToJson;
 import io.twofold.mongodb.bson.JsonToBson;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Random;
@@ -92,6 +94,49 @@ final class BsonMappingTest {
   void checkComparesValuesWhateverTheirSpelling(String left, String right, boolean expected) {
     assertThat(BsonMapping.INSTANCE.areEqual(left.getBytes(UTF_8), right.getBytes(UTF_8)))
         .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"$date":1}                | /x          | true
+          {"a":{"$date":1}}          | /a/$date    | true
+          {"a/b":[0,{"$date":1}]}    | /a~1b/1/x/y | true
+          {"":{"$date":1}}           | //          | true
+          {"$oid":0,"a":{"$date":1}} | /a/x        | true
+          {"a":{"$date":1}}          | /a          | false
+          {"a":{"$date":1}}          | /b/x        | false
+          {"a":{"$date":1,"b":1}}    | /a/x        | false
+          {"a":1}                    | /a/x/y      | false
+          """)
+  void editIsRefusedOnlyInsideATypedValue(String body, String path, boolean isRefused) {
+    Draft draft = new Draft(Outline.ABSENT);
+    draft.tryApply(new Edit.Replace(body.getBytes(UTF_8)));
+    Edit edit = new Edit.Assign(path, "1".getBytes(UTF_8));
+
+    if (isRefused) {
+      assertThatThrownBy(() -> BsonMapping.INSTANCE.validateEdit(edit, draft))
+          .hasMessageContaining("leads into a value of the BSON type");
+    } else {
+      assertThat(BsonMapping.INSTANCE.validateEdit(edit, draft)).isTrue();
+    }
+  }
+
+  /** One lookup from the root for each level and type name allocates megabytes. */
+  @Test
+  void validationOfADeepPathTraversesItOnce() {
+    Draft draft = new Draft(Outline.ABSENT);
+    Edit edit = new Edit.Assign("/a".repeat(100), "1".getBytes(UTF_8));
+    draft.tryApply(edit);
+    BsonMapping.INSTANCE.validateEdit(edit, draft);
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    assertThat(BsonMapping.INSTANCE.validateEdit(edit, draft)).isTrue();
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(500_000);
   }
 
   /** A later member of a write group can remove the name before the body is encoded. */

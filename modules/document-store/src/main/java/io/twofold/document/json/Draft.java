@@ -211,6 +211,11 @@ public final class Draft {
     return getTree().measure(path);
   }
 
+  /** As {@link JsonTree#listAncestorsWithMember}. Requires {@link #hasBody}. */
+  public List<String> listAncestorsWithMember(String path, List<String> names) {
+    return getTree().listAncestorsWithMember(path, names);
+  }
+
   private JsonTree getTree() {
     if (tree == null && !dependsOnOriginal) {
       loadBody(new JsonTree(null));

@@ -6,6 +6,8 @@ import io.twofold.document.json.JsonNode.Slice;
 import io.twofold.model.ErrorCode;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +67,23 @@ public final class JsonTree {
     }
     JsonNode node = findNode(JsonPointers.splitTokens(path));
     return node == null ? 0 : node.computeSize();
+  }
+
+  /**
+   * Returns the proper prefixes of {@code path} that lead to an object with one of {@code names}.
+   */
+  List<String> listAncestorsWithMember(String path, List<String> names) {
+    List<String> ancestors = new ArrayList<>();
+    Iterator<String> tokens = JsonPointers.splitTokens(path).iterator();
+    JsonNode node = findNode(List.of());
+    for (int end = path.indexOf('/'); end >= 0 && node != null; end = path.indexOf('/', end + 1)) {
+      if (node instanceof ObjectNode object
+          && names.stream().anyMatch(name -> object.getMember(name) != null)) {
+        ancestors.add(path.substring(0, end));
+      }
+      node = expandChild(node, tokens.next());
+    }
+    return ancestors;
   }
 
   /**

@@ -54,8 +54,9 @@ public enum BsonMapping implements ValueMapping {
         || (edit instanceof Edit.Unset && draft.measure(path) == 0)) {
       return true;
     }
-    for (int end = path.indexOf('/'); end >= 0; end = path.indexOf('/', end + 1)) {
-      requireNoWrapper(draft, path.substring(0, end));
+    // Only a value with a type's name is parsed, since the others may be large.
+    for (String ancestor : draft.listAncestorsWithMember(path, ExtendedJson.TYPE_NAMES)) {
+      requireNoWrapper(draft, ancestor);
     }
     return true;
   }
@@ -120,16 +121,13 @@ public enum BsonMapping implements ValueMapping {
         sink -> JsonToBson.streamValue(value, sink), value.length);
   }
 
-  /** Parses the value at {@code path} only if it has a type's name, since it may be large. */
   private static void requireNoWrapper(Draft draft, String path) {
-    if (ExtendedJson.TYPE_NAMES.stream().anyMatch(name -> draft.measure(path + '/' + name) > 0)) {
-      BsonValue value = JsonToBson.parseWrapper(requireNonNull(draft.read(path)));
-      if (value != null) {
-        throw new EditException(
-            ErrorCode.TYPE_MISMATCH,
-            "the path leads into a value of the BSON type %s; set the whole value"
-                .formatted(value.getBsonType()));
-      }
+    BsonValue value = JsonToBson.parseWrapper(requireNonNull(draft.read(path)));
+    if (value != null) {
+      throw new EditException(
+          ErrorCode.TYPE_MISMATCH,
+          "the path leads into a value of the BSON type %s; set the whole value"
+              .formatted(value.getBsonType()));
     }
   }
 

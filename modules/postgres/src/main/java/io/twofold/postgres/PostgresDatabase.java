@@ -105,11 +105,13 @@ public final class PostgresDatabase implements RowDatabase {
         tables -> groupByTable(tables, keys, key -> key).keySet(),
         (session, tables) -> {
           List<Entry> rows = new ArrayList<>();
+          List<byte[]> unreadKeys = new ArrayList<>();
           List<ShardFence> fences = new ArrayList<>();
           for (Map.Entry<SqlTable, List<byte[]>> group :
               groupByTable(tables, keys, key -> key).entrySet()) {
             SqlTable.Result result = group.getKey().readRows(session, caller, group.getValue());
             rows.addAll(result.rows());
+            unreadKeys.addAll(result.unreadKeys());
             fences.add(result.fence());
           }
           if (fences.isEmpty()) {
@@ -120,7 +122,7 @@ public final class PostgresDatabase implements RowDatabase {
             lowestFence = Math.min(lowestFence, requireOwnTables(fence, caller).batchNumber());
           }
           pool.release(session);
-          return new Rows(lowestFence, rows);
+          return new Rows(lowestFence, rows, unreadKeys);
         });
   }
 

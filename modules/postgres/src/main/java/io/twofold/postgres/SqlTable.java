@@ -31,14 +31,18 @@ final class SqlTable {
   private static final int FIRST_PAGE_KEY_COUNT = 1024;
   private static final int MAX_PAGE_KEY_COUNT = 16_384;
 
-  /** Bounds the memory of one result, since such a row can have 1 MiB. */
+  /** Bounds the rows that a scan reads beyond the end of its page. */
   private static final int VARIABLE_LENGTH_ROW_COUNT = 32;
+
+  /** A result ends with the row with which its variable-length values reach this size. */
+  private static final int MAX_RESULT_BYTES = 2 << 20;
 
   private final Catalog.Table table;
   private final TableLayout layout;
   private final String name;
   private final List<Column> keyColumns;
   private final List<Column> valueColumns;
+  private final boolean hasVariableLengthValues;
 
   /** The key columns, then the value columns. */
   private final List<Column> columns;
@@ -47,8 +51,12 @@ final class SqlTable {
   private final String readSql;
   private final String writeSql;
 
-  /** Rows, and the state of the database in the statement that read them. */
-  record Result(ShardFence fence, List<Entry> rows) {}
+  /**
+   * Rows, and the state of the database in the statement that read them.
+   *
+   * @param unreadKeys the keys after the row that reached {@link #MAX_RESULT_BYTES}
+   */
+  record Result(ShardFence fence, List<Entry> rows, List<byte[]> unreadKeys) {}
 
   SqlTable(String qualifiedName, Catalog.Table table) {
     this.table = table;
@@ -59,6 +67,7 @@ final class SqlTable {
         table.schema().columns().stream()
             .filter(column -> layout.findKeyIndex(column.name()) < 0)
             .toList();
+    this.hasVariableLengthValues = valueColumns.stream().anyMatch(SqlType::hasVariableLength);
     this.columns = Stream.concat(keyColumns.stream(), valueColumns.stream()).toList();
     this.columnList = String.join(",", TableDefinition.listColumnNames(table));
     this.readSql = formatRead();
@@ -83,14 +92,22 @@ final class SqlTable {
     return columnList;
   }
 
-  /** Returns the rows that exist, in the order of {@code keys}. */
+  /** Returns the rows that exist for a prefix of {@code keys}, in their order. */
   Result readRows(SqlSession session, RowDatabase.Caller caller, List<byte[]> keys)
       throws SQLException {
-    List<List<Value>> storableKeys =
-        keys.stream().map(this::decodeKey).filter(key -> findDefect(key) == null).toList();
+    List<byte[]> storableKeys = new ArrayList<>(keys.size());
+    List<List<Value>> decodedKeys = new ArrayList<>(keys.size());
+    for (byte[] key : keys) {
+      List<Value> decodedKey = decodeKey(key);
+      if (findDefect(decodedKey) == null) {
+        storableKeys.add(key);
+        decodedKeys.add(decodedKey);
+      }
+    }
     List<Object> parameters = new ArrayList<>(ShardFence.listParameters(caller, List.of(this)));
-    addArrays(session, keyColumns, storableKeys, parameters);
+    addArrays(session, keyColumns, decodedKeys, parameters);
     List<Entry> rows = new ArrayList<>(keys.size());
+    List<byte[]> unreadKeys = new ArrayList<>();
     List<ShardFence> fences =
         session.query(
             readSql,
@@ -100,11 +117,16 @@ final class SqlTable {
                 rows.add(
                     new Entry(
                         readKey(row, firstIndex), readValues(row, firstIndex + keyColumns.size())));
+                int ordinalIndex = firstIndex + columns.size();
+                if (hasVariableLengthValues && row.getLong(ordinalIndex + 1) >= MAX_RESULT_BYTES) {
+                  unreadKeys.addAll(
+                      storableKeys.subList(row.getInt(ordinalIndex), storableKeys.size()));
+                }
               }
               return ShardFence.readFrom(row);
             },
             parameters.toArray());
-    return new Result(fences.getFirst(), rows);
+    return new Result(fences.getFirst(), rows, unreadKeys);
   }
 
   /** Inserts, replaces or deletes each row. A key that cannot be stored needs no deletion. */
@@ -177,16 +199,17 @@ final class SqlTable {
   private boolean passRows(
       SqlSession session, RowDatabase.Caller caller, List<byte[]> keys, Predicate<Entry> consumer)
       throws SQLException {
-    int step =
-        valueColumns.stream().anyMatch(SqlType::hasVariableLength)
-            ? VARIABLE_LENGTH_ROW_COUNT
-            : FIRST_PAGE_KEY_COUNT;
+    int step = hasVariableLengthValues ? VARIABLE_LENGTH_ROW_COUNT : FIRST_PAGE_KEY_COUNT;
     for (int start = 0; start < keys.size(); start += step) {
       List<byte[]> part = keys.subList(start, Math.min(keys.size(), start + step));
-      for (Entry row : readRows(session, caller, part).rows()) {
-        if (!consumer.test(row)) {
-          return false;
+      while (!part.isEmpty()) {
+        Result result = readRows(session, caller, part);
+        for (Entry row : result.rows()) {
+          if (!consumer.test(row)) {
+            return false;
+          }
         }
+        part = result.unreadKeys();
       }
     }
     return true;
@@ -219,22 +242,44 @@ final class SqlTable {
         parameters.toArray());
   }
 
-  /** The outer join yields the fence even if no row exists. */
+  /**
+   * The outer join yields the fence even if no row exists. With variable-length values, each row is
+   * followed by the ordinal of its key and by the running total of their sizes, which PostgreSQL
+   * computes without fetching or decompressing them.
+   */
   private String formatRead() {
-    return """
-        SELECT fence.*, found.* FROM (%s) fence
-        LEFT JOIN (
-          ROWS FROM (%s) WITH ORDINALITY s(%s, "#")
-          CROSS JOIN LATERAL (SELECT %s FROM ONLY %s t WHERE %s LIMIT 1) found
-        ) ON true ORDER BY s."#"
+    String lookup =
         """
-        .formatted(
-            ShardFence.QUERY,
-            join(keyColumns, SqlTable::formatUnnest),
-            joinNames("", keyColumns),
-            join(columns, SqlTable::formatOutput),
-            name,
-            formatKeyEquality());
+        ROWS FROM (%s) WITH ORDINALITY s(%s, "#")
+        CROSS JOIN LATERAL (SELECT %s FROM ONLY %s t WHERE %s LIMIT 1) found
+        """
+            .formatted(
+                join(keyColumns, SqlTable::formatUnnest),
+                joinNames("", keyColumns),
+                join(columns, SqlTable::formatOutput),
+                name,
+                formatKeyEquality());
+    if (!hasVariableLengthValues) {
+      return """
+          SELECT fence.*, found.* FROM (%s) fence LEFT JOIN (%s) ON true ORDER BY s."#"
+          """
+          .formatted(ShardFence.QUERY, lookup);
+    }
+    String rowBytes =
+        valueColumns.stream()
+            .filter(SqlType::hasVariableLength)
+            .map(
+                column -> "coalesce(octet_length(found.%s), 0)".formatted(quoteName(column.name())))
+            .collect(joining(" + "));
+    return """
+        SELECT fence.*, sized.* FROM (%1$s) fence
+        LEFT JOIN (
+          SELECT found.*, s."#", sum(%3$s) OVER (ORDER BY s."#" ROWS UNBOUNDED PRECEDING) "total bytes",
+            %3$s "row bytes"
+          FROM %2$s
+        ) sized ON "total bytes" - "row bytes" < %4$s ORDER BY sized."#"
+        """
+        .formatted(ShardFence.QUERY, lookup, rowBytes, MAX_RESULT_BYTES);
   }
 
   private String formatWrite() {

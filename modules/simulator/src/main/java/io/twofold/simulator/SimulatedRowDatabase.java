@@ -110,7 +110,7 @@ public final class SimulatedRowDatabase implements RowDatabase {
         rows.add(new Entry(key, row));
       }
     }
-    return new Rows(state.fence(), rows);
+    return new Rows(state.fence(), rows, List.of());
   }
 
   @Override

@@ -315,6 +315,8 @@ final class DatabaseReads {
             // The rows may be older than a change that has been accepted since.
             scheduleBatch();
           } else {
+            // These stay in pendingReads for the next batch.
+            answer.rows().unreadKeys().forEach(key -> batch.remove(new ByteKey(key)));
             completeBatch(batch, answer.rows().entries(), invalidationCount);
           }
         },

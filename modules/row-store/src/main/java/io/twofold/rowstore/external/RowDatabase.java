@@ -25,8 +25,12 @@ public interface RowDatabase extends AutoCloseable {
    */
   record Caller(String foundingId, int shardIndex, Catalog catalog) {}
 
-  /** The rows that a read found, none of them older than {@code fence}. */
-  record Rows(long fence, List<Entry> entries) {}
+  /**
+   * The rows that a read found, none of them older than {@code fence}.
+   *
+   * @param unreadKeys the keys that a size limit has left for another read, never all of them
+   */
+  record Rows(long fence, List<Entry> entries, List<byte[]> unreadKeys) {}
 
   /**
    * What someone else has done to a table, which therefore accepts no new writes.

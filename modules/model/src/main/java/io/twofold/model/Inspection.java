@@ -86,7 +86,8 @@ public record Inspection(
   /**
    * A granted or waiting request.
    *
-   * @param mode SHARED, ESCROW or EXCLUSIVE
+   * @param mode SHARED, ESCROW, EXCLUSIVE, or INTENTION for a writer's lock on a table, partition
+   *     or range
    */
   public record LockRequest(String attempt, String mode, long durationMs) {}
 

@@ -88,7 +88,11 @@ final class ParticipantInspector {
             .map(
                 lock ->
                     LockReports.describeLock(
-                        lock, shardName, participant.describeKey(lock.getKey()), loop.nowMs())),
+                        lock,
+                        shardName,
+                        participant.describeKey(lock.getKey()),
+                        participant.isLeafKey(lock.getKey()),
+                        loop.nowMs())),
         InspectionOrder.LOCKS);
   }
 

@@ -31,6 +31,20 @@ final class DashboardDataTest extends ScriptedCluster {
   }
 
   @Test
+  void intentionLockIsNotListedAsEscrow() {
+    startCluster(StoreKind.ROWS);
+    beginWith(ID, new Operation.RowScan(StoreKind.TABLE, Map.of(), Map.of(), Map.of(), 10, null));
+    CompletableFuture<Reply> reply = submit(createId(), first.increment());
+    world.runFor(200);
+    assertThat(reply).isNotDone();
+
+    assertThat(inspectCluster().locks())
+        .flatExtracting(Inspection.LockedKey::waiters)
+        .extracting(Inspection.LockRequest::mode)
+        .containsExactly("INTENTION");
+  }
+
+  @Test
   void lockThatRefusedAWriterIsListedAmongManyOthers() {
     startCluster(StoreKind.ROWS);
     Stream<Operation> inserts =

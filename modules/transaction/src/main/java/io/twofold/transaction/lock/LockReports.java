@@ -13,14 +13,14 @@ public final class LockReports {
 
   /** Lists every waiter, because the merge adds the dependents of each to the count. */
   public static Inspection.LockedKey describeLock(
-      Lock lock, String shardName, String keyDescription, long nowMs) {
+      Lock lock, String shardName, String keyDescription, boolean isLeafKey, long nowMs) {
     List<Inspection.LockRequest> holders = new ArrayList<>();
     int holderCount = 0;
     int refusalCount = 0;
     for (Hold hold = lock.oldestHold; hold != null; hold = hold.nextHolder) {
       refusalCount += hold.refusalCount;
       if (holderCount++ < InspectionOrder.MAX_LOCK_REQUESTS) {
-        holders.add(describeRequest(hold.owner, lock.mode, nowMs - hold.grantTimeMs));
+        holders.add(describeRequest(hold.owner, lock.mode, isLeafKey, nowMs - hold.grantTimeMs));
       }
     }
     List<Waiter> waiters = lock.queue == null ? List.of() : lock.queue.listWaiters();
@@ -33,13 +33,17 @@ public final class LockReports {
         holders,
         waiters.stream()
             .sorted(Comparator.comparingLong(waiter -> waiter.sequence))
-            .map(waiter -> describeRequest(waiter.owner, waiter.mode, nowMs - waiter.startTimeMs))
+            .map(
+                waiter ->
+                    describeRequest(
+                        waiter.owner, waiter.mode, isLeafKey, nowMs - waiter.startTimeMs))
             .toList());
   }
 
   private static Inspection.LockRequest describeRequest(
-      LockOwner owner, LockMode mode, long durationMs) {
+      LockOwner owner, LockMode mode, boolean isLeafKey, long durationMs) {
+    String modeName = mode == LockMode.INTENTION && !isLeafKey ? "INTENTION" : mode.name();
     return new Inspection.LockRequest(
-        owner.getContender().attempt().toString(), mode.name(), durationMs);
+        owner.getContender().attempt().toString(), modeName, durationMs);
   }
 }

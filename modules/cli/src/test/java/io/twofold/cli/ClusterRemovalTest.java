@@ -68,6 +68,15 @@ class ClusterRemovalTest {
                 "--token-file=" + directory.resolve("secrets/admin.token"));
       } while (status.exitStatus() != 0 && System.nanoTime() < deadlineNanos);
       status.assertSuccess();
+
+      CommandRun.run(
+              "cluster",
+              "vouch",
+              "db0",
+              "--connect=" + HOST + ":" + nodes.get(1).grpcPort(),
+              "--ca-file=" + directory.resolve("ca.pem"),
+              "--token-file=" + directory.resolve("secrets/admin.token"))
+          .assertFailure("db0 has been removed");
     }
   }
 }

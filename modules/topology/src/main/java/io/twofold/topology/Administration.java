@@ -237,7 +237,8 @@ public final class Administration {
               .thenComposeAsync(
                   known -> {
                     NodeConfig node =
-                        MemberChanges.getMember(topology.getMetadata().members(), name).node();
+                        MemberChanges.getCurrentMember(topology.getMetadata().members(), name)
+                            .node();
                     if (known.startsDigest() != computeStartsDigest()) {
                       throw createStaleError(token, "the set of running nodes");
                     }

@@ -64,6 +64,15 @@ final class MemberChanges {
     return metadata.withMembers(members);
   }
 
+  /** Returns the member named {@code name}, unless it has been removed. */
+  static Member getCurrentMember(List<Member> members, String name) {
+    Member member = getMember(members, name);
+    if (member.state() == NodeState.REMOVED) {
+      throw createError(name + " has been removed from the cluster");
+    }
+    return member;
+  }
+
   static Member getMember(List<Member> members, String name) {
     return members.stream()
         .filter(member -> member.node().name().equals(name))

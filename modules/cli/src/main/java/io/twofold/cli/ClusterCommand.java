@@ -170,13 +170,7 @@ final class ClusterCommand {
               defaultValue = "3600",
               description = "When to give up. Default: ${DEFAULT-VALUE}.")
           int timeoutSeconds) {
-    try (TwofoldClient client = cluster.connect()) {
-      ClusterWaiter.awaitSettled(
-          () -> fetchStatus(client),
-          ClusterWaiter.requireServingShards(),
-          getErr(),
-          Duration.ofSeconds(timeoutSeconds));
-    }
+    ClusterWaiter.awaitServing(cluster::connect, getErr(), Duration.ofSeconds(timeoutSeconds));
   }
 
   private void apply(TwofoldClient client, ClusterChange change, String summary) {

@@ -1,7 +1,10 @@
 package io.twofold.cli;
 
+import io.twofold.client.TwofoldClient;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.NodeState;
+import io.twofold.model.Status;
+import io.twofold.model.TwofoldException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
@@ -57,13 +60,53 @@ final class ClusterWaiter {
             .toList();
   }
 
+  /** Waits until all shards are settled and serve, also while no node answers. */
+  static void awaitServing(
+      Supplier<TwofoldClient> connector, PrintWriter progress, Duration timeout) {
+    Instant deadline = Instant.now().plus(timeout);
+    try (TwofoldClient client = retryUntil(deadline, connector, progress)) {
+      Supplier<ClusterStatus> statusSource = () -> client.await(client.getStatus());
+      pollStatus(
+          () -> retryUntil(deadline, statusSource, progress),
+          requireServingShards(),
+          progress,
+          timeout,
+          deadline);
+    }
+  }
+
+  /** Repeats {@code call} after each failure but an INVALID one, such as that of a wrong token. */
+  private static <T> T retryUntil(Instant deadline, Supplier<T> call, PrintWriter progress) {
+    for (boolean isFirstTry = true; ; isFirstTry = false) {
+      try {
+        return call.get();
+      } catch (TwofoldException e) {
+        if (e.getStatus() == Status.INVALID || Instant.now().isAfter(deadline)) {
+          throw e;
+        }
+        if (isFirstTry) {
+          progress.println("Waiting for a node to answer: " + e.getError().message());
+        }
+        LockSupport.parkNanos(Duration.ofMillis(POLL_INTERVAL_MS).toNanos());
+      }
+    }
+  }
+
   /** Waits for two settled views in a row, because a node's view can trail by a heartbeat. */
   static void awaitSettled(
       Supplier<ClusterStatus> statusSource,
       Condition condition,
       PrintWriter progress,
       Duration timeout) {
-    Instant deadline = Instant.now().plus(timeout);
+    pollStatus(statusSource, condition, progress, timeout, Instant.now().plus(timeout));
+  }
+
+  private static void pollStatus(
+      Supplier<ClusterStatus> statusSource,
+      Condition condition,
+      PrintWriter progress,
+      Duration timeout,
+      Instant deadline) {
     String reportedText = "";
     int settledCount = 0;
     while (settledCount < 2) {

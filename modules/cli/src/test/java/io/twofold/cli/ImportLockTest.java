@@ -17,6 +17,7 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.backup.cut.DriverRequest;
 import io.twofold.backup.cut.OutcomeBatch;
+import io.twofold.cli.transfer.LegacyFileImport;
 import io.twofold.client.Operations;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.Column;
@@ -645,24 +646,38 @@ class ImportLockTest {
 
     assertThat(readAmount(target)).isEqualTo(Value.of(6));
     run.assertFailure("id=1", "--run-id");
-    runImport(target, export, "--replace", "--run-id=reset").assertSuccess();
+    runImport(target, export, "--replace", "--run-id=migration", "--run-id-unused")
+        .assertFailure("id=1", "--run-id");
+    runImport(target, export, "--replace", "--run-id=reset", "--run-id-unused").assertSuccess();
     assertThat(readAmount(target)).isEqualTo(Value.of(5));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a legacy batch id is a hash of both the file and the run id",
-      withExceptions = MultipleFailuresError.class)
-  void runIdOfALegacyImportOfOtherFilesIsNotNew() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void runIdOfALegacyImportOfOtherFilesIsNotNew(boolean repeatsFiles) throws IOException {
     importWithLegacyBatchIds(export, "--run-id=migration");
+    if (repeatsFiles) {
+      runImport(target, export.resolve("tables/stock.jsonl"), "--table=stock", "--run-id=migration")
+          .assertSuccess();
+      runImport(
+              target,
+              export.resolve("collections/trips.jsonl"),
+              "--collection=trips",
+              "--run-id=migration")
+          .assertSuccess();
+    }
     target.commit("own", ADD);
     importAmount(source, 9);
     Path file = Files.writeString(directory.resolve("trips.jsonl"), "{\"key\":\"a\",\"value\":2}");
     runImport(source, file, "--collection=trips", "--replace").assertSuccess();
+    Path second = exportSource("second");
 
-    runImport(target, exportSource("second"), "--replace", "--run-id=migration");
+    CommandRun run = runImport(target, second, "--replace", "--run-id=migration");
 
-    assertSoftly(softly -> softly.assertThat(readAmount(target)).isEqualTo(Value.of(6)));
+    assertThat(readAmount(target)).isEqualTo(Value.of(6));
+    run.assertFailure("--run-id-unused");
+    runImport(target, second, "--replace", "--run-id=reset", "--run-id-unused").assertSuccess();
+    assertThat(readAmount(target)).isEqualTo(Value.of(9));
   }
 
   @ParameterizedTest
@@ -801,9 +816,6 @@ class ImportLockTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an imported outcome does not name its cluster",
-      withExceptions = MultipleFailuresError.class)
   void exportDoesNotUndoAnotherClustersImportedCommitBelowItsWatermark() throws IOException {
     long idTimeMs = System.currentTimeMillis() - Duration.ofDays(2).toMillis();
     try (EmbeddedCluster cluster = startCluster(directory.resolve("other-source"))) {
@@ -815,10 +827,86 @@ class ImportLockTest {
       sendBatch(client, new OutcomeBatch(null, idTimeMs + 1, List.of()));
     }
     runImport(target, export, "--replace").assertFailure("other@", "--keep-extra-keys");
+    Path second = exportSource("second");
 
-    runImport(target, exportSource("second"), "--replace");
+    CommandRun run = runImport(target, second, "--replace");
 
-    assertSoftly(softly -> softly.assertThat(readAmount(target)).isEqualTo(Value.of(6)));
+    assertThat(readAmount(target)).isEqualTo(Value.of(6));
+    run.assertFailure("other@", "--keep-extra-keys");
+  }
+
+  @Test
+  void laterExportWhoseOwnCommitHasExpiredIsImportedAndReloadedWithKeepExtraKeys()
+      throws IOException {
+    long idTimeMs = System.currentTimeMillis() - Duration.ofDays(2).toMillis();
+    source.commit("old@" + idTimeMs, ADD);
+    runImport(target, exportSource("second")).assertSuccess();
+    source.commit("new", ADD);
+    Path later = exportWithWatermark(idTimeMs + 1);
+
+    runImport(target, later, "--replace").assertFailure("old@", "--keep-extra-keys");
+    runImport(target, later, "--replace", "--keep-extra-keys").assertSuccess();
+
+    assertThat(readAmount(target)).isEqualTo(Value.of(7));
+    target.commit("own", ADD);
+    runImport(target, later, "--replace", "--keep-extra-keys", "--run-id=reset").assertSuccess();
+    assertThat(readAmount(target)).isEqualTo(Value.of(7));
+  }
+
+  @Test
+  void laterExportMayLackACommitThatHasExpiredInBothClusters() throws IOException {
+    long idTimeMs = System.currentTimeMillis() - Duration.ofDays(30).toMillis();
+    String id = "old@" + idTimeMs;
+    source.commit(id, ADD);
+    runImport(target, exportSource("second")).assertSuccess();
+    source.commit("new", ADD);
+    CommandRun.run("cluster", "set", "outcome_retention=1d", "--connect", target.getGrpcAddress())
+        .assertSuccess();
+    assertThat(
+            Waiting.waitUntil(Duration.ofMinutes(1), () -> getStatus(target, id) == Status.EXPIRED))
+        .isTrue();
+
+    runImport(target, exportWithWatermark(idTimeMs + 1), "--replace").assertSuccess();
+
+    assertThat(readAmount(target)).isEqualTo(Value.of(7));
+  }
+
+  @Test
+  void reservedIdOfAClientDoesNotPassTheLock() throws IOException {
+    runImport(target, copyWithRepeatedDocument()).assertFailure("trips.jsonl, line 2");
+    String batchIdPrefix =
+        target.getService().getCatalog().join().getImport("table stock").getBatchIdPrefix();
+    try (TwofoldClient client =
+        TwofoldClient.builder(List.of(target.getGrpcAddress())).resend(false).connect()) {
+      Operation getRow = new Operation.RowGet("stock", KEY, false);
+
+      Reply read = client.call(new Request.OneShot(StoreImport.INTERNAL_READ_ID, List.of(getRow)));
+      Reply write = client.call(new Request.OneShot(batchIdPrefix + "deposit", List.of(ADD)));
+
+      assertThat(List.of(read.status(), write.status())).containsOnly(Status.RETRY);
+      assertThat(List.of(read, write))
+          .allMatch(reply -> reply.error().message().contains("unfinished import"));
+    }
+  }
+
+  @Test
+  void replaceTakesOverAStoppedImportOfTheSameExportWithoutCommits() throws IOException {
+    Path intact;
+    try (EmbeddedCluster cluster = startCluster(directory.resolve("loaded"))) {
+      runImport(cluster, copyWithoutOutcomes()).assertSuccess();
+      intact = exportCluster(cluster, directory.resolve("second"));
+    }
+    export = intact;
+    Path stopped = copyWithRepeatedDocument();
+    runImport(target, stopped).assertFailure("trips.jsonl, line 2");
+    // Other data files may be those of an earlier export.
+    runImport(target, intact, "--replace").assertFailure("--run-id");
+
+    runImport(target, stopped, "--replace").assertSuccess();
+
+    target.commit("own", ADD, PUT_DOCUMENT);
+    runImport(target, stopped, "--replace").assertSuccess();
+    assertThat(readAmount(target)).isEqualTo(Value.of(6));
   }
 
   @Test
@@ -874,6 +962,16 @@ class ImportLockTest {
     runImport(cluster, file, "--table=stock", "--replace").assertSuccess();
   }
 
+  /** Exports {@link #source} as if its ids below {@code watermarkMs} had expired. */
+  private Path exportWithWatermark(long watermarkMs) throws IOException {
+    Path result = exportSource("expired");
+    Path header = result.resolve("outcomes/source.json");
+    String field = "\"expired_before_ms\":";
+    Files.writeString(
+        header, Files.readString(header).replaceFirst(field + "-?[0-9]+", field + watermarkMs));
+    return result;
+  }
+
   private Path exportWithoutOutcomes(String name) throws IOException {
     Path data = exportSource(name);
     Directories.deleteRecursively(data.resolve("outcomes"));
@@ -905,12 +1003,9 @@ class ImportLockTest {
     if (target.getService().getCatalog().join().tables().isEmpty()) {
       createStores();
     }
-    runImport(target, input.resolve("tables/stock.jsonl"), "--table", "stock", option)
-        .assertSuccess();
-    runImport(target, input.resolve("collections/trips.jsonl"), "--collection", "trips", option)
-        .assertSuccess();
-    if (Files.exists(input.resolve("outcomes"))) {
-      try (TwofoldClient client = TwofoldClient.connect(List.of(target.getGrpcAddress()))) {
+    try (TwofoldClient client = TwofoldClient.connect(List.of(target.getGrpcAddress()))) {
+      LegacyFileImport.importFiles(client, input, option);
+      if (Files.exists(input.resolve("outcomes"))) {
         sendOutcomes(client, input.resolveSibling("backup"));
       }
     }

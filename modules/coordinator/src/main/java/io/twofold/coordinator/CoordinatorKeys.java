@@ -46,7 +46,7 @@ public final class CoordinatorKeys {
   private CoordinatorKeys() {}
 
   /** Returns the Unix milliseconds in an id that ends in {@code @} and 13 digits or is a UUIDv7. */
-  static long parseTimeMs(String id) {
+  public static long parseTimeMs(String id) {
     int start = id.length() - TIME_DIGITS;
     if (start > 0 && id.charAt(start - 1) == '@') {
       long timeMs = 0;

@@ -1,5 +1,7 @@
 package io.twofold.model;
 
+import java.util.regex.Pattern;
+
 /**
  * The latest import of an export into a table or collection. Until it has finished, it is the
  * store's only writer (R24). The store need not exist yet, and its drop deletes this record.
@@ -15,6 +17,10 @@ public record StoreImport(String runDigest, long runVersion, boolean isWriting, 
 
   /** Starts the ids of an import's batches, which run only while their import is writing. */
   public static final String BATCH_ID_PREFIX = "twofold-import/";
+
+  /** Matches a batch id after its prefix: the file's digest, the position and the abort count. */
+  public static final Pattern BATCH_ID_SUFFIX =
+      Pattern.compile("[0-9a-f]{32}/[0-9]+(\\.[0-9]+)?#[0-9]+");
 
   /** The id under which a node reads a store that admits no reader, to check its bounds. */
   public static final String INTERNAL_READ_ID = BATCH_ID_PREFIX + "read";
@@ -50,13 +56,16 @@ public record StoreImport(String runDigest, long runVersion, boolean isWriting, 
   /** Returns whether the transaction {@code id} may use the store, if it writes anything. */
   public boolean admitsWriter(String id) {
     return id.startsWith(BATCH_ID_PREFIX)
-        ? isWriting && checkVersion == 0 && id.startsWith(getBatchIdPrefix())
+        ? isWriting
+            && checkVersion == 0
+            && id.startsWith(getBatchIdPrefix())
+            && BATCH_ID_SUFFIX.matcher(id.substring(getBatchIdPrefix().length())).matches()
         : !isLocked();
   }
 
   /** Returns whether a one-shot transaction that writes nothing may use the store. */
-  public boolean admitsReader(String id) {
-    return !isWriting || id.equals(INTERNAL_READ_ID);
+  public boolean admitsReader(String id, boolean isFromClient) {
+    return !isWriting || (!isFromClient && id.equals(INTERNAL_READ_ID));
   }
 
   public StoreImport withCheckVersion(long version) {

@@ -4,9 +4,12 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.twofold.backup.OutcomeScanner;
 import io.twofold.cli.CommandException;
 import io.twofold.client.TwofoldClient;
+import io.twofold.coordinator.CoordinatorKeys;
 import io.twofold.coordinator.Outcome;
 import io.twofold.coordinator.OutcomeImport;
 import io.twofold.model.Catalog;
+import io.twofold.model.Status;
+import io.twofold.model.StoreImport;
 import io.twofold.model.Value;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -34,10 +37,24 @@ final class CommitCheck {
   private final Map<String, LongSummaryStatistics> ownBatchTimesMs = new LinkedHashMap<>();
 
   private final List<Long> otherBatchTimesMs = new ArrayList<>();
+
+  /** The id prefixes of the committed batches of single files, and of earlier releases' exports. */
+  private final Set<String> fileBatchPrefixes = new HashSet<>();
+
+  /** The id prefixes that {@link FileImport#writeSingleFile} has marked. */
+  private final Set<String> singleFilePrefixes = new HashSet<>();
+
   private long[] exportedIdHashes = {};
   private long exportWatermarkMs;
   private @Nullable String missingImportedId;
   private @Nullable String missingClientId;
+
+  /**
+   * The latest missing imported id that has expired in the export's cluster but not here. An
+   * outcome does not name its cluster, so the export may or may not have that id's writes.
+   */
+  private @Nullable String missingExpiredId;
+
   private long firstOwnBatchTimeMs = Long.MAX_VALUE;
   private long lastClientCommitTimeMs = Long.MIN_VALUE;
 
@@ -46,6 +63,7 @@ final class CommitCheck {
   /** {@code targets} are the stores in which the run can undo a write. They must be locked. */
   static CommitCheck scanCluster(
       TwofoldClient client,
+      OutcomeLookup lookup,
       Catalog catalog,
       ExportDirectory export,
       List<FileImport> imports,
@@ -67,6 +85,11 @@ final class CommitCheck {
           new ExecutorRenewalTimer(scheduler),
           (id, outcome) -> check.addOutcome(id, OutcomeImport.decodeOutcome(outcome)));
     }
+    // An expired outcome stays stored for up to an hour.
+    if (check.missingExpiredId != null
+        && client.await(lookup.getStatus(check.missingExpiredId)) == Status.EXPIRED) {
+      check.missingExpiredId = null;
+    }
     return check;
   }
 
@@ -81,12 +104,18 @@ final class CommitCheck {
 
   private void addOutcome(String id, Outcome outcome) {
     if (outcome.error() != null) {
+      if (FileImport.isSingleFileMarker(id)) {
+        singleFilePrefixes.add(FileImport.getBatchIdPrefix(id));
+      }
       return;
     }
     long timeMs = outcome.commitTimeMs();
     Outcome.Origin origin = outcome.origin();
     if (FileImport.isBatchId(id)) {
-      LongSummaryStatistics times = ownBatchTimesMs.get(id.substring(0, id.lastIndexOf('/') + 1));
+      if (!id.startsWith(StoreImport.BATCH_ID_PREFIX)) {
+        fileBatchPrefixes.add(FileImport.getBatchIdPrefix(id));
+      }
+      LongSummaryStatistics times = ownBatchTimesMs.get(FileImport.getBatchIdPrefix(id));
       if (times != null) {
         times.accept(timeMs);
         firstOwnBatchTimeMs = Math.min(firstOwnBatchTimeMs, timeMs);
@@ -97,13 +126,31 @@ final class CommitCheck {
       if (origin == null) {
         missingClientId = id;
         lastClientCommitTimeMs = Math.max(lastClientCommitTimeMs, timeMs);
-      } else if (!OutcomeImport.isExpired(id, exportWatermarkMs)
-          && !unrelatedCatalogIds.contains(origin.catalogId())
+      } else if (!unrelatedCatalogIds.contains(origin.catalogId())
           && !(origin.isPending() && isExported(id, true))) {
         // A pending id counts, since its import may be about to commit it.
-        missingImportedId = id;
+        addMissingImportedId(id);
       }
     }
+  }
+
+  private void addMissingImportedId(String id) {
+    if (!OutcomeImport.isExpired(id, exportWatermarkMs)) {
+      missingImportedId = id;
+    } else if (missingExpiredId == null
+        || CoordinatorKeys.parseTimeMs(id) > CoordinatorKeys.parseTimeMs(missingExpiredId)) {
+      missingExpiredId = id;
+    }
+  }
+
+  /**
+   * Returns whether release 0.3.0 or an earlier one may have imported an export's file under a
+   * batch id prefix that is not in {@code knownPrefixes}.
+   */
+  boolean hasLegacyBatchesExcept(Set<String> knownPrefixes) {
+    return fileBatchPrefixes.stream()
+        .anyMatch(
+            prefix -> !singleFilePrefixes.contains(prefix) && !knownPrefixes.contains(prefix));
   }
 
   private boolean isExported(String id, boolean isPending) {
@@ -123,6 +170,14 @@ final class CommitCheck {
       throw new CommandException(
           "this export lacks id %s, which came from a later export or another cluster's, and could undo its writes. Nothing was imported. Use a new cluster; or, if that id is independent of the export, give --keep-extra-keys with an export that has a new commit"
               .formatted(ImportTarget.formatValue(Value.of(missingImportedId))));
+    }
+  }
+
+  void requireCommitsBelowWatermark() {
+    if (missingExpiredId != null) {
+      throw new CommandException(
+          "this export lacks the imported id %s, and its cluster has expired ids of that age. If the id came from another cluster, the export could undo its writes. Nothing was imported. Give --keep-extra-keys if the ids of that age came from earlier exports of the same cluster, or are independent of the export"
+              .formatted(ImportTarget.formatValue(Value.of(missingExpiredId))));
     }
   }
 

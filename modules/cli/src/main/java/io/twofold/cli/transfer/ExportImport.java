@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +36,12 @@ import java.util.Set;
  */
 record ExportImport(
     TwofoldClient client, OutcomeLookup lookup, ExportDirectory export, Options options) {
-  record Options(FormatOptions format, boolean replaces, boolean keepsExtraKeys, String runId) {}
+  record Options(
+      FormatOptions format,
+      boolean replaces,
+      boolean keepsExtraKeys,
+      String runId,
+      boolean isRunIdUnused) {}
 
   private record DataFile(InputFile file, ImportTarget target, String options) {}
 
@@ -92,7 +98,7 @@ record ExportImport(
     long importedCount = 0;
     if (hasAllRecords && !run.hasNewCommits()) {
       if (run.digest().isLegacy()) {
-        CommitCheck.scanCluster(client, catalog, export, legacyImports.imports(), List.of())
+        CommitCheck.scanCluster(client, lookup, catalog, export, legacyImports.imports(), List.of())
             .requireBatchesOfOneRun();
       }
       repeatFinishedRun(catalog, plans.keySet());
@@ -189,13 +195,21 @@ record ExportImport(
     if (!changedPlans.isEmpty() || run.digest().isLegacy()) {
       List<FileImport> imports = plans.stream().map(StorePlan::fileImport).toList();
       List<ImportTarget> targets = changedPlans.stream().map(plan -> plan.data().target()).toList();
-      CommitCheck check = CommitCheck.scanCluster(client, catalog, export, imports, targets);
+      CommitCheck check =
+          CommitCheck.scanCluster(client, lookup, catalog, export, imports, targets);
       if (!changedPlans.isEmpty()) {
         checkImportedCommits(check);
         if (run.isReload() && (run.digest().isLegacy() || !hasNewRunId(catalog, existingPlans))) {
-          boolean hasEarlierRun =
-              changedPlans.stream().anyMatch(plan -> !plan.getState(catalog).runDigest().isEmpty());
-          checkReload(run, check, changedPlans, overwritesKeys || hasEarlierRun);
+          checkReload(run, check, catalog, changedPlans, overwritesKeys);
+        } else if (run.isReload() && mayRepeatLegacyRunId(check, existingPlans)) {
+          try {
+            checkReload(run, check, catalog, changedPlans, overwritesKeys);
+          } catch (CommandException e) {
+            throw new CommandException(
+                "%s, and declare that it is new with --run-id-unused: an import of release 0.3.0 or earlier may have used the run id '%s' in this cluster"
+                    .formatted(e.getMessage(), options.runId()),
+                e);
+          }
         }
       }
       if (run.digest().isLegacy()) {
@@ -227,6 +241,9 @@ record ExportImport(
         && !(options.keepsExtraKeys() && fetchCommitStatuses().contains(Status.UNDECIDED))) {
       check.requireImportedCommits();
     }
+    if (!options.keepsExtraKeys()) {
+      check.requireCommitsBelowWatermark();
+    }
   }
 
   /**
@@ -235,16 +252,59 @@ record ExportImport(
    * records, so it must have the commits of the cluster's clients instead.
    */
   private void checkReload(
-      ImportRun run, CommitCheck check, List<StorePlan> changedPlans, boolean areStoresUsed) {
+      ImportRun run,
+      CommitCheck check,
+      Catalog catalog,
+      List<StorePlan> changedPlans,
+      boolean overwritesKeys) {
+    boolean areStoresUsed =
+        overwritesKeys
+            || changedPlans.stream()
+                .anyMatch(plan -> !plan.getState(catalog).runDigest().isEmpty());
     if (areStoresUsed && !run.hasNewCommits()) {
       try (Snapshot snapshot = ImportSnapshots.openSnapshot(client)) {
         for (StorePlan plan : changedPlans) {
-          EqualRecordCheck.requireEqualRecords(snapshot, plan.data().file(), plan.data().target());
+          if (!isWritingSameData(plan.getState(catalog), run)) {
+            EqualRecordCheck.requireEqualRecords(
+                snapshot, plan.data().file(), plan.data().target());
+          }
         }
       }
     } else if (!run.digest().isLegacy() && !run.commitStatuses().isEmpty()) {
       check.requireClientCommits();
     }
+  }
+
+  /**
+   * Returns whether the unfinished run of {@code state} passed its checks to write all records of
+   * {@code run}. Its lock has admitted no other writer since.
+   */
+  private static boolean isWritingSameData(StoreImport state, ImportRun run) {
+    RunDigest digest = RunDigest.parseText(state.runDigest());
+    return state.isWriting() && !digest.isLegacy() && digest.data().equals(run.digest().data());
+  }
+
+  /**
+   * A batch id of releases up to 0.3.0 is a hash of the file and the run id. So it may stand for
+   * any run id, unless it is that of one of these files without a run id.
+   */
+  private boolean mayRepeatLegacyRunId(CommitCheck check, List<StorePlan> plans)
+      throws IOException {
+    if (options.isRunIdUnused() || !check.hasLegacyBatchesExcept(Set.of())) {
+      return false;
+    }
+    Set<String> knownPrefixes = new HashSet<>();
+    for (StorePlan plan : plans) {
+      knownPrefixes.add(createLegacyImport(plan, true, "").computeBatchIdPrefix());
+      knownPrefixes.add(createLegacyImport(plan, false, "").computeBatchIdPrefix());
+    }
+    return check.hasLegacyBatchesExcept(knownPrefixes);
+  }
+
+  private FileImport createLegacyImport(StorePlan plan, boolean replaces, String runId)
+      throws IOException {
+    return plan.fileImport()
+        .withOptions(options.format().describe(plan.data().file().path(), replaces, runId));
   }
 
   /** An id is not new if an export has run with it in one of the stores. */
@@ -263,12 +323,12 @@ record ExportImport(
   /** Releases up to 0.3.0 left only the batch ids, which match for an equal file. */
   private boolean hasUsedRunId(Catalog catalog, StorePlan plan, boolean replaces)
       throws IOException {
-    DataFile data = plan.data();
-    String fileOptions = options.format().describe(data.file().path(), replaces, options.runId());
     return new SupersededRuns(client, lookup)
             .hasRunWithOptions(
-                computeOptionsDigest(replaces), data.target(), plan.getState(catalog))
-        || !plan.fileImport().withOptions(fileOptions).listCommittedBatches(lookup).isEmpty();
+                computeOptionsDigest(replaces), plan.data().target(), plan.getState(catalog))
+        || !createLegacyImport(plan, replaces, options.runId())
+            .listCommittedBatches(lookup)
+            .isEmpty();
   }
 
   /** The run skips records, so they must not have been replaced by those of another export. */

@@ -36,13 +36,18 @@ final class FileImport {
   private static final int BATCH_TIMEOUT_MS = 60_000;
   private static final int ID_DIGEST_BYTES = 16;
   private static final String FILE_ID_PREFIX = "import/";
+
+  /** Follows a batch id prefix. No batch has it, since lines count from 1. */
+  private static final String SINGLE_FILE_MARKER_SUFFIX = "0#0";
+
   private static final Pattern BATCH_ID =
       Pattern.compile(
           "("
               + FILE_ID_PREFIX
               + "|"
               + StoreImport.BATCH_ID_PREFIX
-              + "[0-9]+/)[0-9a-f]{32}/[0-9]+(\\.[0-9]+)?#[0-9]+");
+              + "[0-9]+/)"
+              + StoreImport.BATCH_ID_SUFFIX.pattern());
 
   private final TransactionService transactions;
   private final InputFile file;
@@ -52,6 +57,7 @@ final class FileImport {
   private final ProgressLog progress = new ProgressLog();
   private final ArrayDeque<SentBatch> sentBatches = new ArrayDeque<>();
   private final Set<Object> sentKeys = new HashSet<>();
+  private boolean isMarkerDue;
   private long recordCount;
   private long importedCount;
   private long skippedCount;
@@ -104,6 +110,10 @@ final class FileImport {
 
   static boolean isBatchId(String id) {
     return BATCH_ID.matcher(id).matches();
+  }
+
+  static boolean isSingleFileMarker(String id) {
+    return id.endsWith("/" + SINGLE_FILE_MARKER_SUFFIX) && isBatchId(id);
   }
 
   /** Returns the import of the same validated file under other batch ids. */
@@ -171,6 +181,30 @@ final class FileImport {
     return writeRecordsExcept(Set.of());
   }
 
+  /**
+   * Writes a file that is no part of an export. Releases up to 0.3.0 gave an export's files batch
+   * ids of the same form, so an aborted id marks these, unless an earlier run has begun them.
+   */
+  Counts writeSingleFile() throws IOException {
+    isMarkerDue = true;
+    return writeRecords();
+  }
+
+  private void markSingleFile(String firstBaseId) {
+    if (submitAndWait(new Request.GetOutcome(firstBaseId + "#0")) == Status.UNDECIDED) {
+      // Without the marker, a later reload only needs --run-id-unused, so a failure is ignored.
+      submitAndWait(new Request.Resolve(getBatchIdPrefix(firstBaseId) + SINGLE_FILE_MARKER_SUFFIX));
+    }
+  }
+
+  private Status submitAndWait(Request request) {
+    return transactions.submit(request).join().status();
+  }
+
+  static String getBatchIdPrefix(String batchId) {
+    return batchId.substring(0, batchId.lastIndexOf('/') + 1);
+  }
+
   Counts writeRecordsExcept(Set<String> batchPositions) throws IOException {
     readBatches(
         (baseId, batch) -> {
@@ -199,6 +233,10 @@ final class FileImport {
 
   /** Waits for earlier batches with a key of this one, so that a key's records apply in order. */
   private void sendBatch(String baseId, List<InputRecord> batch) {
+    if (isMarkerDue) {
+      isMarkerDue = false;
+      markSingleFile(baseId);
+    }
     List<Object> keys = batch.stream().map(this::getKey).toList();
     while (sentBatches.size() == MAX_BATCHES_IN_FLIGHT || !Collections.disjoint(sentKeys, keys)) {
       awaitOldestBatch();

@@ -63,6 +63,12 @@ public final class ImportCommand implements Callable<Integer> {
       description = "A new value makes a file that was imported before count as a new import.")
   private String runId = "";
 
+  @Option(
+      names = "--run-id-unused",
+      description =
+          "Declare that no import of release 0.3.0 or earlier used --run-id in this cluster.")
+  private boolean isRunIdUnused;
+
   @Mixin private OutputOption output;
 
   @Override
@@ -101,7 +107,7 @@ public final class ImportCommand implements Callable<Integer> {
                 catalog, requireNonNull(collection), replaces, false, limits);
     return FileImport.prepare(
             client, format.openFile(input, target), target, format.describe(input, replaces, runId))
-        .writeRecords();
+        .writeSingleFile();
   }
 
   private FileImport.Counts importExport(TwofoldClient client) throws IOException {
@@ -110,7 +116,7 @@ public final class ImportCommand implements Callable<Integer> {
               client,
               new OutcomeLookup(client, clientWithoutResends),
               new ExportDirectory(input),
-              new ExportImport.Options(format, replaces, keepsExtraKeys, runId))
+              new ExportImport.Options(format, replaces, keepsExtraKeys, runId, isRunIdUnused))
           .importAll();
     }
   }

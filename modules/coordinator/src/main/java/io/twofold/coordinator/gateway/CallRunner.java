@@ -139,7 +139,8 @@ final class CallRunner {
     call.id = isUnloggedId ? request.id().toString() : bound.id();
     call.operationCount = request.getOperationCount();
     call.setRequest(bound);
-    String importRefusal = importFence.findRefusal(request, bound, call.catalog);
+    String importRefusal =
+        importFence.findRefusal(request, bound, call.catalog, call.isFromClient());
     if (importRefusal != null && isUnloggedId) {
       CoordinatorRequest check = RequestBinder.createIdCheck(request, call);
       checkId(

@@ -71,6 +71,11 @@ public abstract class ClientCall extends RoutedCall {
     decoder.run();
   }
 
+  /** Returns false for a call that the node makes itself. */
+  protected boolean isFromClient() {
+    return false;
+  }
+
   public final byte[] getEncodedRequest() {
     return encodedRequest;
   }

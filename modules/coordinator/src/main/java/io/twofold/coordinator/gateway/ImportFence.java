@@ -20,7 +20,8 @@ final class ImportFence {
   private volatile Catalog unlockedCatalog = Catalog.EMPTY;
 
   /** Returns why {@code request}, bound under {@code catalog}, must not run, or null. */
-  @Nullable String findRefusal(RequestView request, CoordinatorRequest bound, Catalog catalog) {
+  @Nullable String findRefusal(
+      RequestView request, CoordinatorRequest bound, Catalog catalog, boolean isFromClient) {
     String id = requireNonNullElse(bound.id(), "");
     if (!hasLockedStore(catalog) && !id.startsWith(StoreImport.BATCH_ID_PREFIX)) {
       return null;
@@ -34,7 +35,9 @@ final class ImportFence {
                 StoreImport.getCollectionKey(document.collection());
           };
       StoreImport state = catalog.getImport(storeKey);
-      if (isOneShotRead ? !state.admitsReader(request.id().toString()) : !state.admitsWriter(id)) {
+      if (isOneShotRead
+          ? !state.admitsReader(request.id().toString(), isFromClient)
+          : !state.admitsWriter(id)) {
         return state.isLocked()
             ? StoreImport.describeLock(storeKey)
             : "an id that starts with %s belongs to an import, and none holds %s"

@@ -198,6 +198,12 @@ public abstract class Branch extends LockOwner implements AttemptRef {
     return isDistributed;
   }
 
+  /** A later scan of {@link #awaitedKey} grants the writer its range. */
+  @Override
+  protected final boolean mayGainHoldWhileWaiting() {
+    return awaitedKey != null;
+  }
+
   @Override
   protected final boolean isPreemptible() {
     return isPreemptible;

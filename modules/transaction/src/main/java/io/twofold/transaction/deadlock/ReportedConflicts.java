@@ -58,10 +58,16 @@ final class ReportedConflicts {
   void applyReport(WaitReport report, long nowMs) {
     Source source = sources.computeIfAbsent(report.participant(), _ -> new Source());
     if (report.isComplete()) {
-      source.entriesByNumber.values().forEach(this::removeEntry);
-      source.entriesByNumber.clear();
+      clearSource(source);
     }
     report.removedNumbers().forEach(number -> removeEntry(source.entriesByNumber.remove(number)));
+    if (contenderCount + Conflict.countContenders(report.addedConflicts())
+        > maxSharedContenderCount) {
+      // A participant may only be late, so its conflicts stay while there is room for them.
+      sources.values().stream()
+          .filter(other -> !other.equals(source) && nowMs > other.expiryMs)
+          .forEach(this::clearSource);
+    }
     long number = report.firstNumber();
     for (Conflict conflict : report.addedConflicts()) {
       removeEntry(source.entriesByNumber.remove(number));
@@ -120,6 +126,11 @@ final class ReportedConflicts {
     addToIndex(entriesByWaiter, conflict.waiters(), entry);
     addToIndex(entriesByHolder, conflict.holders(), entry);
     newEntries.add(entry);
+  }
+
+  private void clearSource(Source source) {
+    source.entriesByNumber.values().forEach(this::removeEntry);
+    source.entriesByNumber.clear();
   }
 
   private void removeEntry(@Nullable Entry entry) {

@@ -43,6 +43,11 @@ public abstract class LockOwner {
   /** Returns whether the owner may hold or be granted locks in other tables while it waits here. */
   protected abstract boolean isDistributed();
 
+  /** Returns whether the owner may be granted another lock of this table during its next wait. */
+  protected boolean mayGainHoldWhileWaiting() {
+    return false;
+  }
+
   /** Returns whether the owner, which only reads, is refused once it keeps a writer waiting. */
   protected boolean isPreemptible() {
     return false;

@@ -181,7 +181,7 @@ final class WaitScheduler {
         loop.schedule(
             Math.max(1, owner.getLockDeadlineMs() - loop.nowMs()), () -> expireWaiter(waiter));
     owner.waiter = waiter;
-    if (owner.isDistributed() || owner.getHoldCount() > 0) {
+    if (owner.isDistributed() || owner.getHoldCount() > 0 || owner.mayGainHoldWhileWaiting()) {
       requireNonNull(lock.queue).blockingWaiters.add(waiter);
       reporter.onChanged(lock.queue);
     }

@@ -65,6 +65,16 @@ class ReportedConflictsTest {
     assertThat(reports.listConflicts(0)).isEqualTo(backlog.subList(90, 100));
   }
 
+  @Test
+  void expiredBacklogFreesTheLimit() {
+    reports.applyReport(new WaitReport(SHARD, true, List.of(), 0, createBacklog()), 0);
+    List<Conflict> cycle = IntStream.range(0, 8).mapToObj(i -> createEdge(i, (i + 1) % 8)).toList();
+
+    reports.applyReport(new WaitReport(ShardId.of(Role.ROW, 1), true, List.of(), 0, cycle), 60_000);
+
+    assertThat(reports.listConflicts(60_000)).isEqualTo(cycle);
+  }
+
   private static List<Conflict> createBacklog() {
     return IntStream.range(0, 100).mapToObj(i -> createEdge(1_000 + i, 2_000 + i)).toList();
   }

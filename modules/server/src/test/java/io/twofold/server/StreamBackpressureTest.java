@@ -122,6 +122,31 @@ class StreamBackpressureTest {
   }
 
   @Test
+  void idleStreamsRetainNoReplyBuffer() {
+    int streamCount = 300;
+    int replyBytes = 400_000;
+    List<Result> results = List.of(new Result.Document("1".repeat(replyBytes)));
+    Reply reply = new Reply(null, Status.COMMITTED, results, null, false, false, null, null);
+    cluster.script = _ -> CompletableFuture.completedFuture(reply);
+    long startBytes = measureLiveHeapBytes();
+
+    for (int index = 0; index < streamCount; index++) {
+      ClientCallStreamObserver<Proto.RequestBatch> stream = openStream();
+      stream.request(Integer.MAX_VALUE);
+      stream.onNext(createBatch(new Request.OneShot(null, List.of()), 1));
+      waitUntil("the reply has arrived", () -> !replies.isEmpty());
+      assertThat(replies.remove().getSerializedSize()).isGreaterThan(replyBytes);
+    }
+
+    assertThat(measureLiveHeapBytes() - startBytes).isLessThan((long) streamCount * replyBytes / 2);
+  }
+
+  private static long measureLiveHeapBytes() {
+    System.gc();
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  }
+
+  @Test
   void fullStreamRefusesNewTransactionsButServesTheRest() {
     cluster.script =
         call ->

@@ -32,7 +32,7 @@ public final class WireWriter {
     this(initialCapacity, 4 * Batcher.TARGET_MESSAGE_BYTES);
   }
 
-  WireWriter(int initialCapacity, int maxRetainedBytes) {
+  public WireWriter(int initialCapacity, int maxRetainedBytes) {
     this.maxRetainedBytes = maxRetainedBytes;
     buffer = new byte[initialCapacity];
   }

@@ -35,6 +35,9 @@ final class RequestStream implements StreamObserver<InputStream> {
   /** What a request counts against the node's budget beyond its encoded size. */
   private static final int REQUEST_OVERHEAD_BYTES = 256;
 
+  /** The most that a stream keeps between two batches, which no budget is charged for. */
+  private static final int IDLE_BUFFER_BYTES = 1024;
+
   private static final Reply TRANSACTION_REFUSAL = createRefusal(false);
   private static final Reply STEP_REFUSAL = createRefusal(true);
 
@@ -44,7 +47,7 @@ final class RequestStream implements StreamObserver<InputStream> {
   private final ByteBudget.Account requestMemory;
   private final ClientBuffer replyBuffer = CallMemory.REPLY_BUFFER.get();
   private final StreamWindow window = new StreamWindow();
-  private final WireWriter batch = new WireWriter(1024);
+  private final WireWriter batch = new WireWriter(IDLE_BUFFER_BYTES, IDLE_BUFFER_BYTES);
   private @Nullable List<Integer> sentShardIndexes;
   private @Nullable Future<?> ticker;
 

@@ -99,6 +99,7 @@ public final class Node implements AutoCloseable {
 
   private final Topology topology;
   private final ClusterContext context;
+  private final RowStore rowStore;
   private final @Nullable ExternalRows externalRows;
   private final @Nullable DocumentDatabases externalDocuments;
   private final ExternalStores externalStores;
@@ -131,6 +132,7 @@ public final class Node implements AutoCloseable {
             () -> topology.getMetadata().catalog(),
             config.settings(),
             runtime.meters());
+    rowStore = new RowStore(context);
     externalRows =
         databases.rows().isEmpty()
             ? null
@@ -296,10 +298,7 @@ public final class Node implements AutoCloseable {
     List<LeaderService> services = new ArrayList<>();
     switch (shard.role()) {
       case ROW ->
-          services.add(
-              externalRows == null
-                  ? new RowStore(context)
-                  : externalRows.createService(loop, views));
+          services.add(externalRows == null ? rowStore : externalRows.createService(loop, views));
       case DOCUMENT ->
           services.add(
               externalDocuments == null

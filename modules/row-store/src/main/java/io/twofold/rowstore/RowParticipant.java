@@ -39,7 +39,7 @@ final class RowParticipant implements Participant<RowBranch> {
   private final ReplicatedStore store;
   private final StoreRestrictions restrictions;
   private final Supplier<Catalog> catalog;
-  private final TableLayouts layouts = new TableLayouts();
+  private final TableLayouts layouts;
   private final ParticipantServer<RowBranch> server;
   private final ScannedRanges scannedRanges;
   private final TransientLog prepareLog;
@@ -52,8 +52,13 @@ final class RowParticipant implements Participant<RowBranch> {
   private long commitCount;
   private boolean isRecovered;
 
-  RowParticipant(ReplicatedStore store, StoreRestrictions restrictions, ClusterContext context) {
+  RowParticipant(
+      ReplicatedStore store,
+      StoreRestrictions restrictions,
+      ClusterContext context,
+      TableLayouts layouts) {
     this.store = store;
+    this.layouts = layouts;
     this.restrictions = restrictions;
     this.catalog = context.catalog();
     this.writtenCatalogVersion = new WrittenCatalogVersion(store, catalog);

@@ -31,6 +31,7 @@ public final class ExternalRows implements ExternalStore {
   private static final int CATALOG_WAIT_TIMEOUT_MS = 3_000;
 
   private final ClusterContext context;
+  private final RowStore rowStore;
   private final Supplier<String> foundingId;
   private final DatabaseMonitor monitor;
   private final List<DatabaseWorkers> servers;
@@ -50,6 +51,7 @@ public final class ExternalRows implements ExternalStore {
       Supplier<String> foundingId,
       DatabaseMonitor monitor) {
     this.context = context;
+    this.rowStore = new RowStore(context);
     this.foundingId = foundingId;
     this.monitor = monitor;
     this.servers =
@@ -220,7 +222,7 @@ public final class ExternalRows implements ExternalStore {
               new ExternalRowStore(store, link, monitor, state, records, oldestWrite, dirtyMemory);
           rows.start(
               () -> {
-                new RowStore(context).start(rows, rows);
+                rowStore.start(rows, rows);
                 views.start(rows);
               });
         });

@@ -7,17 +7,37 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A cache of the {@link TableLayout}s of the most recently used catalog. Thread-safe. */
+/**
+ * A cache of the {@link TableLayout}s of the most recently used catalog, each built at its first
+ * use. Thread-safe.
+ */
 public final class TableLayouts {
-  private record Snapshot(
-      Catalog catalog, Map<String, TableLayout> byName, List<@Nullable TableLayout> byId) {}
+  private static final class Entry {
+    private final Catalog.Table table;
+    private volatile @Nullable TableLayout layout;
+
+    Entry(Catalog.Table table) {
+      this.table = table;
+    }
+
+    TableLayout getLayout() {
+      TableLayout current = layout;
+      if (current == null) {
+        current = new TableLayout(table);
+        layout = current;
+      }
+      return current;
+    }
+  }
+
+  private record Snapshot(Catalog catalog, Map<String, Entry> byName, List<@Nullable Entry> byId) {}
 
   private volatile Snapshot snapshot = new Snapshot(Catalog.EMPTY, Map.of(), List.of());
 
   /** Returns a table's layout, or throws an INVALID {@link TwofoldException}. */
   public TableLayout getLayout(Catalog catalog, String tableName) {
-    TableLayout layout = getSnapshot(catalog).byName.get(tableName);
-    return layout != null ? layout : new TableLayout(catalog.getTable(tableName));
+    Entry entry = getSnapshot(catalog).byName.get(tableName);
+    return entry != null ? entry.getLayout() : new TableLayout(catalog.getTable(tableName));
   }
 
   /** Returns the layout of the table that a key belongs to, or null if it is not in the catalog. */
@@ -26,20 +46,20 @@ public final class TableLayouts {
   }
 
   public @Nullable TableLayout findLayout(Catalog catalog, int tableId) {
-    List<@Nullable TableLayout> layouts = getSnapshot(catalog).byId;
-    return tableId < layouts.size() ? layouts.get(tableId) : null;
+    List<@Nullable Entry> entries = getSnapshot(catalog).byId;
+    Entry entry = tableId < entries.size() ? entries.get(tableId) : null;
+    return entry == null ? null : entry.getLayout();
   }
 
   @SuppressWarnings("ReferenceEquality") // Comparing catalogs by value would cost more than a miss.
   private Snapshot getSnapshot(Catalog catalog) {
     Snapshot current = snapshot;
     if (current.catalog != catalog) {
-      current =
-          new Snapshot(catalog, new HashMap<>(), Arrays.asList(new TableLayout[catalog.nextId()]));
+      current = new Snapshot(catalog, new HashMap<>(), Arrays.asList(new Entry[catalog.nextId()]));
       for (Catalog.Table table : catalog.tables().values()) {
-        TableLayout layout = new TableLayout(table);
-        current.byName.put(layout.getName(), layout);
-        current.byId.set(table.id(), layout);
+        Entry entry = new Entry(table);
+        current.byName.put(table.schema().name(), entry);
+        current.byId.set(table.id(), entry);
       }
       snapshot = current;
     }

@@ -48,6 +48,12 @@ final class IndexKeySummary implements BsonSink {
     return summary;
   }
 
+  void addSummary(IndexKeySummary other) {
+    decomposedBytes += other.decomposedBytes;
+    totalPathBytes += other.totalPathBytes;
+    hasSymbol |= other.hasSymbol;
+  }
+
   /** Returns the total length of the paths of all leaves, which include empty containers. */
   long getTotalPathBytes() {
     return totalPathBytes;

@@ -60,9 +60,30 @@ record IndexRestrictions(List<Index> indexes) {
     }
     if (!indexes.isEmpty()) {
       RawBsonDocument fields = new RawBsonDocument(((MongoPatch.Replacement) patch).fields());
-      indexes.forEach(index -> requireIndexable(fields, index));
+      indexes.forEach(index -> requireIndexable(summarizeKeys(fields, index), index));
     }
     return true;
+  }
+
+  /**
+   * Returns how many of {@code values}, from the first on, each index could hold together with
+   * {@code body}. All their paths count as covered, since they have array indexes as names.
+   */
+  int countIndexableValues(MongoPatch.Replacement body, List<MongoPatch.Replacement> values) {
+    int count = values.size();
+    for (Index index : indexes) {
+      IndexKeySummary keys = summarizeKeys(new RawBsonDocument(body.fields()), index);
+      for (int valueIndex = 0; valueIndex < count; valueIndex++) {
+        RawBsonDocument fields = new RawBsonDocument(values.get(valueIndex).fields());
+        keys.addSummary(IndexKeySummary.summarizeFields(fields, _ -> true, index.hasCollation));
+        try {
+          requireIndexable(keys, index);
+        } catch (EditException _) {
+          count = valueIndex;
+        }
+      }
+    }
+    return count;
   }
 
   private static boolean mayViolateCollation(MongoPatch.Push push, Index index) {
@@ -71,9 +92,11 @@ record IndexRestrictions(List<Index> indexes) {
             || IndexKeySummary.summarizeFields(push.each(), _ -> true, false).hasSymbol());
   }
 
-  private static void requireIndexable(RawBsonDocument fields, Index index) {
-    IndexKeySummary keys =
-        IndexKeySummary.summarizeFields(fields, index.coverage::coversPath, index.hasCollation);
+  private static IndexKeySummary summarizeKeys(RawBsonDocument fields, Index index) {
+    return IndexKeySummary.summarizeFields(fields, index.coverage::coversPath, index.hasCollation);
+  }
+
+  private static void requireIndexable(IndexKeySummary keys, Index index) {
     if (keys.getDecomposedBytes() > MAX_DECOMPOSED_BYTES) {
       throw new EditException(
           ErrorCode.TOO_LARGE,

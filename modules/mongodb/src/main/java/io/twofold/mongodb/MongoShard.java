@@ -17,6 +17,7 @@ import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.Registration.ManagedCollection;
 import io.twofold.mongodb.bson.BsonMapping;
 import io.twofold.runtime.ByteKey;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,21 @@ record MongoShard(
   @Override
   public boolean tryCheckIndexes(int collectionId, EncodedPatch patch) {
     return database.getIndexRestrictions(collectionId).tryValidate((MongoPatch) patch);
+  }
+
+  @Override
+  public int countStorableValues(int collectionId, EncodedPatch body, List<EncodedPatch> values) {
+    List<MongoPatch.Replacement> fittingValues = new ArrayList<>();
+    long size = body.storedSize();
+    for (EncodedPatch value : values) {
+      size += value.storedSize() + MongoPatch.MAX_EXTRA_INDEX_BYTES;
+      if (size <= RecordFormat.MAX_BODY_SIZE) {
+        fittingValues.add((MongoPatch.Replacement) value);
+      }
+    }
+    return database
+        .getIndexRestrictions(collectionId)
+        .countIndexableValues((MongoPatch.Replacement) body, fittingValues);
   }
 
   @Override

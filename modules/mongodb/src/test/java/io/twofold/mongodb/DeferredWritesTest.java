@@ -24,6 +24,7 @@ import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.document.store.PatchValidator;
+import io.twofold.document.store.TreeModel;
 import io.twofold.model.Catalog;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
@@ -39,6 +40,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
@@ -663,6 +665,56 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @Test
+  void groupMemberThatExceedsTheSizeLimitIsRejectedAlthoughALaterOneRemovesTheExcess() {
+    write(
+        KEY, replace("{\"a\":[],\"b\":\"" + "x".repeat(RecordFormat.MAX_BODY_SIZE - 100) + "\"}"));
+    awaitFlush();
+    Edit excess = append("/a", '"' + "y".repeat(200) + '"');
+
+    assertThat(validate(excess)).contains(ErrorCode.TOO_LARGE);
+    assertThat(findRejectedGroupEdit(excess, new Edit.Unset("/a/0"))).contains(0);
+    assertThat(findRejectedGroupEdit(excess, new Edit.Assign("/b", toBytes("1")))).contains(0);
+  }
+
+  @Test
+  void groupMemberThatAnIndexRefusesIsRejectedAlthoughALaterOneRemovesTheCause() {
+    write(KEY, replace("{\"a\":{\"$symbol\":\"x\",\"other\":1}}"));
+    awaitFlush();
+    runCommand(
+        "{createIndexes: 'trips', indexes: [{name: 'i', key: {a: 1}, collation: {locale: 'en'}}, {name: 'w', key: {'$**': 1}}]}");
+    world.runFor(3_000);
+    Edit valid = new Edit.Assign("/b", toBytes("1"));
+
+    for (Edit invalid :
+        List.of(
+            new Edit.Assign("/a", toBytes("{\"$symbol\":\"x\"}")),
+            new Edit.Unset("/a/other"),
+            new Edit.Assign("/a", toBytes('"' + Character.toString(0xFDFA).repeat(520_000) + '"')),
+            new Edit.Assign("/a/" + "n".repeat(900), toBytes("[" + "0,".repeat(40_000) + "0]")))) {
+      assertThat(validate(invalid)).isPresent();
+      assertThat(findRejectedGroupEdit(valid, invalid, new Edit.Unset("/a"), valid)).contains(1);
+    }
+    assertThat(findRejectedGroupEdit(valid, valid, new Edit.Unset("/a"))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{}", "[{},[]]"})
+  void groupsOfStorableEditsAreNotRejected(String initialJson) {
+    TreeModel model = new TreeModel(new SplittableRandom(1));
+    for (int groupIndex = 0; groupIndex < 50; groupIndex++) {
+      List<Edit> edits = new ArrayList<>(List.of(replace(initialJson)));
+      model.tryApply(edits.getFirst());
+      for (int step = 0; step < 20; step++) {
+        Edit[] patch = model.generatePatch();
+        if (Stream.of(patch).noneMatch(Edit::discardsBody) && model.tryApply(patch)) {
+          edits.addAll(List.of(patch));
+        }
+      }
+      assertThat(findRejectedGroupEdit(edits.toArray(Edit[]::new))).isEmpty();
+    }
+  }
+
+  @Test
   void appendsCountTowardTheCollationLimitTogether() {
     writeAndFlushArray();
     runCommand(
@@ -986,6 +1038,20 @@ final class DeferredWritesTest extends MongoStoreContract {
         DocumentFormat.toRecordKey(DocumentFormat.BODY_KEYSPACE, DocumentKeys.MIN_KEY);
     view.scan(
         firstKey, new byte[] {DocumentFormat.BODY_KEYSPACE + 1}, 1000, pages::add, failures::add);
+  }
+
+  private Optional<Integer> findRejectedGroupEdit(Edit... edits) {
+    long version = get(KEY, null).version();
+    return await(
+        callback ->
+            external.validateGroupPatch(
+                KEY,
+                version,
+                Patch.of(List.of(edits)),
+                () -> true,
+                obstacle ->
+                    callback.accept(
+                        Optional.ofNullable(obstacle).map(PatchValidator.Obstacle::editIndex))));
   }
 
   private void setArrayWithBypass(String json) {

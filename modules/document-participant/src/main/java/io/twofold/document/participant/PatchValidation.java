@@ -55,11 +55,7 @@ final class PatchValidation {
       return;
     }
     Patch patch = hold.getDraft().getPatch();
-    validator.validatePatch(
-        hold.key,
-        hold.version,
-        patch,
-        branch::isActive,
+    Consumer<PatchValidator.@Nullable Obstacle> callback =
         obstacle -> {
           if (obstacle != null) {
             // Both lists end with the same writes. A draft omits those before a replacement.
@@ -68,7 +64,12 @@ final class PatchValidation {
             recordRejection(hold.key, obstacle.cause(), index);
           }
           onValidated.run();
-        });
+        };
+    if (branch.isGroup()) {
+      validator.validateGroupPatch(hold.key, hold.version, patch, branch::isActive, callback);
+    } else {
+      validator.validatePatch(hold.key, hold.version, patch, branch::isActive, callback);
+    }
   }
 
   private void recordRejection(ByteKey key, EditException cause, int operationIndex) {

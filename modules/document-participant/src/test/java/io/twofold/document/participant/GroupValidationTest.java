@@ -13,13 +13,14 @@ import io.twofold.model.Operation;
 import io.twofold.runtime.ByteKey;
 import io.twofold.transaction.ParticipantRequest.Mode;
 import io.twofold.transaction.ParticipantResponse.Executed;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Write groups on a store that cannot hold every document. Each operation is one member. */
 final class GroupValidationTest extends ParticipantFixture {
@@ -43,6 +44,21 @@ final class GroupValidationTest extends ParticipantFixture {
                   new EditException(ErrorCode.TYPE_MISMATCH, "the body is unstorable"),
                   patch.editCount() - 1)
               : null);
+    }
+
+    @Override
+    public void validateGroupPatch(
+        ByteKey key,
+        long version,
+        Patch patch,
+        BooleanSupplier isNeeded,
+        Consumer<Obstacle> callback) {
+      List<Obstacle> results = new ArrayList<>();
+      for (int editCount = 1; editCount <= patch.editCount(); editCount++) {
+        Patch prefix = Patch.of(patch.decodeEdits().subList(0, editCount));
+        validatePatch(key, version, prefix, isNeeded, results::add);
+      }
+      callback.accept(results.stream().filter(Objects::nonNull).findFirst().orElse(null));
     }
   }
 
@@ -77,9 +93,6 @@ final class GroupValidationTest extends ParticipantFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the body between two members' edits is not validated",
-      withExceptions = MultipleFailuresError.class)
   void unstorableResultIsRejectedAlthoughALaterMemberEditsIt() {
     Executed vote =
         prepareGroup(

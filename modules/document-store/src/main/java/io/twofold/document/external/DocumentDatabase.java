@@ -114,6 +114,15 @@ public interface DocumentDatabase {
     return true;
   }
 
+  /**
+   * Returns how many of {@code values}, from the first on, one document could hold in addition to
+   * {@code body}, or a lower number. Each argument encodes a whole body, and {@code body} has
+   * passed {@link #tryCheckIndexes}. May be called on any thread.
+   */
+  default int countStorableValues(int collectionId, EncodedPatch body, List<EncodedPatch> values) {
+    return values.size();
+  }
+
   /** Returns this shard for reads that may take {@code timeoutMs}, and delay no transaction. */
   default DocumentDatabase withMinReadTimeout(long timeoutMs) {
     return this;

@@ -3,6 +3,7 @@ package io.twofold.document.external;
 import static io.twofold.document.external.DocumentDatabase.NO_RECORD;
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.document.json.Draft;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.Outline;
@@ -50,6 +51,12 @@ public final class ExternalDocumentStore
 
   /** About how many copies of its input a {@link PatchPlan} makes. */
   private static final int PLAN_COPY_COUNT = 6;
+
+  private enum PlanPurpose {
+    COMMIT,
+    VOTE,
+    GROUP_VOTE
+  }
 
   final ReplicatedStore log;
   final EventLoop loop;
@@ -201,7 +208,7 @@ public final class ExternalDocumentStore
         key,
         expectedVersion,
         patch,
-        false,
+        PlanPurpose.COMMIT,
         false,
         () -> true,
         (state, plan) -> {
@@ -231,11 +238,32 @@ public final class ExternalDocumentStore
       Patch patch,
       BooleanSupplier isNeeded,
       Consumer<@Nullable Obstacle> callback) {
+    findObstacle(key, version, patch, PlanPurpose.VOTE, isNeeded, callback);
+  }
+
+  @Override
+  public void validateGroupPatch(
+      ByteKey key,
+      long version,
+      Patch patch,
+      BooleanSupplier isNeeded,
+      Consumer<@Nullable Obstacle> callback) {
+    PlanPurpose purpose = patch.editCount() > 1 ? PlanPurpose.GROUP_VOTE : PlanPurpose.VOTE;
+    findObstacle(key, version, patch, purpose, isNeeded, callback);
+  }
+
+  private void findObstacle(
+      ByteKey key,
+      long version,
+      Patch patch,
+      PlanPurpose purpose,
+      BooleanSupplier isNeeded,
+      Consumer<@Nullable Obstacle> callback) {
     planPatch(
         key,
         version,
         patch,
-        true,
+        purpose,
         false,
         isNeeded,
         (_, plan) ->
@@ -334,7 +362,7 @@ public final class ExternalDocumentStore
       ByteKey key,
       long version,
       Patch patch,
-      boolean isVote,
+      PlanPurpose purpose,
       boolean usesBody,
       BooleanSupplier isNeeded,
       BiConsumer<RecordState, PatchPlan> onPlanned,
@@ -348,16 +376,25 @@ public final class ExternalDocumentStore
               usesBody ? state.outline().size() : 0,
               isNeeded,
               () -> {
+                boolean isVote = purpose != PlanPurpose.COMMIT;
+                IntermediateBodyCheck check =
+                    purpose == PlanPurpose.GROUP_VOTE ? new IntermediateBodyCheck(database) : null;
                 PatchPlan plan =
                     PatchPlan.compute(
-                        database, state, document, unflushed, patch.decodeEdits(), isVote);
-                return isVote
-                    ? plan.checkIndexes(database, DocumentKeys.getCollectionId(key))
-                    : plan;
+                        database,
+                        state,
+                        document,
+                        unflushed,
+                        patch.decodeEdits(),
+                        isVote,
+                        check != null ? check::tryApply : Draft::tryApply);
+                int collectionId = DocumentKeys.getCollectionId(key);
+                plan = isVote ? plan.checkIndexes(database, collectionId) : plan;
+                return check != null ? check.checkPlan(plan, collectionId) : plan;
               },
               plan -> {
                 if (plan instanceof PatchPlan.NeedsBody) {
-                  planPatch(key, version, patch, isVote, true, isNeeded, onPlanned, onConflict);
+                  planPatch(key, version, patch, purpose, true, isNeeded, onPlanned, onConflict);
                 } else {
                   onPlanned.accept(state, plan);
                 }

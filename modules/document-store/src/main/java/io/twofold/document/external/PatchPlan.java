@@ -18,6 +18,7 @@ import io.twofold.runtime.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +44,7 @@ sealed interface PatchPlan {
       RecordState state,
       @Nullable StoredDocument document,
       List<Edit> unflushed) {
-    return compute(database, state, document, unflushed, List.of(), false);
+    return compute(database, state, document, unflushed, List.of(), false, Draft::tryApply);
   }
 
   /**
@@ -51,6 +52,7 @@ sealed interface PatchPlan {
    *
    * @param isVote whether to enforce the limits on new input. A commit must apply even if an
    *     earlier release has voted for it (R9), and so must a restore.
+   * @param editor applies an edit of {@code patch}, as {@link Draft#tryApply(Edit)} does
    */
   static PatchPlan compute(
       DocumentDatabase database,
@@ -58,7 +60,8 @@ sealed interface PatchPlan {
       @Nullable StoredDocument document,
       List<Edit> unflushed,
       List<Edit> patch,
-      boolean isVote) {
+      boolean isVote,
+      BiPredicate<Draft, Edit> editor) {
     ValueMapping mapping = database.getValueMapping();
     Draft draft = new Draft(state.outline(), Integer.MAX_VALUE);
     if (document != null) {
@@ -72,7 +75,7 @@ sealed interface PatchPlan {
       List<Edit> edits = new ArrayList<>(patch.size());
       for (Edit given : patch) {
         Edit edit = normalizeEdit(mapping, given, isVote);
-        if ((isVote && !mapping.validateEdit(given, draft)) || !draft.tryApply(edit)) {
+        if ((isVote && !mapping.validateEdit(given, draft)) || !editor.test(draft, edit)) {
           return new NeedsBody();
         }
         if (isVote && document != null && !document.isEditable() && draft.dependsOnOriginal()) {

@@ -35,6 +35,14 @@ public interface ValueMapping {
     return true;
   }
 
+  /**
+   * Returns whether the last edit of {@code draft}, at {@code path}, has given an enclosing object
+   * a form that the store does not keep as an object. Requires {@link Draft#hasBody}.
+   */
+  default boolean hasConvertedAncestor(String path, Draft draft) {
+    return false;
+  }
+
   /** Returns whether two texts are the same value for {@code document.check}. */
   default boolean areEqual(byte[] left, byte[] right) {
     return ParsedJson.areEqual(left, right);

@@ -28,4 +28,16 @@ public interface PatchValidator {
       Patch patch,
       BooleanSupplier isNeeded,
       Consumer<@Nullable Obstacle> callback);
+
+  /**
+   * Is {@link #validatePatch} for a write group, whose members commit separately, so that the store
+   * must be able to hold the body after each edit. An obstacle may also name an edit whose result
+   * is merely unverified, since that edit's member then runs again alone.
+   */
+  void validateGroupPatch(
+      ByteKey key,
+      long version,
+      Patch patch,
+      BooleanSupplier isNeeded,
+      Consumer<@Nullable Obstacle> callback);
 }

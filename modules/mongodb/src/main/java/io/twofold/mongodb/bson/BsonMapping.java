@@ -54,11 +54,25 @@ public enum BsonMapping implements ValueMapping {
         || (edit instanceof Edit.Unset && draft.measure(path) == 0)) {
       return true;
     }
+    requireNoWrapperAncestor(draft, path);
+    return true;
+  }
+
+  @Override
+  public boolean hasConvertedAncestor(String path, Draft draft) {
+    try {
+      requireNoWrapperAncestor(draft, path);
+      return false;
+    } catch (EditException _) {
+      return true;
+    }
+  }
+
+  private static void requireNoWrapperAncestor(Draft draft, String path) {
     // Only a value with a type's name is parsed, since the others may be large.
     for (String ancestor : draft.listAncestorsWithMember(path, ExtendedJson.TYPE_NAMES)) {
       requireNoWrapper(draft, ancestor);
     }
-    return true;
   }
 
   /** Throws {@link EditException} if a new document may not have {@code value}. */

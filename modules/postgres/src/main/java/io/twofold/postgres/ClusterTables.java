@@ -453,12 +453,14 @@ final class ClusterTables {
     session.update(
         """
         UPDATE twofold_internal.tables SET column_signature = coalesce(column_signature, %s),
-          guard_version = CASE WHEN guard_version = ? OR starts_with(guard_version, ?) THEN guard_version END
+          guard_version = CASE WHEN guard_version = ? OR starts_with(guard_version, ?) THEN guard_version
+            WHEN %s THEN ? END
         WHERE founding_id = ?
         """
-            .formatted(TableGuard.COLUMN_SIGNATURE),
+            .formatted(TableGuard.COLUMN_SIGNATURE, TableGuard.HAS_LOST_ROW_TRIGGER),
         TableGuard.CHANGED_VERSION,
         TableGuard.PENDING_PREFIX,
+        TableGuard.CHANGED_VERSION,
         foundingId);
     String isGuarded =
         "guard_version ISNULL AND %s AND %s NOTNULL"

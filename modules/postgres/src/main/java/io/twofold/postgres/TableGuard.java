@@ -85,6 +85,13 @@ final class TableGuard {
   static final String HAS_ROW_TRIGGERS =
       "EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgname = 'twofold_guard_delete')";
 
+  /** Whether {@code relation} has fewer enabled row triggers than {@code guard_version} lists. */
+  static final String HAS_LOST_ROW_TRIGGER =
+      """
+      (cardinality(string_to_array(guard_version, ':')) - 1 > (SELECT count(*) FROM pg_trigger
+        WHERE tgrelid = relation AND tgname IN ('twofold_guard_write', 'twofold_guard_delete') AND tgenabled IN ('R', 'A')))
+      """;
+
   /**
    * Marks the guard version of a table whose changed rows were accepted. It matches no guard, so
    * the table stays unreadable until a catalog records its attachment, which ends all use of its

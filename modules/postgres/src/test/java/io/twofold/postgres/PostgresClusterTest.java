@@ -31,6 +31,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
@@ -429,6 +431,32 @@ class PostgresClusterTest extends TestServer {
         "UPDATE twofold_internal.clusters SET creation_xid = regexp_replace(creation_xid, '^[0-9]+', split_part(%s, ':', 1))"
             .formatted(InternalSchema.CREATION_XID));
     assertCopyIsServed(copyUrl);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TRIGGER twofold_guard_write ON depots",
+        "DROP TRIGGER twofold_guard_delete ON depots",
+        "ALTER TABLE depots DISABLE TRIGGER twofold_guard_write"
+      })
+  void tableThatLostARowTriggerBeforeADumpIsServedOnlyAfterAnAttachment(String statement)
+      throws IOException, InterruptedException {
+    // Simulated time does not advance, so no inspection precedes the dump.
+    runSql(url, statement);
+    String copyUrl = copyWithPgDump();
+    cluster.restartNodes(() -> swapDatabases(url, copyUrl));
+    cluster.cluster.waitUntilHealthy();
+
+    Reply reply = cluster.execute(List.of(new Operation.RowGet("depots", KEY, false)));
+    assertThat(reply.status()).isEqualTo(Status.RETRY);
+    assertThat(reply.error().message()).contains("triggers were changed");
+
+    cluster.changeSchema(new SchemaChange.AttachTable("depots"));
+    cluster.world.runFor(1_000);
+    cluster.commit(ADD_ONE);
+    assertThat(runSql(url, "SELECT tgname FROM pg_trigger WHERE tgenabled = 'R'"))
+        .containsExactlyInAnyOrder("twofold_guard_write", "twofold_guard_delete");
   }
 
   private String copyWithPgDump() throws IOException, InterruptedException {

@@ -7,12 +7,13 @@ the collection stays stopped, and `status` shows the command again. The tester s
 
 **Cause.** The repair is itself a foreign write. `ForeignWriteDetector` reads it up to 1 s later, and `Findings.recordWrite` sets `accepted: false`, although the write precedes the acceptance in the oplog.
 
-**Fix.** For inserts, and for writes to the finding's own document, `Findings.recordRepair` reads the finding in a snapshot at the last write's cluster time. If it was not accepted then,
-any acceptance has followed the writes, and is kept. `time` and `pendingShards` are still renewed. So putting back any number of deleted documents needs one acceptance.
+**Fix.** A finding lists, in `idHashes`, the last 1,000 documents that other programs have written since the previous acceptance. An acceptance covers any content of those anyway.
+For inserts, and for writes to those documents, `Findings.recordRepair` reads the finding in a snapshot at the last write's cluster time. If it was not accepted then,
+any acceptance has followed the writes, and is kept. `time` and `pendingShards` are still renewed. So putting back deleted documents, reverting changed ones and deleting inserted ones needs one acceptance.
 
-**Tests.** In `DeferredWritesTest`: `acceptanceImmediatelyAfterTheRepairResumesTheCollection`, its variants for another document and for several, `writeImmediatelyAfterTheAcceptanceStopsTheCollectionAgain` and `acceptanceDoesNotCoverAnUnreportedDeleteOfAnotherDocument`.
+**Tests.** In `DeferredWritesTest`: `acceptanceImmediatelyAfterTheRepairResumesTheCollection`, its variants for another document and for several, `acceptanceCoversAnOverwriteOfDocumentsOnlyIfTheyCausedTheCurrentStop`, `writeImmediatelyAfterTheAcceptanceStopsTheCollectionAgain` and `acceptanceDoesNotCoverAnUnreportedDeleteOfAnotherDocument`.
 
-**Cost.** Up to two more reads and one more update for each recorded write of another program.
+**Cost.** Up to two more reads and two more updates for each recorded write of another program. A finding grows by up to 26 KB; one without `idHashes` remains valid.
 
-**Left.** An update or a delete of another document, or a write whose snapshot has expired, needs a new acceptance. The change stream does not tell a repair from further damage, and keeping the acceptance would hide a loss that `status` has never named.
+**Left.** An update or a delete of a document that no foreign write had touched or that is not among those 1,000, or a write whose snapshot has expired, needs a new acceptance. The change stream does not tell a repair from further damage, and keeping the acceptance would hide a loss that `status` has never named.
 `acceptanceImmediatelyAfterAnUpdateOfAnotherDocumentResumesTheCollection` is expected to fail.

@@ -4,6 +4,8 @@ import com.mongodb.MongoCommandException;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.Projections;
+import com.mongodb.client.model.PushOptions;
 import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
 import io.twofold.document.external.DocumentDatabase;
@@ -21,6 +23,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.bson.BsonArray;
+import org.bson.BsonBinary;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
@@ -33,8 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The documents {@code {_id: "changed/NAME", collectionId, time, documentId, accepted,
- * pendingShards, publishedTime}} in {@link Registration#COLLECTION}. Each is another program's
- * latest write to a collection, and stops that until an operator sets {@code accepted}.
+ * pendingShards, publishedTime, idHashes}} in {@link Registration#COLLECTION}. Each is another
+ * program's latest write to a collection, and stops that until an operator sets {@code accepted}.
  * Transactions resume once no shard is pending and the change feed has an entry for it.
  * Thread-safe.
  */
@@ -45,6 +48,9 @@ final class Findings {
 
   /** The latest {@code time} whose acceptance is in the change feed. */
   private static final String PUBLISHED_TIME = "publishedTime";
+
+  /** The latest {@link WrittenIds} of the writes that have caused the current stop. */
+  private static final String ID_HASHES = "idHashes";
 
   /** {@code pendingShards} may still commit a transaction that saw the state before the write. */
   record Finding(
@@ -109,6 +115,21 @@ final class Findings {
    */
   void recordWrite(
       ManagedCollection collection, @Nullable BsonValue documentId, BsonTimestamp time) {
+    recordWrites(collection, documentId, Set.of(), time);
+  }
+
+  /** Is {@link #recordWrite} for the last of several writes, whose ids have {@code idHashes}. */
+  void recordWrites(
+      ManagedCollection collection,
+      @Nullable BsonValue documentId,
+      Set<BsonBinary> idHashes,
+      BsonTimestamp time) {
+    List<BsonBinary> hashes = new ArrayList<>(idHashes);
+    if (documentId != null) {
+      BsonBinary lastHash = WrittenIds.hashId(documentId);
+      hashes.remove(lastHash);
+      hashes.add(lastHash);
+    }
     Bson filter = Filters.eq(PREFIX + collection.name());
     metadata
         .get()
@@ -118,6 +139,9 @@ final class Findings {
         Filters.or(
             Filters.lt("collectionId", collection.id()),
             Filters.and(Filters.eq("collectionId", collection.id()), Filters.lt("time", time)));
+    Bson isEarlierStop =
+        Filters.or(Filters.ne("accepted", false), Filters.ne("collectionId", collection.id()));
+    metadata.get().updateOne(Filters.and(filter, isOlder, isEarlierStop), Updates.unset(ID_HASHES));
     metadata
         .get()
         .updateOne(
@@ -127,40 +151,42 @@ final class Findings {
                 Updates.set("time", time),
                 Updates.set("documentId", documentId == null ? BsonNull.VALUE : documentId),
                 Updates.set("accepted", false),
+                createHashAppend(hashes),
                 Updates.set(PENDING_SHARDS, shardIndexes)));
   }
 
   /**
    * Records writes up to {@code time} if their finding was not accepted then, and they have changed
-   * or deleted no document but the one that it names. It keeps {@code accepted}, since any
+   * or deleted only documents that have caused its stop. It keeps {@code accepted}, since any
    * acceptance has followed them. Otherwise it does nothing.
-   *
-   * @param overwrittenIds the documents of the writes that are no inserts
    */
   void recordRepair(
-      MongoDatabase database,
-      ManagedCollection collection,
-      Set<BsonValue> overwrittenIds,
-      BsonTimestamp time) {
-    if (overwrittenIds.size() > 1) {
-      return;
-    }
+      MongoDatabase database, ManagedCollection collection, WrittenIds ids, BsonTimestamp time) {
     List<Bson> conditions = new ArrayList<>();
     conditions.add(Filters.eq(PREFIX + collection.name()));
     conditions.add(Filters.eq("collectionId", collection.id()));
     conditions.add(Filters.lt("time", time));
-    overwrittenIds.forEach(
-        id -> conditions.add(new BsonDocument("documentId", new BsonDocument("$eq", id))));
+    if (!ids.getOverwritten().isEmpty()) {
+      conditions.add(Filters.all(ID_HASHES, ids.getOverwritten()));
+    }
     Bson filter = Filters.and(conditions);
     if (metadata.get().find(filter).first() != null
         && hasMatchAtTime(database, Filters.and(filter, Filters.eq("accepted", false)), time)) {
+      List<BsonBinary> insertedHashes = new ArrayList<>(ids.getAll());
+      insertedHashes.removeAll(ids.getOverwritten());
       metadata
           .get()
           .updateOne(
               filter,
               Updates.combine(
-                  Updates.set("time", time), Updates.set(PENDING_SHARDS, shardIndexes)));
+                  Updates.set("time", time),
+                  createHashAppend(insertedHashes),
+                  Updates.set(PENDING_SHARDS, shardIndexes)));
     }
+  }
+
+  private static Bson createHashAppend(List<BsonBinary> hashes) {
+    return Updates.pushEach(ID_HASHES, hashes, new PushOptions().slice(-WrittenIds.MAX_COUNT));
   }
 
   /** Also returns false if the server no longer has a snapshot at {@code time}. */
@@ -190,6 +216,7 @@ final class Findings {
         metadata
             .get()
             .find(Filters.and(Filters.regex(RecordFormat.ID, "^" + PREFIX), Filters.exists("time")))
+            .projection(Projections.exclude(ID_HASHES))
             .map(Findings::decode)
             .into(new ArrayList<>());
   }

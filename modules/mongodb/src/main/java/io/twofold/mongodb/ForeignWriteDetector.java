@@ -18,7 +18,6 @@ import com.mongodb.client.model.changestream.OperationType;
 import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.Registration.ManagedCollection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -86,6 +85,9 @@ final class ForeignWriteDetector {
 
   /** The fence update of the cursor's latest flush, whose other events follow it. */
   private @Nullable ChangeStreamDocument<BsonDocument> lastFlush;
+
+  /** The event that the cursor has returned after a full batch, and that starts the next one. */
+  private @Nullable ChangeStreamDocument<BsonDocument> deferredEvent;
 
   private long lastSaveNanos = System.nanoTime() - SAVE_INTERVAL_NANOS;
 
@@ -204,6 +206,7 @@ final class ForeignWriteDetector {
       cursor = null;
     }
     lastFlush = null;
+    deferredEvent = null;
   }
 
   private void loadPosition(Registration registration) {
@@ -242,13 +245,21 @@ final class ForeignWriteDetector {
               .cursor();
     }
     Map<String, ChangeStreamDocument<BsonDocument>> latestByName = new HashMap<>();
-    Map<String, Set<BsonValue>> overwrittenIdsByName = new HashMap<>();
+    Map<String, WrittenIds> idsByName = new HashMap<>();
     int foreignCount = 0;
     boolean hasIndexChange = false;
-    ChangeStreamDocument<BsonDocument> event;
-    while (foreignCount < MAX_EVENT_COUNT && (event = cursor.tryNext()) != null) {
+    long previousTime = 0;
+    ChangeStreamDocument<BsonDocument> event =
+        deferredEvent != null ? deferredEvent : cursor.tryNext();
+    for (; event != null; event = cursor.tryNext()) {
       String name = requireNonNull(event.getNamespace()).getCollectionName();
       long time = requireNonNull(event.getClusterTime()).getValue();
+      // A finding ignores further writes with its own time, so a batch must not split a
+      // transaction.
+      if (foreignCount >= MAX_EVENT_COUNT && time > previousTime) {
+        break;
+      }
+      previousTime = time;
       if (REMOVAL_TYPES.contains(event.getOperationTypeString())) {
         onCollectionRemoved.run();
         foreignCount += time > start.time ? recordRename(registration, event) : 0;
@@ -259,25 +270,23 @@ final class ForeignWriteDetector {
       } else if (!isInLastFlush(event)
           && time > Math.max(start.time, registration.getCollection(name).startTime())) {
         latestByName.put(name, event);
-        if (event.getOperationType() != OperationType.INSERT) {
-          overwrittenIdsByName
-              .computeIfAbsent(name, _ -> new HashSet<>())
-              .add(requireNonNull(event.getDocumentKey()).get(RecordFormat.ID, BsonNull.VALUE));
-        }
+        idsByName
+            .computeIfAbsent(name, _ -> new WrittenIds())
+            .addId(
+                requireNonNull(event.getDocumentKey()).get(RecordFormat.ID, BsonNull.VALUE),
+                event.getOperationType() == OperationType.INSERT);
         foreignCount++;
       }
     }
+    deferredEvent = event;
     latestByName.forEach(
         (name, latest) -> {
           ManagedCollection collection = registration.getCollection(name);
           BsonValue documentId = requireNonNull(latest.getDocumentKey()).get(RecordFormat.ID);
           BsonTimestamp time = requireNonNull(latest.getClusterTime());
-          findings.recordRepair(
-              connection.database(),
-              collection,
-              overwrittenIdsByName.getOrDefault(name, Set.of()),
-              time);
-          findings.recordWrite(collection, documentId, time);
+          WrittenIds ids = requireNonNull(idsByName.get(name));
+          findings.recordRepair(connection.database(), collection, ids, time);
+          findings.recordWrites(collection, documentId, ids.getAll(), time);
         });
     if (hasIndexChange) {
       onIndexesChanged.accept(registration);
@@ -285,7 +294,7 @@ final class ForeignWriteDetector {
     if (foreignCount > 0) {
       findings.reload();
     }
-    if (foreignCount < MAX_EVENT_COUNT) {
+    if (event == null) {
       advancePosition(
           new Position(registration, decodeTime(requireNonNull(cursor.getResumeToken()))));
     }

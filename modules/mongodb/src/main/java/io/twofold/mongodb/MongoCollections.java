@@ -160,18 +160,20 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
   }
 
   /**
-   * Throws if a collection has been dropped, or replaced, as {@code mongorestore} does. Sets each
-   * missing validator.
+   * Returns the collections that have been dropped, or replaced, as {@code mongorestore} does. Sets
+   * each missing validator.
    */
-  void requireIntact(List<ManagedCollection> collections) {
+  List<ManagedCollection> findLostCollections(List<ManagedCollection> collections) {
+    List<ManagedCollection> lost = new ArrayList<>();
     for (ManagedCollection collection : collections) {
       BsonDocument description = findDescription(collection.name());
       if (description == null || !getUuid(description).equals(collection.uuid())) {
-        throw TwofoldException.unavailable(
-            "it has lost collection " + collection.name() + ", which was dropped or replaced");
+        lost.add(collection);
+      } else {
+        addGuard(collection.name(), description);
       }
-      addGuard(collection.name(), description);
     }
+    return lost;
   }
 
   /** Returns the _id of any document, even if that is not majority-committed yet, or null. */

@@ -40,6 +40,10 @@ record MongoShard(
     Executor executor,
     long minReadTimeoutMs)
     implements DocumentDatabase {
+  /** The registered collections of a call's catalog, by id. The database lacks the lost ones. */
+  private record CollectionSet(
+      Map<Integer, ManagedCollection> intact, Map<Integer, ManagedCollection> lost) {}
+
   @Override
   public String getName() {
     return database.getConnection().name();
@@ -103,7 +107,7 @@ record MongoShard(
       Catalog catalog, List<ByteKey> keys, long snapshotTime) {
     return call(
         () -> {
-          Map<Integer, ManagedCollection> collections = getCollections(catalog, snapshotTime);
+          CollectionSet collections = getCollections(catalog, snapshotTime);
           return createReader(collections, snapshotTime)
               .read(
                   getFenceFilter(),
@@ -123,11 +127,12 @@ record MongoShard(
       BooleanSupplier isCancelled) {
     return call(
         () -> {
-          Map<Integer, ManagedCollection> collections = getCollections(catalog, snapshotTime);
-          describePending(catalog, collections)
+          CollectionSet collections = getCollections(catalog, snapshotTime);
+          describeMissing(catalog, collections)
               .forEach(
                   (id, problem) -> {
-                    if (filter == KeyFilter.WITH_BODY
+                    ManagedCollection lost = collections.lost.get(id);
+                    if ((filter == KeyFilter.WITH_BODY || (lost != null && lost.hasIntentIndex()))
                         && ShardReader.overlapsRange(id, fromKey, toKey)) {
                       throw TwofoldException.unavailable(problem);
                     }
@@ -142,9 +147,9 @@ record MongoShard(
       Catalog catalog, List<Write> writes, long minFence, long newFence) {
     return call(
         () -> {
-          Map<Integer, ManagedCollection> collections = getCollections(catalog, LATEST);
+          CollectionSet collections = getCollections(catalog, LATEST);
           WriteResult rejection =
-              FlushSession.findStoppedWrite(writes, describePending(catalog, collections));
+              FlushSession.findStoppedWrite(writes, describeMissing(catalog, collections));
           if (rejection != null) {
             return rejection;
           }
@@ -152,11 +157,11 @@ record MongoShard(
               database
                   .getFlushSession(shard.index())
                   .write(
-                      collections,
+                      collections.intact,
                       writes.stream()
                           .filter(
                               write ->
-                                  collections.containsKey(
+                                  collections.intact.containsKey(
                                       DocumentKeys.getCollectionId(write.key())))
                           .toList(),
                       Fences.createRaiseFilter(
@@ -177,48 +182,51 @@ record MongoShard(
       Catalog catalog, Set<Integer> drainedIds) {
     return call(
         () -> {
-          Map<Integer, ManagedCollection> collections = getCollections(catalog, LATEST);
-          Registration registration = database.getRegistration(catalog);
+          CollectionSet collections = getCollections(catalog, LATEST);
+          Registration registration = database.getVerification(catalog).registration();
           database
               .getFindings()
               .acknowledgeReport(requireNonNull(lastReport.get()), shard.index(), drainedIds);
           database.publishAcceptances(shard.index());
           database.getDetector().refreshFindings(registration);
-          // Without a failure, the caller's next write creates the pending collections.
-          Map<Integer, String> problems =
-              database.hasUpdateFailed() ? describePending(catalog, collections) : new HashMap<>();
+          Map<Integer, String> problems = describeMissing(catalog, collections);
+          if (!database.hasUpdateFailed()) {
+            // The caller's next write creates the pending collections.
+            problems.keySet().retainAll(collections.lost.keySet());
+          }
           Findings.Report report = database.getFindings().report(shard.index());
           lastReport.set(report);
-          problems.putAll(registration.selectManaged(report.stopped()));
+          registration.selectManaged(report.stopped()).forEach(problems::putIfAbsent);
           return new ForeignWrites(problems, registration.selectManaged(report.describeResuming()));
         });
   }
 
   /** Is {@link #findForeignWrites} for a call that has seen the state at {@code clusterTime}. */
   private Map<Integer, String> awaitForeignWrites(
-      Catalog catalog,
-      Map<Integer, ManagedCollection> collections,
-      long clusterTime,
-      long snapshotTime) {
-    Registration registration = database.getRegistration(catalog);
+      Catalog catalog, CollectionSet collections, long clusterTime, long snapshotTime) {
+    Registration registration = database.getVerification(catalog).registration();
     database.getDetector().awaitFindings(registration, clusterTime);
-    Map<Integer, String> problems = describePending(catalog, collections);
-    problems.putAll(
-        registration.selectManaged(database.getFindings().describe(shard.index(), snapshotTime)));
+    Map<Integer, String> problems = describeMissing(catalog, collections);
+    registration
+        .selectManaged(database.getFindings().describe(shard.index(), snapshotTime))
+        .forEach(problems::putIfAbsent);
     return problems;
   }
 
-  /** Describes each collection of {@code catalog} that is not in {@code collections}, by its id. */
-  private Map<Integer, String> describePending(
-      Catalog catalog, Map<Integer, ManagedCollection> collections) {
+  /** Describes each collection of {@code catalog} that is not intact, by its id. */
+  private Map<Integer, String> describeMissing(Catalog catalog, CollectionSet collections) {
     Map<Integer, String> problems = new HashMap<>();
     for (Catalog.DocumentCollection expected : catalog.collections().values()) {
-      if (!collections.containsKey(expected.id())) {
+      if (collections.lost.containsKey(expected.id())) {
+        problems.put(
+            expected.id(),
+            "it has lost collection " + expected.name() + ", which was dropped or replaced");
+      } else if (!collections.intact.containsKey(expected.id())) {
         String problem =
             "it lacks collection "
                 + expected.name()
                 + ", since "
-                + (database.getRegistration(catalog).hasApplied(catalog)
+                + (database.getVerification(catalog).registration().hasApplied(catalog)
                     ? "that has been dropped"
                     : database.describePendingChange());
         problems.put(expected.id(), problem);
@@ -231,10 +239,10 @@ record MongoShard(
     return Fences.createFilter(database.getFoundingId(), shard.index());
   }
 
-  private ShardReader createReader(Map<Integer, ManagedCollection> collections, long snapshotTime) {
+  private ShardReader createReader(CollectionSet collections, long snapshotTime) {
     return new ShardReader(
         database.getConnection(),
-        collections,
+        collections.intact,
         shard,
         shardCounts,
         limiter,
@@ -242,15 +250,16 @@ record MongoShard(
         minReadTimeoutMs);
   }
 
-  /** Returns the registered collections by id. A snapshot waits for the leader to create them. */
-  private Map<Integer, ManagedCollection> getCollections(Catalog catalog, long snapshotTime) {
-    Registration registration = database.getRegistration(catalog);
+  /** A snapshot waits for the leader to create the collections. */
+  private CollectionSet getCollections(Catalog catalog, long snapshotTime) {
+    ManagedDatabase.Verification verification = database.getVerification(catalog);
     if (snapshotTime != LATEST
-        && !registration.hasApplied(catalog)
+        && !verification.registration().hasApplied(catalog)
         && !database.hasUpdateFailed()) {
       database.awaitCatalog(catalog);
-      registration = database.getRegistration(catalog);
+      verification = database.getVerification(catalog);
     }
+    Registration registration = verification.registration();
     registration.requireSameHistory(catalog);
     Map<Integer, ManagedCollection> collections = new HashMap<>();
     registration.collections().forEach(each -> collections.put(each.id(), each));
@@ -263,7 +272,13 @@ record MongoShard(
     }
     CollectionDirectory directory = new CollectionDirectory(() -> catalog);
     collections.keySet().removeIf(id -> id >= catalog.nextId() || directory.isDropped(id));
-    return collections;
+    Map<Integer, ManagedCollection> lost = new HashMap<>();
+    for (ManagedCollection collection : verification.lostCollections()) {
+      if (collections.remove(collection.id()) != null) {
+        lost.put(collection.id(), collection);
+      }
+    }
+    return new CollectionSet(collections, lost);
   }
 
   private <T> CompletableFuture<T> call(Supplier<T> task) {

@@ -44,9 +44,11 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonNull;
+import org.bson.BsonString;
 import org.bson.conversions.Bson;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -297,6 +299,57 @@ final class DeferredWritesTest extends MongoStoreContract {
     writeAndFlushArray();
     runCommand(command);
     awaitProblem("has lost collection trips");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void lostCollectionStopsAlone(boolean isReplaced, boolean restartsNode) {
+    catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
+    writeAndFlushArray();
+    write(KEY, append("/a", "2"));
+    write(DocumentKeys.encode(2, "before"), replace("{}"));
+    runCommand("{drop: 'trips'}");
+    if (isReplaced) {
+      insertWithBypass("1234567/12");
+    }
+    world.runFor(1_000);
+    awaitProblem("has lost collection trips");
+    if (restartsNode) {
+      restartNode();
+    }
+
+    List<Object> answers = new ArrayList<>();
+    List<String> failures = new ArrayList<>();
+    for (ByteKey key : List.of(KEY, DocumentKeys.encode(1, "absent"))) {
+      store.get(key, "", DocumentStore.Consistency.LINEARIZABLE, answers::add);
+    }
+    world.runFor(100);
+    scanBodies(external.openView(records.loop()), answers, failures);
+    write(DocumentKeys.encode(2, "after"), replace("{}"));
+    setAccepted();
+
+    awaitProblem("has lost collection trips");
+    assertThat(answers).isEmpty();
+    assertThat(failures).singleElement().asString().contains("has lost collection trips");
+    assertThat(store.findOutage(DocumentKeys.encode(2, "after"))).isNull();
+    assertThat(database.getCollection("other").countDocuments()).isEqualTo(2);
+    assertThat(trips.countDocuments(BsonDocument.parse("{a: {$exists: true}}"))).isZero();
+  }
+
+  @Test
+  void unflushedCommitIsAppliedOnceItsCollectionIsRenamedBack() {
+    writeAndFlushArray();
+    write(KEY, append("/a", "2"));
+    MongoCollection<?> renamed = database.getCollection("renamed");
+    trips.renameCollection(renamed.getNamespace());
+    world.runFor(1_000);
+    awaitProblem("has lost collection trips");
+
+    renamed.renameCollection(trips.getNamespace());
+    awaitProblem("was renamed");
+    acceptContents();
+
+    assertThat(findBodies()).containsExactly(parseBody("a: [1, 2]"));
   }
 
   @Test
@@ -599,6 +652,54 @@ final class DeferredWritesTest extends MongoStoreContract {
     assertThat(state.isServing()).as("%s", state).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptanceCoversAnOverwriteOfDocumentsOnlyIfTheyCausedTheCurrentStop(boolean isLaterStop) {
+    writeAndFlushArray();
+    setArrayWithBypass("[7]");
+    insertWithBypass("first");
+    insertWithBypass("second");
+    awaitProblem("document \"second\"");
+    if (isLaterStop) {
+      acceptContents();
+    }
+    insertWithBypass("third");
+    awaitProblem("collection trips");
+
+    trips.deleteMany(BsonDocument.parse("{_id: {$in: ['first', 'second', 'third']}}"));
+    setArrayWithBypass("[1]");
+    setAccepted();
+    world.runFor(5_000);
+
+    assertThat(state.isServing()).as("%s", state).isEqualTo(!isLaterStop);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptanceCoversATransactionOfManyInsertsOnlyIfItDeletesNothing(boolean hasDelete) {
+    writeAndFlushArray();
+    insertWithBypass("first");
+    awaitProblem("document \"first\"");
+
+    try (ClientSession session = client.startSession()) {
+      session.startTransaction();
+      trips.insertMany(
+          session,
+          IntStream.range(0, 10_001)
+              .mapToObj(index -> new BsonDocument("_id", new BsonString("inserted" + index)))
+              .toList(),
+          new InsertManyOptions().bypassDocumentValidation(true));
+      if (hasDelete) {
+        trips.deleteOne(session, BsonDocument.parse("{_id: '1234567/12'}"));
+      }
+      session.commitTransaction();
+    }
+    setAccepted();
+    world.runFor(5_000);
+
+    assertThat(state.isServing()).as("%s", state).isEqualTo(!hasDelete);
+  }
+
   @Test
   void acceptanceDoesNotCoverAnUnreportedDeleteOfAnotherDocument() {
     writeAndFlushArray();
@@ -703,7 +804,7 @@ final class DeferredWritesTest extends MongoStoreContract {
     TreeModel model = new TreeModel(new SplittableRandom(1));
     for (int groupIndex = 0; groupIndex < 50; groupIndex++) {
       List<Edit> edits = new ArrayList<>(List.of(replace(initialJson)));
-      model.tryApply(edits.getFirst());
+      model.tryApply(edits.toArray(Edit[]::new));
       for (int step = 0; step < 20; step++) {
         Edit[] patch = model.generatePatch();
         if (Stream.of(patch).noneMatch(Edit::discardsBody) && model.tryApply(patch)) {
@@ -1052,6 +1153,12 @@ final class DeferredWritesTest extends MongoStoreContract {
                 obstacle ->
                     callback.accept(
                         Optional.ofNullable(obstacle).map(PatchValidator.Obstacle::editIndex))));
+  }
+
+  private void insertWithBypass(String id) {
+    runCommand(
+        "{insert: 'trips', documents: [{_id: '%s'}], bypassDocumentValidation: true}"
+            .formatted(id));
   }
 
   private void setArrayWithBypass(String json) {

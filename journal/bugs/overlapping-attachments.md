@@ -17,12 +17,4 @@ Found by a tester of connectors. `Attacher` now serves every attachment.
 
 **Cost.** One more PostgreSQL transaction for the repair of a table. A table that is dropped after an interrupted repair stays in PostgreSQL.
 
-**Limit.** A leader checks its fence every 500 ms, so a database that was replaced within that time can still get a guard. That changes no row, and the shards serve nothing from it.
-`attachmentInstallsNoGuardInADatabaseThatWasReplacedSinceTheLatestFenceCheck` is expected to fail. These fixes were examined by reading, and none was built:
-
-| Design | Obstacle |
-|---|---|
-| Wait for newer checks before the guard | It moves the window to the end of the wait. |
-| Check again after the guard, and remove it on a failure | A brief outage would remove the guard that a resend is recording, and leave its table pending. |
-| Commit an empty catalog change first, and require its version in the guard's transaction | One shard applies it, and an idle shard's fence is intact on a lagging standby. |
-| Have every shard move its fence on request, and require that in the guard's transaction | It would close the window, but needs a new exchange with the shard leaders, and every attachment would wait for all of them. |
+A leader's latest check can be 500 ms old. [A later fix](attachment-guarded-a-lagging-standby.md) closes that window.

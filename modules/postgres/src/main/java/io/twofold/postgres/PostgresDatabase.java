@@ -149,8 +149,10 @@ public final class PostgresDatabase implements RowDatabase {
                       .findMissingTables()
                       .isEmpty();
           requireOwnTables(ShardFence.query(session, caller, List.of()), caller);
+          boolean hasFenceRequest = SqlFenceRequest.isAnyOpen(session, caller.foundingId());
           pool.release(session);
-          return new Inspection(recorded.version(), pendingTableIds, problems, hasCurrentFormat);
+          return new Inspection(
+              recorded.version(), pendingTableIds, problems, hasCurrentFormat, hasFenceRequest);
         });
   }
 
@@ -269,8 +271,14 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   @Override
-  public TableSchema attachTable(String foundingId, String name) throws DatabaseException {
-    return runAttachment(foundingId, cluster -> cluster.attachTable(name));
+  public FenceRequest openFenceRequest(String foundingId) throws DatabaseException {
+    return runOnNewSession(session -> SqlFenceRequest.open(session, foundingId), _ -> true);
+  }
+
+  @Override
+  public TableSchema attachTable(String foundingId, String name, Map<Integer, Long> minFences)
+      throws DatabaseException {
+    return runAttachment(foundingId, minFences, cluster -> cluster.attachTable(name));
   }
 
   @Override
@@ -295,9 +303,10 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   @Override
-  public long reattachTable(String foundingId, Catalog catalog, String name)
+  public long reattachTable(
+      String foundingId, Catalog catalog, String name, Map<Integer, Long> minFences)
       throws DatabaseException {
-    return runAttachment(foundingId, cluster -> cluster.reattachTable(catalog, name));
+    return runAttachment(foundingId, minFences, cluster -> cluster.reattachTable(catalog, name));
   }
 
   @Override
@@ -311,13 +320,16 @@ public final class PostgresDatabase implements RowDatabase {
         });
   }
 
-  private <T> T runAttachment(String foundingId, AttachmentCall<T> call) throws DatabaseException {
+  private <T> T runAttachment(
+      String foundingId, Map<Integer, Long> minFences, AttachmentCall<T> call)
+      throws DatabaseException {
     return changeSchema(
         session ->
             ViewExclusion.retryWhileLockIsHeld(
                 session,
                 () -> {
                   ClusterTables cluster = ClusterTables.open(session, clusterId, foundingId);
+                  ShardFence.requireMinFences(session, foundingId, minFences);
                   session.replaceTimeoutWithProbes(url);
                   T result = call.run(cluster);
                   session.commit();

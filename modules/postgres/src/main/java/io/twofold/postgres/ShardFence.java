@@ -5,6 +5,8 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,15 +77,36 @@ record ShardFence(
 
   /** Returns only the fence. Works with any format of the internal schema, and without one. */
   static long queryBatchNumber(SqlSession session, RowDatabase.Caller caller) throws SQLException {
-    return InternalSchema.isCreated(session)
-        ? session
-            .query(
-                "SELECT coalesce(max(batch_number), 0) FROM twofold_internal.fences WHERE founding_id = ? AND shard = ?",
-                row -> row.getLong(1),
-                caller.foundingId(),
-                caller.shardIndex())
-            .getFirst()
-        : 0;
+    return queryBatchNumbers(session, caller.foundingId()).getOrDefault(caller.shardIndex(), 0L);
+  }
+
+  /** Is {@link #queryBatchNumber} for each shard that has a fence, by its index. */
+  static Map<Integer, Long> queryBatchNumbers(SqlSession session, String foundingId)
+      throws SQLException {
+    Map<Integer, Long> numbers = new TreeMap<>();
+    if (InternalSchema.isCreated(session)) {
+      session
+          .query(
+              "SELECT shard, batch_number FROM twofold_internal.fences WHERE founding_id = ?",
+              row -> Map.entry(row.getInt(1), row.getLong(2)),
+              foundingId)
+          .forEach(entry -> numbers.put(entry.getKey(), entry.getValue()));
+    }
+    return numbers;
+  }
+
+  /** Throws if a shard's fence is below its entry in {@code minFences}. */
+  static void requireMinFences(SqlSession session, String foundingId, Map<Integer, Long> minFences)
+      throws SQLException {
+    Map<Integer, Long> fences = queryBatchNumbers(session, foundingId);
+    for (Map.Entry<Integer, Long> minimum : minFences.entrySet()) {
+      long fence = fences.getOrDefault(minimum.getKey(), 0L);
+      if (fence < minimum.getValue()) {
+        throw new SQLException(
+            "it has lost writes: row shard %d is at batch %d, but had reached batch %d"
+                .formatted(minimum.getKey(), fence, minimum.getValue()));
+      }
+    }
   }
 
   /** Sets the fence to the batch's number, and so locks it until the open transaction ends. */

@@ -153,7 +153,7 @@ class AttachTableTest extends TestServer {
         String[] sqlAndError = line.split(" \\| ", 2);
         runSql(url, "DROP SCHEMA public CASCADE; CREATE SCHEMA public; " + sqlAndError[0]);
 
-        assertThatThrownBy(() -> database.attachTable("founding", "t"), line)
+        assertThatThrownBy(() -> database.attachTable("founding", "t", Map.of()), line)
             .isInstanceOf(TwofoldException.class)
             .hasMessageContaining(sqlAndError[1]);
         assertThat(runSql(url, "SELECT 1 FROM pg_trigger WHERE tgname = 'twofold_guard'"))
@@ -230,9 +230,9 @@ class AttachTableTest extends TestServer {
     String selectVersion = "SELECT xmin FROM pg_trigger WHERE tgname = 'twofold_guard'";
     runSql(url, "CREATE TABLE t (id int8 PRIMARY KEY, level float8); INSERT INTO t VALUES (1)");
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
-      database.attachTable("founding", "t");
+      database.attachTable("founding", "t", Map.of());
       var version = runSql(url, selectVersion);
-      database.attachTable("founding", "t");
+      database.attachTable("founding", "t", Map.of());
       assertThat(runSql(url, selectVersion)).isEqualTo(version);
 
       for (String statements :
@@ -241,7 +241,7 @@ class AttachTableTest extends TestServer {
               "ALTER TABLE t DROP extra, DISABLE TRIGGER USER; UPDATE t SET level = 'NaN'",
               "ALTER TABLE t ENABLE ALWAYS TRIGGER twofold_guard")) {
         runSql(url, statements);
-        assertThatThrownBy(() -> database.attachTable("founding", "t"), statements)
+        assertThatThrownBy(() -> database.attachTable("founding", "t", Map.of()), statements)
             .hasMessageContaining("a row violates");
       }
     }
@@ -255,10 +255,10 @@ class AttachTableTest extends TestServer {
         url,
         "CREATE TABLE t (id int8 PRIMARY KEY, note text); INSERT INTO t VALUES (1, repeat('x', 1025))");
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
-      database.attachTable("founding", "t");
+      database.attachTable("founding", "t", Map.of());
       runSql(url, "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (note)");
 
-      assertThatThrownBy(() -> database.attachTable("founding", "t"))
+      assertThatThrownBy(() -> database.attachTable("founding", "t", Map.of()))
           .hasMessageContaining("<= 1024");
     }
   }
@@ -283,9 +283,9 @@ class AttachTableTest extends TestServer {
         "CREATE TABLE t (id text, line int8, PRIMARY KEY (id, line)); CREATE INDEX ON t "
             + ownIndex);
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
-      database.attachTable("founding", "t");
+      database.attachTable("founding", "t", Map.of());
       runSql(url, "DROP TRIGGER twofold_guard ON t");
-      database.attachTable("founding", "t");
+      database.attachTable("founding", "t", Map.of());
     }
 
     assertThat(runSql(url, "SELECT count(*) FROM pg_indexes WHERE tablename = 't'"))
@@ -355,7 +355,7 @@ class AttachTableTest extends TestServer {
         url,
         "CREATE TABLE t (id text PRIMARY KEY, a text); INSERT INTO t VALUES (repeat('x', 1024), ''), ('', repeat('x', 1048576))");
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
-      assertThat(database.attachTable("founding", "t").name()).isEqualTo("t");
+      assertThat(database.attachTable("founding", "t", Map.of()).name()).isEqualTo("t");
     }
   }
 
@@ -364,10 +364,10 @@ class AttachTableTest extends TestServer {
     String url = createDatabase();
     runSql(url, "CREATE TABLE t (id text PRIMARY KEY, a int8 CHECK (a >= 0))");
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
-      TableSchema expected = database.attachTable("founding", "t");
+      TableSchema expected = database.attachTable("founding", "t", Map.of());
       runSql(url, "ALTER DATABASE " + getDatabaseName(url) + " SET quote_all_identifiers = on");
 
-      assertThat(database.attachTable("founding", "t")).isEqualTo(expected);
+      assertThat(database.attachTable("founding", "t", Map.of())).isEqualTo(expected);
     }
   }
 
@@ -380,13 +380,15 @@ class AttachTableTest extends TestServer {
       applyCatalog(
           first,
           "first",
-          Catalog.EMPTY.apply(new SchemaChange.CreateTable(first.attachTable("first", "t"))));
+          Catalog.EMPTY.apply(
+              new SchemaChange.CreateTable(first.attachTable("first", "t", Map.of()))));
       applyCatalog(
           second,
           "second",
-          Catalog.EMPTY.apply(new SchemaChange.CreateTable(second.attachTable("second", "u"))));
+          Catalog.EMPTY.apply(
+              new SchemaChange.CreateTable(second.attachTable("second", "u", Map.of()))));
 
-      assertThatThrownBy(() -> second.attachTable("second", "t"))
+      assertThatThrownBy(() -> second.attachTable("second", "t", Map.of()))
           .hasMessageContaining("another Twofold cluster");
       second.dropClusters("temporary-1"::equals);
       assertThat(runSql(url, "SELECT tablename FROM pg_tables WHERE schemaname = 'public'"))

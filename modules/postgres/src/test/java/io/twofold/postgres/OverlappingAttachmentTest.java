@@ -15,6 +15,7 @@ import io.twofold.model.Value;
 import io.twofold.rowstore.external.DatabaseException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -175,7 +176,7 @@ class OverlappingAttachmentTest extends TestServer {
       overlapFirstReattachment(
           twoServers,
           firstUrl,
-          (database, foundingId) -> database.reattachTable(foundingId, catalog, "t"));
+          (database, foundingId) -> database.reattachTable(foundingId, catalog, "t", Map.of()));
 
       assertThatThrownBy(() -> twoServers.waitForChange(ATTACHMENT)).hasMessageContaining("level");
 
@@ -196,7 +197,7 @@ class OverlappingAttachmentTest extends TestServer {
           firstUrl,
           (database, foundingId) ->
               database.cancelReattachment(
-                  foundingId, "t", database.reattachTable(foundingId, catalog, "t")));
+                  foundingId, "t", database.reattachTable(foundingId, catalog, "t", Map.of())));
 
       twoServers.waitForChange(ATTACHMENT);
 
@@ -335,9 +336,6 @@ class OverlappingAttachmentTest extends TestServer {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an attachment relies on the leaders' latest fence checks",
-      withExceptions = MultipleFailuresError.class)
   void attachmentInstallsNoGuardInADatabaseThatWasReplacedSinceTheLatestFenceCheck() {
     runSql(url, RELEASE);
     cluster.world.runFor(1_000);
@@ -352,6 +350,23 @@ class OverlappingAttachmentTest extends TestServer {
     cluster.cluster.waitUntil("the attachment ends", 10_000, reply::isDone);
 
     assertSoftly(softly -> softly.assertThat(runSql(url, SELECT_GUARDS)).isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t", "other"})
+  void attachmentInstallsNoGuardInADatabaseThatLacksTheConfirmedFences(String name) {
+    runSql(url, RELEASE + "; CREATE TABLE other (id int8 PRIMARY KEY)");
+    cluster.world.runFor(1_000);
+    cluster.beforeCall =
+        methodName -> {
+          if (methodName.endsWith("attachTable")) {
+            runSql(url, "UPDATE twofold_internal.fences SET batch_number = 1 WHERE shard = 2");
+          }
+        };
+
+    assertThatThrownBy(() -> cluster.waitForChange(new SchemaChange.AttachTable(name)))
+        .hasMessageContaining("row shard 2 is at batch 1");
+    assertThat(runSql(url, SELECT_GUARDS)).isEmpty();
   }
 
   private interface DatabaseAction {

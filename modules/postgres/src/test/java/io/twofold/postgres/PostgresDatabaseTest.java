@@ -21,6 +21,7 @@ import io.twofold.runtime.ByteWriter;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -219,7 +220,8 @@ class PostgresDatabaseTest extends TestServer {
     AtomicInteger examinedKeyCount = new AtomicInteger();
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
       Catalog catalog =
-          Catalog.EMPTY.apply(new SchemaChange.CreateTable(database.attachTable("founding", "t")));
+          Catalog.EMPTY.apply(
+              new SchemaChange.CreateTable(database.attachTable("founding", "t", Map.of())));
       try (RowDatabase.Snapshot snapshot = openSnapshot(database, catalog)) {
         snapshot.scan(
             new RowRange(RowKeys.encodeTablePrefix(1), RowKeys.encodeTablePrefix(2), false),
@@ -245,7 +247,8 @@ class PostgresDatabaseTest extends TestServer {
     AtomicInteger examinedKeyCount = new AtomicInteger();
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
       Catalog catalog =
-          Catalog.EMPTY.apply(new SchemaChange.CreateTable(database.attachTable("founding", "t")));
+          Catalog.EMPTY.apply(
+              new SchemaChange.CreateTable(database.attachTable("founding", "t", Map.of())));
       try (RowDatabase.Snapshot snapshot = openSnapshot(database, catalog)) {
         snapshot.scan(
             new RowRange(RowKeys.encodeTablePrefix(1), RowKeys.encodeTablePrefix(2), false),

@@ -55,6 +55,9 @@ final class RowCluster implements AutoCloseable {
   /** Runs once, between a schema change's rehearsal and the commit of its catalog. */
   Runnable afterNextRehearsal = () -> {};
 
+  /** Gets the name of each method of a {@link RowDatabase} before it runs. */
+  Consumer<String> beforeCall = _ -> {};
+
   /** Gets the name of each method of a {@link RowDatabase} that has returned. */
   Consumer<String> afterCall = _ -> {};
 
@@ -96,6 +99,7 @@ final class RowCluster implements AutoCloseable {
                 "t", database.read((RowDatabase.Caller) arguments[0], List.of()).fence());
           }
           try {
+            beforeCall.accept(method.getName());
             Object result = method.invoke(database, arguments);
             afterCall.accept(method.getName());
             if (method.getName().equals("checkCatalog")) {

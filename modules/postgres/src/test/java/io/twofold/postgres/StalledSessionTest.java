@@ -11,6 +11,7 @@ import java.net.ServerSocket;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -60,7 +61,8 @@ class StalledSessionTest extends TestServer {
     runSql(url, "CREATE TABLE t (id int8 PRIMARY KEY)");
     try (PostgresDatabase database = new PostgresDatabase(url, "test", 3_000)) {
       Catalog catalog =
-          Catalog.EMPTY.apply(new SchemaChange.CreateTable(database.attachTable("founding", "t")));
+          Catalog.EMPTY.apply(
+              new SchemaChange.CreateTable(database.attachTable("founding", "t", Map.of())));
       applyCatalog(database, "founding", catalog);
       Catalog next = catalog.apply(new SchemaChange.DropTable("t"));
       RowDatabase.Caller caller = new RowDatabase.Caller("founding", 0, catalog);

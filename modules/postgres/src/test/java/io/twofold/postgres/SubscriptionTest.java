@@ -6,6 +6,7 @@ import io.twofold.rowstore.external.DatabaseException;
 import io.twofold.runtime.process.Waiting;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,7 +35,7 @@ class SubscriptionTest extends TestServer {
     String publisherUrl = copyDatabase(url);
     String name = getDatabaseName(url);
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
-      database.attachTable("founding", "t");
+      database.attachTable("founding", "t", Map.of());
     }
     runSql(publisherUrl, "CREATE PUBLICATION p FOR TABLE t");
     runSql(

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedRowDatabase implements RowDatabase {
   private static final int HISTORY_LENGTH = 8;
   private static final int MAX_LATE_WRITE_DELAY_MS = 2_000;
+  private static final long FENCE_REQUEST_TIMEOUT_US = 5_000_000;
 
   private final SimulatedWorld world;
 
@@ -48,6 +49,7 @@ public final class SimulatedRowDatabase implements RowDatabase {
   private int openSnapshotCount;
 
   private boolean areWritesBlocked;
+  private long fenceRequestExpiryUs = Long.MIN_VALUE;
 
   public SimulatedRowDatabase(SimulatedWorld world) {
     this.world = world;
@@ -115,7 +117,12 @@ public final class SimulatedRowDatabase implements RowDatabase {
 
   @Override
   public Inspection inspectTables(Caller caller) {
-    return new Inspection(catalog.version(), listPendingTableIds(caller), Map.of(), true);
+    return new Inspection(
+        catalog.version(),
+        listPendingTableIds(caller),
+        Map.of(),
+        true,
+        world.nowUs() < fenceRequestExpiryUs);
   }
 
   @Override
@@ -200,7 +207,27 @@ public final class SimulatedRowDatabase implements RowDatabase {
   }
 
   @Override
-  public TableSchema attachTable(String foundingId, String name) {
+  public FenceRequest openFenceRequest(String foundingId) {
+    fenceRequestExpiryUs = world.nowUs() + FENCE_REQUEST_TIMEOUT_US;
+    return new FenceRequest() {
+      @Override
+      public Map<Integer, Long> readFences() throws DatabaseException {
+        failAtRandom(() -> {});
+        fenceRequestExpiryUs = world.nowUs() + FENCE_REQUEST_TIMEOUT_US;
+        Map<Integer, Long> fences = new TreeMap<>();
+        histories.forEach((index, history) -> fences.put(index, history.getLast().fence()));
+        return fences;
+      }
+
+      @Override
+      public void close() {
+        fenceRequestExpiryUs = Long.MIN_VALUE;
+      }
+    };
+  }
+
+  @Override
+  public TableSchema attachTable(String foundingId, String name, Map<Integer, Long> minFences) {
     throw TwofoldException.invalid(ErrorCode.UNKNOWN_TABLE, "the database has no table " + name);
   }
 
@@ -208,7 +235,8 @@ public final class SimulatedRowDatabase implements RowDatabase {
   public void cancelAttachment(String foundingId, String name) {}
 
   @Override
-  public long reattachTable(String foundingId, Catalog catalog, String name) {
+  public long reattachTable(
+      String foundingId, Catalog catalog, String name, Map<Integer, Long> minFences) {
     return 0;
   }
 

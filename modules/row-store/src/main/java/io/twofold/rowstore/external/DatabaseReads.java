@@ -338,7 +338,7 @@ final class DatabaseReads {
             inspection.catalogVersion(),
             inspection.pendingTableIds(),
             Set.copyOf(inspection.problems().keySet()));
-    if (!state.equals(schemaState)) {
+    if (!state.equals(schemaState) || inspection.hasFenceRequest()) {
       schemaState = state;
       flusher.requestFenceAdvance();
     }

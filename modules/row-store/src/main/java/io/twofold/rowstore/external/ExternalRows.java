@@ -1,5 +1,7 @@
 package io.twofold.rowstore.external;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.SchemaChange;
@@ -19,9 +21,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * A node's row databases. Shard {@code i} uses server {@code i} modulo their count. Thread-safe.
@@ -128,7 +132,24 @@ public final class ExternalRows implements ExternalStore {
   /** If one server refuses the table as INVALID, the others reopen it to its owner. */
   @Override
   public CompletableFuture<?> reattach(Catalog catalog, String name) {
-    return CompletableFuture.runAsync(() -> reattachOnServers(catalog, name), schemaWorker);
+    Map<RowDatabase, Map<Integer, Long>> minFences = new ConcurrentHashMap<>();
+    return CompletableFuture.allOf(
+            servers.stream()
+                .map(
+                    server ->
+                        confirmFences(server)
+                            .thenAccept(fences -> minFences.put(server.database(), fences)))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenRunAsync(() -> reattachOnServers(catalog, name, minFences), schemaWorker);
+  }
+
+  private CompletableFuture<Map<Integer, Long>> confirmFences(DatabaseWorkers server) {
+    List<Integer> shardIndexes =
+        IntStream.range(0, context.shardCounts().row())
+            .filter(index -> servers.get(index % servers.size()).equals(server))
+            .boxed()
+            .toList();
+    return new FenceConfirmation(server, foundingId.get(), shardIndexes, timerLoop).confirmFences();
   }
 
   /**
@@ -137,7 +158,8 @@ public final class ExternalRows implements ExternalStore {
    * that one. So the second round of a successful request makes it the later user of each guard, or
    * installs the guard again.
    */
-  private void reattachOnServers(Catalog catalog, String name) {
+  private void reattachOnServers(
+      Catalog catalog, String name, Map<RowDatabase, Map<Integer, Long>> minFences) {
     List<RowDatabase> databases = servers.stream().map(DatabaseWorkers::database).toList();
     Map<RowDatabase, Long> callIds = new LinkedHashMap<>();
     try {
@@ -146,7 +168,14 @@ public final class ExternalRows implements ExternalStore {
         for (RowDatabase database : round) {
           callIds.put(
               database,
-              runCall(database, () -> database.reattachTable(foundingId.get(), catalog, name)));
+              runCall(
+                  database,
+                  () ->
+                      database.reattachTable(
+                          foundingId.get(),
+                          catalog,
+                          name,
+                          requireNonNull(minFences.get(database)))));
         }
       }
     } catch (TwofoldException e) {
@@ -174,8 +203,14 @@ public final class ExternalRows implements ExternalStore {
                   .formatted(name, servers.size())));
     }
     RowDatabase database = servers.getFirst().database();
-    return submit(
-        database, () -> new SchemaChange.CreateTable(database.attachTable(foundingId.get(), name)));
+    return confirmFences(servers.getFirst())
+        .thenCompose(
+            minFences ->
+                submit(
+                    database,
+                    () ->
+                        new SchemaChange.CreateTable(
+                            database.attachTable(foundingId.get(), name, minFences))));
   }
 
   @Override

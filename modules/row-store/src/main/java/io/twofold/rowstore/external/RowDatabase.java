@@ -47,12 +47,14 @@ public interface RowDatabase extends AutoCloseable {
    * @param problems by table id, for the other tables
    * @param hasCurrentFormat false until {@link #applyCatalog} completes a migration or a repair,
    *     during which the tables are usable
+   * @param hasFenceRequest whether a {@link FenceRequest} is open
    */
   record Inspection(
       long catalogVersion,
       Set<Integer> pendingTableIds,
       Map<Integer, TableProblem> problems,
-      boolean hasCurrentFormat) {
+      boolean hasCurrentFormat,
+      boolean hasFenceRequest) {
     boolean hasApplied(Catalog catalog) {
       return catalogVersion == catalog.version() && pendingTableIds.isEmpty() && hasCurrentFormat;
     }
@@ -70,6 +72,19 @@ public interface RowDatabase extends AutoCloseable {
    * @param minFence the number of the last batch whose rows the shard no longer has
    */
   record Batch(long number, long minFence, List<Entry> rows) {}
+
+  /**
+   * Asks the shards' leaders, through {@link #inspectTables}, to advance their fences, which each
+   * does only in an intact database. Stores nothing, and expires if unused. For one thread at a
+   * time.
+   */
+  interface FenceRequest extends AutoCloseable {
+    /** Returns the fences by shard index. Those that are 0 may be absent. */
+    Map<Integer, Long> readFences() throws DatabaseException;
+
+    @Override
+    void close();
+  }
 
   /** Some tables and the fence at one moment. For one thread at a time. */
   interface Snapshot extends AutoCloseable {
@@ -136,8 +151,15 @@ public interface RowDatabase extends AutoCloseable {
   /** Returns the last version that {@link #applyCatalog} was called with, or -1. */
   long readCatalogVersion(String foundingId) throws DatabaseException;
 
-  /** Closes an existing table to other writers and returns its schema, or throws INVALID. */
-  TableSchema attachTable(String foundingId, String name) throws DatabaseException;
+  FenceRequest openFenceRequest(String foundingId) throws DatabaseException;
+
+  /**
+   * Closes an existing table to other writers and returns its schema, or throws INVALID.
+   *
+   * @param minFences by shard index; the call fails and changes nothing if a fence is lower
+   */
+  TableSchema attachTable(String foundingId, String name, Map<Integer, Long> minFences)
+      throws DatabaseException;
 
   /** Reopens a table of {@link #attachTable} to other writers, unless a catalog has adopted it. */
   void cancelAttachment(String foundingId, String name) throws DatabaseException;
@@ -147,9 +169,11 @@ public interface RowDatabase extends AutoCloseable {
    * INVALID if they do not fit its schema. The table keeps its id, and so its unflushed rows. It
    * stays unreadable until a later catalog alters it. Does nothing if nobody has changed the table.
    *
+   * @param minFences as for {@link #attachTable}
    * @return the id of this call, for {@link #cancelReattachment}
    */
-  long reattachTable(String foundingId, Catalog catalog, String name) throws DatabaseException;
+  long reattachTable(String foundingId, Catalog catalog, String name, Map<Integer, Long> minFences)
+      throws DatabaseException;
 
   /**
    * Reopens a table to other writers, unless {@link #reattachTable} was called for it after {@code

@@ -18,3 +18,6 @@ scalar, the participant rejects one member. That member runs again alone, which 
 
 **Cost.** With MongoDB, one more validation for each put or delete that follows another write of its document in a group, and one encoding of each value that a group removes.
 Concurrent edits of a document that is within those values' size of a limit run one at a time.
+
+**Measured.** 24 clients set one indexed member, and three more set it to a `$symbol` that the index refuses. Of the refused kind, 588 of 742 committed before the fix, and 0 of 762 after it.
+Without those three, a document of 400 KB took 258 writes a second before, and 137 and 174 after. The runs were neither alternated nor on idle cores.

@@ -34,6 +34,9 @@ public final class Draft {
 
   private @Nullable JsonTree tree;
 
+  /** The total length of the paths at which {@link #read} has found a value. */
+  private long readPathBytes;
+
   public Draft(Outline outline) {
     this(outline, Limits.MAX_DOCUMENT_BYTES);
   }
@@ -53,6 +56,7 @@ public final class Draft {
     dependsOnOriginal = originalSize > 0;
     size = originalSize;
     arrays = originalArrays;
+    readPathBytes = 0;
     tree = null;
   }
 
@@ -93,7 +97,9 @@ public final class Draft {
     tree = body;
     for (EditCursor edit = viewEdits(new EditCursor()); edit.advance(); ) {
       body.apply(edit.decodeEdit());
-      body.compactNodes();
+    }
+    if (hasEdits()) {
+      compactNodes();
     }
     size = body.getSize();
   }
@@ -184,7 +190,7 @@ public final class Draft {
       try {
         getTree().apply(decoded);
       } finally {
-        getTree().compactNodes();
+        compactNodes();
       }
       size = getTree().getSize();
       arrays = arrays == null ? null : Outline.recordEdit(arrays, decoded, edit.paths);
@@ -202,8 +208,14 @@ public final class Draft {
   /** Returns the compact text at {@code path}, or null. Requires {@link #hasBody}. */
   public byte @Nullable [] read(String path) {
     byte[] value = getTree().read(path);
-    getTree().compactNodes();
+    readPathBytes += value == null ? 0 : path.length();
+    compactNodes();
     return value;
+  }
+
+  /** An attempt retains many drafts, so each keeps no more nodes than its commands have bytes. */
+  private void compactNodes() {
+    getTree().compactNodes(patchEnd - patchStart + readPathBytes);
   }
 
   /** Returns the size of what {@link #read} would return. Requires {@link #hasBody}. */

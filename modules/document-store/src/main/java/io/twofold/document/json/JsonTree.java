@@ -27,6 +27,9 @@ public final class JsonTree {
 
   private static final int ENTRY_BYTES = 128;
 
+  /** Holds the nodes of several paths of the maximum depth, however small their text is. */
+  private static final int MAX_NODE_ALLOWANCE_BYTES = 256 << 10;
+
   private @Nullable JsonNode root;
   private int size;
 
@@ -89,9 +92,12 @@ public final class JsonTree {
   /**
    * Turns parsed nodes back into text once they outweigh it, since those of a path take 200 times
    * its size. Large containers are slow to parse again, so they stay if that frees enough.
+   *
+   * @param allowanceBytes how much memory the nodes may keep even if the text is smaller
    */
-  void compactNodes() {
-    if (nodeBytes <= size || root == null) {
+  void compactNodes(long allowanceBytes) {
+    if (nodeBytes <= Math.max(size, Math.min(allowanceBytes, MAX_NODE_ALLOWANCE_BYTES))
+        || root == null) {
       return;
     }
     appendTarget = null;
@@ -140,7 +146,7 @@ public final class JsonTree {
    */
   public void apply(Edit edit) {
     // Bounds the nodes of any series of edits. It comes first, since continueAppend may follow.
-    compactNodes();
+    compactNodes(MAX_NODE_ALLOWANCE_BYTES);
     nodeBytes += ENTRY_BYTES;
     if (!(edit instanceof Edit.Append)) {
       appendTarget = null;

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Work on a large document allocates no multiple of its size that the request did not bring. */
 final class JsonAllocationTest {
@@ -36,6 +40,29 @@ final class JsonAllocationTest {
 
     assertThat(measureAllocatedBytes(() -> Outline.ofText(document).arrays().size() == 1))
         .isLessThan(TEXT_BYTES / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedEditsOfDeepPathsDoNotParseASmallDocumentEachTime(boolean usesDraft) {
+    int depth = 50;
+    int editCount = 5_000;
+    List<Edit> edits =
+        IntStream.range(0, editCount)
+            .<Edit>mapToObj(
+                index -> new Edit.Append("/a".repeat(depth) + "/x" + index % 2, new byte[] {'1'}))
+            .toList();
+
+    long allocatedBytes =
+        measureAllocatedBytes(
+            () -> {
+              edits.forEach(
+                  usesDraft ? new Draft(Outline.ABSENT)::tryApply : new JsonTree(null)::apply);
+              return true;
+            });
+
+    // Splitting a path takes about 60 bytes for each level, and parsing its containers over 400.
+    assertThat(allocatedBytes).isLessThan(200L * depth * editCount);
   }
 
   /** Measures the second run of {@code condition}, since the first loads classes. */

@@ -7,6 +7,7 @@ import io.twofold.backup.cut.ShardRequest.Kind;
 import io.twofold.backup.cut.ShardResponse;
 import io.twofold.backup.cut.ViewAddress;
 import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteReader;
@@ -16,6 +17,9 @@ import io.twofold.storage.KeyValue;
 import io.twofold.topology.CatalogCodec;
 import io.twofold.transaction.ScanPage;
 import java.io.IOException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.UnaryOperator;
 
 /** Reads the views of one cut through a node. Thread-safe. */
@@ -24,6 +28,9 @@ final class CutReader implements AutoCloseable {
   private final UnaryOperator<byte[]> transport;
   private final Cut cut;
   private final Cancellable renewals;
+
+  /** Shared by the pages in flight, and exclusive to a page that is repeated. */
+  private final ReadWriteLock pageLock = new ReentrantReadWriteLock(true);
 
   /** Takes the cut. */
   CutReader(UnaryOperator<byte[]> transport, RenewalTimer timer) {
@@ -69,11 +76,32 @@ final class CutReader implements AutoCloseable {
     sendBestEffort(new DriverRequest.Broadcast(cut.views(), cut.createRequest(kind)));
   }
 
+  /**
+   * On a slow link this reader's other pages can fill the node's {@code buffer_budget} for longer
+   * than the transport retries. So an OVERLOADED page is repeated once, with no other in flight.
+   */
   private ScanPage readPage(ViewAddress view, byte[] fromKey, byte[] toKey) {
-    return ScanPage.decode(
-        callView(
-            view,
-            cut.createRequest(Kind.READ, writer -> writer.writeBytes(fromKey).writeBytes(toKey))));
+    try {
+      return readPageUnderLock(pageLock.readLock(), view, fromKey, toKey);
+    } catch (TwofoldException e) {
+      if (e.getError().code() != ErrorCode.OVERLOADED) {
+        throw e;
+      }
+      return readPageUnderLock(pageLock.writeLock(), view, fromKey, toKey);
+    }
+  }
+
+  private ScanPage readPageUnderLock(Lock lock, ViewAddress view, byte[] fromKey, byte[] toKey) {
+    lock.lock();
+    try {
+      return ScanPage.decode(
+          callView(
+              view,
+              cut.createRequest(
+                  Kind.READ, writer -> writer.writeBytes(fromKey).writeBytes(toKey))));
+    } finally {
+      lock.unlock();
+    }
   }
 
   private ByteReader callView(ViewAddress view, ShardRequest request) {

@@ -5,14 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.twofold.backup.cut.DriverRequest;
+import io.twofold.backup.cut.ViewAddress;
 import io.twofold.coordinator.CoordinatorKeys;
 import io.twofold.coordinator.Retention;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
+import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
+import io.twofold.model.TransactionError;
+import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.RowCodec;
@@ -28,11 +33,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,6 +79,49 @@ class BackupTest {
         .isEqualTo(LongStream.range(-50, 50).boxed().toList());
     assertThat(backup.getManifest().countEntries(Role.ROW)).isEqualTo(100);
     assertThat(cluster.openViews).isEmpty();
+  }
+
+  @Test
+  @Timeout(60)
+  void overloadedPageIsRepeatedAfterTheOtherPages() throws Exception {
+    AtomicReference<@Nullable Thread> pendingThread = new AtomicReference<>();
+    Semaphore budget = new Semaphore(1);
+    UnaryOperator<byte[]> transport =
+        message -> {
+          if (!budget.tryAcquire()) {
+            throw new TwofoldException(
+                Status.UNKNOWN, new TransactionError(ErrorCode.OVERLOADED, "the budget is full"));
+          }
+          Thread thread = pendingThread.getAndSet(null);
+          if (thread != null) {
+            // This page holds the budget until the other read has failed or waits.
+            thread.start();
+            while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
+              LockSupport.parkNanos(1_000_000);
+            }
+          }
+          byte[] response = cluster.apply(message);
+          budget.release();
+          return response;
+        };
+    byte keyspace = CoordinatorKeys.PERMANENT_OUTCOME;
+    ViewAddress view = new ViewAddress(new ShardId(Role.COORDINATOR, 0), 0);
+    cluster.put(view.shard(), new byte[] {keyspace, 'a'}, new byte[] {1});
+    LongAdder entryCount = new LongAdder();
+    try (CutReader reader = new CutReader(transport, (_, _) -> () -> {})) {
+      FutureTask<Boolean> otherRead =
+          new FutureTask<>(
+              () -> {
+                reader.readKeyspace(view, keyspace, _ -> entryCount.increment());
+                return true;
+              });
+      pendingThread.set(new Thread(otherRead));
+
+      reader.readKeyspace(view, keyspace, _ -> entryCount.increment());
+      otherRead.get();
+    }
+
+    assertThat(entryCount.sum()).isEqualTo(2);
   }
 
   @Test

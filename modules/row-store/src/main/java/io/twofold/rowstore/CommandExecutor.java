@@ -102,7 +102,9 @@ final class CommandExecutor {
     requireWithinLimit(branch.writtenBytes, Limits.MAX_REQUEST_BYTES, "written rows");
     long lockedBytes = branch.loadedBytes + (long) Branch.BYTES_PER_LOCK * branch.getHoldCount();
     requireWithinLimit(lockedBytes, MAX_LOCKED_BYTES, "locked rows");
-    long missingBytes = lockedBytes + branch.changeBytes - branch.getDataBytes();
+    // An add retains its row even if another attempt has loaded that, and has ended.
+    long neededBytes = Math.max(lockedBytes + branch.changeBytes, branch.writtenBytes);
+    long missingBytes = neededBytes - branch.getDataBytes();
     if (missingBytes > 0 && !branch.reserveData(missingBytes)) {
       return false;
     }

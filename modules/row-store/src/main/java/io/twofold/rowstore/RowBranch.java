@@ -65,6 +65,11 @@ final class RowBranch extends Branch implements Runnable {
     return (RowHold) getFirstHold();
   }
 
+  /** Returns about how much its prepare logs, including the rows of {@link #pinRows}. */
+  int estimatePrepareBytes(StoreRestrictions restrictions) {
+    return restrictions.mayAcceptForeignRows() ? Math.max(changeBytes, writtenBytes) : changeBytes;
+  }
+
   /** Pins the rows of its adds, if another program could replace them before the commit. */
   void pinRows(StoreRestrictions restrictions) {
     if (restrictions.mayAcceptForeignRows()) {

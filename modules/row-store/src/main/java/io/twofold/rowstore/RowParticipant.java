@@ -210,10 +210,11 @@ final class RowParticipant implements Participant<RowBranch> {
         branch.isPrepareRequested() && branch.writtenBytes > 0
             ? restrictions.findWriteOverload(branch.writtenBytes)
             : null;
+    int prepareBytes = branch.estimatePrepareBytes(restrictions);
     if (overload != null) {
       branch.refuse(overload);
-    } else if (branch.isPrepareRequested() && largeWrites.isLarge(branch.changeBytes)) {
-      largeWrites.submitWrite(branch.changeBytes, branch::completeExecution);
+    } else if (branch.isPrepareRequested() && largeWrites.isLarge(prepareBytes)) {
+      largeWrites.submitWrite(prepareBytes, branch::completeExecution);
     } else {
       branch.completeExecution();
     }

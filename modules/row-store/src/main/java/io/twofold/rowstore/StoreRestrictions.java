@@ -47,6 +47,7 @@ public interface StoreRestrictions {
 
   default void unpinRow(byte[] key) {}
 
+  /** Returns the row that an earlier leader has pinned, or null. Only for recovery. */
   default @Nullable PinnedRow findPinnedRow(byte[] key) {
     return null;
   }

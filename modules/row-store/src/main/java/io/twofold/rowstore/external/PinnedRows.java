@@ -25,7 +25,13 @@ final class PinnedRows {
   private static final int FORMAT_VERSION = 1;
 
   private final ReplicatedStore store;
-  private final Map<ByteKey, PinnedRow> rows = new HashMap<>();
+
+  /** The records of earlier leaders, until they change. Only a recovery needs their values. */
+  private final Map<ByteKey, PinnedRow> recoveredRows = new HashMap<>();
+
+  /** The {@link PinnedRow#alteredVersion} of every record. */
+  private final Map<ByteKey, Integer> alteredVersions = new HashMap<>();
+
   private final Map<ByteKey, Integer> pinCounts = new HashMap<>();
 
   PinnedRows(ReplicatedStore store) {
@@ -42,19 +48,21 @@ final class PinnedRows {
         records -> {
           for (ReplicatedStore.Entry record : records) {
             byte[] key = Arrays.copyOfRange(record.key(), KEY_PREFIX.length, record.key().length);
-            rows.put(new ByteKey(key), decodeRow(record.value()));
+            PinnedRow row = decodeRow(record.value());
+            recoveredRows.put(new ByteKey(key), row);
+            alteredVersions.put(new ByteKey(key), row.alteredVersion());
           }
           onRecovered.run();
         });
   }
 
   @Nullable PinnedRow findRow(ByteKey key) {
-    return rows.get(key);
+    return recoveredRows.get(key);
   }
 
   void pinRow(ByteKey key, PinnedRow row) {
     pinCounts.merge(key, 1, Integer::sum);
-    if (!rows.containsKey(key)) {
+    if (!alteredVersions.containsKey(key)) {
       logRow(key, row);
     }
   }
@@ -64,20 +72,22 @@ final class PinnedRows {
     if (remainingCount > 0) {
       pinCounts.put(key, remainingCount);
     } else {
-      rows.remove(key);
+      recoveredRows.remove(key);
+      alteredVersions.remove(key);
       store.deleteTransient(encodeKey(key));
     }
   }
 
   void onRowWritten(ByteKey key, byte[] value) {
-    PinnedRow row = rows.get(key);
-    if (row != null) {
-      logRow(key, new PinnedRow(value, row.alteredVersion()));
+    Integer alteredVersion = alteredVersions.get(key);
+    if (alteredVersion != null) {
+      recoveredRows.remove(key);
+      logRow(key, new PinnedRow(value, alteredVersion));
     }
   }
 
   private void logRow(ByteKey key, PinnedRow row) {
-    rows.put(key, row);
+    alteredVersions.put(key, row.alteredVersion());
     store.putTransient(
         encodeKey(key),
         new ByteWriter()

@@ -2,6 +2,7 @@ package io.twofold.runtime;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Pairs requests with responses from an {@link RpcServer}. Runs on one loop and never resends. */
@@ -49,11 +50,18 @@ public final class RpcClient {
 
   private final EventLoop loop;
   private final int responseAddress;
+  private final IntConsumer lateResponseListener;
   private final Long2ObjectOpenHashMap<Call> calls = new Long2ObjectOpenHashMap<>();
   private long nextCallId;
 
   public RpcClient(EventLoop loop, int responseAddress) {
+    this(loop, responseAddress, _ -> {});
+  }
+
+  /** {@code lateResponseListener} gets the sender's node id of each response to an ended call. */
+  public RpcClient(EventLoop loop, int responseAddress, IntConsumer lateResponseListener) {
     this.loop = loop;
+    this.lateResponseListener = lateResponseListener;
     this.responseAddress = responseAddress;
     // A random start keeps a response to an earlier client at this address from matching.
     this.nextCallId = loop.random().nextLong();
@@ -119,14 +127,18 @@ public final class RpcClient {
   }
 
   private void onResponse(int senderNodeId, ByteReader reader) {
-    complete(reader.readLong(), reader);
+    if (!complete(reader.readLong(), reader)) {
+      lateResponseListener.accept(senderNodeId);
+    }
   }
 
-  private void complete(long callId, @Nullable ByteReader response) {
+  /** Returns false if the call had ended already. */
+  private boolean complete(long callId, @Nullable ByteReader response) {
     Call call = removeCall(callId);
     if (call != null) {
       call.callback.accept(response);
     }
+    return call != null;
   }
 
   private @Nullable Call removeCall(long callId) {

@@ -10,6 +10,8 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.RpcClient;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -23,13 +25,20 @@ public final class ViewClient {
   private final EventLoop loop;
   private final RpcClient rpc;
 
+  /** By node id, the last arrival of a response whose call had ended. */
+  private final Map<Integer, Long> lateResponseTimesMs = new HashMap<>();
+
   private final IntPredicate isMember;
 
   /** Creates a client that calls only members, since node ids come from a snapshot's name. */
   public ViewClient(EventLoop loop, IntPredicate isMember) {
     this.loop = loop;
     this.isMember = isMember;
-    this.rpc = new RpcClient(loop, Endpoint.BACKUP_NODE_ADDRESS);
+    this.rpc =
+        new RpcClient(
+            loop,
+            Endpoint.BACKUP_NODE_ADDRESS,
+            nodeId -> lateResponseTimesMs.put(nodeId, loop.nowMs()));
   }
 
   /**
@@ -88,6 +97,11 @@ public final class ViewClient {
                   .handle((_, failure) -> failure == null)
               : CompletableFuture.completedFuture(false);
         });
+  }
+
+  /** Returns whether a response of a node has arrived too late, at or after {@code timeMs}. */
+  public boolean hasLateResponseSince(int nodeId, long timeMs) {
+    return lateResponseTimesMs.getOrDefault(nodeId, Long.MIN_VALUE) >= timeMs;
   }
 
   /** Completes with whether all views succeeded, once each has answered or timed out. */

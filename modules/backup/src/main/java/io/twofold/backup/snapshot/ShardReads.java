@@ -76,7 +76,8 @@ final class ShardReads {
 
   /**
    * Returns the body of a view's response, within the deadline of the request. A timeout is
-   * OVERLOADED if the view still answers a renewal, which waits in no queue.
+   * OVERLOADED if the view still answers a renewal, which waits in no queue of reads, or if its
+   * node's responses arrive late, since the renewal's response may be behind them.
    */
   CompletableFuture<ByteReader> callView(ViewAddress view, ShardRequest request) {
     long timeoutMs = Math.max(1, deadlineMs - loop.nowMs());
@@ -95,11 +96,13 @@ final class ShardReads {
                 : renewal.thenCompose(
                     isRenewed ->
                         isRenewed
+                                || client.hasLateResponseSince(
+                                    view.nodeId(), deadlineMs - renewalTimeoutMs)
                             ? CompletableFuture.failedFuture(
                                 ShardResponse.createError(
                                     ErrorCode.OVERLOADED,
                                     view.shard(),
-                                    "the read timed out, but the view is still open"))
+                                    "the read timed out, but the view's node still answers"))
                             : response));
   }
 

@@ -2,6 +2,7 @@ package io.twofold.simulator.scripted;
 
 import static io.twofold.simulator.scripted.Messages.matchRequests;
 import static io.twofold.simulator.scripted.Messages.matchResponses;
+import static io.twofold.simulator.scripted.Messages.matchSender;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
@@ -22,6 +23,7 @@ import io.twofold.replication.Endpoint;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Cancellable;
 import io.twofold.simulation.CrashMode;
+import io.twofold.simulation.Envelope;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
 import io.twofold.simulator.SimulatedRowDatabase;
@@ -31,6 +33,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,6 +186,29 @@ final class SnapshotTest extends ScriptedCluster {
         .map(reply -> reply.error().code())
         .containsOnly(ErrorCode.OVERLOADED);
     world.runFor(5_000);
+    assertThat(readCounts(snapshot, first)).containsExactly(0L);
+  }
+
+  @Test
+  void readsWhoseResponsesAllArriveLateAreOverloaded() {
+    startCluster(StoreKind.ROWS);
+    String snapshot = openSnapshot(0);
+    Request read = new Request.ReadSnapshot(snapshot, List.of(first.read()), 2_000);
+    Predicate<Envelope> isResponse =
+        matchSender(getLeader(first.shard()))
+            .and(envelope -> envelope.address() == Endpoint.BACKUP_NODE_ADDRESS);
+    Interceptor earlierResponses = world.network().hold(isResponse);
+    call(read);
+    earlierResponses.cancel();
+    Interceptor laterResponses = world.network().hold(isResponse);
+
+    CompletableFuture<Reply> reply = submit(read);
+    world.runFor(1_500);
+    earlierResponses.replay();
+
+    assertThat(waitFor(reply).error().code()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(call(read).error().code()).as("a silent node").isEqualTo(ErrorCode.SNAPSHOT_LOST);
+    laterResponses.release();
     assertThat(readCounts(snapshot, first)).containsExactly(0L);
   }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A view of an event loop whose tasks, timers and registrations end with a leadership. */
 final class TermEventLoop implements EventLoop {
@@ -18,6 +19,43 @@ final class TermEventLoop implements EventLoop {
       Collections.synchronizedMap(new TreeMap<>());
   private volatile boolean closed;
 
+  /** The head of a circular list of the pending timers. */
+  private final Timer timers = new Timer();
+
+  /** A timer whose task can be freed before its deadline. */
+  private static final class Timer implements Runnable {
+    private @Nullable Runnable task;
+    private Timer previous = this;
+    private Timer next = this;
+
+    Timer addSuccessor(Runnable successorTask) {
+      Timer successor = new Timer();
+      successor.task = successorTask;
+      successor.previous = this;
+      successor.next = next;
+      next.previous = successor;
+      next = successor;
+      return successor;
+    }
+
+    void discard() {
+      task = null;
+      previous.next = next;
+      next.previous = previous;
+      previous = this;
+      next = this;
+    }
+
+    @Override
+    public void run() {
+      Runnable dueTask = task;
+      discard();
+      if (dueTask != null) {
+        dueTask.run();
+      }
+    }
+  }
+
   TermEventLoop(EventLoop loop) {
     this.loop = loop;
   }
@@ -25,6 +63,10 @@ final class TermEventLoop implements EventLoop {
   void close() {
     closed = true;
     List.copyOf(registrations.values()).forEach(Cancellable::cancel);
+    // A lock timeout of minutes would keep the term's locks and rows reachable, outside any budget.
+    while (timers.next.task != null) {
+      timers.next.discard();
+    }
   }
 
   @Override
@@ -59,7 +101,12 @@ final class TermEventLoop implements EventLoop {
 
   @Override
   public Cancellable schedule(long delayMs, Runnable task) {
-    return loop.schedule(delayMs, limitToTerm(task));
+    Timer timer = closed ? new Timer() : timers.addSuccessor(task);
+    Cancellable scheduled = loop.schedule(delayMs, timer);
+    return () -> {
+      timer.discard();
+      scheduled.cancel();
+    };
   }
 
   @Override

@@ -82,6 +82,7 @@ final class AddressTable {
     if (route != null && route.inbox.offer(senderNodeId, message)) {
       route.loop.wakeUp();
     } else {
+      message.releaseMemory();
       dropCounter.increment();
     }
   }

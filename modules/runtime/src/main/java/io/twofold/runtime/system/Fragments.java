@@ -48,6 +48,12 @@ final class Fragments {
 
   private int segmentOffset;
 
+  /** The budget that counts this received message, if any. */
+  private @Nullable IncomingMessageBudget budget;
+
+  private long lastFragmentTimeNs;
+  private boolean isDiscarded;
+
   private Fragments(long id, int address, boolean isRun, List<ByteSlice> segments, int length) {
     this.id = id;
     this.address = address;
@@ -74,7 +80,11 @@ final class Fragments {
 
   /** Reads a fragment from its id on, and returns what it starts or continues, if anything. */
   static @Nullable Fragments receive(
-      @Nullable Fragments previous, int stream, ByteReader fragment) {
+      @Nullable Fragments previous,
+      int stream,
+      ByteReader fragment,
+      IncomingMessageBudget budget,
+      long nowNs) {
     long id = fragment.readLong();
     int address = fragment.readInt();
     int length = fragment.readInt();
@@ -84,13 +94,29 @@ final class Fragments {
       throw new DecodingException(
           "a fragmented message has " + length + " bytes and a segment of " + segmentLength);
     }
-    Fragments message =
-        offset == 0
-            ? new Fragments(id, address, stream != LARGE_MESSAGE_STREAM, new ArrayList<>(), length)
-            : previous;
-    if (message == null || message.id != id || message.transferredBytes != offset) {
+    Fragments message = previous;
+    if (message != null
+        && (offset == 0
+            || message.isDiscarded
+            || message.id != id
+            || message.transferredBytes != offset)) {
+      message.discard();
+      message = null;
+    }
+    if (offset == 0) {
+      message =
+          new Fragments(id, address, stream != LARGE_MESSAGE_STREAM, new ArrayList<>(), length);
+      if (!message.isRun && length > IncomingMessageBudget.MAX_UNCOUNTED_BYTES) {
+        if (!budget.tryReserve(message, nowNs)) {
+          return null;
+        }
+        message.budget = budget;
+      }
+    }
+    if (message == null) {
       return null;
     }
+    message.lastFragmentTimeNs = nowNs;
     if (segmentLength != SAME_SEGMENT) {
       message.segments.add(ByteSlice.of(new byte[segmentLength]));
       message.segmentOffset = 0;
@@ -141,5 +167,26 @@ final class Fragments {
 
   ByteReader openPayload() {
     return ByteReader.ofSegments(segments);
+  }
+
+  /**
+   * Returns for how long an incomplete message has received no fragment, or 0 if it is complete.
+   */
+  long getStallDurationNs(long nowNs) {
+    return getRemainingBytes() > 0 ? nowNs - lastFragmentTimeNs : 0;
+  }
+
+  /** Frees an incomplete message. Its later fragments are ignored. */
+  void discard() {
+    isDiscarded = true;
+    segments.clear();
+    releaseMemory();
+  }
+
+  /** Ends the reservation of a received message that was handled or dropped. */
+  void releaseMemory() {
+    if (budget != null) {
+      budget.release(this);
+    }
   }
 }

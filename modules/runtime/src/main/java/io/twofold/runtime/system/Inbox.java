@@ -36,8 +36,7 @@ final class Inbox {
     default void preload(int address, MessageGroup messages) {}
   }
 
-  private record LargeMessage(
-      int senderNodeId, int address, ByteReader payload, long precedingChunkCount) {}
+  private record LargeMessage(int senderNodeId, Fragments fragments, long precedingChunkCount) {}
 
   private final ArrayDeque<LargeMessage> largeMessages = new ArrayDeque<>();
 
@@ -113,13 +112,12 @@ final class Inbox {
   }
 
   synchronized boolean offer(int senderNodeId, Fragments message) {
-    if (largeMessages.stream().mapToLong(large -> large.payload.countMessageBytes()).sum()
+    if (largeMessages.stream().mapToLong(large -> large.fragments.length).sum()
         > maxLargeMessageBytes) {
       return false;
     }
     long chunkCount = takenChunkCount + chunks.size() + (filling.size() > 0 ? 1 : 0);
-    largeMessages.add(
-        new LargeMessage(senderNodeId, message.address, message.openPayload(), chunkCount));
+    largeMessages.add(new LargeMessage(senderNodeId, message, chunkCount));
     isEmpty = false;
     return true;
   }
@@ -190,7 +188,12 @@ final class Inbox {
     LargeMessage large = drainingLarge;
     if (large != null) {
       drainingLarge = null;
-      receiver.onMessage(large.senderNodeId, large.address, large.payload);
+      try {
+        receiver.onMessage(
+            large.senderNodeId, large.fragments.address, large.fragments.openPayload());
+      } finally {
+        large.fragments.releaseMemory();
+      }
     }
   }
 

@@ -35,7 +35,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private final Channel channel;
   private final @Nullable PeerLink dialingLink;
   private final FragmentWindow fragmentWindow = new FragmentWindow();
-  private final FragmentAssembler fragmentAssembler = new FragmentAssembler();
+  private final FragmentAssembler fragmentAssembler;
   private @Nullable PeerLink link;
   private @Nullable Handshake peerHandshake;
 
@@ -54,6 +54,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     this.transport = transport;
     this.channel = channel;
     this.dialingLink = dialingLink;
+    this.fragmentAssembler = transport.createAssembler();
   }
 
   boolean isDialedLocally() {
@@ -133,6 +134,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    fragmentAssembler.close();
     if (link != null) {
       link.removeConnection(this);
     }

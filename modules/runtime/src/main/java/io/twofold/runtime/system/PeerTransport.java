@@ -59,6 +59,8 @@ final class PeerTransport {
       FragmentBudget.createForRuns(Runtime.getRuntime().maxMemory());
   private final FragmentBudget largeMessageBudget =
       FragmentBudget.createForLargeMessages(Runtime.getRuntime().maxMemory());
+  private final IncomingMessageBudget incomingBudget =
+      new IncomingMessageBudget(Runtime.getRuntime().maxMemory());
 
   private final Counter frameCounter;
   private final Counter byteCounter;
@@ -218,6 +220,10 @@ final class PeerTransport {
   /** Returns the body of a received frame, which is valid until the next call. */
   ByteReader readBody(ByteBuf frame) {
     return Frames.readBody(frame, scratch);
+  }
+
+  FragmentAssembler createAssembler() {
+    return new FragmentAssembler(incomingBudget, LoopThread::readClockNs);
   }
 
   /** Delivers a batch, and returns whether it has fragments. */

@@ -114,7 +114,8 @@ class FragmentQueueTest {
       assertThat(offerRun(address, 1_000_000)).isTrue();
     }
     offerRun(30, 20_000);
-    FragmentAssembler assembler = new FragmentAssembler();
+    FragmentAssembler assembler =
+        new FragmentAssembler(new IncomingMessageBudget(Long.MAX_VALUE), () -> 0);
     Set<Integer> incompleteStreams = new HashSet<>();
     List<Integer> addresses = new ArrayList<>();
 
@@ -165,7 +166,8 @@ class FragmentQueueTest {
 
   /** Drains the queue, and returns the lengths of its elements in the order of their arrival. */
   private List<Integer> receiveLengths() {
-    FragmentAssembler assembler = new FragmentAssembler();
+    FragmentAssembler assembler =
+        new FragmentAssembler(new IncomingMessageBudget(Long.MAX_VALUE), () -> 0);
     List<Integer> lengths = new ArrayList<>();
     drainQueue(
         fragment -> {

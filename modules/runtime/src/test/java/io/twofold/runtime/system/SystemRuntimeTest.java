@@ -297,7 +297,8 @@ class SystemRuntimeTest {
     byte[] payload = new byte[2 * Fragments.FRAGMENT_BYTES];
     Fragments first = Fragments.wrap(ADDRESS, List.of(ByteSlice.of(payload)), payload.length);
     Fragments second = Fragments.wrap(ADDRESS, List.of(ByteSlice.of(payload)), payload.length);
-    FragmentAssembler assembler = new FragmentAssembler();
+    FragmentAssembler assembler =
+        new FragmentAssembler(new IncomingMessageBudget(Long.MAX_VALUE), () -> 0);
     assembler.addFragment(takeFragment(first));
     takeFragment(second);
 

@@ -1,0 +1,46 @@
+package io.twofold.runtime.system;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Limits the large messages that a node receives from all peers, from their first fragment until
+ * their handler has returned. The last message may exceed the limit. A refused one is lost, and its
+ * sender repeats it. Only the thread that receives fragments may reserve; any thread may release.
+ */
+final class IncomingMessageBudget {
+  static final int MAX_UNCOUNTED_BYTES = 4 << 20;
+
+  /** A sender can abandon a message without closing the connection. */
+  static final long STALL_TIMEOUT_NS = SECONDS.toNanos(4);
+
+  private final long capacityBytes;
+  private final List<Fragments> messages = new ArrayList<>();
+
+  IncomingMessageBudget(long heapBytes) {
+    capacityBytes = heapBytes / 16;
+  }
+
+  /**
+   * Returns whether {@code message} may be received. If so, it counts until its {@link
+   * Fragments#releaseMemory}.
+   */
+  synchronized boolean tryReserve(Fragments message, long nowNs) {
+    for (Fragments earlier : List.copyOf(messages)) {
+      if (earlier.getStallDurationNs(nowNs) >= STALL_TIMEOUT_NS && isFull()) {
+        earlier.discard();
+      }
+    }
+    return !isFull() && messages.add(message);
+  }
+
+  synchronized void release(Fragments message) {
+    messages.remove(message);
+  }
+
+  private boolean isFull() {
+    return messages.stream().mapToLong(message -> message.length).sum() >= capacityBytes;
+  }
+}

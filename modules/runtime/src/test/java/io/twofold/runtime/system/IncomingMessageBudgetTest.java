@@ -1,0 +1,82 @@
+package io.twofold.runtime.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteSlice;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Two connections to a node whose budget takes one message. */
+final class IncomingMessageBudgetTest {
+  private static final byte[] PAYLOAD = new byte[IncomingMessageBudget.MAX_UNCOUNTED_BYTES + 1];
+
+  private long nowNs;
+  private final IncomingMessageBudget budget = new IncomingMessageBudget(1 << 20);
+  private final FragmentAssembler first = new FragmentAssembler(budget, () -> nowNs);
+  private final FragmentAssembler second = new FragmentAssembler(budget, () -> nowNs);
+  private final Fragments started = createMessage(PAYLOAD);
+
+  @BeforeEach
+  void startMessage() {
+    assertThat(transferBytes(started, 100, first)).isNull();
+  }
+
+  @Test
+  void messageCountsFromItsFirstFragmentUntilItIsHandled() {
+    assertThat(isReceived(PAYLOAD, second)).isFalse();
+    assertThat(isReceived(new byte[100], second)).isTrue();
+    Inbox inbox = new Inbox();
+    inbox.offer(0, transferBytes(started, PAYLOAD.length, first));
+    assertThat(isReceived(PAYLOAD, second)).isFalse();
+
+    inbox.drainTo((_, _, _) -> {}, Long.MAX_VALUE);
+
+    assertThat(isReceived(PAYLOAD, second)).isTrue();
+  }
+
+  @Test
+  void closedConnectionFreesItsMessage() {
+    first.close();
+
+    assertThat(isReceived(PAYLOAD, second)).isTrue();
+  }
+
+  @Test
+  void nextMessageOfAConnectionReplacesAnIncompleteOne() {
+    assertThat(isReceived(PAYLOAD, first)).isTrue();
+  }
+
+  @Test
+  void stalledMessageIsDiscardedAndASlowOneIsNot() {
+    nowNs += IncomingMessageBudget.STALL_TIMEOUT_NS;
+    transferBytes(started, 100, first);
+    assertThat(isReceived(PAYLOAD, second)).isFalse();
+
+    nowNs += IncomingMessageBudget.STALL_TIMEOUT_NS;
+
+    assertThat(isReceived(PAYLOAD, second)).isTrue();
+    assertThat(transferBytes(started, PAYLOAD.length, first)).isNull();
+  }
+
+  private static Fragments createMessage(byte[] payload) {
+    return Fragments.wrap(1, List.of(ByteSlice.of(payload)), payload.length);
+  }
+
+  private static boolean isReceived(byte[] payload, FragmentAssembler target) {
+    return transferBytes(createMessage(payload), payload.length, target) != null;
+  }
+
+  private static @Nullable Fragments transferBytes(
+      Fragments message, int maxBytes, FragmentAssembler target) {
+    ByteBuf frame = Unpooled.buffer();
+    message.writeNext(frame, maxBytes, false);
+    frame.skipBytes(AddressTable.RUN_HEADER_BYTES);
+    return target.addFragment(new ByteReader(ByteBufUtil.getBytes(frame)));
+  }
+}

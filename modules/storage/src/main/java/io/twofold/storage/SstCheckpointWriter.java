@@ -96,11 +96,24 @@ abstract class SstCheckpointWriter implements CheckpointWriter {
 
   @Override
   public void write(RecordType type, ByteSlice key, ByteSlice value) throws IOException {
+    addRecord(builder -> builder.add(type, key, value));
+  }
+
+  @Override
+  public void writeStreamed(RecordType type, ByteSlice key, ByteBuffer value) throws IOException {
+    addRecord(builder -> builder.addStreamed(type, key, value));
+  }
+
+  private interface RecordAdder {
+    void addTo(SstBuilder builder) throws IOException;
+  }
+
+  private void addRecord(RecordAdder adder) throws IOException {
     try {
       if (openFile == null) {
         openFile = new OpenFile();
       }
-      openFile.builder.add(type, key, value);
+      adder.addTo(openFile.builder);
     } catch (IOException e) {
       throw RocksInstance.translateFileException(e);
     }

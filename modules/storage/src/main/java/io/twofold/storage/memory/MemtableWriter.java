@@ -4,11 +4,13 @@ import static io.twofold.storage.memory.RecordArena.NONE;
 
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.HeapFootprint;
 import io.twofold.storage.CheckpointWriter;
 import io.twofold.storage.CheckpointWriter.RecordType;
 import io.twofold.storage.KeyRange;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 
 /** Passes a frozen memtable's records to a {@link CheckpointWriter} in key order. */
 final class MemtableWriter {
@@ -16,6 +18,14 @@ final class MemtableWriter {
 
   /** Nothing merges the files of tails, so small ones would add up to too many files. */
   private static final int MIN_TAIL_KEY_COUNT = 1 << 18;
+
+  /** A longer record needs {@link #LARGE_RECORD_PERMITS}. */
+  private static final int MAX_SMALL_RECORD_BYTES = 4 << 20;
+
+  private static final int MAX_LARGE_RECORD_BYTES = HeapFootprint.divideHeap(16, Integer.MAX_VALUE);
+
+  /** One permit for each byte that writers have copied to the heap. A longer record is alone. */
+  private static final Semaphore LARGE_RECORD_PERMITS = new Semaphore(MAX_LARGE_RECORD_BYTES, true);
 
   private final RecordArena arena;
   private final CheckpointWriter writer;
@@ -76,18 +86,47 @@ final class MemtableWriter {
       end = Math.addExact(end, arena.getValueLength(address));
       oldestAddress = address;
     }
-    record.reserve(end);
-    byte[] bytes = record.array();
+    RecordType type =
+        arena.getTag(newestAddress) == Memtable.TOMBSTONE
+            ? RecordType.DELETE
+            : arena.getTag(oldestAddress) == Memtable.SUFFIX ? RecordType.APPEND : RecordType.PUT;
+    if (end <= MAX_SMALL_RECORD_BYTES) {
+      record.reserve(end);
+      writeRecord(type, newestAddress, record.array(), end);
+      return;
+    }
+    if (oldestAddress == newestAddress
+        && end - keyLength > CheckpointWriter.MAX_BUFFERED_VALUE_BYTES) {
+      writer.writeStreamed(
+          type, key.wrap(arena.getKey(newestAddress)), arena.wrapValue(newestAddress));
+      return;
+    }
+    int permitCount = Math.min(end, MAX_LARGE_RECORD_BYTES);
+    LARGE_RECORD_PERMITS.acquireUninterruptibly(permitCount);
+    try {
+      writeRecord(type, newestAddress, new byte[end], end);
+    } finally {
+      // Neither view may keep the large array reachable.
+      key.wrap(record);
+      value.wrap(record);
+      LARGE_RECORD_PERMITS.release(permitCount);
+    }
+  }
+
+  /**
+   * Copies the key and the values of a chain to the first {@code length} of {@code bytes}, and
+   * writes them.
+   */
+  private void writeRecord(RecordType type, int newestAddress, byte[] bytes, int length)
+      throws IOException {
+    int keyLength = arena.getKeyLength(newestAddress);
+    int end = length;
     arena.copyKey(newestAddress, bytes);
     value.wrap(bytes, keyLength, end - keyLength);
     for (int address = newestAddress; address != NONE; address = arena.getLink(address)) {
       end -= arena.getValueLength(address);
       arena.copyValue(address, bytes, end);
     }
-    RecordType type =
-        arena.getTag(newestAddress) == Memtable.TOMBSTONE
-            ? RecordType.DELETE
-            : arena.getTag(oldestAddress) == Memtable.SUFFIX ? RecordType.APPEND : RecordType.PUT;
     writer.write(type, key.wrap(bytes, 0, keyLength), value);
   }
 }

@@ -6,6 +6,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
@@ -80,6 +81,10 @@ final class NativeMemory {
     } catch (Throwable e) {
       throw new IllegalStateException("memset failed", e);
     }
+  }
+
+  static ByteBuffer wrapBytes(long address, int length) {
+    return ALL.asSlice(address, length).asByteBuffer();
   }
 
   static byte getByte(long address) {

@@ -6,6 +6,7 @@ import io.twofold.storage.KeyRange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -388,6 +389,13 @@ final class RecordArena {
     long record = locate(address);
     int length = NativeMemory.getInt(record + VALUE_LENGTH);
     NativeMemory.read(record + HEADER_BYTES + readKeyLength(record), target, offset, length);
+  }
+
+  /** Returns a view of a value, which is valid as long as its record. */
+  ByteBuffer wrapValue(int address) {
+    long record = locate(address);
+    return NativeMemory.wrapBytes(
+        record + HEADER_BYTES + readKeyLength(record), getValueLength(address));
   }
 
   private int reserve(int capacity) {

@@ -2,9 +2,9 @@ package io.twofold.storage.sst;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4JNIFastResetCompressor;
 
@@ -65,13 +65,14 @@ final class BlockOutput {
    * Like {@link #write} for {@code contents} with {@code value} inserted at {@code valueOffset},
    * but buffers only a chunk of the block at a time.
    */
-  ByteWriter writeStreamed(ByteWriter contents, int valueOffset, ByteSlice value)
+  ByteWriter writeStreamed(ByteWriter contents, int valueOffset, ByteBuffer value)
       throws IOException {
     long blockOffset = getOffset();
     HashStream64 hash = Hashing.xxh3_64().hashStream();
-    streamBytes(contents.array(), 0, valueOffset, hash);
-    streamBytes(value.array(), value.offset(), value.length(), hash);
-    streamBytes(contents.array(), valueOffset, contents.size() - valueOffset, hash);
+    streamBytes(ByteBuffer.wrap(contents.array(), 0, valueOffset), hash);
+    streamBytes(value, hash);
+    streamBytes(
+        ByteBuffer.wrap(contents.array(), valueOffset, contents.size() - valueOffset), hash);
     return writeTrailer(blockOffset, NO_COMPRESSION, hash.getAsLong());
   }
 
@@ -84,11 +85,12 @@ final class BlockOutput {
     compressor.close();
   }
 
-  private void streamBytes(byte[] bytes, int offset, int length, HashStream64 hash)
-      throws IOException {
-    hash.putBytes(bytes, offset, length);
-    for (int writtenBytes = 0; writtenBytes < length; writtenBytes += CHUNK_BYTES) {
-      chunk.writeRaw(bytes, offset + writtenBytes, Math.min(CHUNK_BYTES, length - writtenBytes));
+  private void streamBytes(ByteBuffer bytes, HashStream64 hash) throws IOException {
+    while (bytes.hasRemaining()) {
+      int length = Math.min(CHUNK_BYTES, bytes.remaining());
+      int offset = chunk.extend(length);
+      bytes.get(chunk.array(), offset, length);
+      hash.putBytes(chunk.array(), offset, length);
       flushChunk();
     }
   }

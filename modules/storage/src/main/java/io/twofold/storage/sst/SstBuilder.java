@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Invariants;
+import io.twofold.storage.CheckpointWriter;
 import io.twofold.storage.CheckpointWriter.RecordType;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,9 +34,6 @@ public final class SstBuilder implements AutoCloseable {
 
   /** Such a value has a block to itself, so that no read of a nearby key decompresses it. */
   private static final int MIN_LARGE_VALUE_BYTES = 64 << 10;
-
-  /** A longer value is stored uncompressed, because compression needs two more copies of it. */
-  private static final int MAX_BUFFERED_VALUE_BYTES = 16 << 20;
 
   private static final int PARTITION_BYTES = 4 << 10;
   private static final int RESTART_INTERVAL = 16;
@@ -74,7 +73,30 @@ public final class SstBuilder implements AutoCloseable {
   }
 
   public void add(RecordType type, ByteSlice key, ByteSlice value) throws IOException {
-    boolean isLarge = value.length() >= MIN_LARGE_VALUE_BYTES;
+    if (value.length() > CheckpointWriter.MAX_BUFFERED_VALUE_BYTES) {
+      addStreamed(type, key, ByteBuffer.wrap(value.array(), value.offset(), value.length()));
+      return;
+    }
+    int commonLength = beginRecord(type, key, value.length());
+    dataBlock.add(lastKey, commonLength, value.array(), value.offset(), value.length());
+    if (value.length() >= MIN_LARGE_VALUE_BYTES) {
+      finishDataBlock();
+    }
+  }
+
+  /**
+   * Adds a value of at least {@link #MIN_LARGE_VALUE_BYTES}, uncompressed and a chunk at a time.
+   */
+  public void addStreamed(RecordType type, ByteSlice key, ByteBuffer value) throws IOException {
+    int commonLength = beginRecord(type, key, value.remaining());
+    dataBlock.beginEntry(lastKey, commonLength, value.remaining());
+    int valueOffset = dataBlock.getByteCount();
+    indexDataBlock(output.writeStreamed(dataBlock.finish(), valueOffset, value));
+  }
+
+  /** Moves {@link #lastKey} to {@code key}, and returns the length of their common prefix. */
+  private int beginRecord(RecordType type, ByteSlice key, int valueLength) throws IOException {
+    boolean isLarge = valueLength >= MIN_LARGE_VALUE_BYTES;
     if (dataBlock.getByteCount() >= (isLarge ? 1 : DATA_BLOCK_BYTES)) {
       if (isLarge) {
         raiseLastKey(key);
@@ -88,17 +110,8 @@ public final class SstBuilder implements AutoCloseable {
     filter.add(key);
     recordCounts[type.ordinal()]++;
     keyBytes += lastKey.size();
-    valueBytes += value.length();
-    if (value.length() > MAX_BUFFERED_VALUE_BYTES) {
-      dataBlock.beginEntry(lastKey, commonLength, value.length());
-      int valueOffset = dataBlock.getByteCount();
-      indexDataBlock(output.writeStreamed(dataBlock.finish(), valueOffset, value));
-    } else {
-      dataBlock.add(lastKey, commonLength, value.array(), value.offset(), value.length());
-      if (isLarge) {
-        finishDataBlock();
-      }
-    }
+    valueBytes += valueLength;
+    return commonLength;
   }
 
   /** Writes the rest of a file that has at least one record. */

@@ -6,6 +6,7 @@ import io.twofold.storage.Checkpoint;
 import io.twofold.storage.CheckpointWriter;
 import io.twofold.storage.Database;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -55,6 +56,12 @@ public final class HeaderWriter implements CheckpointWriter {
       recordKey(key);
     }
     target.write(type, key, value);
+  }
+
+  @Override
+  public void writeStreamed(RecordType type, ByteSlice key, ByteBuffer value) throws IOException {
+    recordKey(key);
+    target.writeStreamed(type, key, value);
   }
 
   @Override

@@ -27,9 +27,16 @@ public record SnapshotChunk(
     ByteWriter writer = new ByteWriter();
     writer.writeByte(FORMAT_VERSION).writeVarint(index).writeBoolean(isLast);
     writer.writeBytes(transientKeyspaces.toByteArray());
-    writer.writeList(
-        entries, (entry, out) -> out.writeBytes(entry.key()).writeBytes(entry.value()));
-    return writer.writeInt(Checksums.computeCrc(writer.array(), 0, writer.size())).toByteArray();
+    writer.writeVarint(entries.size());
+    // Only the last value can be large, so it is copied straight to an array of the final size.
+    byte[] lastValue = {};
+    for (KeyValue entry : entries) {
+      writer.writeRaw(lastValue).writeBytes(entry.key()).writeVarint(entry.value().length);
+      lastValue = entry.value();
+    }
+    ByteWriter chunk = new ByteWriter(writer.size() + lastValue.length + Integer.BYTES);
+    chunk.writeRaw(writer).writeRaw(lastValue);
+    return chunk.writeInt(Checksums.computeCrc(chunk.array(), 0, chunk.size())).array();
   }
 
   public static SnapshotChunk decode(byte[] encoded) throws IOException {

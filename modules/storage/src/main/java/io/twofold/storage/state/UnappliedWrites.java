@@ -99,6 +99,9 @@ final class UnappliedWrites {
   byte[] closeBatch() {
     byte[] entry = openBatch.closeAndEncode();
     openBatch = openNextBatch();
+    if (entry.length > MAX_REUSED_BATCH_BYTES) {
+      clearViews();
+    }
     recentKeys.openNextBatch();
     return entry;
   }
@@ -119,9 +122,7 @@ final class UnappliedWrites {
       resizeRing(MAX_RETAINED_CAPACITY);
     }
     if (oldest.writes.getByteCount() > MAX_REUSED_BATCH_BYTES) {
-      // Neither view may keep the large batch reachable.
-      mutation.clear();
-      openBatch.read(0, reader);
+      clearViews();
     } else if (freeBatches.size() < MAX_FREE_BATCH_COUNT) {
       oldest.writes.clear();
       oldest.indexedCount = 0;
@@ -158,6 +159,12 @@ final class UnappliedWrites {
     if (deletionPosition > 0) {
       lookup.complete(null);
     }
+  }
+
+  /** Neither view may keep the array of a large batch reachable. */
+  private void clearViews() {
+    mutation.clear();
+    openBatch.read(0, reader);
   }
 
   private MutationBatch openNextBatch() {

@@ -1,25 +1,42 @@
 # Large row transactions exhaust a small heap
 
-Entry: `limits5-2`. Found by a tester of the size limits. **Open:** there are fewer copies, but still no bound.
+Entry: `limits5-2`. Found by a tester of the size limits. **Open:** no run shows it any more, but the limits of all stages add up to more than 384 MiB.
 
-**Symptom.** Four clients each put 32 MiB of rows into one partition of the built-in store. Row nodes with 384 MiB ended with `OutOfMemoryError` after 15 to 80 s:
-in 3 of 3 runs in which a row node was paused or killed, and in the one run without a fault.
+**Symptom.** Four clients each put 32 MiB of rows into one partition of the built-in store. Row nodes with 384 MiB ended with `OutOfMemoryError` after 15 to 80 s,
+with or without a fault. Updates of rows of 520 KiB are worse: the requests are small, and each row occupies a heap region of 1 MiB.
 
-**Cause.** Such a transaction is one log entry and one prepare record of 32 MiB, and no common budget covers their copies. The heap dumps had 10 or 11:
-in the log reader, the log writer, the entry cache, the peer queues, `FragmentAssembler` and the checkpoint writer.
+**Cause.** Such a transaction is one prepare record and two log entries of 32 MiB, and each stage held several copies.
+[A former leader also kept its rows](timers-retained-a-former-leaders-rows.md).
 
-**Partial fix.**
+**Fix.**
 
-- A node reads one log record above 8 MiB at a time, until its callback has run. Smaller reads do not wait.
-- A checkpoint streams a value above 16 MiB into its file, and so holds it once instead of three times.
-- The log writer frees a frame above 16 MiB after its sync, instead of at the next frame.
+| Stage | Now |
+|---|---|
+| Arriving messages over 4 MiB | Dropped while others fill a 16th of the heap |
+| Unacknowledged appends over 2 MiB | Wait while those for the same peer fill a 16th of the heap |
+| Unsynced entries | Above a 16th of the heap, a follower ignores a large append and a relocation waits |
+| Log writer and reader | Do not copy a payload over 2 MiB. One record over 8 MiB is read at a time. |
+| Entry cache | At most a 16th of the heap |
+| Replay | Frees a large entry while the store cannot apply it |
+| Checkpoint | Streams a value over 16 MiB from native memory. Other values over 4 MiB share a 16th of the heap. |
+| Snapshot | One transfer to a peer for each 256 MiB of heap, and one copy less of a chunk |
+| Leader | Frees the buffer of a closed batch. Recovered rows count against `buffer_budget` if they fit, and their commit waits for the window of large writes. |
 
-Before, a node ended within 52 s without a fault. After, three runs of 90 s passed, two of them with pauses.
+No stored format or message changed.
 
-**What remains.** No budget covers these together: an incomplete message from each peer, the record and the entry of a log read, entries that were read and wait to be applied,
-the log writer's frame, a value in each of three checkpoint writers, and a leader's prepare record, batch and entry. A participant counts rows by length, not by heap regions.
+**Measurements.** Three coordinator nodes and three data nodes had 384 MiB each, and data nodes were paused or killed. With only the sequential reads and an earlier
+form of the streaming, 16 clients that updated rows of 520 KiB ended a node within 15 s in 2 of 2 runs. With the whole fix, 7 of 7 runs of 40 to 110 s passed: four of such updates,
+two of puts (one without faults) and one of documents. The most heap in use after a full collection was 336 MiB.
 
-**Tests.** `EntryReaderTest.holdsOneLargeEntryUntilItsCallbackHasRun` and `SstBuilderTest.valueOfALargestTransactionIsNotBuffered`.
-`EntryReaderTest.readAllocatesALargeEntryOnce` shows one remaining copy, and is expected to fail.
+**What failed.** Limits of an eighth of the heap still ended a node. So did a limit on only those appends that are read from disk, once with 320 MiB, and once with 384 MiB
+and transactions that updated 32 MiB in each of two partitions.
 
-**Cost.** Large entries are read in sequence, in a replay too. A value above 16 MiB stays uncompressed on disk until a compaction. Neither was measured.
+**What remains.** A participant counts rows by length, so they can occupy twice the budget. Counting heap regions would make legal transactions `TOO_LARGE`.
+A new leader loads all prepared rows, whatever its node holds already. Both would shrink if a large prepare freed its rows, and its commit read them from the prepare record. That was not tried.
+
+**Tests.** `IncomingMessageBudgetTest`, `LargeRecordTest`, `EntryReaderTest`, `LargeEntryTest`, `LargeValueCopiesTest`, `SstBuilderTest` and `LargeCommitTest`.
+`LargeCommitTest.preparedRowCountsTheHeapThatItOccupies` is expected to fail. The limits of the cache, the replay, the relocation, the snapshot count and
+the checkpoint values up to 16 MiB have no test of their own, nor has the closed batch.
+
+**Cost.** A dropped message waits for its resend. With 384 MiB, 8 clients committed 22 puts of 32 MiB in 40 s instead of 39. Puts of 6 MiB and reads of 30 MiB lost 30%.
+With 1 GiB they committed 41 in 30 s instead of 37. Each is one run. A value above 16 MiB stays uncompressed on disk until a compaction.

@@ -86,6 +86,11 @@ final class Applier {
         return;
       }
       if (!stateMachine.canApply()) {
+        // Only the last entry of a read can be large. All groups of a node may wait here at once.
+        if (!readAhead.isEmpty()
+            && readAhead.getLast().payload().length > state.loop.getLimit(READ_BYTES)) {
+          readAhead.removeLast();
+        }
         waiting = true;
         state.loop.schedule(BACKPRESSURE_POLL_MS, this::resume);
         return;

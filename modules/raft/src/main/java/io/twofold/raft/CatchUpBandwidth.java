@@ -7,11 +7,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * Divides a node's {@code catch_up_rate} equally among the lagging replicas of all its groups. A
  * restarted peer lags in every group at once, and their backlogs share one connection with the
- * heartbeats. Also counts the snapshots that the node is sending to each peer. Thread-safe.
+ * heartbeats. Also counts the snapshots and large entries that the node is sending to each peer.
+ * Thread-safe.
  */
 public final class CatchUpBandwidth {
   private final AtomicInteger consumerCount = new AtomicInteger();
   private final Map<Integer, Integer> transferCountsByNodeId = new HashMap<>();
+  private final Map<Integer, Long> entryBytesByNodeId = new HashMap<>();
 
   /** Counts a transfer to {@code nodeId}, unless {@code maxCount} of them are in progress. */
   synchronized boolean tryBeginTransfer(int nodeId, int maxCount) {
@@ -24,6 +26,19 @@ public final class CatchUpBandwidth {
 
   synchronized void endTransfer(int nodeId) {
     transferCountsByNodeId.merge(nodeId, -1, Integer::sum);
+  }
+
+  /** Counts entries for {@code nodeId}, unless {@code maxBytes} of them are counted already. */
+  synchronized boolean tryReserveEntries(int nodeId, long byteCount, int maxBytes) {
+    boolean isPermitted = entryBytesByNodeId.getOrDefault(nodeId, 0L) < maxBytes;
+    if (isPermitted) {
+      entryBytesByNodeId.merge(nodeId, byteCount, Long::sum);
+    }
+    return isPermitted;
+  }
+
+  synchronized void releaseEntries(int nodeId, long byteCount) {
+    entryBytesByNodeId.merge(nodeId, -byteCount, Long::sum);
   }
 
   void addConsumers(int count) {

@@ -99,6 +99,12 @@ final class Follower implements RaftRole {
     return state.conflictsWithCommitted(append.previous());
   }
 
+  /** Returns false for a large append during a write backlog. The leader resends it as if lost. */
+  boolean hasMemoryFor(Append append) {
+    int byteCount = ReplicaState.sumSizes(append.entries());
+    return !state.needsFragments(byteCount) || !state.log.hasWriteBacklog();
+  }
+
   /** Requires that {@link #conflictsWithCommitted} is false for {@code append}. */
   void onAppend(Append append) {
     session = append.session();

@@ -302,7 +302,7 @@ public final class RaftReplica implements RaftGroup {
         Follower follower = followLeader(senderNodeId);
         if (follower.conflictsWithCommitted(append)) {
           stopAfterDivergence(senderNodeId);
-        } else if (!snapshotReceiver.isInstalling()) {
+        } else if (!snapshotReceiver.isInstalling() && follower.hasMemoryFor(append)) {
           follower.onAppend(append);
           recovery.checkFloor();
         }

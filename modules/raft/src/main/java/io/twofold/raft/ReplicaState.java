@@ -496,4 +496,12 @@ final class ReplicaState {
   void logWarning(String event) {
     LOGGER.warn("{} on node {}, term {}: {}", options.groupName(), nodeId, getTerm(), event);
   }
+
+  static int sumSizes(List<LogEntry> entries) {
+    int byteCount = 0;
+    for (LogEntry entry : entries) {
+      byteCount += getSize(entry);
+    }
+    return byteCount;
+  }
 }

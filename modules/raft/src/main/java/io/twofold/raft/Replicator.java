@@ -5,6 +5,7 @@ import io.twofold.raft.RaftMessage.AppendReply;
 import io.twofold.raft.RaftMessage.Rejection;
 import io.twofold.raft.RaftMessage.SnapshotReply;
 import io.twofold.raft.log.LogEntry;
+import io.twofold.runtime.HeapFootprint;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
 import java.util.ArrayDeque;
@@ -18,6 +19,11 @@ final class Replicator {
       new InternalLimit("raft_message_bytes", 1 << 20, 256);
   private static final InternalLimit MAX_IN_FLIGHT_BYTES =
       new InternalLimit("raft_in_flight_bytes", 8 << 20, 16 << 10);
+
+  /** For each node and peer: the fragmented appends that are being read or await their reply. */
+  private static final InternalLimit MAX_LARGE_APPEND_BYTES =
+      new InternalLimit(
+          "raft_large_append_bytes", HeapFootprint.divideHeap(16, Integer.MAX_VALUE), 4 << 10);
 
   /** The most committed data that a peer with critical disk space gets to restore a quorum. */
   private static final long MAX_CRITICAL_BACKLOG_BYTES = 8 << 20;
@@ -99,6 +105,9 @@ final class Replicator {
 
   /** At most one read of the log is pending, and no entry is sent meanwhile. */
   private boolean readingLog;
+
+  /** This replicator's part of {@link #MAX_LARGE_APPEND_BYTES}. */
+  private long reservedBytes;
 
   /** Once set, a pending read of the log sends nothing. */
   private boolean stopped;
@@ -277,6 +286,8 @@ final class Replicator {
 
   void stop() {
     stopped = true;
+    // The read of a removed group never calls back.
+    readingLog = false;
     throttle.close();
     enterMode(Mode.SEARCHING);
   }
@@ -288,6 +299,7 @@ final class Replicator {
     }
     if (inFlight.isEmpty()) {
       positionBeforeFragments = null;
+      releaseUnusedBytes();
     }
     boolean prefersSnapshot = suspended && mode == Mode.SENDING_SNAPSHOT;
     if (mode != Mode.PIPELINING && !prefersSnapshot && matchIndex >= getPreviousIndex()) {
@@ -347,6 +359,7 @@ final class Replicator {
     inFlight.clear();
     inFlightBytes = 0;
     positionBeforeFragments = null;
+    releaseUnusedBytes();
     if (snapshotSender != null) {
       snapshotSender.close();
       snapshotSender = null;
@@ -376,6 +389,9 @@ final class Replicator {
         readLog(messageBytes);
         return;
       }
+      if (!tryReserveBytes(ReplicaState.sumSizes(entries))) {
+        return;
+      }
       sendBatch(entries);
     }
   }
@@ -400,7 +416,39 @@ final class Replicator {
     return entries;
   }
 
+  private long estimateReadBytes(int maxBytes) {
+    long byteCount = 0;
+    for (long index = nextIndex;
+        index <= state.log.getLastIndex() && byteCount < maxBytes;
+        index++) {
+      byteCount += state.log.getSize(index);
+    }
+    return byteCount;
+  }
+
+  /** If this fails, the next tick or reply tries again. */
+  private boolean tryReserveBytes(long byteCount) {
+    if (!state.needsFragments(byteCount)) {
+      return true;
+    }
+    boolean isReserved =
+        state.catchUpBandwidth.tryReserveEntries(
+            nodeId, byteCount, state.loop.getLimit(MAX_LARGE_APPEND_BYTES));
+    reservedBytes += isReserved ? byteCount : 0;
+    return isReserved;
+  }
+
+  private void releaseUnusedBytes() {
+    if (reservedBytes > 0 && !readingLog && positionBeforeFragments == null) {
+      state.catchUpBandwidth.releaseEntries(nodeId, reservedBytes);
+      reservedBytes = 0;
+    }
+  }
+
   private void readLog(int maxBytes) {
+    if (!tryReserveBytes(estimateReadBytes(maxBytes))) {
+      return;
+    }
     readingLog = true;
     state.log.read(
         nextIndex,
@@ -408,21 +456,20 @@ final class Replicator {
         entries -> {
           readingLog = false;
           if (stopped || !isPipelining() || entries.isEmpty()) {
+            releaseUnusedBytes();
             return;
           }
           if (entries.getFirst().index() == nextIndex && nextIndex > state.log.getBaseIndex()) {
             sendBatch(entries);
           }
+          releaseUnusedBytes();
           sendEntries();
         });
   }
 
   /** Sends the entries that begin at the next index. */
   private void sendBatch(List<LogEntry> entries) {
-    int byteCount = 0;
-    for (LogEntry entry : entries) {
-      byteCount += ReplicaState.getSize(entry);
-    }
+    int byteCount = ReplicaState.sumSizes(entries);
     if (state.needsFragments(byteCount)) {
       positionBeforeFragments = getPreviousPosition();
       sendFragmentedAppend(entries);

@@ -3,6 +3,7 @@ package io.twofold.raft;
 import io.twofold.raft.RaftMessage.SnapshotChunk;
 import io.twofold.raft.RaftMessage.SnapshotReply;
 import io.twofold.raft.StateMachine.SnapshotSource;
+import io.twofold.runtime.HeapFootprint;
 import io.twofold.runtime.InternalLimit;
 import org.jspecify.annotations.Nullable;
 
@@ -10,10 +11,11 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotSender {
   /**
    * For each node and peer. A few transfers fill the link, and the shards that finish early can
-   * vote and lead while the others wait. Each also has less log to catch up with afterwards.
+   * vote and lead while the others wait. Each also has less log to catch up with afterwards. A
+   * chunk can be a prepare record of 32 MiB, so each transfer needs 256 MiB of heap.
    */
   private static final InternalLimit MAX_TRANSFER_COUNT =
-      new InternalLimit("snapshot_transfer_count", 3, 1);
+      new InternalLimit("snapshot_transfer_count", HeapFootprint.divideHeap(256 << 20, 3), 1);
 
   /** A late reply more often means a busy peer than a lost chunk, so the resends back off. */
   private static final int MAX_BACKOFF_EXPONENT = 2;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.raft.RaftMessage.Append;
 import io.twofold.runtime.Message;
+import io.twofold.runtime.Settings;
 import io.twofold.simulation.Envelope;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulation.SimulatedNode;
@@ -102,6 +103,63 @@ class LargeEntryTest {
     awaitApplied(command);
 
     assertThat(cluster.getCommittedCommands()).containsOnlyOnce(command);
+  }
+
+  @Test
+  void largeEntriesAreNotReadForAPeerWhileOtherGroupsFillItsLimit() {
+    // The default retention keeps the entry in the log, so that no snapshot replaces it.
+    RaftCluster retaining =
+        new RaftCluster(
+            1,
+            3,
+            Settings.DEFAULTS.with("log_cache_size", "4KiB").with("disk_reserve", "16KiB"),
+            limit ->
+                limit.equals(Message.MAX_ORDERED_BYTES)
+                    ? limit.smallValue()
+                    : limit.defaultValue());
+    retaining.commit(1);
+    retaining.awaitConvergence();
+    retaining.catchUpBandwidth.tryReserveEntries(3, Integer.MAX_VALUE, 1);
+    retaining.getNode(3).crash(POWER_LOSS);
+    long command = retaining.propose(1, 8 << 10);
+    retaining.world.runFor(2_000);
+    retaining.startNode(3);
+    retaining.world.runFor(5_000);
+    assertThat(retaining.getStateMachine(3).getCommands()).doesNotContain(command);
+
+    retaining.catchUpBandwidth.releaseEntries(3, Integer.MAX_VALUE);
+
+    retaining.awaitConvergence();
+    retaining.world.runFor(100);
+    assertThat(retaining.getStateMachine(3).getCommands()).contains(command);
+    assertThat(retaining.catchUpBandwidth.tryReserveEntries(3, 1, 1)).isTrue();
+  }
+
+  @Test
+  void followerIgnoresALargeAppendDuringAWriteBacklog() {
+    AtomicBoolean hasBacklog = new AtomicBoolean();
+    RaftCluster limited =
+        new RaftCluster(
+            1,
+            3,
+            RaftCluster.SETTINGS,
+            limit ->
+                switch (limit.name()) {
+                  case "log_backlog_bytes" -> hasBacklog.get() ? -1 : limit.defaultValue();
+                  case "ordered_message_bytes" -> limit.smallValue();
+                  default -> limit.defaultValue();
+                });
+    hasBacklog.set(true);
+    limited.commit(1);
+    long command = limited.propose(1, ENTRY_BYTES);
+    limited.world.runFor(3_000);
+    assertThat(limited.getCommittedCommands()).doesNotContain(command);
+
+    hasBacklog.set(false);
+    limited.world.runFor(1_000);
+
+    assertThat(limited.getCommittedCommands()).containsOnlyOnce(command);
+    assertThat(limited.getCounter("elections.won")).isOne();
   }
 
   private void awaitApplied(long command) {

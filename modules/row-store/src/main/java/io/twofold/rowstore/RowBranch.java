@@ -32,6 +32,9 @@ final class RowBranch extends Branch implements Runnable {
   /** The sum of {@link RowHold#measureChange}. */
   int changeBytes;
 
+  /** What recovery has reserved for its after-images. */
+  int recoveredBytes;
+
   /** Whether it waits for a read of a row. */
   boolean isWaitingForRow;
 

@@ -49,6 +49,7 @@ final class RowParticipant implements Participant<RowBranch> {
   private final WriteApplier applier;
   private final CommitQueue commitQueue;
   private final LargeWriteQueue largeWrites;
+  private final ByteBudget.Account recoveredRows;
   private long commitCount;
   private boolean isRecovered;
 
@@ -76,6 +77,7 @@ final class RowParticipant implements Participant<RowBranch> {
     this.applier = new WriteApplier(store);
     this.commitQueue = new CommitQueue(store, this::applyCommit);
     this.largeWrites = new LargeWriteQueue(store, context.budgets().largeWrites());
+    this.recoveredRows = context.budgets().participants().openAccount();
     this.prepareLog = new TransientLog(store, RowKeys.PREPARE_KEYSPACE);
     this.preparing =
         new DurabilityQueue<>(
@@ -84,6 +86,7 @@ final class RowParticipant implements Participant<RowBranch> {
 
   void start() {
     restrictions.setOutdatedAddCheck(this::mayHaveOutdatedAdd);
+    store.onClose(recoveredRows::close);
     store.onClose(server::close);
     server.start();
   }
@@ -179,6 +182,17 @@ final class RowParticipant implements Participant<RowBranch> {
     new RowRecovery(this, restrictions, server, onRestored).start(prepareLog);
   }
 
+  /**
+   * Makes a recovered prepare count against new large attempts. If it does not fit, the budget is
+   * too full for another of its size, and the rest stays free for small attempts.
+   */
+  void reserveRecoveredRows(RowBranch branch) {
+    if (largeWrites.isLarge(branch.writtenBytes)
+        && recoveredRows.tryReserve(branch.writtenBytes, ByteBudget.Priority.MEDIUM)) {
+      branch.recoveredBytes = branch.writtenBytes;
+    }
+  }
+
   @Override
   public RowBranch createBranch() {
     return new RowBranch(this);
@@ -269,7 +283,7 @@ final class RowParticipant implements Participant<RowBranch> {
     branch.unpinRows(restrictions);
     applier.applyWrites(branch);
     prepareLog.remove(branch.prepareHandle);
-    branch.end();
+    endBranch(branch);
     branch.acknowledgeCommit();
   }
 
@@ -289,6 +303,11 @@ final class RowParticipant implements Participant<RowBranch> {
     if (branch.isPrepared()) {
       prepareLog.remove(branch.prepareHandle);
     }
+    endBranch(branch);
+  }
+
+  private void endBranch(RowBranch branch) {
+    recoveredRows.release(branch.recoveredBytes);
     branch.end();
   }
 

@@ -54,6 +54,7 @@ final class RowRecovery {
     branch.voteToken = record.voteToken();
     branch.prepareHandle = handle;
     record.holds().forEach(stored -> restoreHold(branch, stored));
+    participant.reserveRecoveredRows(branch);
   }
 
   private void restoreHold(RowBranch branch, PrepareRecord.StoredHold stored) {
@@ -64,6 +65,7 @@ final class RowRecovery {
                 server.getLockTable().acquire(branch, key, stored.mode(), () -> {}),
                 "the locks of prepared attempts conflict");
     hold.afterImage = stored.afterImage();
+    branch.writtenBytes += hold.afterImage == null ? 0 : key.length + hold.afterImage.length;
     hold.firstReservation = stored.firstReservation();
     if (RowKeys.isRangeLockKey(key) && stored.mode() == LockMode.SHARED) {
       participant.getScannedRanges().restore(branch, key, RowKeys.openRangeLockKey(key));

@@ -14,6 +14,7 @@ import io.twofold.model.TableSchema;
 import io.twofold.model.TransactionError;
 import io.twofold.rowstore.RowShardFixture.Transaction;
 import io.twofold.runtime.ByteWindow;
+import io.twofold.runtime.HeapFootprint;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.store.SimulatedStore;
 import io.twofold.transaction.ParticipantRequest.Commit;
@@ -23,6 +24,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Adds to large rows, whose prepares are a few bytes and whose commits log whole rows. */
 class LargeCommitTest {
@@ -100,6 +102,43 @@ class LargeCommitTest {
     assertThat(voted.listResponses(Committed.class)).isNotEmpty();
     waiting.commit();
     assertThat(shard.listPrepareRecords()).isEmpty();
+  }
+
+  @Test
+  void recoveredPrepareCountsAgainstTheBudgetAndItsCommitWaitsForTheWindow() {
+    Transaction voted = shard.begin().prepare(putLargeDepot(0));
+    shard.failOver();
+    assertThat(shard.budgets.participants().getUsedBytes()).isGreaterThan(NOTE_BYTES);
+    ByteWindow.Share otherShard = shard.budgets.largeWrites().openShare(Runnable::run, 1);
+    assertThat(otherShard.tryReserve(Integer.MAX_VALUE)).isTrue();
+
+    sendCommits(List.of(voted));
+    shard.world.runFor(100);
+    assertThat(voted.listResponses(Committed.class)).isEmpty();
+
+    otherShard.close();
+    shard.world.runFor(100);
+    assertThat(voted.listResponses(Committed.class)).isNotEmpty();
+    assertThat(shard.budgets.participants().getUsedBytes()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "limits5-2: a row counts by its length, not by its heap regions",
+      withExceptions = AssertionError.class)
+  void preparedRowCountsTheHeapThatItOccupies() {
+    int noteBytes = 520 << 10;
+
+    shard
+        .begin()
+        .prepare(
+            new Operation.RowPut(
+                "depots",
+                toColumns("id", 0),
+                toColumns("stock", 0, "note", "x".repeat(noteBytes))));
+
+    assertThat(shard.budgets.participants().getUsedBytes())
+        .isGreaterThanOrEqualTo(HeapFootprint.estimateBytes(noteBytes));
   }
 
   @Test

@@ -24,7 +24,7 @@ final class EntryReader {
   /** After a start every group replays its entries, which lie scattered over the whole log. */
   private static final int THREAD_COUNT = 3;
 
-  /** A read holds a record twice, so the node reads only one longer record at a time. */
+  /** A node reads only one longer record at a time. */
   private static final int MAX_SMALL_RECORD_BYTES = 8 << 20;
 
   private final SegmentChain chain;

@@ -68,6 +68,9 @@ public interface GroupLog {
   /** Returns whether the disk is {@link DiskLevel#EXHAUSTED} or too many bytes await a sync. */
   boolean isCongested();
 
+  /** Returns whether the node's unsynced entries leave no memory for another large one. */
+  boolean hasWriteBacklog();
+
   /**
    * Returns the free disk space beyond the workspace and half of {@code disk_reserve}, or 0. A
    * follower that stays within it keeps the space to replace its state with a smaller snapshot.

@@ -4,6 +4,8 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Checksums;
 import io.twofold.runtime.DecodingException;
+import java.io.IOException;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** One change to the log. Each has its own checksum, so that it can be read without its frame. */
@@ -15,11 +17,28 @@ sealed interface LogRecord {
   int COPY = 5;
   int ADOPT_COPIES = 6;
 
+  /** A longer entry is written from its payload's array, and read into that array. */
+  int MAX_COPIED_BYTES = 2 << 20;
+
+  /** At least the length that {@link EntryRecord#encodePrefix} writes. */
+  int MAX_PREFIX_BYTES = 64;
+
   /** A record from which an entry can be read. */
   sealed interface EntryRecord extends LogRecord {
     int groupId();
 
     LogEntry entry();
+
+    /** Writes what precedes the payload's bytes. */
+    default ByteWriter encodePrefix(ByteWriter writer) {
+      return writer
+          .writeByte(this instanceof Append ? APPEND : COPY)
+          .writeVarint(groupId())
+          .writeVarint(entry().index())
+          .writeVarint(entry().term())
+          .writeByte(entry().type())
+          .writeVarint(entry().payload().length);
+    }
   }
 
   /** Writes an entry, discarding those at or after its index. */
@@ -65,14 +84,7 @@ sealed interface LogRecord {
   default void encode(ByteWriter writer) {
     int start = writer.size();
     switch (this) {
-      case EntryRecord written ->
-          writer
-              .writeByte(written instanceof Append ? APPEND : COPY)
-              .writeVarint(written.groupId())
-              .writeVarint(written.entry().index())
-              .writeVarint(written.entry().term())
-              .writeByte(written.entry().type())
-              .writeBytes(written.entry().payload());
+      case EntryRecord written -> written.encodePrefix(writer).writeRaw(written.entry().payload());
       case AdoptCopies(int groupId) -> writer.writeByte(ADOPT_COPIES).writeVarint(groupId);
       case State state ->
           writer
@@ -87,6 +99,41 @@ sealed interface LogRecord {
       case Start(boolean provenIntact) -> writer.writeByte(START).writeBoolean(provenIntact);
     }
     writer.writeInt(Checksums.computeCrc(writer.array(), start, writer.size() - start));
+  }
+
+  /** Returns the checksum of an {@link EntryRecord} whose prefix is a part of {@code array}. */
+  static int computeCrc(byte[] array, int prefixOffset, int prefixLength, byte[] payload) {
+    CRC32C crc = new CRC32C();
+    crc.update(array, prefixOffset, prefixLength);
+    crc.update(payload);
+    return (int) crc.getValue();
+  }
+
+  /** Reads the record of {@code size} bytes at {@code offset}. */
+  static LogRecord read(Segment segment, long offset, int size) throws IOException {
+    if (size <= MAX_COPIED_BYTES) {
+      return decode(new ByteReader(segment.read(offset, size)));
+    }
+    ByteReader prefix = new ByteReader(segment.read(offset, MAX_PREFIX_BYTES));
+    int kind = prefix.readByte();
+    int groupId = prefix.readVarintAsInt();
+    long index = prefix.readVarint();
+    long term = prefix.readVarint();
+    int type = prefix.readByte();
+    int payloadLength = prefix.readVarintAsInt();
+    int crcOffset = size - Integer.BYTES;
+    if ((kind != APPEND && kind != COPY) || payloadLength != crcOffset - prefix.position()) {
+      throw new DecodingException(
+          "a record of %d bytes has kind %d and a payload of %d bytes"
+              .formatted(size, kind, payloadLength));
+    }
+    byte[] payload = segment.read(offset + prefix.position(), payloadLength);
+    int storedCrc = new ByteReader(segment.read(offset + crcOffset, Integer.BYTES)).readInt();
+    if (storedCrc != computeCrc(prefix.array(), 0, prefix.position(), payload)) {
+      throw new DecodingException("record checksum mismatch");
+    }
+    LogEntry entry = new LogEntry(index, term, type, payload);
+    return kind == APPEND ? new Append(groupId, entry) : new Copy(groupId, entry);
   }
 
   static LogRecord decode(ByteReader reader) {

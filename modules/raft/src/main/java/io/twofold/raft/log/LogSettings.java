@@ -13,7 +13,10 @@ public final class LogSettings {
               "512MiB",
               "Log that a node keeps for lagging replicas. It refuses new work at four times this size, unless a replica that is catching up needs more."));
   public static final Setting<Long> CACHE_SIZE =
-      Setting.ofSize("log_cache_size", "128MiB", "Memory for recent log entries in each node.");
+      Setting.ofSize(
+          "log_cache_size",
+          "128MiB",
+          "Memory for recent log entries in each node, up to a 16th of the heap.");
   public static final Setting<Long> DISK_RESERVE =
       Setting.ofSize(
           "disk_reserve",

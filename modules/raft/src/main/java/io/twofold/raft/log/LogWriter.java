@@ -1,8 +1,6 @@
 package io.twofold.raft.log;
 
 import io.micrometer.core.instrument.Counter;
-import io.twofold.runtime.ByteWriter;
-import io.twofold.runtime.Checksums;
 import io.twofold.runtime.Disk;
 import io.twofold.runtime.DiskFile;
 import io.twofold.runtime.NodeRuntime;
@@ -52,7 +50,7 @@ final class LogWriter {
   private volatile boolean awaitingSpace;
 
   private final List<WriteBatch> frameBatches = new ArrayList<>();
-  private ByteWriter frame = new ByteWriter();
+  private final Frame frame = new Frame();
   private long nextFrameNumber;
   private int framesSincePoll;
   private boolean busy;
@@ -101,6 +99,10 @@ final class LogWriter {
 
   boolean hasReached(DiskLevel level) {
     return awaitingSpace || space.hasReached(level);
+  }
+
+  long getUnsyncedBytes() {
+    return unsyncedBytes.get();
   }
 
   boolean isCongested() {
@@ -152,18 +154,15 @@ final class LogWriter {
       encodeFrame();
     }
     DiskFile file = chain.getActive().file();
-    awaitingSpace =
-        !tryWrite(file, chain.getActiveOffset(), ByteBuffer.wrap(frame.array(), 0, frame.size()));
+    awaitingSpace = !tryWriteFrame(file);
     if (awaitingSpace) {
       return;
     }
     file.sync();
     syncCounter.increment();
-    byteCounter.increment(frame.size());
-    chain.advance(frame.size());
-    if (frame.array().length > 4 * FRAME_SIZE_TARGET) {
-      frame = new ByteWriter();
-    }
+    byteCounter.increment(frame.getByteCount());
+    chain.advance(frame.getByteCount());
+    frame.clear();
     nextFrameNumber++;
     framesSincePoll++;
     sealed = false;
@@ -197,29 +196,36 @@ final class LogWriter {
   }
 
   private void encodeFrame() {
-    frame.truncate(0);
-    frame.writeRaw(new byte[FrameHeader.SIZE]);
-    while (frame.size() < FRAME_SIZE_TARGET && !queue.isEmpty()) {
+    while (frame.getByteCount() < FRAME_SIZE_TARGET && !queue.isEmpty()) {
       WriteBatch batch = queue.remove();
       frameBatches.add(batch);
       batch.writes().forEach(this::encodeWrite);
     }
-    if (frame.size() == FrameHeader.SIZE) {
+    if (frame.getByteCount() == FrameHeader.SIZE) {
       // No write of a live group was waiting, and a frame without a body is a seal.
-      new LogRecord.Start(true).encode(frame);
+      frame.addRecord(new LogRecord.Start(true));
     }
-    int bodyLength = frame.size() - FrameHeader.SIZE;
-    int bodyCrc = Checksums.computeCrc(frame.array(), FrameHeader.SIZE, bodyLength);
-    new FrameHeader(logId, runId, nextFrameNumber, bodyLength, bodyCrc).writeTo(frame.array());
+    frame.writeHeader(logId, runId, nextFrameNumber);
   }
 
   private void encodeWrite(LogWrite write) {
     if (write.group == null || !write.group.isRemoved()) {
-      int start = frame.size();
-      write.logRecord.encode(frame);
+      int start = frame.getByteCount();
+      frame.addRecord(write.logRecord);
       write.position = chain.getEndPosition() + start;
-      write.size = frame.size() - start;
+      write.size = frame.getByteCount() - start;
     }
+  }
+
+  private boolean tryWriteFrame(DiskFile file) throws IOException {
+    long offset = chain.getActiveOffset();
+    for (ByteBuffer part : frame.listParts()) {
+      if (!tryWrite(file, offset, part.slice())) {
+        return false;
+      }
+      offset += part.remaining();
+    }
+    return true;
   }
 
   /** Returns false if the disk is full. */

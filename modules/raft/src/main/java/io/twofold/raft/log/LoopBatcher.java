@@ -22,6 +22,11 @@ final class LoopBatcher {
     return loop;
   }
 
+  /** Returns about the size of the writes of this iteration. */
+  long getPendingBytes() {
+    return estimatedSize;
+  }
+
   void add(LogWrite write) {
     if (writes.isEmpty()) {
       loop.runAtIterationEnd(this::submitBatch);

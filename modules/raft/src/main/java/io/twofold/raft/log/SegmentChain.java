@@ -1,6 +1,5 @@
 package io.twofold.raft.log;
 
-import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.DecodingException;
 import java.io.IOException;
 import java.util.Map;
@@ -78,8 +77,7 @@ final class SegmentChain {
     long offset = position - located.getKey();
     String problem = "found another record";
     try {
-      if (LogRecord.decode(new ByteReader(segment.read(offset, size)))
-              instanceof LogRecord.EntryRecord stored
+      if (LogRecord.read(segment, offset, size) instanceof LogRecord.EntryRecord stored
           && stored.groupId() == groupId
           && stored.entry().index() == index) {
         return stored.entry();

@@ -1,6 +1,7 @@
 package io.twofold.raft.log;
 
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.HeapFootprint;
 import io.twofold.runtime.InternalLimit;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -18,6 +19,12 @@ final class SharedGroupLog implements GroupLog {
 
   /** The most bytes that a relocation of several chunks copies for each byte that it can free. */
   private static final int MAX_RELOCATION_COST = 16;
+
+  private static final long RELOCATION_RETRY_DELAY_MS = 250;
+
+  private static final InternalLimit MAX_BACKLOG_BYTES =
+      new InternalLimit(
+          "log_backlog_bytes", HeapFootprint.divideHeap(16, Integer.MAX_VALUE), 4 << 10);
 
   private record SyncWaiter(long writeNumber, Runnable callback) {}
 
@@ -199,6 +206,12 @@ final class SharedGroupLog implements GroupLog {
   }
 
   @Override
+  public boolean hasWriteBacklog() {
+    return log.getUnsyncedBytes() + batcher.getPendingBytes()
+        > getLoop().getLimit(MAX_BACKLOG_BYTES);
+  }
+
+  @Override
   public long getHeadroomBytes() {
     return log.getHeadroomBytes();
   }
@@ -349,6 +362,8 @@ final class SharedGroupLog implements GroupLog {
         chunk -> {
           if (chunk.isEmpty() || !isPrefixOfUnreleased(copied)) {
             copies = null;
+          } else if (hasWriteBacklog()) {
+            getLoop().schedule(RELOCATION_RETRY_DELAY_MS, () -> copyNextChunk(copied));
           } else if (chunk.getLast().index() == getLastIndex()) {
             finishRelocation(copied, chunk);
           } else {

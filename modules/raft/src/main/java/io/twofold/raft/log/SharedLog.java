@@ -51,7 +51,8 @@ public final class SharedLog implements AutoCloseable {
     this.writer = new LogWriter(runtime, log, space, runId);
     this.reader = new EntryReader(runtime, log.chain());
     this.relocationCounter = runtime.meters().counter("twofold.log.relocations");
-    this.cacheSize = settings.get(LogSettings.CACHE_SIZE);
+    this.cacheSize =
+        Math.min(settings.get(LogSettings.CACHE_SIZE), Runtime.getRuntime().maxMemory() / 16);
     runtime.meters().gauge("twofold.log.size.bytes", space, SpaceManager::getLogSize);
   }
 
@@ -181,6 +182,10 @@ public final class SharedLog implements AutoCloseable {
 
   boolean isReclamationOverdue() {
     return space.isOverdue();
+  }
+
+  long getUnsyncedBytes() {
+    return writer.getUnsyncedBytes();
   }
 
   boolean isCongested() {

@@ -8,7 +8,6 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EntryReaderTest {
   private static final int LARGE_PAYLOAD_BYTES = 9 << 20;
@@ -49,7 +48,6 @@ class EntryReaderTest {
   }
 
   @Test
-  @ExpectedToFail("limits5-2: a read copies the entry out of its record")
   void readAllocatesALargeEntryOnce() {
     fixture.appendAndSync(1, 1, LARGE_PAYLOAD_BYTES);
     fixture.node.restart(CrashMode.PROCESS_KILL);

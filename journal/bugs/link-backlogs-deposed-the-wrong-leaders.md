@@ -25,3 +25,6 @@ with any other node. `ReturnBackoff` delays the return of a leadership by 10 to 
 
 **Cost.** After a slow link is repaired, the cluster can stay unsettled for up to 270 s. On equally slow links, a node that sends all bulk data loses its leaderships for nothing, at most once a minute.
 Two nodes that overload their links to the same peers within a minute count as a slow network, so the second keeps its leaderships. A link report has two more bytes.
+
+**The simulator can fail on that cost.** Between rounds of faults it demands the preferred leaders within 30 s. At `6e0fc3dc`, seed 770168 slows one node twice,
+and a leadership returns 0.6 s too late, while every shard serves. With 270 s more, the seed passes all its checks. Neither the delay nor the simulator's limit was changed.

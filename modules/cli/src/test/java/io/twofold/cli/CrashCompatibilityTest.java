@@ -89,6 +89,8 @@ class CrashCompatibilityTest {
           .isEqualTo(IntStream.rangeClosed(1, TRANSACTION_COUNT).boxed().toList());
       assertThatThrownBy(() -> numbers.insertOne(new BsonDocument()))
           .hasMessageContaining("failed validation");
+      assertThat(database.getCollection("twofold.metadata").find(Filters.eq("cluster")).first())
+          .containsEntry("formatVersion", 3);
     }
   }
 

@@ -332,10 +332,13 @@ final class ManagedDatabase {
   }
 
   /**
-   * Starts the change stream of a database of release 0.2.0. Its validators follow at verification.
+   * Raises the format version. A database of release 0.2.0 also needs its change stream, and gets
+   * its validators at verification.
    */
   private void upgradeFormat(Registration current) {
-    detector.prepareCatalog(current.catalogVersion());
+    if (current.formatVersion() == 1) {
+      detector.prepareCatalog(current.catalogVersion());
+    }
     replaceRegistration(
         current, createRegistration(current.catalogVersion(), current.collections()));
   }

@@ -36,8 +36,11 @@ record Registration(
 
   static final BsonDocument FILTER = new BsonDocument(RecordFormat.ID, new BsonString("cluster"));
 
-  /** Version 2 added validators and {@link ForeignWriteDetector}, and ended intents in records. */
-  static final int FORMAT_VERSION = 2;
+  /**
+   * Version 2 added validators and {@link ForeignWriteDetector}, and ended intents in records.
+   * Version 3 added optional fields to {@link Findings}.
+   */
+  static final int FORMAT_VERSION = 3;
 
   /**
    * A collection of the catalog.

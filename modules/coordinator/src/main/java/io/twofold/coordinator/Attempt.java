@@ -350,6 +350,7 @@ final class Attempt implements AttemptRef {
     participants.setFlag(index, AWAITED, true);
     awaitedCount++;
     coordinator.participantLoad.addAwaited(participants.getShardCode(index));
+    participants.setSendSequence(index, getWindow(index).recordRequest());
     send(index, createRequest(index));
   }
 
@@ -527,17 +528,41 @@ final class Attempt implements AttemptRef {
     }
     TransactionError failure = roundMonitor.findFailure(this::getShardDeadlineMs);
     if (failure != null) {
+      recordTimeouts();
       transaction.onRefused(failure);
     } else {
-      roundMonitor.resendIfDue(this::createRequest);
+      roundMonitor.resendIfDue(this::createRequest, this::isDelayedByCongestion);
     }
+  }
+
+  private boolean isDelayedByCongestion(int index) {
+    return getWindow(index)
+        .isDelayedByCongestion(participants.getSendSequence(index), coordinator.loop.nowMs());
+  }
+
+  private void recordTimeouts() {
+    long nowMs = coordinator.loop.nowMs();
+    for (int index = 0; index < participants.count(); index++) {
+      if (participants.hasFlag(index, AWAITED)
+          && nowMs >= getShardDeadlineMs(participants.getShardCode(index))) {
+        getWindow(index).recordTimeout(participants.getSendSequence(index), nowMs - stageStartMs);
+      }
+    }
+  }
+
+  private CongestionWindow getWindow(int index) {
+    return coordinator.congestion.getWindow(participants.getShardCode(index));
   }
 
   /** Returns the index of a participant whose answer was awaited, or else {@code NOT_FOUND}. */
   private int markAnswered(int shardCode, int answeredRequestNumber) {
     int index =
         answeredRequestNumber == requestNumber ? participants.findIndex(shardCode) : NOT_FOUND;
-    return index != NOT_FOUND && stopAwaiting(index) ? index : NOT_FOUND;
+    if (index == NOT_FOUND || !stopAwaiting(index)) {
+      return NOT_FOUND;
+    }
+    getWindow(index).recordAnswer(participants.getSendSequence(index));
+    return index;
   }
 
   /** Returns whether the participant was awaited. */

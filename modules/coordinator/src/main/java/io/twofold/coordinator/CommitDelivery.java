@@ -101,7 +101,7 @@ final class CommitDelivery {
         .orElse(null);
   }
 
-  void onTick() {
+  void onTick(CongestionControl congestion) {
     long nowMs = links.nowMs();
     Map<CommitStream, List<CommitBatch>> overdueBatches = new HashMap<>();
     for (int rest = sentBatches.size(); rest > 0; rest--) {
@@ -125,9 +125,11 @@ final class CommitDelivery {
     for (CommitStream stream : streams) {
       List<CommitBatch> batches = overdueBatches.get(stream);
       if (batches != null) {
+        long firstSentAtMs = batches.getFirst().getSentAtMs();
         stream.resendIfDue(
             batches.stream().flatMap(batch -> batch.listPendingCommits(stream, _ -> true)),
-            batches.getFirst().getSentAtMs(),
+            firstSentAtMs,
+            congestion.getWindow(stream.shardCode).delaysCommit(firstSentAtMs, nowMs),
             links);
       }
     }

@@ -75,16 +75,20 @@ final class CommitStream {
    *
    * @param overdueCommits those that are old enough for a resend, oldest first
    * @param firstSentAtMs when the oldest was first sent
+   * @param isDelayed whether congestion explains the missing acknowledgements
    */
   void resendIfDue(
-      Stream<PendingCommit> overdueCommits, long firstSentAtMs, ParticipantLinks links) {
+      Stream<PendingCommit> overdueCommits,
+      long firstSentAtMs,
+      boolean isDelayed,
+      ParticipantLinks links) {
     if (resendTimer == null || firstPendingNumber - lastTimedNumber > 0) {
       lastTimedNumber = firstPendingNumber;
       resendTimer = new ResendTimer(firstSentAtMs, 0);
     }
     boolean hasNewLeader = links.hasLeaderChangedSince(shardCode, resendTimer.getSentAtMs());
     boolean isElecting = links.getAvailability(shardCode) == Availability.ELECTING;
-    if (resendTimer.restartIfDue(links, hasNewLeader, isElecting)) {
+    if ((hasNewLeader || !isDelayed) && resendTimer.restartIfDue(links, hasNewLeader, isElecting)) {
       overdueCommits
           .takeWhile(_ -> hasNewLeader || links.hasResendBudget())
           .forEach(

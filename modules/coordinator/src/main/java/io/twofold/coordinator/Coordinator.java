@@ -70,6 +70,7 @@ public final class Coordinator {
   final DecisionLog decisionLog;
   final ParticipantLinks links;
   final ParticipantLoad participantLoad;
+  final CongestionControl congestion;
   final CommitDelivery commitDelivery;
   final DurabilityQueue<Transaction> committing;
   final DecisionGate decisionGate = new DecisionGate();
@@ -139,6 +140,7 @@ public final class Coordinator {
     admission = new Admission(minWindow, call -> handle(call, true));
     participantLoad =
         new ParticipantLoad(context.shardCounts(), links.getShardCodeCount(), minWindow);
+    congestion = new CongestionControl(links, shardIndex, term);
     maxRunningTransactions = context.settings().get(TransactionSettings.MAX_RUNNING_TRANSACTIONS);
     fullRefusal = createRefusal("shard " + store.shard() + " has reached max_running_transactions");
     diskRefusal =
@@ -479,7 +481,12 @@ public final class Coordinator {
     if (loop.nowMs() >= call.deadlineMs) {
       return timeoutRefusal;
     }
-    ShardId lagging = participantLoad.findShardOverShare(call.getRequest().work(), freeCount);
+    Work work = call.getRequest().work();
+    CoordinatorReply congestionRefusal = congestion.findRefusal(work);
+    if (congestionRefusal != null) {
+      return congestionRefusal;
+    }
+    ShardId lagging = participantLoad.findShardOverShare(work, freeCount);
     return lagging == null
         ? null
         : createRefusal("shard " + lagging + " has used its share of max_running_transactions");
@@ -541,6 +548,11 @@ public final class Coordinator {
       attempt.onResponse(response);
       admission.startQueuedCalls();
     } else if (response instanceof ParticipantResponse.Inquire inquiry && inquiry.term() <= term) {
+      if (inquiry.term() == term
+          && congestion.getWindow(inquiry.participant().code()).delaysDecisions(loop.nowMs())) {
+        // This term has sent the decision, and the inquirer asks again if that was lost.
+        return;
+      }
       Message decision = commitDelivery.findCommit(inquiry.attempt(), inquiry.participant());
       if (decision == null) {
         // R3: an attempt that has ended without a commit record is aborted.
@@ -548,15 +560,18 @@ public final class Coordinator {
         decision = new ParticipantRequest.Abort(inquiry.attempt());
       }
       loop.send(senderNodeId, Endpoint.PARTICIPANT.getAddress(inquiry.participant()), decision);
+    } else {
+      congestion.recordIfProbeAnswer(response);
     }
   }
 
   private void onTick() {
     links.onTick();
     participantLoad.onTick();
+    congestion.onTick();
     table.sweep();
     links.refillResendBudget();
-    commitDelivery.onTick();
+    commitDelivery.onTick(congestion);
     admission.onTick();
     admission.startQueuedCalls();
   }

@@ -37,7 +37,8 @@ final class Enlistments {
   private static final int PART_OFFSET = 12;
   private static final int VOTE_OFFSET = 16;
   private static final int VOTE_LENGTH = 20;
-  private static final int ENTRY_BYTES = 24;
+  private static final int SEND_SEQUENCE = 24;
+  private static final int ENTRY_BYTES = 28;
 
   /** A new array has room for a row shard's token from each participant, and for one document's. */
   private static final int SHORT_TOKEN_BYTES = 6;
@@ -134,6 +135,15 @@ final class Enlistments {
 
   void setLockToken(int index, long lockToken) {
     LONG.set(bytes, index * ENTRY_BYTES + LOCK_TOKEN, lockToken);
+  }
+
+  /** Returns the result of {@link CongestionWindow#recordRequest} for the latest request. */
+  int getSendSequence(int index) {
+    return getInt(index, SEND_SEQUENCE);
+  }
+
+  void setSendSequence(int index, int sendSequence) {
+    setInt(index, SEND_SEQUENCE, sendSequence);
   }
 
   int getVoteCount() {

@@ -58,6 +58,10 @@ final class ParticipantLinks {
     return leaderTerms.length;
   }
 
+  List<ShardId> getParticipants() {
+    return participants;
+  }
+
   long nowMs() {
     return loop.nowMs();
   }

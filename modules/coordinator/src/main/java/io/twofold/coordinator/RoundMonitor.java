@@ -8,6 +8,7 @@ import io.twofold.model.TransactionError;
 import io.twofold.replication.ShardRouter.Availability;
 import io.twofold.runtime.Message;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -47,8 +48,13 @@ final class RoundMonitor {
     return null;
   }
 
-  /** {@code requests} returns the request for a participant's index. */
-  void resendIfDue(IntFunction<Message> requests) {
+  /**
+   * Resends the requests that are due. Both parameters take a participant's index.
+   *
+   * @param isDelayed whether congestion explains the missing answer, so that only a new leader
+   *     needs a resend
+   */
+  void resendIfDue(IntFunction<Message> requests, IntPredicate isDelayed) {
     boolean hasNewLeader = false;
     boolean areAllElecting = true;
     long delayMs = 0;
@@ -66,7 +72,9 @@ final class RoundMonitor {
       for (int index = 0; index < participants.count(); index++) {
         int shardCode = participants.getShardCode(index);
         if (participants.hasFlag(index, AWAITED)
-            && (!hasNewLeader || links.hasLeaderChangedSince(shardCode, sentAtMs))) {
+            && (hasNewLeader
+                ? links.hasLeaderChangedSince(shardCode, sentAtMs)
+                : !isDelayed.test(index))) {
           links.resend(shardCode, requests.apply(index));
         }
       }

@@ -3,6 +3,7 @@ package io.twofold.simulator.scripted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
@@ -11,12 +12,14 @@ import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.replication.Endpoint;
 import io.twofold.simulation.Envelope;
+import io.twofold.transaction.ParticipantRequest;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -26,16 +29,18 @@ final class OverloadGoodputTest extends ScriptedCluster {
   private static final int TIMEOUT_MS = 5_000;
   private static final int BASELINE_CALLER_COUNT = 200;
   private static final int BACKLOG_CALLER_COUNT = 4_000;
+  private static final int BURST_SIZE = 500;
   private static final int RETRY_DELAY_MS = 500;
   private static final int MESSAGE_SERVICE_TIME_MS = 5;
 
   private final Set<String> openIds = new LinkedHashSet<>();
   private int commitCount;
+  private int messagesPerServiceTime = 1;
+  private int messageDelayMs;
+  private int callIntervalMs;
+  private boolean areMessagesLost;
 
   @Test
-  @ExpectedToFail(
-      value = "entry 17: the admitted transactions time out in the queues of the participants",
-      withExceptions = MultipleFailuresError.class)
   void slowParticipantsKeepHalfOfTheirGoodput() {
     startCluster(StoreKind.DOCUMENTS);
     limitMessageRate(Endpoint.PARTICIPANT);
@@ -55,9 +60,6 @@ final class OverloadGoodputTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "entry 22: as entry 17, with an external database",
-      withExceptions = MultipleFailuresError.class)
   void slowParticipantsOnADatabaseKeepHalfOfTheirGoodput() {
     startCluster(StoreKind.DOCUMENTS, "document_store_servers=1");
     limitMessageRate(Endpoint.PARTICIPANT);
@@ -84,6 +86,101 @@ final class OverloadGoodputTest extends ScriptedCluster {
     assertThat(replies)
         .extracting(reply -> reply.isDone() ? reply.join().status() : Status.UNKNOWN)
         .isSubsetOf(Status.COMMITTED, Status.ABORTED);
+  }
+
+  @Test
+  void congestedShardsLimitNoTransactionOnOtherShards() {
+    startCluster(StoreKind.DOCUMENTS);
+    Tally row = createTallyInOtherStore();
+    congestDocumentShards();
+
+    assertThat(submitBurst(row.increment())).allMatch(Reply::isCommitted);
+  }
+
+  @Test
+  void backlogCommitsOnceTheParticipantsAreFastAgain() {
+    startCluster(StoreKind.DOCUMENTS);
+    congestDocumentShards();
+
+    messagesPerServiceTime = Integer.MAX_VALUE;
+    callIntervalMs = LONG_TIMEOUT_MS;
+    world.runFor(3 * RETRY_DELAY_MS);
+
+    assertThat(openIds).isEmpty();
+    waitUntilNothingIsPrepared();
+  }
+
+  /** The delay makes each LOCK_TIMEOUT arrive after the coordinator's own timeout. */
+  @Test
+  void waitersOfOneKeyLimitNoOtherTransactionOnTheirShard() {
+    startCluster(StoreKind.ROWS);
+    Tally otherRow = createTally(first.shard());
+    beginWith(ID, first.readForUpdate());
+    messageDelayMs = 150;
+    delayMessages(Messages.matchEndpoint(Endpoint.PARTICIPANT, first.shard()));
+    CompletableFuture<Reply> firstWaiter =
+        submit(createOneShot(createId(), TIMEOUT_MS, first.read()));
+    for (int index = 0; index < 700; index++) {
+      world.runFor(10);
+      submit(createOneShot(createId(), TIMEOUT_MS, first.read()));
+    }
+    assertThat(waitFor(firstWaiter).error().code()).isEqualTo(ErrorCode.UNAVAILABLE);
+
+    assertThat(submitBurst(otherRow.increment())).allMatch(Reply::isCommitted);
+  }
+
+  /** A delay of only the Execute requests models a database with a high latency. */
+  @Test
+  void participantsWithAHighLatencyRegainTheirGoodputAfterAnOutage() {
+    startCluster(StoreKind.DOCUMENTS);
+    cluster.waitUntilSettled();
+    messageDelayMs = 1_400;
+    for (ShardId shard : List.of(first.shard(), second.shard())) {
+      network.drop(Messages.matchEndpoint(Endpoint.PARTICIPANT, shard).and(_ -> areMessagesLost));
+      delayMessages(
+          Messages.matchRequests(ParticipantRequest.Execute.class, shard)
+              .and(_ -> !areMessagesLost));
+    }
+    startCallers(BASELINE_CALLER_COUNT);
+    world.runFor(TIMEOUT_MS);
+    int baselineCount = countCommitsFor(2 * TIMEOUT_MS);
+
+    areMessagesLost = true;
+    world.runFor(2 * TIMEOUT_MS);
+    checkRefusedForCongestion(submitBurst(first.read()));
+    areMessagesLost = false;
+    world.runFor(messageDelayMs);
+
+    assertThat(countCommitsFor(2 * TIMEOUT_MS)).isGreaterThan(baselineCount * 9 / 10);
+  }
+
+  private void congestDocumentShards() {
+    limitMessageRate(Endpoint.PARTICIPANT);
+    startCallers(BACKLOG_CALLER_COUNT);
+    world.runFor(3 * TIMEOUT_MS);
+    checkRefusedForCongestion(submitBurst(first.read()));
+  }
+
+  private static void checkRefusedForCongestion(List<Reply> replies) {
+    assertThat(replies.getLast().status()).isEqualTo(Status.RETRY);
+    assertThat(replies.getLast().error().message()).contains("time out in the message queue");
+  }
+
+  private List<Reply> submitBurst(Operation operation) {
+    List<CompletableFuture<Reply>> replies =
+        Stream.generate(() -> submit(createOneShot(createId(), TIMEOUT_MS, operation)))
+            .limit(BURST_SIZE)
+            .toList();
+    return replies.stream().map(this::waitFor).toList();
+  }
+
+  private void delayMessages(Predicate<Envelope> filter) {
+    network.drop(
+        filter.and(
+            envelope -> {
+              world.schedule(messageDelayMs, () -> network.deliver(envelope));
+              return true;
+            }));
   }
 
   private void checkGoodputUnderBacklog() {
@@ -121,7 +218,7 @@ final class OverloadGoodputTest extends ScriptedCluster {
               if (reply.isCommitted()) {
                 openIds.remove(id);
                 commitCount++;
-                world.schedule(0, () -> sendUntilCommitted(createId()));
+                world.schedule(callIntervalMs, () -> sendUntilCommitted(createId()));
               } else {
                 world.schedule(RETRY_DELAY_MS, () -> sendUntilCommitted(id));
               }
@@ -141,7 +238,7 @@ final class OverloadGoodputTest extends ScriptedCluster {
   }
 
   private void deliverRepeatedly(ArrayDeque<Envelope> queue) {
-    if (!queue.isEmpty()) {
+    for (int count = 0; count < messagesPerServiceTime && !queue.isEmpty(); count++) {
       network.deliver(queue.remove());
     }
     world.schedule(MESSAGE_SERVICE_TIME_MS, () -> deliverRepeatedly(queue));

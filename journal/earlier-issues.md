@@ -23,12 +23,12 @@ Entries 4, 5, 7, 16, 17, 22 and 23 were rerun later, as their rows and linked fi
 | 14 | The external database has the only copy | Limit | It is the store, so its own replication protects flushed data. A MongoDB validator cannot reject a delete. |
 | 15 | One dead and one rebooted replica stop a shard | Limit | The rebooted disk may be an older copy, and only the dead replica could show that. Serving could lose commits. |
 | 16 | The single deadlock detector collapses | Open | [Its graph is now bounded](bugs/deadlock-detector-accepted-unbounded-reports.md); it kept 1,000,000 conflicts in 447 MiB. The collapse needs 96 machines, and was not rerun. `DetectorOutageTest` shows that no cycle is broken while shard 0 has no leader. |
-| 17 | Goodput collapses under overload | Open | [Reproduced in the simulator](bugs/goodput-collapses-under-a-backlog.md#simulator), as `OverloadGoodputTest` shows. `bench overload` at 12,000/s barely exceeded the capacity, and committed 11,190/s. The moving leaderships need 24 machines, and were not rerun. |
+| 17 | Goodput collapses under overload | Open | [The collapse in the queues of participants is fixed](bugs/goodput-collapses-under-a-backlog.md#fix), as `OverloadGoodputTest` shows. `bench overload` at 12,000/s barely exceeded the capacity, and committed 11,190/s. The moving leaderships need 24 machines, and were not rerun. |
 | 18 | Large puts delay other transactions | Speed target | Unrelated p99 was 183 ms against 50 ms. Not rerun. |
 | 19 | A write burst beside wide reads | Speed target | `bench write-burst --rate 1000 --warm-up 5` drained in 3.18 s, against 1.26 s alone. No check-in failed. |
 | 20 | Small requests with unbounded cost | Open | [Decoding is fixed](bugs/decoded-requests-and-replies-exhausted-the-heap.md). With one replica, 10,000 `document.unset` of `/0` on 4,000,000 elements took 1.3 s, and other writes at most 0.16 s. Other costly requests were not rerun. |
 | 21 | Coordinator loss on slow machines | Open | Check-ins failed too. Not rerun: it needs nine machines. |
-| 22 | Slow recovery with real databases | Open | [Reproduced](bugs/goodput-collapses-under-a-backlog.md#commits) at 300/s: commits resumed about 20 s after a restart, and the backlog remained after 70 s; on 0.3.0 it was gone after 60 s. `OverloadGoodputTest` models it. The peak rate is only a speed target. |
+| 22 | Slow recovery with real databases | Open | [Reproduced](bugs/goodput-collapses-under-a-backlog.md#commits) at 300/s: commits resumed about 20 s after a restart, and the backlog lasted [46 to 56 s, against 36 to 50 s on 0.3.0](bugs/goodput-collapses-under-a-backlog.md#against-030). The peak rate is only a speed target. |
 | 23 | One MongoDB event stops many documents | Fixed where rerun | [The snapshots are fixed](bugs/mongodb-snapshots-lost-to-unrelated-drops.md). [So is a foreign drop](bugs/lost-mongodb-collection-stopped-the-others.md), which now stops only its collection. The other events were not rerun. |
 | 24 | Bulk reads cause elections | No longer reproduces | `bench bulk-read` and `bench sparse-scan` with `--rate 1000 --warm-up 5` and heaps of 768 MiB had no election and no failure. The audit of 10 million readings was not rerun. |
 | 25 | Growth under load fails check-ins | Open | Not rerun: it needs 18 machines. |

@@ -73,16 +73,18 @@ public record ShardRequest(Kind kind, long cutId, long token, byte[] body) imple
    * Commands that only read, bound to the catalog of the cut.
    *
    * @param maxResultBytes larger results are only measured
+   * @param callId a random number by which the replica recognizes resends
    */
   public record Reads(
-      long catalogVersion, List<Command> commands, long maxResultBytes, long timeoutMs)
+      long catalogVersion, List<Command> commands, long maxResultBytes, long timeoutMs, long callId)
       implements Message {
     public static Reads decode(ByteReader reader) {
       return new Reads(
           reader.readVarint(),
           Command.decodeList(reader),
           reader.readVarint(),
-          reader.readVarint());
+          reader.readVarint(),
+          reader.readLong());
     }
 
     @Override
@@ -91,7 +93,8 @@ public record ShardRequest(Kind kind, long cutId, long token, byte[] body) imple
           .writeVarint(catalogVersion)
           .writeList(commands, Command::encode)
           .writeVarint(maxResultBytes)
-          .writeVarint(timeoutMs);
+          .writeVarint(timeoutMs)
+          .writeLong(callId);
     }
   }
 

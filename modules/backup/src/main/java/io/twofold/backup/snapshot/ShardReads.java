@@ -156,7 +156,8 @@ final class ShardReads {
                 cut.catalogVersion(),
                 commands,
                 maxResultBytes,
-                Math.max(1, deadlineMs - loop.nowMs())));
+                Math.max(1, deadlineMs - loop.nowMs()),
+                loop.random().nextLong()));
     return callView(view, request)
         .thenApply(
             body -> {

@@ -42,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the committed values of one view. */
@@ -74,8 +75,8 @@ final class ViewReader {
   /** The pages that are being read, by the two keys of their range. */
   private final Map<List<ByteKey>, CompletableFuture<Message>> runningPages = new HashMap<>();
 
-  /** The response to the latest READ of each call that waits for a page, by the call's id. */
-  private final Map<Long, CompletableFuture<Message>> pageResponses = new HashMap<>();
+  /** The response to the latest copy of each pending READ or EXECUTE, by the call's id. */
+  private final Map<Long, CompletableFuture<Message>> pendingResponses = new HashMap<>();
 
   private final ArrayDeque<Execution> waiting = new ArrayDeque<>();
   private int runningCount;
@@ -143,27 +144,35 @@ final class ViewReader {
         .thenAcceptAsync(records -> target.addPrepared(records, tokens), worker);
   }
 
-  /**
-   * Returns the first {@link ScanPage} of a range. Of the waiting requests with one {@code callId},
-   * only the latest completes, since each response is a copy of the page.
-   */
+  /** Returns the first {@link ScanPage} of a range. */
   CompletableFuture<Message> readPage(byte[] fromKey, byte[] toKey, long callId) {
-    CompletableFuture<Message> response = new CompletableFuture<>();
-    if (pageResponses.put(callId, response) == null) {
+    return startOrJoinCall(callId, () -> sharePageRead(fromKey, toKey));
+  }
+
+  /**
+   * Runs {@code starter} unless the call is pending. Of the waiting requests with one {@code
+   * callId}, only the latest completes, since each response is a copy of the results.
+   */
+  private CompletableFuture<Message> startOrJoinCall(
+      long callId, Supplier<CompletableFuture<Message>> starter) {
+    if (!pendingResponses.containsKey(callId)) {
       var _ =
-          sharePageRead(fromKey, toKey)
+          starter
+              .get()
               .whenCompleteAsync(
-                  (page, failure) -> {
+                  (body, failure) -> {
                     CompletableFuture<Message> latest =
-                        requireNonNull(pageResponses.remove(callId));
+                        requireNonNull(pendingResponses.remove(callId));
                     if (failure == null) {
-                      latest.complete(page);
+                      latest.complete(body);
                     } else {
                       latest.completeExceptionally(failure);
                     }
                   },
                   loop);
     }
+    CompletableFuture<Message> response = new CompletableFuture<>();
+    pendingResponses.put(callId, response);
     return response;
   }
 
@@ -198,6 +207,10 @@ final class ViewReader {
 
   /** Returns the {@link ReadResults}. */
   CompletableFuture<Message> executeReads(Reads reads) {
+    return startOrJoinCall(reads.callId(), () -> enqueueReads(reads));
+  }
+
+  private CompletableFuture<Message> enqueueReads(Reads reads) {
     if (waiting.size() >= loop.getLimit(MAX_WAITING_COUNT)) {
       throw createError(
           ErrorCode.OVERLOADED, loop.getLimit(MAX_WAITING_COUNT) + " reads wait for its view");

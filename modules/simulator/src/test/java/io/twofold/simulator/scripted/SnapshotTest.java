@@ -190,6 +190,20 @@ final class SnapshotTest extends ScriptedCluster {
   }
 
   @Test
+  void resendsOfQueuedReadsDoNotDelayLaterReads() {
+    startCluster(StoreKind.DOCUMENTS, "document_store_servers=1");
+    String snapshot = openSnapshot(0);
+    cluster.getDocumentDatabase().setSnapshotReadDurationMs(700);
+    Request read = new Request.ReadSnapshot(snapshot, List.of(first.read()), LONG_TIMEOUT_MS);
+    List<CompletableFuture<Reply>> replies = Stream.generate(() -> submit(read)).limit(20).toList();
+    assertThat(replies).map(this::waitFor).allMatch(Reply::isCommitted);
+
+    Reply reply = call(new Request.ReadSnapshot(snapshot, List.of(first.read()), 2_000));
+
+    assertThat(reply.error()).isNull();
+  }
+
+  @Test
   void readsWhoseResponsesAllArriveLateAreOverloaded() {
     startCluster(StoreKind.ROWS);
     String snapshot = openSnapshot(0);

@@ -27,8 +27,8 @@ public final class DocumentStoreServer implements MessageHandler {
   private final DocumentStore store;
   private final int responseAddress;
 
-  /** The possibly stale gets of a body that are neither answered nor cancelled. */
-  private final Map<CallId, Response> pendingGets = new HashMap<>();
+  /** The calls that are neither answered nor cancelled. Their resends are ignored. */
+  private final Map<CallId, Response> pendingCalls = new HashMap<>();
 
   private long congestionCheckTimeMs = Long.MIN_VALUE;
   private boolean isCongested;
@@ -37,32 +37,40 @@ public final class DocumentStoreServer implements MessageHandler {
 
   /** The callback of one call, and then its response. */
   private final class Response implements LongConsumer, Message {
-    final int nodeId;
-    final long callNumber;
+    final CallId id;
     long version;
 
     /** Null if the result is {@link #version}. */
     @Nullable Message result;
 
-    Response(int nodeId, long callNumber) {
-      this.nodeId = nodeId;
-      this.callNumber = callNumber;
+    Response(CallId id) {
+      this.id = id;
+    }
+
+    boolean isPending() {
+      return equals(pendingCalls.get(id));
     }
 
     void send(Message newResult) {
       result = newResult;
-      loop.send(nodeId, responseAddress, this);
+      sendIfPending();
     }
 
     @Override
     public void accept(long newVersion) {
       version = newVersion;
-      loop.send(nodeId, responseAddress, this);
+      sendIfPending();
+    }
+
+    private void sendIfPending() {
+      if (pendingCalls.remove(id, this)) {
+        loop.send(id.nodeId, responseAddress, this);
+      }
     }
 
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeLong(callNumber).writeBoolean(checkCongestion());
+      writer.writeLong(id.callNumber).writeBoolean(checkCongestion());
       if (result == null) {
         writer.writeSignedVarint(version);
       } else {
@@ -94,14 +102,18 @@ public final class DocumentStoreServer implements MessageHandler {
 
   @Override
   public void onMessage(int senderNodeId, ByteReader reader) {
-    Response response = new Response(senderNodeId, reader.readLong());
-    switch (StoreRequest.decode(reader)) {
+    Response response = new Response(new CallId(senderNodeId, reader.readLong()));
+    StoreRequest request = StoreRequest.decode(reader);
+    if (!(request instanceof StoreRequest.CancelGet)
+        && pendingCalls.putIfAbsent(response.id, response) != null) {
+      return;
+    }
+    switch (request) {
       case StoreRequest.Get get
           when get.projection() != null
               && get.consistency() == DocumentStore.Consistency.POSSIBLY_STALE ->
-          startCancellableGet(get, response);
-      case StoreRequest.CancelGet _ ->
-          pendingGets.remove(new CallId(senderNodeId, response.callNumber));
+          store.getIfNeeded(get.key(), get.projection(), response::isPending, response::send);
+      case StoreRequest.CancelGet _ -> pendingCalls.remove(response.id);
       case StoreRequest.Get get ->
           store.get(get.key(), get.projection(), get.consistency(), response::send);
       case StoreRequest.CompareAndSet update ->
@@ -124,22 +136,6 @@ public final class DocumentStoreServer implements MessageHandler {
                   response.send(
                       writer ->
                           writer.writeList(keys, (key, output) -> output.writeBytes(key.bytes()))));
-    }
-  }
-
-  /** Ignores the resend of a get that is still pending. */
-  private void startCancellableGet(StoreRequest.Get get, Response response) {
-    CallId id = new CallId(response.nodeId, response.callNumber);
-    if (pendingGets.putIfAbsent(id, response) == null) {
-      store.getIfNeeded(
-          get.key(),
-          get.projection(),
-          () -> response.equals(pendingGets.get(id)),
-          document -> {
-            if (pendingGets.remove(id, response)) {
-              response.send(document);
-            }
-          });
     }
   }
 

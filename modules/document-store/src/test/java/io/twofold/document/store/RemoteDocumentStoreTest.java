@@ -6,7 +6,13 @@ import io.twofold.model.ShardId;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.Cancellable;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 final class RemoteDocumentStoreTest extends DocumentStoreContract {
   private static final ShardRouter ROUTER =
@@ -30,10 +36,34 @@ final class RemoteDocumentStoreTest extends DocumentStoreContract {
   private final DocumentStore remote =
       new RemoteDocumentStore(world.addNode(2, _ -> {}).loop(), ROUTER, SHARD);
 
+  private final List<Runnable> stalledCalls = new ArrayList<>();
+  private boolean isStalled;
+
   @Override
   protected DocumentStore openStore(BodyWorker worker) {
-    DocumentStoreServer.register(storeLoop, SHARD, super.openStore(worker));
+    DocumentStoreServer.register(storeLoop, SHARD, createStallableStore(super.openStore(worker)));
     return remote;
+  }
+
+  @Test
+  void resendsOfPendingCallsDoNotReachAStalledStore() {
+    long version = write(KEY, replace("[]"));
+    CompletableFuture<Document> document = new CompletableFuture<>();
+    CompletableFuture<Long> newVersion = new CompletableFuture<>();
+    isStalled = true;
+    remote.get(KEY, "", DocumentStore.Consistency.LINEARIZABLE, document::complete);
+    remote.compareAndSet(
+        KEY, version, List.of(append("", "1")), DocumentStore.NO_ATTACHMENT, newVersion::complete);
+
+    world.runFor(20_000);
+
+    assertThat(stalledCalls).hasSize(2);
+    isStalled = false;
+    stalledCalls.forEach(storeLoop::execute);
+    world.runFor(100);
+    assertThat(document).isCompleted();
+    assertThat(newVersion).isCompletedWithValueMatching(result -> result > version);
+    assertThat(read("")).isEqualTo("[1]");
   }
 
   @Test
@@ -51,5 +81,19 @@ final class RemoteDocumentStoreTest extends DocumentStoreContract {
     assertThat(compareAndSet(KEY, version, DocumentStore.NO_ATTACHMENT, append("", "1")))
         .isEqualTo(DocumentStore.CONFLICT);
     assertThat(read("")).isEqualTo("[1]");
+  }
+
+  /** Returns a proxy that adds asynchronous calls to stalledCalls while isStalled is set. */
+  private DocumentStore createStallableStore(DocumentStore store) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (isStalled && List.of("get", "compareAndSet").contains(method.getName())) {
+            stalledCalls.add(() -> ReflectionSupport.invokeMethod(method, store, arguments));
+            return null;
+          }
+          return method.invoke(store, arguments);
+        };
+    Class<?>[] interfaces = {DocumentStore.class, RangeLister.class};
+    return (DocumentStore) Proxy.newProxyInstance(getClass().getClassLoader(), interfaces, handler);
   }
 }

@@ -61,7 +61,7 @@ public final class Coordinator {
   /** Exceeds the time by which the end of a suspension follows the last shard's recovery. */
   private static final int SUSPENSION_WAIT_MS = 250;
 
-  private static final int MAX_UNRESERVED_RESULT_BYTES = 1 << 10;
+  static final int MAX_UNRESERVED_RESULT_BYTES = 1 << 10;
 
   final EventLoop loop;
   final int shardIndex;

@@ -57,6 +57,11 @@ public sealed interface CoordinatorRequest extends Message {
     return this;
   }
 
+  /** Returns a copy whose work, if it has any, is {@code newWork}. */
+  default CoordinatorRequest withWork(Work newWork) {
+    return this;
+  }
+
   default boolean startsTransaction() {
     return this instanceof OneShot || this instanceof Begin;
   }
@@ -87,6 +92,11 @@ public sealed interface CoordinatorRequest extends Message {
     @Override
     public byte[] fingerprint() {
       return work.fingerprint();
+    }
+
+    @Override
+    public OneShot withWork(Work newWork) {
+      return new OneShot(id, timeoutMs, newWork, isBatched, isPreemptible, callId);
     }
 
     @Override
@@ -132,6 +142,11 @@ public sealed interface CoordinatorRequest extends Message {
       @Nullable CommitStep commitStep)
       implements CoordinatorRequest {
     private static final Action[] ACTIONS = Action.values();
+
+    @Override
+    public Step withWork(Work newWork) {
+      return new Step(id, attempt, action, number, timeoutMs, newWork, commitStep);
+    }
 
     @Override
     public Step withTimeoutMs(int newTimeoutMs) {

@@ -179,6 +179,7 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
   /** Answers the active call, if there is one, and resumes the deferred ones. */
   final void finishCall(CoordinatorReply reply) {
     Call call = activeCall;
+    CoordinatorRequest earlierRequest = call == null ? null : call.getRequest();
     activeCall = null;
     if (call != null) {
       call.reply(reply);
@@ -187,20 +188,30 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
       Set<Call> resumed = waitingCalls.keySet();
       waitingCalls.values().forEach(Cancellable::cancel);
       waitingCalls = null;
-      coordinator.loop.execute(() -> resumed.forEach(waiting -> resumeCall(waiting, reply)));
+      coordinator.loop.execute(
+          () -> resumed.forEach(waiting -> resumeCall(waiting, earlierRequest, reply)));
     }
   }
 
   /**
    * A copy that has timed out behind a refused request shares the refusal, which names the cause.
+   * The copies of a step do not each get its results: {@link Coordinator#NOT_LEADER} makes their
+   * gateway resend once, unless it has the original's reply.
    */
-  private void resumeCall(Call call, CoordinatorReply earlierReply) {
+  private void resumeCall(
+      Call call, @Nullable CoordinatorRequest earlierRequest, CoordinatorReply earlierReply) {
     if (earlierReply.status() == Status.RETRY
         && call.getRequest() instanceof CoordinatorRequest.OneShot
         && coordinator.loop.nowMs() >= call.deadlineMs) {
       call.reply(earlierReply);
     } else if (RunningReads.isRead(call.getRequest())) {
       call.reply(RunningReads.createReplyToCopy(earlierReply));
+    } else if (earlierReply.status() == Status.ACTIVE
+        && earlierReply.countResultBytes() > Coordinator.MAX_UNRESERVED_RESULT_BYTES
+        && earlierRequest instanceof CoordinatorRequest.Step earlierStep
+        && call.getRequest() instanceof CoordinatorRequest.Step step
+        && step.number() == earlierStep.number()) {
+      call.reply(Coordinator.NOT_LEADER);
     } else {
       coordinator.handle(call);
     }

@@ -6,6 +6,7 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
 import io.twofold.transaction.Command;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -93,6 +94,17 @@ public record Work(
 
   public Work withStoreIds(List<Integer> newStoreIds) {
     return new Work(catalogVersion, fingerprint, writes, parts, newStoreIds, groupKey, feedWrites);
+  }
+
+  /** Like {@link #equals}, but compares the arrays by their contents. */
+  public boolean hasSameContent(Work other) {
+    return catalogVersion == other.catalogVersion
+        && Arrays.equals(fingerprint, other.fingerprint)
+        && writes == other.writes
+        && Arrays.equals(parts, other.parts)
+        && storeIds.equals(other.storeIds)
+        && groupKey == other.groupKey
+        && Arrays.equals(feedWrites, other.feedWrites);
   }
 
   boolean canJoinGroup() {

@@ -12,10 +12,8 @@ import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardRouter;
-import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
-import io.twofold.runtime.HeapFootprint;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.RpcServer;
 import io.twofold.transaction.TransactionSettings;
@@ -33,6 +31,7 @@ final class CoordinatorRouter {
 
   private final ClusterContext context;
   private final Backlog backlog;
+  private final ForwardedRequestMemory forwardedMemory;
   private final List<Forwarder> forwarders = new ArrayList<>();
   private final AtomicReferenceArray<@Nullable LocalLeader> localLeaders;
   private final AtomicInteger forwardedCount = new AtomicInteger();
@@ -44,6 +43,7 @@ final class CoordinatorRouter {
     this.maxForwardedCount = context.settings().get(TransactionSettings.MAX_RUNNING_TRANSACTIONS);
     this.localLeaders = new AtomicReferenceArray<>(context.shardCounts().coordinator());
     this.backlog = new Backlog(context.settings().get(CoordinatorSettings.MAX_QUEUED_REQUESTS));
+    this.forwardedMemory = new ForwardedRequestMemory(context.budgets().requests());
     for (EventLoop loop : loops) {
       forwarders.add(
           new Forwarder(
@@ -155,14 +155,15 @@ final class CoordinatorRouter {
       responder.accept(Coordinator.NOT_LEADER);
       return;
     }
-    long byteCount = HeapFootprint.estimateBytes(reader.countMessageBytes());
+    int messageBytes = reader.countMessageBytes();
     CoordinatorRequest request = CoordinatorRequest.decode(reader);
     if (request.startsTransaction() && !backlog.admitsTransaction(request.isBatched())) {
       responder.accept(Backlog.REFUSAL);
       return;
     }
-    ByteBudget budget = context.budgets().requests();
-    if (!budget.tryReserve(byteCount, ByteBudget.Priority.ofValidatedSize(byteCount))) {
+    ForwardedRequestMemory.Reservation reservation =
+        forwardedMemory.tryReserve(request.work(), messageBytes);
+    if (reservation == null) {
       // To a request with a handle, RETRY would say that its attempt has ended (R14).
       responder.accept(
           CoordinatorReply.ofError(
@@ -173,10 +174,12 @@ final class CoordinatorRouter {
     }
     leader.submit(
         RoutedCall.of(
-            request,
-            reply -> {
-              budget.release(byteCount);
-              serverLoop.execute(() -> responder.accept(reply));
-            }));
+            request.withWork(reservation.getWork()),
+            reply ->
+                serverLoop.execute(
+                    () -> {
+                      reservation.releaseBytes();
+                      responder.accept(reply);
+                    })));
   }
 }

@@ -173,8 +173,7 @@ final class Forwarder {
       boolean isRefusal = isRefusalOfOneCopy(reply);
       refusalCount += isRefusal ? 1 : 0;
       if (!isToLatestSend || fallbackReply != null) {
-        // Only an outcome holds for the later sends too.
-        if (reply.status() == Status.COMMITTED || reply.status() == Status.ABORTED) {
+        if (holdsForLaterSends(reply)) {
           answerOrAwaitResults(reply);
         } else if (fallbackReply != null && unansweredSendCount == 0) {
           answer(fallbackReply);
@@ -190,6 +189,15 @@ final class Forwarder {
       } else {
         answerOrAwaitResults(reply);
       }
+    }
+
+    /** A copy repeats an outcome or the results of a step, but a copy of a begin supersedes it. */
+    private boolean holdsForLaterSends(CoordinatorReply reply) {
+      return switch (reply.status()) {
+        case COMMITTED, ABORTED -> true;
+        case ACTIVE -> request instanceof CoordinatorRequest.Step && reply.results() != null;
+        default -> false;
+      };
     }
 
     /** Only the send that committed gets large results, and a copy's small reply overtakes them. */

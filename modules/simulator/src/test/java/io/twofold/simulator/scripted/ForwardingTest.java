@@ -11,6 +11,8 @@ import io.twofold.model.Result;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionService;
+import io.twofold.replication.Endpoint;
+import io.twofold.runtime.ByteBudget;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
 import java.lang.ref.WeakReference;
@@ -76,6 +78,74 @@ final class ForwardingTest extends ScriptedCluster {
 
     assertThat(waitFor(reply).isCommitted()).isTrue();
     assertThat(reply.join().duplicate()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resendsOfAWaitingRequestShareItsReservation(boolean isInteractive) {
+    startCluster(StoreKind.ROWS, "buffer_budget=96MiB");
+    ByteBudget budget = getLeader(COORDINATOR).node().budgets().requests();
+    String holder = beginWith(createId(), first.readForUpdate());
+    Operation put = new Operation.DocumentPut(StoreKind.COLLECTION, "large", LARGE_JSON);
+    CompletableFuture<Reply> reply =
+        forward(createCommitRequest(ID, isInteractive, first.increment(), put));
+    world.runFor(100);
+    long otherBytes = budget.getCapacityBytes() * 3 / 4;
+    assertThat(budget.tryReserve(otherBytes, ByteBudget.Priority.HIGH)).isTrue();
+
+    world.runFor(4_000);
+    budget.release(otherBytes);
+
+    assertThat(reply).isNotDone();
+    assertThat(budget.getUsedBytes())
+        .isStrictlyBetween((long) LARGE_JSON.length(), 2L * LARGE_JSON.length());
+    call(new Request.Rollback(holder));
+    assertThat(waitFor(reply).status()).isEqualTo(Status.COMMITTED);
+    assertThat(readCounts(first)).containsExactly(1L);
+    assertThat(budget.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void stepResultsAreSentOnceAndRepeatedSoonIfThatReplyIsLost() {
+    startCluster(StoreKind.ROWS);
+    commit(new Operation.DocumentPut(StoreKind.COLLECTION, "large", LARGE_JSON));
+    String holder = beginWith(createId(), first.readForUpdate());
+    List<Operation> operations = List.of(LARGE_READ, first.readForUpdate());
+    CompletableFuture<Reply> reply =
+        forward(new Request.Execute(beginWith(ID), 2, operations, LONG_TIMEOUT_MS));
+    world.runFor(4_000);
+    Interceptor largeReplies = holdLargeReplies();
+
+    call(new Request.Rollback(holder));
+    world.runFor(200);
+    largeReplies.cancel();
+
+    assertThat(largeReplies.messages().size()).as("the lost reply and one repetition").isEqualTo(2);
+    cluster.waitUntil("the reply arrives", REPLY_TIMEOUT_MS, reply::isDone);
+    assertThat(reply.join().results().getFirst()).isEqualTo(new Result.Document(LARGE_JSON));
+  }
+
+  @Test
+  void stepThatWaitsPastResendsIsAnsweredByItsFirstReply() {
+    startCluster(StoreKind.ROWS);
+    commit(new Operation.DocumentPut(StoreKind.COLLECTION, "large", LARGE_JSON));
+    String holder = beginWith(createId(), first.readForUpdate());
+    List<Operation> operations = List.of(LARGE_READ, first.readForUpdate());
+    CompletableFuture<Reply> reply =
+        forward(new Request.Execute(beginWith(ID), 2, operations, LONG_TIMEOUT_MS));
+    world.runFor(100);
+    Interceptor largeReplies = holdLargeReplies();
+    call(new Request.Rollback(holder));
+    waitUntilCaptured(largeReplies);
+    network.hold(
+        Messages.matchReceiver(getLeader(COORDINATOR))
+            .and(envelope -> envelope.address() == Endpoint.FIRST_GATEWAY_NODE_ADDRESS));
+    world.runFor(1_000);
+
+    largeReplies.release();
+
+    assertThat(waitFor(reply).status()).isEqualTo(Status.ACTIVE);
+    assertThat(reply.join().results().getFirst()).isEqualTo(new Result.Document(LARGE_JSON));
   }
 
   @ParameterizedTest

@@ -7,10 +7,10 @@ import io.twofold.replication.ReplicatedStore;
 import io.twofold.rowstore.format.RowEditor;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
+import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
-import io.twofold.runtime.InternalLimit;
 import io.twofold.transaction.Branch;
 import io.twofold.transaction.CommandCursor;
 import io.twofold.transaction.CommandResults;
@@ -34,13 +34,12 @@ import org.jspecify.annotations.Nullable;
 final class CommandExecutor {
   private static final byte[] NO_RESULT = CommandResults.EMPTY;
   private static final long MAX_LOCKED_BYTES = 256 << 20;
-  private static final InternalLimit MAX_RETAINED_ROW_BYTES =
-      new InternalLimit("retained_row_bytes", 2 << 10, 1);
 
   private final RowParticipant participant;
   private final ReplicatedStore store;
   private final StoreRestrictions restrictions;
   private final LockTable lockTable;
+  private final LockedRowMemory rowMemory;
   private final RowCommand command = new RowCommand();
   private final EscrowAdd escrowAdd = new EscrowAdd(command);
   private final RowEvaluator evaluator = new RowEvaluator();
@@ -54,6 +53,7 @@ final class CommandExecutor {
     this.store = participant.getStore();
     this.restrictions = restrictions;
     this.lockTable = participant.getLockTable();
+    this.rowMemory = participant.getRowMemory();
   }
 
   void start(RowBranch branch) {
@@ -78,7 +78,11 @@ final class CommandExecutor {
         }
       }
     } catch (Rejection rejection) {
-      branch.reject(rejection.toError(commands.operationIndex()));
+      TransactionError error = rejection.toError(commands.operationIndex());
+      // The rejected command keeps its lock and its row (R12).
+      if (error.code() == ErrorCode.TOO_LARGE || reserveLockedBytes(branch)) {
+        branch.reject(error);
+      }
       return;
     }
     participant.completeExecution(branch);
@@ -100,16 +104,22 @@ final class CommandExecutor {
     boolean isKept = branch.reserveResult(result.length);
     requireWithinLimit(branch.getResultBytes(), Limits.MAX_RESULT_BYTES, "results");
     requireWithinLimit(branch.writtenBytes, Limits.MAX_REQUEST_BYTES, "written rows");
-    long lockedBytes = branch.loadedBytes + (long) Branch.BYTES_PER_LOCK * branch.getHoldCount();
-    requireWithinLimit(lockedBytes, MAX_LOCKED_BYTES, "locked rows");
-    // An add retains its row even if another attempt has loaded that, and has ended.
-    long neededBytes = Math.max(lockedBytes + branch.changeBytes, branch.writtenBytes);
-    long missingBytes = neededBytes - branch.getDataBytes();
-    if (missingBytes > 0 && !branch.reserveData(missingBytes)) {
+    requireWithinLimit(measureLockedBytes(branch), MAX_LOCKED_BYTES, "locked rows");
+    if (!reserveLockedBytes(branch)) {
       return false;
     }
     branch.completeCommand(isKept ? result : NO_RESULT);
     return true;
+  }
+
+  private static long measureLockedBytes(RowBranch branch) {
+    return branch.loadedBytes + (long) Branch.BYTES_PER_LOCK * branch.getHoldCount();
+  }
+
+  /** Returns false if that has ended the request for lack of memory. */
+  private static boolean reserveLockedBytes(RowBranch branch) {
+    long missingBytes = measureLockedBytes(branch) + branch.changeBytes - branch.getDataBytes();
+    return missingBytes <= 0 || branch.reserveData(missingBytes);
   }
 
   private boolean usesSeveralModes(CommandCursor commands) {
@@ -171,10 +181,13 @@ final class CommandExecutor {
     if (hold == null || !unloadOutdatedRow(branch, layout, hold)) {
       return null;
     }
-    if (command.needsRow() && hold.afterImage == null && !loadRow(branch, hold.getRow())) {
+    if (command.needsRow() && hold.afterImage == null && !loadRow(branch, hold)) {
       return null;
     }
     budget.addExaminedBytes(hold.measureOwnRow());
+    if (hold.measureOwnRow() > ByteBudget.SMALL_BUFFER_BYTES) {
+      participant.replaceExecutor();
+    }
     int earlierChangeBytes = hold.measureChange();
     byte[] result =
         hold.getMode() == LockMode.ESCROW
@@ -226,26 +239,31 @@ final class CommandExecutor {
   }
 
   /** Returns whether the row is in memory. If not, the branch continues once it is. */
-  private boolean loadRow(RowBranch branch, LockedRow row) {
+  private boolean loadRow(RowBranch branch, RowHold hold) {
+    LockedRow row = hold.getRow();
     if (row.isLoaded()) {
       return true;
     }
     ByteWriter buffer = editor.clearOutput();
     switch (store.readFromMemory(command.getKey(), buffer)) {
-      case PRESENT -> acceptRow(branch, row, buffer.toByteArray());
-      case ABSENT -> acceptRow(branch, row, null);
-      case UNKNOWN -> readRow(branch, row);
+      case PRESENT -> acceptRow(branch, hold, buffer.toByteArray());
+      case ABSENT -> acceptRow(branch, hold, null);
+      case UNKNOWN -> readRow(branch, hold);
     }
     row.cacheHint = store.getCacheHint();
     return row.isLoaded();
   }
 
-  private void readRow(RowBranch branch, LockedRow row) {
+  private void readRow(RowBranch branch, RowHold hold) {
+    LockedRow row = hold.getRow();
     store.getIfNeeded(
         row.getKey(),
         branch::isActive,
         storedRow -> {
-          acceptRow(branch, row, storedRow);
+          if (!branch.isActive()) {
+            return;
+          }
+          acceptRow(branch, hold, storedRow);
           if (branch.isWaitingForRow) {
             branch.isWaitingForRow = false;
             branch.run();
@@ -254,9 +272,9 @@ final class CommandExecutor {
     branch.isWaitingForRow = !row.isLoaded();
   }
 
-  private static void acceptRow(RowBranch branch, LockedRow row, byte @Nullable [] storedRow) {
-    row.load(storedRow);
-    branch.loadedBytes += storedRow == null ? 0 : storedRow.length;
+  private static void acceptRow(RowBranch branch, RowHold hold, byte @Nullable [] storedRow) {
+    hold.getRow().load(storedRow);
+    branch.addLoadedBytes(hold, storedRow == null ? 0 : storedRow.length);
   }
 
   /** Runs a command under a shared or exclusive lock. */
@@ -277,12 +295,13 @@ final class CommandExecutor {
 
   /** Unloads a large row, unless the attempt writes it or the next command uses it. */
   private byte[] finishRead(RowBranch branch, RowHold hold, byte[] result) {
-    int maxBytes = store.loop().getLimit(MAX_RETAINED_ROW_BYTES);
-    if (!hold.isWriting() && hold.measureOwnRow() > maxBytes) {
+    if (!hold.isWriting() && hold.measureOwnRow() > rowMemory.getMaxRetainedBytes()) {
       boolean isUsedNext =
           lookahead.moveTo(branch.getCommands()).advance().hasCommand()
               && command.wrap(lookahead.bytes()).getKey().contentEquals(hold.getRow().getKey());
-      branch.loadedBytes -= isUsedNext ? 0 : hold.getRow().unloadIfLarger(maxBytes);
+      if (!isUsedNext) {
+        rowMemory.unloadLargeRow(branch, hold);
+      }
     }
     return result;
   }
@@ -299,8 +318,7 @@ final class CommandExecutor {
         afterImage.length + (hold.isWriting() ? -hold.measureOwnRow() : key.length);
     hold.discardWrite();
     hold.afterImage = afterImage;
-    int unloadedBytes = hold.getRow().unloadIfLarger(store.loop().getLimit(MAX_RETAINED_ROW_BYTES));
-    branch.loadedBytes = Math.max(0, branch.loadedBytes - unloadedBytes);
+    rowMemory.unloadLargeRow(branch, hold);
     return NO_RESULT;
   }
 
@@ -311,7 +329,7 @@ final class CommandExecutor {
       // Unless this rejects the add, a column is newer than the row. No reader can tell that its
       // default is now stored, and a commit then needs no schema to apply its adds.
       byte[] extendedRow = evaluator.extendForAdd(layout, command, row.getValue());
-      branch.loadedBytes += extendedRow.length - hold.measureOwnRow();
+      branch.addLoadedBytes(hold, extendedRow.length - hold.measureOwnRow());
       row.extend(extendedRow);
       store.put(row.getKey(), extendedRow);
       escrowAdd.openOperands(row);
@@ -329,6 +347,8 @@ final class CommandExecutor {
     // A first add waits without the lock, so that such waiters do not wait for each other.
     if (lockTable.awaitCondition(hold, escrowAdd.createResumeCondition(layout, hold), branch)
         && isFirstAdd) {
+      rowMemory.transferCharge(hold);
+      branch.addLoadedBytes(hold, -hold.loadedBytes);
       lockTable.release(hold);
     }
     return null;

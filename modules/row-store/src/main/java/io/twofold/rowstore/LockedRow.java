@@ -21,6 +21,9 @@ final class LockedRow extends Lock {
   /** See {@link ReplicatedStore#getCacheHint}. */
   long cacheHint;
 
+  /** What {@link LockedRowMemory} has charged to this lock rather than to an attempt. */
+  int chargedBytes;
+
   private boolean isLoaded;
   private byte @Nullable [] value;
 
@@ -85,18 +88,17 @@ final class LockedRow extends Lock {
     }
   }
 
-  /** Drops a row above {@code maxBytes} that no add depends on, and returns the bytes freed. */
-  int unloadIfLarger(int maxBytes) {
+  /** Drops a row above {@code maxBytes} that no add depends on, and returns whether it did. */
+  boolean unloadIfLarger(int maxBytes) {
     if (value == null
         || value.length <= maxBytes
         || soleAdder != null
         || firstEscrowColumn != null) {
-      return 0;
+      return false;
     }
-    int byteCount = value.length;
     isLoaded = false;
     value = null;
-    return byteCount;
+    return true;
   }
 
   /** Replaces the committed row, or deletes it. No add may be pending. */

@@ -32,9 +32,6 @@ final class RowBranch extends Branch implements Runnable {
   /** The sum of {@link RowHold#measureChange}. */
   int changeBytes;
 
-  /** What recovery has reserved for its after-images. */
-  int recoveredBytes;
-
   /** Whether it waits for a read of a row. */
   boolean isWaitingForRow;
 
@@ -66,6 +63,11 @@ final class RowBranch extends Branch implements Runnable {
 
   @Nullable RowHold getFirstRowHold() {
     return (RowHold) getFirstHold();
+  }
+
+  void addLoadedBytes(RowHold hold, int byteCount) {
+    hold.loadedBytes += byteCount;
+    loadedBytes += byteCount;
   }
 
   /** Returns about how much its prepare logs, including the rows of {@link #pinRows}. */

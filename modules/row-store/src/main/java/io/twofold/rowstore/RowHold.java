@@ -19,6 +19,9 @@ final class RowHold extends Hold {
   /** The adds that were made under an escrow lock, in the order of their columns. */
   @Nullable Reservation firstReservation;
 
+  /** This row's part of {@link RowBranch#loadedBytes}. */
+  int loadedBytes;
+
   LockedRow getRow() {
     return (LockedRow) getLock();
   }

@@ -45,11 +45,11 @@ final class RowParticipant implements Participant<RowBranch> {
   private final TransientLog prepareLog;
   private final DurabilityQueue<RowBranch> preparing;
   private final WrittenCatalogVersion writtenCatalogVersion;
-  private final CommandExecutor executor;
+  private final LockedRowMemory rowMemory;
   private final WriteApplier applier;
   private final CommitQueue commitQueue;
   private final LargeWriteQueue largeWrites;
-  private final ByteBudget.Account recoveredRows;
+  private CommandExecutor executor;
   private long commitCount;
   private boolean isRecovered;
 
@@ -73,11 +73,11 @@ final class RowParticipant implements Participant<RowBranch> {
             this);
     this.scannedRanges =
         new ScannedRanges(store.loop(), server.getLockTable(), server.getBranches());
+    this.rowMemory = new LockedRowMemory(store, context.budgets().participants());
     this.executor = new CommandExecutor(this, restrictions);
-    this.applier = new WriteApplier(store);
+    this.applier = new WriteApplier(store, restrictions);
     this.commitQueue = new CommitQueue(store, this::applyCommit);
     this.largeWrites = new LargeWriteQueue(store, context.budgets().largeWrites());
-    this.recoveredRows = context.budgets().participants().openAccount();
     this.prepareLog = new TransientLog(store, RowKeys.PREPARE_KEYSPACE);
     this.preparing =
         new DurabilityQueue<>(
@@ -86,7 +86,6 @@ final class RowParticipant implements Participant<RowBranch> {
 
   void start() {
     restrictions.setOutdatedAddCheck(this::mayHaveOutdatedAdd);
-    store.onClose(recoveredRows::close);
     store.onClose(server::close);
     server.start();
   }
@@ -97,6 +96,10 @@ final class RowParticipant implements Participant<RowBranch> {
 
   LockTable getLockTable() {
     return server.getLockTable();
+  }
+
+  LockedRowMemory getRowMemory() {
+    return rowMemory;
   }
 
   WrittenCatalogVersion getWrittenCatalogVersion() {
@@ -117,6 +120,11 @@ final class RowParticipant implements Participant<RowBranch> {
     return branch.getDataBytes() > ByteBudget.SMALL_BUFFER_BYTES
         ? new CommandExecutor(this, restrictions)
         : executor;
+  }
+
+  /** Frees the large row that the views and buffers of the shared executor refer to. */
+  void replaceExecutor() {
+    executor = new CommandExecutor(this, restrictions);
   }
 
   @Nullable TableLayout findLayout(int tableId) {
@@ -182,17 +190,6 @@ final class RowParticipant implements Participant<RowBranch> {
     new RowRecovery(this, restrictions, server, onRestored).start(prepareLog);
   }
 
-  /**
-   * Makes a recovered prepare count against new large attempts. If it does not fit, the budget is
-   * too full for another of its size, and the rest stays free for small attempts.
-   */
-  void reserveRecoveredRows(RowBranch branch) {
-    if (largeWrites.isLarge(branch.writtenBytes)
-        && recoveredRows.tryReserve(branch.writtenBytes, ByteBudget.Priority.MEDIUM)) {
-      branch.recoveredBytes = branch.writtenBytes;
-    }
-  }
-
   @Override
   public RowBranch createBranch() {
     return new RowBranch(this);
@@ -201,6 +198,11 @@ final class RowParticipant implements Participant<RowBranch> {
   @Override
   public Lock createLock() {
     return new LockedRow();
+  }
+
+  @Override
+  public void onLockRemoved(Lock lock) {
+    rowMemory.releaseCharge((LockedRow) lock);
   }
 
   @Override
@@ -281,10 +283,19 @@ final class RowParticipant implements Participant<RowBranch> {
   private void applyCommit(RowBranch branch) {
     commitCount++;
     branch.unpinRows(restrictions);
-    applier.applyWrites(branch);
+    // The buffer of the shared applier would keep a large row reachable.
+    boolean isLarge = branch.writtenBytes > ByteBudget.SMALL_BUFFER_BYTES;
+    (isLarge ? new WriteApplier(store, restrictions) : applier).applyWrites(branch);
     prepareLog.remove(branch.prepareHandle);
     endBranch(branch);
     branch.acknowledgeCommit();
+  }
+
+  private void endBranch(RowBranch branch) {
+    for (RowHold hold = branch.getFirstRowHold(); hold != null; hold = hold.getNextHold()) {
+      rowMemory.transferCharge(hold);
+    }
+    branch.end();
   }
 
   @Override
@@ -299,16 +310,15 @@ final class RowParticipant implements Participant<RowBranch> {
     }
     for (RowHold hold = branch.getFirstRowHold(); hold != null; hold = hold.getNextHold()) {
       hold.discardWrite();
+      // The budget may have refused this row, and a charge to its lock cannot be refused.
+      if (hold.loadedBytes != 0) {
+        rowMemory.unloadLargeRow(branch, hold);
+      }
     }
     if (branch.isPrepared()) {
       prepareLog.remove(branch.prepareHandle);
     }
     endBranch(branch);
-  }
-
-  private void endBranch(RowBranch branch) {
-    recoveredRows.release(branch.recoveredBytes);
-    branch.end();
   }
 
   @Override

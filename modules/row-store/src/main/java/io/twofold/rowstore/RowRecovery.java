@@ -54,7 +54,6 @@ final class RowRecovery {
     branch.voteToken = record.voteToken();
     branch.prepareHandle = handle;
     record.holds().forEach(stored -> restoreHold(branch, stored));
-    participant.reserveRecoveredRows(branch);
   }
 
   private void restoreHold(RowBranch branch, PrepareRecord.StoredHold stored) {
@@ -65,8 +64,10 @@ final class RowRecovery {
                 server.getLockTable().acquire(branch, key, stored.mode(), () -> {}),
                 "the locks of prepared attempts conflict");
     hold.afterImage = stored.afterImage();
-    branch.writtenBytes += hold.afterImage == null ? 0 : key.length + hold.afterImage.length;
     hold.firstReservation = stored.firstReservation();
+    if (hold.afterImage != null) {
+      accountForWrite(branch, hold);
+    }
     if (RowKeys.isRangeLockKey(key) && stored.mode() == LockMode.SHARED) {
       participant.getScannedRanges().restore(branch, key, RowKeys.openRangeLockKey(key));
     }
@@ -118,8 +119,15 @@ final class RowRecovery {
     }
     if (hold.firstReservation != null) {
       restrictions.pinRow(row.getKey(), row.toPinnedRow());
+      accountForWrite(branch, hold);
     }
     onReadDone();
+  }
+
+  /** Counts the row of {@code hold} toward the node's budget and the size of the commit. */
+  private void accountForWrite(RowBranch branch, RowHold hold) {
+    branch.writtenBytes += hold.getRow().getKey().length + hold.measureOwnRow();
+    participant.getRowMemory().chargeRecoveredRow(hold);
   }
 
   private void onReadDone() {

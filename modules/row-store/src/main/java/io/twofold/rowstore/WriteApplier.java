@@ -12,12 +12,14 @@ import io.twofold.transaction.lock.LockMode;
 /** Writes the changes of a committed attempt to the store and to its locked rows. */
 final class WriteApplier {
   private final ReplicatedStore store;
+  private final StoreRestrictions restrictions;
   private final RowEditor editor = new RowEditor();
   private final ByteSlice keyView = new ByteSlice();
   private final ByteSlice rowView = new ByteSlice();
 
-  WriteApplier(ReplicatedStore store) {
+  WriteApplier(ReplicatedStore store, StoreRestrictions restrictions) {
     this.store = store;
+    this.restrictions = restrictions;
   }
 
   /** The branch must end next. */
@@ -36,7 +38,13 @@ final class WriteApplier {
     LockedRow row = hold.getRow();
     ByteWriter newRow = first.applyAll(requireNonNull(row.getValue()), editor.clearOutput());
     row.commitAdds(hold, newRow);
-    store.overwrite(keyView.wrap(row.getKey()), rowView.wrap(newRow), row.cacheHint);
+    byte[] retainedRow = row.getValue();
+    if (retainedRow != null && restrictions.mayAcceptForeignRows()) {
+      // The lock and the dirty set then share one array.
+      store.put(row.getKey(), retainedRow);
+    } else {
+      store.overwrite(keyView.wrap(row.getKey()), rowView.wrap(newRow), row.cacheHint);
+    }
   }
 
   private void applyAfterImage(RowHold hold, byte[] afterImage) {

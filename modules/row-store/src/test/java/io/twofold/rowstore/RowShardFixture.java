@@ -53,6 +53,10 @@ final class RowShardFixture implements ShardRouter {
   final List<ParticipantResponse> responses = new ArrayList<>();
   Catalog catalog = Catalog.EMPTY;
   long coordinatorTerm = 1;
+
+  /** Takes effect with the next {@link #failOver}. */
+  StoreRestrictions restrictions = StoreRestrictions.NONE;
+
   SimulatedStore store;
   BufferBudgets budgets;
   private final RowBinder binder = new RowBinder(SHARD_COUNTS);
@@ -78,7 +82,7 @@ final class RowShardFixture implements ShardRouter {
               ClusterContext context =
                   new ClusterContext(SHARD_COUNTS, this, () -> catalog, settings, runtime.meters());
               budgets = context.budgets();
-              new RowStore(context).start(store);
+              new RowStore(context).start(store, restrictions);
             });
     world.runFor(5);
   }

@@ -82,7 +82,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
               startProblem = null;
               onReady.run();
             });
-    pinnedRows.recover(loader::start);
+    pinnedRows.recover(dirtySet, loader::start);
   }
 
   @Override

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class PinnedRows {
   private static final byte[] KEY_PREFIX = {RowKeys.PINNED_KEYSPACE};
   private static final int FORMAT_VERSION = 1;
+  private static final int MAX_PAGE_BYTES = 1 << 20;
 
   private final ReplicatedStore store;
 
@@ -39,21 +40,40 @@ final class PinnedRows {
   }
 
   /** Reads the records of earlier leaders. Each recovered prepare then pins its rows again. */
-  void recover(Runnable onRecovered) {
+  void recover(DirtySet dirtySet, Runnable onRecovered) {
+    recoverPage(KEY_PREFIX, dirtySet, onRecovered);
+  }
+
+  /** Decoding copies each row, so only one page of records is in memory at a time. */
+  private void recoverPage(byte[] fromKey, DirtySet dirtySet, Runnable onRecovered) {
     store.scan(
-        KEY_PREFIX,
+        fromKey,
         KeyCodec.getPrefixEnd(KEY_PREFIX),
         Integer.MAX_VALUE,
-        Integer.MAX_VALUE,
+        MAX_PAGE_BYTES,
         records -> {
           for (ReplicatedStore.Entry record : records) {
             byte[] key = Arrays.copyOfRange(record.key(), KEY_PREFIX.length, record.key().length);
-            PinnedRow row = decodeRow(record.value());
-            recoveredRows.put(new ByteKey(key), row);
-            alteredVersions.put(new ByteKey(key), row.alteredVersion());
+            restoreRow(new ByteKey(key), decodeRow(record.value()), dirtySet);
           }
-          onRecovered.run();
+          if (records.isEmpty()) {
+            onRecovered.run();
+          } else {
+            byte[] lastKey = records.getLast().key();
+            recoverPage(Arrays.copyOf(lastKey, lastKey.length + 1), dirtySet, onRecovered);
+          }
         });
+  }
+
+  /** Shares the array of an equal dirty row. */
+  private void restoreRow(ByteKey key, PinnedRow row, DirtySet dirtySet) {
+    byte[] dirtyValue = dirtySet.find(key);
+    alteredVersions.put(key, row.alteredVersion());
+    recoveredRows.put(
+        key,
+        dirtyValue != null && Arrays.equals(dirtyValue, row.value())
+            ? new PinnedRow(dirtyValue, row.alteredVersion())
+            : row);
   }
 
   @Nullable PinnedRow findRow(ByteKey key) {

@@ -12,6 +12,9 @@ public interface LockStore {
     return new Hold();
   }
 
+  /** Signals that {@code lock} has lost its last holder or waiter. */
+  default void onLockRemoved(Lock lock) {}
+
   /** Names a key in error messages. */
   String describeKey(byte[] key);
 }

@@ -213,6 +213,7 @@ public final class LockTable {
       waits.onLockChanged(lock, lock.queue);
     } else if (!lock.isHeld()) {
       locks.remove(lock);
+      store.onLockRemoved(lock);
     }
   }
 }

@@ -153,7 +153,8 @@ public final class Node implements AutoCloseable {
     }
     externalStores = new ExternalStores(storesByRole);
     topology.setDatabaseProber(externalStores::probeDatabase);
-    RowBinder rowBinder = new RowBinder(shardCounts, limits.applyAsInt(RowBinder.MAX_PAGE_BYTES));
+    int rowPageBytes = limits.applyAsInt(RowBinder.MAX_PAGE_BYTES);
+    RowBinder rowBinder = new RowBinder(shardCounts, rowPageBytes);
     int documentPageBytes = limits.applyAsInt(DocumentBinder.MAX_PAGE_BYTES);
     DocumentBinder documentBinder =
         new DocumentBinder(shardCounts, externalDocuments == null, documentPageBytes);
@@ -177,7 +178,10 @@ public final class Node implements AutoCloseable {
             context,
             viewClient,
             cutScheduler,
-            new OperationCodec(rowBinder, new DocumentBinder(shardCounts, true, documentPageBytes)),
+            // A binder caches the layouts of one catalog, and a snapshot has its own catalog.
+            new OperationCodec(
+                new RowBinder(shardCounts, rowPageBytes),
+                new DocumentBinder(shardCounts, true, documentPageBytes)),
             snapshotWorker);
     FeedShards feedShards =
         new FeedShards(

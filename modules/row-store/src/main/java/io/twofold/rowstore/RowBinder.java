@@ -124,13 +124,15 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
     if (columnCount > layout.getColumnCount()) {
       throw new StaleCatalogException("table " + layout.getName() + " has gained a column");
     }
-    layout = layout.limitColumns(columnCount);
     if (operation.kind() == Kind.SCAN) {
-      return ScanBinder.mergePages(operation, layout, shardResults);
+      return ScanBinder.mergePages(operation, layout, columnCount, shardResults);
     }
     byte[] key = ColumnBinder.bindKey(layout, operation.key(), layout.getKeyColumns().size());
-    return new Result.Row(
-        layout.decodeColumns(key, RowResult.decode(shardResults.getFirst()).content()));
+    byte[] row =
+        layout
+            .limitColumns(columnCount)
+            .eraseDroppedColumns(RowResult.decode(shardResults.getFirst()).content());
+    return new Result.Row(layout.viewColumns(key, row, columnCount));
   }
 
   @Override

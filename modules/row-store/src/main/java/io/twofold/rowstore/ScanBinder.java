@@ -7,11 +7,13 @@ import io.twofold.model.Result;
 import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.transaction.BoundOperation;
+import io.twofold.transaction.PackedEntryList;
 import io.twofold.transaction.ScanPage;
 import java.util.Arrays;
 import java.util.List;
@@ -78,16 +80,23 @@ final class ScanBinder {
   }
 
   static Result.Rows mergePages(
-      RowOperationView scan, TableLayout layout, List<byte[]> shardResults) {
+      RowOperationView scan, TableLayout layout, int columnCount, List<byte[]> shardResults) {
+    // The result must not retain this layout, which no other result shares.
+    TableLayout limitedLayout = layout.limitColumns(columnCount);
     ScanPage page =
         ScanPage.merge(
             shardResults.stream()
                 .map(result -> ScanPage.decode(new ByteReader(RowResult.decode(result).content())))
                 .toList(),
-            getPageRowCount(scan, layout),
+            getPageRowCount(scan, limitedLayout),
             scan.reverse());
+    List<Entry> rows =
+        page.entries().stream()
+            .map(row -> new Entry(row.key(), limitedLayout.eraseDroppedColumns(row.value())))
+            .toList();
     return new Result.Rows(
-        page.entries().stream().map(row -> layout.decodeColumns(row.key(), row.value())).toList(),
+        PackedEntryList.packEntries(
+            rows, row -> layout.viewColumns(row.key(), row.value(), columnCount)),
         page.formatCursor());
   }
 

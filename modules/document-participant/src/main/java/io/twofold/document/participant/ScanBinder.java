@@ -12,6 +12,7 @@ import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.transaction.BoundOperation;
+import io.twofold.transaction.PackedEntryList;
 import io.twofold.transaction.ScanPage;
 import java.util.Collections;
 import java.util.List;
@@ -56,7 +57,8 @@ final class ScanBinder {
             ScanPage.bindLimit(scan.limit(), DocumentBinder::createError),
             false);
     return new Result.Documents(
-        page.entries().stream().map(ScanBinder::decodeDocument).toList(), page.formatCursor());
+        PackedEntryList.packEntries(page.entries(), ScanBinder::decodeDocument),
+        page.formatCursor());
   }
 
   private static Result.ScannedDocument decodeDocument(ReplicatedStore.Entry entry) {

@@ -249,7 +249,8 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
 
   @Override
   public @Nullable String findDefect(TableLayout layout, byte[] key, byte[] row) {
-    for (Map.Entry<String, Value> column : layout.decodeColumns(key, row).entrySet()) {
+    for (Map.Entry<String, Value> column :
+        layout.viewColumns(key, row, layout.getColumnCount()).entrySet()) {
       String defect = link.getDatabase().findDefect(column.getValue());
       if (defect != null) {
         return "column %s of %s: %s".formatted(column.getKey(), layout.describeKey(key), defect);

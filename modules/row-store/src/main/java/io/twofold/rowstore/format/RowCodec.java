@@ -38,6 +38,20 @@ public final class RowCodec {
     return values;
   }
 
+  /**
+   * Decodes the column at {@code valueIndex}, or returns {@code defaultValue} if the row is
+   * shorter.
+   */
+  static Value decodeValue(byte[] row, int valueIndex, Value defaultValue) {
+    int offset = findFirstColumn(row);
+    for (int index = 0; index < valueIndex && offset < row.length; index++) {
+      offset = ValueCodec.findEnd(row, offset);
+    }
+    return offset == row.length
+        ? defaultValue
+        : ValueCodec.decode(new ByteReader(row, offset, row.length - offset));
+  }
+
   /** Writes what precedes the columns. */
   public static ByteWriter encodeHeader(ByteWriter writer) {
     return writer.writeByte(FORMAT_VERSION);

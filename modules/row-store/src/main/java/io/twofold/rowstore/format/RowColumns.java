@@ -4,30 +4,34 @@ import io.twofold.model.Value;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
 import java.util.Iterator;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable decoded row. The rows of a table share one index, so each holds only its values. */
+/**
+ * An immutable view of a stored row. It decodes at each access and retains no value, because
+ * decoded values take several times what their reply is charged for (R31).
+ */
 final class RowColumns extends AbstractMap<String, Value> {
-  private final Map<String, Integer> indexesByName;
-  private final Value[] values;
+  private final TableLayout layout;
+  private final byte[] key;
+  private final byte[] row;
+  private final int columnCount;
 
-  /** The row iterates in the order of {@code indexesByName}. */
-  RowColumns(Map<String, Integer> indexesByName, Value[] values) {
-    this.indexesByName = indexesByName;
-    this.values = values;
+  RowColumns(TableLayout layout, byte[] key, byte[] row, int columnCount) {
+    this.layout = layout;
+    this.key = key;
+    this.row = row;
+    this.columnCount = columnCount;
   }
 
   @Override
   public @Nullable Value get(@Nullable Object name) {
-    Integer index = indexesByName.get(name);
-    return index == null ? null : values[index];
+    return name instanceof String text ? layout.decodeColumn(key, row, columnCount, text) : null;
   }
 
   @Override
   public boolean containsKey(@Nullable Object name) {
-    return indexesByName.containsKey(name);
+    return get(name) != null;
   }
 
   @Override
@@ -35,24 +39,12 @@ final class RowColumns extends AbstractMap<String, Value> {
     return new AbstractSet<>() {
       @Override
       public int size() {
-        return values.length;
+        return layout.countVisibleColumns(columnCount);
       }
 
       @Override
       public Iterator<Entry<String, Value>> iterator() {
-        Iterator<Entry<String, Integer>> indexes = indexesByName.entrySet().iterator();
-        return new Iterator<>() {
-          @Override
-          public boolean hasNext() {
-            return indexes.hasNext();
-          }
-
-          @Override
-          public Entry<String, Value> next() {
-            Entry<String, Integer> index = indexes.next();
-            return Map.entry(index.getKey(), values[index.getValue()]);
-          }
-        };
+        return layout.decodeEntries(key, row, columnCount).iterator();
       }
     };
   }

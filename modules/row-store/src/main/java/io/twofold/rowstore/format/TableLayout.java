@@ -15,6 +15,7 @@ import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How one version of a table maps to stored keys and rows. Values are in their stored form ({@link
- * Column#toStored}), except those of {@link #decodeColumns}.
+ * Column#toStored}), except those that are returned by column name.
  */
 public final class TableLayout {
   /** Above the tags and lengths around one column in a reply. */
@@ -41,7 +42,10 @@ public final class TableLayout {
   private final List<Column> valueColumns = new ArrayList<>();
   private final Map<String, Integer> keyIndexes = new HashMap<>();
   private final Map<String, Integer> valueIndexes;
-  private final Map<String, Integer> columnIndexes = new LinkedHashMap<>();
+
+  /** For each column of the schema, its index in the key columns followed by the value columns. */
+  private final int[] storedIndexes;
+
   private final BitSet droppedIndexes = new BitSet();
   private final List<Bounds> keyBounds;
   private final List<Bounds> valueBounds;
@@ -58,7 +62,6 @@ public final class TableLayout {
     this.prefix = new ByteKey(RowKeys.encodeTablePrefix(table.id()));
     Map<String, Column> columns = new LinkedHashMap<>();
     schema.columns().forEach(column -> columns.put(column.name(), column));
-    columns.keySet().forEach(name -> columnIndexes.put(name, columnIndexes.size()));
     for (List<String> names : List.of(schema.partitionKey(), schema.clusteringKey())) {
       for (String name : names) {
         keyIndexes.put(name, keyColumns.size());
@@ -66,6 +69,8 @@ public final class TableLayout {
       }
     }
     this.valueIndexes = table.mapValueIndexes();
+    this.storedIndexes =
+        schema.columns().stream().mapToInt(column -> findStoredIndex(column.name())).toArray();
     table.droppedIndexes().forEach(droppedIndexes::set);
     valueColumns.addAll(
         Collections.nCopies(columns.size() + table.droppedIndexes().size(), DROPPED));
@@ -262,17 +267,56 @@ public final class TableLayout {
 
   /** Decodes a stored key and row into all columns by name, in schema order. */
   public Map<String, Value> decodeColumns(byte[] key, byte[] row) {
+    Map<String, Value> columns = LinkedHashMap.newLinkedHashMap(storedIndexes.length);
+    decodeEntries(key, row, getColumnCount())
+        .forEach(entry -> columns.put(entry.getKey(), entry.getValue()));
+    return columns;
+  }
+
+  /**
+   * Like {@link #decodeColumns}, but retains {@code key} and {@code row} and decodes at each
+   * access. The view lacks the columns added since the table had {@code columnCount}.
+   */
+  public Map<String, Value> viewColumns(byte[] key, byte[] row, int columnCount) {
+    return new RowColumns(this, key, row, columnCount);
+  }
+
+  List<Map.Entry<String, Value>> decodeEntries(byte[] key, byte[] row, int columnCount) {
     List<Value> keyValues = decodeKey(key);
     Value[] values = decodeValues(row);
-    Value[] columns = new Value[schema.columns().size()];
-    for (int index = 0; index < columns.length; index++) {
-      Column column = schema.columns().get(index);
-      int keyIndex = findKeyIndex(column.name());
-      columns[index] =
-          column.fromStored(
-              keyIndex >= 0 ? keyValues.get(keyIndex) : values[findValueIndex(column.name())]);
+    List<Map.Entry<String, Value>> entries = new ArrayList<>(storedIndexes.length);
+    for (int index = 0; index < storedIndexes.length; index++) {
+      int storedIndex = storedIndexes[index];
+      if (storedIndex < columnCount) {
+        Column column = schema.columns().get(index);
+        int valueIndex = storedIndex - keyColumns.size();
+        Value stored = valueIndex < 0 ? keyValues.get(storedIndex) : values[valueIndex];
+        entries.add(Map.entry(column.name(), column.fromStored(stored)));
+      }
     }
-    return new RowColumns(columnIndexes, columns);
+    return Collections.unmodifiableList(entries);
+  }
+
+  @Nullable Value decodeColumn(byte[] key, byte[] row, int columnCount, String columnName) {
+    int storedIndex = findStoredIndex(columnName);
+    if (storedIndex < 0 || storedIndex >= columnCount) {
+      return null;
+    }
+    int valueIndex = storedIndex - keyColumns.size();
+    return valueIndex < 0
+        ? keyColumns.get(storedIndex).fromStored(decodeKey(key).get(storedIndex))
+        : valueColumns
+            .get(valueIndex)
+            .fromStored(RowCodec.decodeValue(row, valueIndex, defaults[valueIndex]));
+  }
+
+  int countVisibleColumns(int columnCount) {
+    return (int) Arrays.stream(storedIndexes).filter(index -> index < columnCount).count();
+  }
+
+  private int findStoredIndex(String columnName) {
+    int valueIndex = findValueIndex(columnName);
+    return valueIndex < 0 ? findKeyIndex(columnName) : keyColumns.size() + valueIndex;
   }
 
   /** Returns the length of the prefix of a row key that ends with its partition key. */

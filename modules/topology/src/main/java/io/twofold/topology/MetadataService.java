@@ -35,13 +35,16 @@ public final class MetadataService {
   private final MetadataCodec codec = new MetadataCodec();
   private final Supplier<ClusterMetadata> localCopy;
   private final boolean skipsCatalogVersions;
+  private final Consumer<ClusterMetadata> observer;
   private ClusterMetadata current;
 
   private MetadataService(
       ReplicatedStore store,
       Supplier<ClusterMetadata> localCopy,
       boolean skipsCatalogVersions,
+      Consumer<ClusterMetadata> observer,
       ClusterMetadata current) {
+    this.observer = observer;
     this.skipsCatalogVersions = skipsCatalogVersions;
     this.localCopy = localCopy;
     this.store = store;
@@ -60,11 +63,11 @@ public final class MetadataService {
         initial,
         stored -> {
           MetadataService service =
-              new MetadataService(store, localCopy, skipsCatalogVersions, stored);
+              new MetadataService(store, localCopy, skipsCatalogVersions, observer, stored);
           RpcServer.register(
               store.loop(), Endpoint.METADATA.getAddress(ShardId.METADATA), service::onRequest);
           observer.accept(stored);
-          service.pollEpochStart(mayStartEpoch, observer);
+          service.pollEpochStart(mayStartEpoch);
         });
   }
 
@@ -89,8 +92,7 @@ public final class MetadataService {
         });
   }
 
-  private void pollEpochStart(
-      Predicate<ClusterMetadata> mayStartEpoch, Consumer<ClusterMetadata> observer) {
+  private void pollEpochStart(Predicate<ClusterMetadata> mayStartEpoch) {
     adoptNewerCopy();
     if (!isReadOnly()) {
       return;
@@ -99,10 +101,9 @@ public final class MetadataService {
       ClusterMetadata first =
           MetadataEpochs.startEpoch(
               current, store.term(), store.loop().wallClockMs(), skipsCatalogVersions);
-      storeMetadata(first);
-      store.whenDurable(() -> observer.accept(first));
+      commitMetadata(first);
     } else {
-      store.loop().schedule(EPOCH_POLL_INTERVAL_MS, () -> pollEpochStart(mayStartEpoch, observer));
+      store.loop().schedule(EPOCH_POLL_INTERVAL_MS, () -> pollEpochStart(mayStartEpoch));
     }
   }
 
@@ -134,10 +135,16 @@ public final class MetadataService {
         // The client resends the proposal until its timeout.
         return;
       }
-      storeMetadata(proposal);
+      commitMetadata(proposal);
     }
     Message response = codec.encodeMetadata(current, MetadataCodec.readDigests(request));
     store.confirmLeadership(() -> responder.accept(response));
+  }
+
+  /** The leader's node spreads a new version, since its proposer may stop or be a removed node. */
+  private void commitMetadata(ClusterMetadata metadata) {
+    storeMetadata(metadata);
+    store.whenDurable(() -> observer.accept(metadata));
   }
 
   private void storeMetadata(ClusterMetadata metadata) {

@@ -32,6 +32,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** The feed's checker accepts a correct feed, and reports each way of damaging its pages. */
 final class FeedCheckerTest {
   private static final int FINISH_TIMEOUT_SECONDS = 10;
+  private static final int LOAD_DURATION_MS = 10_000;
+  private static final long WAIT_TIMEOUT_MS = 30_000;
+
+  private final SimulatedWorld world = new SimulatedWorld(1);
 
   enum Damage {
     LOST_TRANSACTION("the feed contradicts"),
@@ -95,12 +99,20 @@ final class FeedCheckerTest {
 
   @Test
   void replayMayTakeLongerThanTheFinishTimeout() {
-    assertThat(runWorkloadThrough(client -> delayFeedReads(client, 400))).isEmpty();
+    long startMs = world.nowMs();
+
+    // The delays of the pages add up to 25 to 35 s, depending on the number of commits.
+    assertThat(runWorkloadThrough(client -> delayFeedReads(client, 400), 2 * WAIT_TIMEOUT_MS))
+        .isEmpty();
+
+    assertThat(world.nowMs() - startMs)
+        .isGreaterThan(LOAD_DURATION_MS + 2 * 1_000L * FINISH_TIMEOUT_SECONDS);
   }
 
   @Test
   void feedThatDoesNotAnswerExhaustsTheFinishTimeout() {
-    assertThatThrownBy(() -> runWorkloadThrough(client -> delayFeedReads(client, 60_000)))
+    assertThatThrownBy(
+            () -> runWorkloadThrough(client -> delayFeedReads(client, 60_000), WAIT_TIMEOUT_MS))
         .hasRootCauseInstanceOf(TimeoutException.class);
   }
 
@@ -116,15 +128,15 @@ final class FeedCheckerTest {
     };
   }
 
-  private static List<Violation> runWorkload(UnaryOperator<List<FeedTransaction>> pageFilter) {
+  private List<Violation> runWorkload(UnaryOperator<List<FeedTransaction>> pageFilter) {
     return runWorkloadThrough(
         client ->
-            request -> client.submit(request).thenApply(reply -> filterReply(reply, pageFilter)));
+            request -> client.submit(request).thenApply(reply -> filterReply(reply, pageFilter)),
+        WAIT_TIMEOUT_MS);
   }
 
-  private static List<Violation> runWorkloadThrough(
-      Function<SimulatedClient, TransactionService> serviceFactory) {
-    SimulatedWorld world = new SimulatedWorld(1);
+  private List<Violation> runWorkloadThrough(
+      Function<SimulatedClient, TransactionService> serviceFactory, long waitTimeoutMs) {
     Timeline timeline = new Timeline(world, null);
     SimulatedCluster cluster =
         new SimulatedCluster(
@@ -150,11 +162,12 @@ final class FeedCheckerTest {
 
     workload.start();
     schemaWriter.start();
-    world.runFor(10_000);
+    world.runFor(LOAD_DURATION_MS);
     schemaWriter.stop();
 
-    return HistoryChecker.check(
-        cluster.waitFor("the workload ends", workload.finishWithin(FINISH_TIMEOUT_SECONDS)));
+    var history = workload.finishWithin(FINISH_TIMEOUT_SECONDS);
+    world.runUntil("the workload ends", waitTimeoutMs, history::isDone);
+    return HistoryChecker.check(history.join());
   }
 
   private static Reply filterReply(Reply reply, UnaryOperator<List<FeedTransaction>> pageFilter) {

@@ -51,6 +51,7 @@ final class Fragments {
   /** The budget that counts this received message, if any. */
   private @Nullable IncomingMessageBudget budget;
 
+  private long firstFragmentTimeNs;
   private long lastFragmentTimeNs;
   private boolean isDiscarded;
 
@@ -111,6 +112,7 @@ final class Fragments {
           return null;
         }
         message.budget = budget;
+        message.firstFragmentTimeNs = nowNs;
       }
     }
     if (message == null) {
@@ -174,6 +176,11 @@ final class Fragments {
    */
   long getStallDurationNs(long nowNs) {
     return getRemainingBytes() > 0 ? nowNs - lastFragmentTimeNs : 0;
+  }
+
+  /** Returns for how long an incomplete message has been arriving, or 0 if it is complete. */
+  long getTransferDurationNs(long nowNs) {
+    return getRemainingBytes() > 0 ? nowNs - firstFragmentTimeNs : 0;
   }
 
   /** Frees an incomplete message. Its later fragments are ignored. */

@@ -16,6 +16,9 @@ final class IncomingMessageBudget {
   /** A sender can abandon a message without closing the connection. */
   static final long STALL_TIMEOUT_NS = SECONDS.toNanos(4);
 
+  /** One message that takes this long is exempt, so that a slow link does not block the others. */
+  private static final long SLOW_TRANSFER_NS = SECONDS.toNanos(1);
+
   private final long capacityBytes;
   private final List<Fragments> messages = new ArrayList<>();
 
@@ -29,18 +32,24 @@ final class IncomingMessageBudget {
    */
   synchronized boolean tryReserve(Fragments message, long nowNs) {
     for (Fragments earlier : List.copyOf(messages)) {
-      if (earlier.getStallDurationNs(nowNs) >= STALL_TIMEOUT_NS && isFull()) {
+      if (earlier.getStallDurationNs(nowNs) >= STALL_TIMEOUT_NS && countBytes() >= capacityBytes) {
         earlier.discard();
       }
     }
-    return !isFull() && messages.add(message);
+    int exemptBytes =
+        messages.stream()
+            .filter(earlier -> earlier.getTransferDurationNs(nowNs) >= SLOW_TRANSFER_NS)
+            .mapToInt(earlier -> earlier.length)
+            .max()
+            .orElse(0);
+    return countBytes() - exemptBytes < capacityBytes && messages.add(message);
   }
 
   synchronized void release(Fragments message) {
     messages.remove(message);
   }
 
-  private boolean isFull() {
-    return messages.stream().mapToLong(message -> message.length).sum() >= capacityBytes;
+  private long countBytes() {
+    return messages.stream().mapToLong(message -> message.length).sum();
   }
 }

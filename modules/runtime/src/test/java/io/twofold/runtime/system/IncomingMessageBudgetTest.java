@@ -53,11 +53,26 @@ final class IncomingMessageBudgetTest {
   }
 
   @Test
-  void stalledMessageIsDiscardedAndASlowOneIsNot() {
+  void slowMessageIsKeptAndLeavesRoomForOneMore() {
     nowNs += IncomingMessageBudget.STALL_TIMEOUT_NS;
     transferBytes(started, 100, first);
-    assertThat(isReceived(PAYLOAD, second)).isFalse();
 
+    assertThat(isReceived(PAYLOAD, second)).isTrue();
+    assertThat(isReceived(PAYLOAD, second)).isFalse();
+    assertThat(transferBytes(started, PAYLOAD.length, first)).isNotNull();
+  }
+
+  @Test
+  void secondSlowMessageCounts() {
+    nowNs += IncomingMessageBudget.STALL_TIMEOUT_NS / 3;
+    transferBytes(createMessage(PAYLOAD), 100, second);
+    nowNs += IncomingMessageBudget.STALL_TIMEOUT_NS / 3;
+
+    assertThat(isReceived(PAYLOAD, new FragmentAssembler(budget, () -> nowNs))).isFalse();
+  }
+
+  @Test
+  void stalledMessageIsDiscarded() {
     nowNs += IncomingMessageBudget.STALL_TIMEOUT_NS;
 
     assertThat(isReceived(PAYLOAD, second)).isTrue();

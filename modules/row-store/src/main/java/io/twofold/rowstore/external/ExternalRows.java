@@ -41,6 +41,10 @@ public final class ExternalRows implements ExternalStore {
   private final List<DatabaseWorkers> servers;
   private final DirtyMemory dirtyMemory;
   private final Executor schemaWorker;
+
+  /** Separate, because an attachment's scan has no time limit. */
+  private final Executor attachmentWorker;
+
   private final EventLoop timerLoop;
 
   private interface SchemaCall {
@@ -62,6 +66,7 @@ public final class ExternalRows implements ExternalStore {
         databases.stream().map(database -> DatabaseWorkers.create(runtime, database)).toList();
     this.dirtyMemory = new DirtyMemory(context);
     this.schemaWorker = runtime.createWorker("row-database-schema", 1);
+    this.attachmentWorker = runtime.createWorker("row-database-attachment", 1);
     this.timerLoop = runtime.loops().getFirst();
   }
 
@@ -100,10 +105,11 @@ public final class ExternalRows implements ExternalStore {
   private CompletableFuture<?> prepareServer(
       DatabaseWorkers server, Catalog current, Catalog next, CompletableFuture<?> changeEnd) {
     RowDatabase database = server.database();
-    return submit(database, () -> database.checkCatalog(foundingId.get(), current, next))
+    return submit(
+            database, () -> database.checkCatalog(foundingId.get(), current, next), schemaWorker)
         .thenAccept(
             endChange -> {
-              // An attachment can occupy schemaWorker for minutes.
+              // Another change can occupy schemaWorker while it waits for a lock.
               var _ = changeEnd.thenRunAsync(endChange, server.prober());
             });
   }
@@ -140,7 +146,7 @@ public final class ExternalRows implements ExternalStore {
                         confirmFences(server)
                             .thenAccept(fences -> minFences.put(server.database(), fences)))
                 .toArray(CompletableFuture<?>[]::new))
-        .thenRunAsync(() -> reattachOnServers(catalog, name, minFences), schemaWorker);
+        .thenRunAsync(() -> reattachOnServers(catalog, name, minFences), attachmentWorker);
   }
 
   private CompletableFuture<Map<Integer, Long>> confirmFences(DatabaseWorkers server) {
@@ -316,7 +322,7 @@ public final class ExternalRows implements ExternalStore {
   }
 
   private <T> CompletableFuture<T> submit(RowDatabase database, DatabaseLink.Call<T> call) {
-    return submit(database, call, schemaWorker);
+    return submit(database, call, attachmentWorker);
   }
 
   private static <T> CompletableFuture<T> submit(

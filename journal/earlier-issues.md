@@ -29,7 +29,7 @@ Entries 4, 5, 7, 16, 17, 22 and 23 were rerun later, as their rows and linked fi
 | 20 | Small requests with unbounded cost | Open | [Decoding is fixed](bugs/decoded-requests-and-replies-exhausted-the-heap.md). With one replica, 10,000 `document.unset` of `/0` on 4,000,000 elements took 1.3 s, and other writes at most 0.16 s. Other costly requests were not rerun. |
 | 21 | Coordinator loss on slow machines | Open | Check-ins failed too. Not rerun: it needs nine machines. |
 | 22 | Slow recovery with real databases | Open | [Reproduced](bugs/goodput-collapses-under-a-backlog.md#commits) at 300/s: commits resumed about 20 s after a restart, and the backlog lasted [46 to 56 s, against 36 to 50 s on 0.3.0](bugs/goodput-collapses-under-a-backlog.md#against-030). The peak rate is only a speed target. |
-| 23 | One MongoDB event stops many documents | Fixed where rerun | [The snapshots are fixed](bugs/mongodb-snapshots-lost-to-unrelated-drops.md). [So is a foreign drop](bugs/lost-mongodb-collection-stopped-the-others.md), which now stops only its collection. The other events were not rerun. |
+| 23 | One MongoDB event stops many documents | Open | [The snapshots are fixed](bugs/mongodb-snapshots-lost-to-unrelated-drops.md). A foreign drop still stops its database's shards: [its fix was undone](bugs/lost-mongodb-collection-stopped-the-others.md), and `MongoRestrictionsTest.foreignDropStopsNoOtherCollection` is expected to fail. The other events were not rerun. |
 | 24 | Bulk reads cause elections | No longer reproduces | `bench bulk-read` and `bench sparse-scan` with `--rate 1000 --warm-up 5` and heaps of 768 MiB had no election and no failure. The audit of 10 million readings was not rerun. |
 | 25 | Growth under load fails check-ins | Open | Not rerun: it needs 18 machines. |
 | 26 | An emptied replica catches up slowly | Open | The reported 213 s were never reproduced. Not rerun: it needs several machines. |

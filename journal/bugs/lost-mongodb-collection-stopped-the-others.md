@@ -1,18 +1,17 @@
-# A lost MongoDB collection stopped the others
+# A lost MongoDB collection stops the others
 
-Entry 23 of [the earlier issues](../earlier-issues.md). **Found by** a tester of an earlier release.
+Entry 23 of [the earlier issues](../earlier-issues.md). **Found by** a tester of an earlier release. **Open.**
 
-**Symptom.** After another program dropped or replaced one managed collection, all collections of its database answered RETRY.
+**Symptom.** After another program drops or replaces one managed collection, all collections of its database answer RETRY.
 
-**Cause.** The comparison of the collections' UUIDs threw, and every call of a shard begins with it.
+**Cause.** The comparison of the collections' UUIDs throws, and every call of a shard begins with it.
 
-**Fix.** `ManagedDatabase.Verification` lists the lost collections. `MongoShard` treats each like one whose creation is pending: it is reported as stopped, with the same
-result that would show its documents as absent, and its unflushed commits stay in the log. Every read and flush still names the UUID, so a loss that is not yet known fails the call.
-The list is renewed each second, since a renamed collection can return.
+**Tried.** In `9a549fa9` the comparison returned the lost collections, and a shard stopped only those.
 
-**Tests.** `MongoRestrictionsTest.foreignDropStopsNoOtherCollection`, and in `DeferredWritesTest` `lostCollectionStopsAlone` and `unflushedCommitIsAppliedOnceItsCollectionIsRenamedBack`.
+**Why it failed.** A shard that serves raises its fence, and only that comparison tells a `mongodump` copy from its original. So one start on a copy
+[made the original unusable](start-on-a-mongodump-copy-invalidated-the-original.md), which is worse, and the change was undone. It was also incomplete: a collection that
+was replaced by a view still stopped the others (`recheck8-db-3`).
 
-**Cost.** While a collection is lost, each document node repeats the comparison once a second.
+**Not tried.** Identifying the database by the UUID of `twofold.metadata`, before any fence is raised. That changes a stored format, and databases of earlier releases have no such record.
 
-**Limits.** A call that meets the loss first restarts its shard's session, so open transactions there get RETRY once. A collection that 0.2.0 has managed may have held intents,
-so while it is lost, scans for intents fail, and with them snapshots.
+**Test.** `MongoRestrictionsTest.foreignDropStopsNoOtherCollection` is expected to fail.

@@ -40,6 +40,8 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Commits, snapshots and imports that meet a restriction of MongoDB. */
 @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
@@ -84,6 +86,9 @@ final class MongoRestrictionsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "entry 23: a lost collection stops every shard of its database",
+      withExceptions = MultipleFailuresError.class)
   void foreignDropStopsNoOtherCollection() throws IOException {
     try (EmbeddedCluster cluster = startCluster(database.getName());
         TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()))) {

@@ -49,18 +49,6 @@ final class ManagedDatabase {
   private static final long CATALOG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long CATALOG_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  private static final long LOSS_RECHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** A registration, and those of its collections that the database lacked at {@code timeNanos}. */
-  record Verification(
-      Registration registration, List<ManagedCollection> lostCollections, long timeNanos) {
-    /** A collection that was renamed can return. */
-    boolean isExpired() {
-      return !lostCollections.isEmpty()
-          && System.nanoTime() - timeNanos > LOSS_RECHECK_INTERVAL_NANOS;
-    }
-  }
-
   private record UpdateFailure(long catalogVersion, long timeNanos, String problem) {}
 
   private final MongoConnection connection;
@@ -77,7 +65,7 @@ final class ManagedDatabase {
   private final Semaphore replyPermits = ReadLimiter.createReplyPermits();
   private final Semaphore slowReplyPermits = ReadLimiter.createReplyPermits();
   private final Map<Integer, ReadLimiter> slowReadLimiters = new ConcurrentHashMap<>();
-  private volatile @Nullable Verification verified;
+  private volatile @Nullable Registration verified;
   private volatile @Nullable UpdateFailure updateFailure;
   private volatile IntFunction<CompletableFuture<?>> acceptancePublisher =
       _ -> CompletableFuture.allOf();
@@ -239,14 +227,12 @@ final class ManagedDatabase {
   }
 
   /**
-   * Returns a verified registration, which may be older than {@code catalog}. The caller must have
-   * checked its fence.
+   * Returns a registration whose collections are intact. It may be older than {@code catalog}. The
+   * caller must have checked its fence.
    */
-  Verification getVerification(Catalog catalog) {
-    Verification known = verified;
-    return known != null
-            && !known.isExpired()
-            && (known.registration.hasApplied(catalog) || hasUpdateFailed())
+  Registration getRegistration(Catalog catalog) {
+    Registration known = verified;
+    return known != null && (known.hasApplied(catalog) || hasUpdateFailed())
         ? known
         : verifyRegistration(readRegistration(catalog), catalog);
   }
@@ -291,29 +277,25 @@ final class ManagedDatabase {
   }
 
   private boolean isUpdateDue(Catalog catalog) {
-    Verification known = verified;
+    Registration known = verified;
     UpdateFailure failure = updateFailure;
     return failure == null
-        ? known == null || known.registration.catalogVersion() < catalog.version()
+        ? known == null || known.catalogVersion() < catalog.version()
         : failure.catalogVersion < catalog.version()
             || System.nanoTime() - failure.timeNanos > UPDATE_RETRY_DELAY_NANOS;
   }
 
-  private Verification verifyRegistration(Registration current, Catalog catalog) {
+  private Registration verifyRegistration(Registration current, Catalog catalog) {
     if (current.formatVersion() < Registration.FORMAT_VERSION) {
       upgradeFormat(current);
       return verifyRegistration(readRegistration(catalog), catalog);
     }
     // An interrupted update may have dropped a collection that is still registered.
     CollectionDirectory directory = new CollectionDirectory(() -> catalog);
-    List<ManagedCollection> lost =
-        collections.findLostCollections(
-            current.collections().stream()
-                .filter(each -> !directory.isDropped(each.id()))
-                .toList());
-    Verification result = new Verification(current, lost, System.nanoTime());
-    verified = result;
-    return result;
+    collections.requireIntact(
+        current.collections().stream().filter(each -> !directory.isDropped(each.id())).toList());
+    verified = current;
+    return current;
   }
 
   /** Makes the next call read the registration again, since the database may have been replaced. */

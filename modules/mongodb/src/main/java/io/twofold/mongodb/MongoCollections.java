@@ -160,20 +160,18 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
   }
 
   /**
-   * Returns the collections that have been dropped, or replaced, as {@code mongorestore} does. Sets
-   * each missing validator.
+   * Throws if a collection has been dropped, or replaced, as {@code mongorestore} does. Sets each
+   * missing validator.
    */
-  List<ManagedCollection> findLostCollections(List<ManagedCollection> collections) {
-    List<ManagedCollection> lost = new ArrayList<>();
+  void requireIntact(List<ManagedCollection> collections) {
     for (ManagedCollection collection : collections) {
       BsonDocument description = findDescription(collection.name());
       if (description == null || !getUuid(description).equals(collection.uuid())) {
-        lost.add(collection);
-      } else {
-        addGuard(collection.name(), description);
+        throw TwofoldException.unavailable(
+            "it has lost collection " + collection.name() + ", which was dropped or replaced");
       }
+      addGuard(collection.name(), description);
     }
-    return lost;
   }
 
   /** Returns the _id of any document, even if that is not majority-committed yet, or null. */

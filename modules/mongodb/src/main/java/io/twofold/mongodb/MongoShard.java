@@ -40,10 +40,6 @@ record MongoShard(
     Executor executor,
     long minReadTimeoutMs)
     implements DocumentDatabase {
-  /** The registered collections of a call's catalog, by id. The database lacks the lost ones. */
-  private record CollectionSet(
-      Map<Integer, ManagedCollection> intact, Map<Integer, ManagedCollection> lost) {}
-
   @Override
   public String getName() {
     return database.getConnection().name();
@@ -107,7 +103,7 @@ record MongoShard(
       Catalog catalog, List<ByteKey> keys, long snapshotTime) {
     return call(
         () -> {
-          CollectionSet collections = getCollections(catalog, snapshotTime);
+          Map<Integer, ManagedCollection> collections = getCollections(catalog, snapshotTime);
           return createReader(collections, snapshotTime)
               .read(
                   getFenceFilter(),
@@ -127,12 +123,11 @@ record MongoShard(
       BooleanSupplier isCancelled) {
     return call(
         () -> {
-          CollectionSet collections = getCollections(catalog, snapshotTime);
-          describeMissing(catalog, collections)
+          Map<Integer, ManagedCollection> collections = getCollections(catalog, snapshotTime);
+          describePending(catalog, collections)
               .forEach(
                   (id, problem) -> {
-                    ManagedCollection lost = collections.lost.get(id);
-                    if ((filter == KeyFilter.WITH_BODY || (lost != null && lost.hasIntentIndex()))
+                    if (filter == KeyFilter.WITH_BODY
                         && ShardReader.overlapsRange(id, fromKey, toKey)) {
                       throw TwofoldException.unavailable(problem);
                     }
@@ -147,9 +142,9 @@ record MongoShard(
       Catalog catalog, List<Write> writes, long minFence, long newFence) {
     return call(
         () -> {
-          CollectionSet collections = getCollections(catalog, LATEST);
+          Map<Integer, ManagedCollection> collections = getCollections(catalog, LATEST);
           WriteResult rejection =
-              FlushSession.findStoppedWrite(writes, describeMissing(catalog, collections));
+              FlushSession.findStoppedWrite(writes, describePending(catalog, collections));
           if (rejection != null) {
             return rejection;
           }
@@ -157,11 +152,11 @@ record MongoShard(
               database
                   .getFlushSession(shard.index())
                   .write(
-                      collections.intact,
+                      collections,
                       writes.stream()
                           .filter(
                               write ->
-                                  collections.intact.containsKey(
+                                  collections.containsKey(
                                       DocumentKeys.getCollectionId(write.key())))
                           .toList(),
                       Fences.createRaiseFilter(
@@ -182,51 +177,48 @@ record MongoShard(
       Catalog catalog, Set<Integer> drainedIds) {
     return call(
         () -> {
-          CollectionSet collections = getCollections(catalog, LATEST);
-          Registration registration = database.getVerification(catalog).registration();
+          Map<Integer, ManagedCollection> collections = getCollections(catalog, LATEST);
+          Registration registration = database.getRegistration(catalog);
           database
               .getFindings()
               .acknowledgeReport(requireNonNull(lastReport.get()), shard.index(), drainedIds);
           database.publishAcceptances(shard.index());
           database.getDetector().refreshFindings(registration);
-          Map<Integer, String> problems = describeMissing(catalog, collections);
-          if (!database.hasUpdateFailed()) {
-            // The caller's next write creates the pending collections.
-            problems.keySet().retainAll(collections.lost.keySet());
-          }
+          // Without a failure, the caller's next write creates the pending collections.
+          Map<Integer, String> problems =
+              database.hasUpdateFailed() ? describePending(catalog, collections) : new HashMap<>();
           Findings.Report report = database.getFindings().report(shard.index());
           lastReport.set(report);
-          registration.selectManaged(report.stopped()).forEach(problems::putIfAbsent);
+          problems.putAll(registration.selectManaged(report.stopped()));
           return new ForeignWrites(problems, registration.selectManaged(report.describeResuming()));
         });
   }
 
   /** Is {@link #findForeignWrites} for a call that has seen the state at {@code clusterTime}. */
   private Map<Integer, String> awaitForeignWrites(
-      Catalog catalog, CollectionSet collections, long clusterTime, long snapshotTime) {
-    Registration registration = database.getVerification(catalog).registration();
+      Catalog catalog,
+      Map<Integer, ManagedCollection> collections,
+      long clusterTime,
+      long snapshotTime) {
+    Registration registration = database.getRegistration(catalog);
     database.getDetector().awaitFindings(registration, clusterTime);
-    Map<Integer, String> problems = describeMissing(catalog, collections);
-    registration
-        .selectManaged(database.getFindings().describe(shard.index(), snapshotTime))
-        .forEach(problems::putIfAbsent);
+    Map<Integer, String> problems = describePending(catalog, collections);
+    problems.putAll(
+        registration.selectManaged(database.getFindings().describe(shard.index(), snapshotTime)));
     return problems;
   }
 
-  /** Describes each collection of {@code catalog} that is not intact, by its id. */
-  private Map<Integer, String> describeMissing(Catalog catalog, CollectionSet collections) {
+  /** Describes each collection of {@code catalog} that is not in {@code collections}, by its id. */
+  private Map<Integer, String> describePending(
+      Catalog catalog, Map<Integer, ManagedCollection> collections) {
     Map<Integer, String> problems = new HashMap<>();
     for (Catalog.DocumentCollection expected : catalog.collections().values()) {
-      if (collections.lost.containsKey(expected.id())) {
-        problems.put(
-            expected.id(),
-            "it has lost collection " + expected.name() + ", which was dropped or replaced");
-      } else if (!collections.intact.containsKey(expected.id())) {
+      if (!collections.containsKey(expected.id())) {
         String problem =
             "it lacks collection "
                 + expected.name()
                 + ", since "
-                + (database.getVerification(catalog).registration().hasApplied(catalog)
+                + (database.getRegistration(catalog).hasApplied(catalog)
                     ? "that has been dropped"
                     : database.describePendingChange());
         problems.put(expected.id(), problem);
@@ -239,10 +231,10 @@ record MongoShard(
     return Fences.createFilter(database.getFoundingId(), shard.index());
   }
 
-  private ShardReader createReader(CollectionSet collections, long snapshotTime) {
+  private ShardReader createReader(Map<Integer, ManagedCollection> collections, long snapshotTime) {
     return new ShardReader(
         database.getConnection(),
-        collections.intact,
+        collections,
         shard,
         shardCounts,
         limiter,
@@ -250,16 +242,15 @@ record MongoShard(
         minReadTimeoutMs);
   }
 
-  /** A snapshot waits for the leader to create the collections. */
-  private CollectionSet getCollections(Catalog catalog, long snapshotTime) {
-    ManagedDatabase.Verification verification = database.getVerification(catalog);
+  /** Returns the registered collections by id. A snapshot waits for the leader to create them. */
+  private Map<Integer, ManagedCollection> getCollections(Catalog catalog, long snapshotTime) {
+    Registration registration = database.getRegistration(catalog);
     if (snapshotTime != LATEST
-        && !verification.registration().hasApplied(catalog)
+        && !registration.hasApplied(catalog)
         && !database.hasUpdateFailed()) {
       database.awaitCatalog(catalog);
-      verification = database.getVerification(catalog);
+      registration = database.getRegistration(catalog);
     }
-    Registration registration = verification.registration();
     registration.requireSameHistory(catalog);
     Map<Integer, ManagedCollection> collections = new HashMap<>();
     registration.collections().forEach(each -> collections.put(each.id(), each));
@@ -272,13 +263,7 @@ record MongoShard(
     }
     CollectionDirectory directory = new CollectionDirectory(() -> catalog);
     collections.keySet().removeIf(id -> id >= catalog.nextId() || directory.isDropped(id));
-    Map<Integer, ManagedCollection> lost = new HashMap<>();
-    for (ManagedCollection collection : verification.lostCollections()) {
-      if (collections.remove(collection.id()) != null) {
-        lost.put(collection.id(), collection);
-      }
-    }
-    return new CollectionSet(collections, lost);
+    return collections;
   }
 
   private <T> CompletableFuture<T> call(Supplier<T> task) {

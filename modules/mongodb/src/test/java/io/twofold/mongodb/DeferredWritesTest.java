@@ -301,39 +301,21 @@ final class DeferredWritesTest extends MongoStoreContract {
     awaitProblem("has lost collection trips");
   }
 
-  @ParameterizedTest
-  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-  void lostCollectionStopsAlone(boolean isReplaced, boolean restartsNode) {
-    catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
+  /** A fence that is raised in a {@code mongodump} copy makes the shard refuse the original. */
+  @Test
+  void leaderRaisesNoFenceInADatabaseWhoseCollectionHasAnotherUuid() {
     writeAndFlushArray();
-    write(KEY, append("/a", "2"));
-    write(DocumentKeys.encode(2, "before"), replace("{}"));
-    runCommand("{drop: 'trips'}");
-    if (isReplaced) {
-      insertWithBypass("1234567/12");
-    }
+    runCommand("{aggregate: 'trips', pipeline: [{$out: 'copy'}], cursor: {}}");
+    trips.drop();
+    database.getCollection("copy").renameCollection(trips.getNamespace());
     world.runFor(1_000);
     awaitProblem("has lost collection trips");
-    if (restartsNode) {
-      restartNode();
-    }
+    List<Long> expectedFences = readFences();
 
-    List<Object> answers = new ArrayList<>();
-    List<String> failures = new ArrayList<>();
-    for (ByteKey key : List.of(KEY, DocumentKeys.encode(1, "absent"))) {
-      store.get(key, "", DocumentStore.Consistency.LINEARIZABLE, answers::add);
-    }
-    world.runFor(100);
-    scanBodies(external.openView(records.loop()), answers, failures);
-    write(DocumentKeys.encode(2, "after"), replace("{}"));
-    setAccepted();
-
+    restartNode();
     awaitProblem("has lost collection trips");
-    assertThat(answers).isEmpty();
-    assertThat(failures).singleElement().asString().contains("has lost collection trips");
-    assertThat(store.findOutage(DocumentKeys.encode(2, "after"))).isNull();
-    assertThat(database.getCollection("other").countDocuments()).isEqualTo(2);
-    assertThat(trips.countDocuments(BsonDocument.parse("{a: {$exists: true}}"))).isZero();
+
+    assertThat(readFences()).isNotEmpty().isEqualTo(expectedFences);
   }
 
   @Test
@@ -1153,6 +1135,13 @@ final class DeferredWritesTest extends MongoStoreContract {
                 obstacle ->
                     callback.accept(
                         Optional.ofNullable(obstacle).map(PatchValidator.Obstacle::editIndex))));
+  }
+
+  private List<Long> readFences() {
+    return database
+        .getCollection(Registration.COLLECTION)
+        .distinct(Fences.FENCE, Long.class)
+        .into(new ArrayList<>());
   }
 
   private void insertWithBypass(String id) {

@@ -872,6 +872,39 @@ class ImportLockTest {
   }
 
   @Test
+  void runIdOfAnExportWhoseFilesWereImportedAloneIsNotNew() throws IOException {
+    importAmount(source, 9);
+    Path file = Files.writeString(directory.resolve("trips.jsonl"), "{\"key\":\"a\",\"value\":2}");
+    runImport(source, file, "--collection=trips", "--replace").assertSuccess();
+    Path later = exportSource("second");
+    Path header = later.resolve("outcomes/source.json");
+    Files.writeString(
+        header, Files.readString(header).replace("\"format_version\":4", "\"format_version\":3"));
+    runImport(target, later).assertSuccess();
+    String runId = "--run-id=recovery";
+    runImport(target, later.resolve("tables/stock.jsonl"), "--table=stock", "--replace", runId)
+        .assertSuccess();
+    runImport(
+            target,
+            later.resolve("collections/trips.jsonl"),
+            "--collection=trips",
+            "--replace",
+            runId)
+        .assertSuccess();
+    runImport(target, later, "--replace", runId).assertSuccess();
+    target.commit("own", ADD);
+
+    CommandRun run = runImport(target, export, "--replace", runId);
+
+    assertThat(readAmount(target)).isEqualTo(Value.of(10));
+    run.assertFailure("--run-id");
+    runImport(target, later, "--replace", runId).assertSuccess();
+    assertThat(readAmount(target)).isEqualTo(Value.of(10));
+    runImport(target, export, "--replace", "--run-id=reset").assertSuccess();
+    assertThat(readAmount(target)).isEqualTo(Value.of(5));
+  }
+
+  @Test
   void reservedIdOfAClientDoesNotPassTheLock() throws IOException {
     runImport(target, copyWithRepeatedDocument()).assertFailure("trips.jsonl, line 2");
     String batchIdPrefix =

@@ -100,6 +100,7 @@ record ExportImport(
       if (run.digest().isLegacy()) {
         CommitCheck.scanCluster(client, lookup, catalog, export, legacyImports.imports(), List.of())
             .requireBatchesOfOneRun();
+        recordRunId(run, files);
       }
       repeatFinishedRun(catalog, plans.keySet());
     } else {
@@ -107,6 +108,14 @@ record ExportImport(
     }
     long recordCount = imports.values().stream().mapToLong(FileImport::getRecordCount).sum();
     return new FileImport.Counts(importedCount, recordCount - importedCount);
+  }
+
+  /** A run whose batches were all written before it leaves no state in the catalog. */
+  private void recordRunId(ImportRun run, List<DataFile> files) {
+    if (!options.runId().isEmpty()) {
+      SupersededRuns runs = new SupersededRuns(client, lookup);
+      files.forEach(data -> runs.addOptions(run.digest(), data.target()));
+    }
   }
 
   private RunDigest computeRunDigest() throws IOException {

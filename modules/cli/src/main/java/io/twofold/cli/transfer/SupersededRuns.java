@@ -29,8 +29,13 @@ record SupersededRuns(TwofoldClient client, OutcomeLookup lookup) {
   void addRun(StoreImport state, ImportTarget target) {
     Progress progress = state.isWriting() ? Progress.ABANDONED : Progress.FINISHED;
     RunDigest digest = RunDigest.parseText(state.runDigest());
-    abortId(formatId(digest.options(), target));
+    addOptions(digest, target);
     abortId(formatId(digest, target, progress));
+  }
+
+  /** Records that a run has had the options of {@code digest}, for {@link #hasRunWithOptions}. */
+  void addOptions(RunDigest digest, ImportTarget target) {
+    abortId(formatId(digest.options(), target));
   }
 
   /** Returns whether the run of {@code state} or an earlier one had {@code optionsDigest}. */

@@ -9,6 +9,7 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.StoreImport;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
+import io.twofold.model.WeakCache;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,10 @@ import java.util.function.UnaryOperator;
 
 /** Converts schemas, their changes and the catalog. */
 public final class SchemaProtos {
+  /** Versions of the catalog share their unchanged tables, since each snapshot retains one. */
+  private static final WeakCache<Catalog.Table, Catalog.Table> TABLES =
+      new WeakCache<>(table -> table);
+
   private SchemaProtos() {}
 
   public static Proto.SchemaChange toProto(SchemaChange change) {
@@ -160,15 +165,16 @@ public final class SchemaProtos {
     for (Proto.Catalog.Table table : proto.getTablesList()) {
       tables.put(
           table.getSchema().getName(),
-          new Catalog.Table(
-              table.getId(),
-              fromProto(table.getSchema(), true),
-              List.copyOf(table.getDroppedIndexesList()),
-              table.getAlteredVersion(),
-              table.getAttachedVersion(),
-              table.getCheckedColumnsList().stream()
-                  .map(column -> fromProto(column, true))
-                  .toList()));
+          TABLES.getValue(
+              new Catalog.Table(
+                  table.getId(),
+                  fromProto(table.getSchema(), true),
+                  List.copyOf(table.getDroppedIndexesList()),
+                  table.getAlteredVersion(),
+                  table.getAttachedVersion(),
+                  table.getCheckedColumnsList().stream()
+                      .map(column -> fromProto(column, true))
+                      .toList())));
     }
     Map<String, Catalog.DocumentCollection> collections = new LinkedHashMap<>();
     for (Proto.Catalog.Collection collection : proto.getCollectionsList()) {

@@ -1,6 +1,7 @@
 package io.twofold.rowstore.format;
 
 import io.twofold.model.Catalog;
+import io.twofold.model.WeakCache;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +13,10 @@ import org.jspecify.annotations.Nullable;
  * use. Thread-safe.
  */
 public final class TableLayouts {
+  /** Each shard and each of its views has a cache, so they share the layouts of equal tables. */
+  private static final WeakCache<Catalog.Table, TableLayout> SHARED_LAYOUTS =
+      new WeakCache<>(TableLayout::new);
+
   private static final class Entry {
     private final Catalog.Table table;
     private volatile @Nullable TableLayout layout;
@@ -23,7 +28,7 @@ public final class TableLayouts {
     TableLayout getLayout() {
       TableLayout current = layout;
       if (current == null) {
-        current = new TableLayout(table);
+        current = SHARED_LAYOUTS.getValue(table);
         layout = current;
       }
       return current;

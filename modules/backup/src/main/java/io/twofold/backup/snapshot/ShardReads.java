@@ -14,6 +14,7 @@ import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.transaction.Command;
@@ -196,5 +197,22 @@ final class ShardReads {
         Status.ABORTED,
         new TransactionError(
             ErrorCode.TOO_LARGE, "results exceed " + Limits.MAX_RESULT_BYTES + " bytes"));
+  }
+
+  /**
+   * Returns the result of another request's call to {@code view}, unless the deadline precedes it.
+   */
+  <T> CompletableFuture<T> awaitUntilDeadline(ViewAddress view, CompletableFuture<T> sharedCall) {
+    CompletableFuture<T> result = sharedCall.copy();
+    Cancellable timer =
+        loop.schedule(
+            Math.max(1, deadlineMs - loop.nowMs()),
+            () ->
+                result.completeExceptionally(
+                    ShardResponse.createError(
+                        ErrorCode.OVERLOADED,
+                        view.shard(),
+                        "the timeout passed behind another read of its view")));
+    return result.whenComplete((_, _) -> timer.cancel());
   }
 }

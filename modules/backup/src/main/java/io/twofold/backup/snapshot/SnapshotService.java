@@ -25,13 +25,17 @@ import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.ClusterContext;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.topology.CatalogCodec;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -50,6 +54,9 @@ public final class SnapshotService {
   private static final InternalLimit MAX_TRACKED_LEASES =
       new InternalLimit("tracked_lease_count", 1_024, 0);
 
+  /** How long reads wait for another read's fetch of the catalog, whose view may be lost. */
+  private static final long SHARED_FETCH_TIMEOUT_MS = 1_000;
+
   private final EventLoop loop;
   private final ClusterContext context;
   private final ViewClient client;
@@ -63,6 +70,9 @@ public final class SnapshotService {
 
   /** The catalog that was last fetched from a view. */
   private Catalog fetchedCatalog = Catalog.EMPTY;
+
+  /** By catalog version, the fetch that reads wait for. It is empty if it fails or times out. */
+  private final Map<Long, CompletableFuture<Optional<Catalog>>> sharedFetches = new HashMap<>();
 
   /** Creates the service on the {@code loop} of {@code client} and {@code scheduler}. */
   public SnapshotService(
@@ -224,13 +234,46 @@ public final class SnapshotService {
     if (fetchedCatalog.version() == cut.catalogVersion()) {
       return CompletableFuture.completedFuture(fetchedCatalog);
     }
+    CompletableFuture<Optional<Catalog>> sharedFetch = sharedFetches.get(cut.catalogVersion());
+    if (sharedFetch == null) {
+      return fetchCatalog(cut, reads);
+    }
+    // The renewal fails as a fetch would if this read's own view is lost.
+    ViewAddress view = cut.views().getFirst();
+    return reads
+        .callView(view, cut.createRequest(Kind.RENEW))
+        .thenCompose(_ -> reads.awaitUntilDeadline(view, sharedFetch))
+        .thenCompose(
+            catalog ->
+                catalog
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> getCatalog(cut, reads)));
+  }
+
+  private CompletableFuture<Catalog> fetchCatalog(Cut cut, ShardReads reads) {
+    CompletableFuture<Optional<Catalog>> result = new CompletableFuture<>();
+    Cancellable timer =
+        loop.schedule(SHARED_FETCH_TIMEOUT_MS, () -> result.complete(Optional.empty()));
+    sharedFetches.put(
+        cut.catalogVersion(),
+        result.whenComplete(
+            (_, _) -> {
+              timer.cancel();
+              sharedFetches.keySet().remove(cut.catalogVersion());
+            }));
     return reads
         .callView(cut.views().getFirst(), cut.createRequest(Kind.GET_CATALOG))
         .thenApply(
             body -> {
               fetchedCatalog = CatalogCodec.decode(body);
               return fetchedCatalog;
-            });
+            })
+        // The version is from a client's snapshot name, so it may differ from that of the view.
+        .whenComplete(
+            (catalog, _) ->
+                result.complete(
+                    Optional.ofNullable(catalog)
+                        .filter(fetched -> fetched.version() == cut.catalogVersion())));
   }
 
   private static List<Result> listFeedPage(Cut cut) {

@@ -1,7 +1,9 @@
 package io.twofold.simulator.scripted;
 
+import io.twofold.backup.cut.ShardRequest;
 import io.twofold.model.ShardId;
 import io.twofold.replication.Endpoint;
+import io.twofold.runtime.ByteReader;
 import io.twofold.simulation.Envelope;
 import io.twofold.simulator.Host;
 import io.twofold.transaction.ParticipantRequest;
@@ -29,6 +31,18 @@ final class Messages {
             envelope -> {
               ParticipantResponse response = ParticipantResponse.decode(envelope.openReader());
               return type.isInstance(response) && response.participant().equals(participant);
+            });
+  }
+
+  static Predicate<Envelope> matchViewRequests(ShardRequest.Kind kind, ShardId shard) {
+    return matchEndpoint(Endpoint.BACKUP, shard)
+        .and(
+            envelope -> {
+              ByteReader reader = envelope.openReader();
+              // Skips the response address and the call id.
+              reader.readVarint();
+              reader.readLong();
+              return ShardRequest.decode(reader).kind() == kind;
             });
   }
 

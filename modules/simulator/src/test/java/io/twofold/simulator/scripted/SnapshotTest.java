@@ -203,6 +203,37 @@ final class SnapshotTest extends ScriptedCluster {
     assertThat(reply.error()).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void concurrentFirstReadsShareOneCatalogFetch(boolean isFetchLost) {
+    startCluster(StoreKind.ROWS);
+    String snapshot = openSnapshot(0);
+    Cut cut = Cut.decode(new ByteReader(Base64.getUrlDecoder().decode(snapshot.substring(1))));
+    Interceptor fetches =
+        network.hold(
+            Messages.matchViewRequests(
+                ShardRequest.Kind.GET_CATALOG, cut.views().getFirst().shard()));
+    CompletableFuture<Reply> firstReply =
+        submit(new Request.ReadSnapshot(snapshot, List.of(first.read()), 800));
+    world.runFor(50);
+    Request read = new Request.ReadSnapshot(snapshot, List.of(first.read()), LONG_TIMEOUT_MS);
+    List<CompletableFuture<Reply>> replies = Stream.generate(() -> submit(read)).limit(20).toList();
+    CompletableFuture<Reply> expiredReply =
+        submit(new Request.ReadSnapshot(snapshot, List.of(first.read()), 200));
+
+    world.runFor(400);
+
+    assertThat(fetches.messages()).hasSize(1);
+    assertThat(expiredReply).isCompletedWithValueMatching(reply -> reply.status() == Status.RETRY);
+    if (isFetchLost) {
+      fetches.cancel();
+    } else {
+      fetches.release();
+    }
+    assertThat(waitFor(firstReply).isCommitted()).isEqualTo(!isFetchLost);
+    assertThat(replies).map(this::waitFor).allMatch(Reply::isCommitted);
+  }
+
   @Test
   void readsWhoseResponsesAllArriveLateAreOverloaded() {
     startCluster(StoreKind.ROWS);

@@ -1,0 +1,14 @@
+# Each concurrent first read of a snapshot fetched the catalog
+
+Entry: `recheck8-core-3`. Found by a tester of the fixes for large schemas.
+
+**Symptom.** With 4 MiB of schemas, 30 of 32 concurrent first reads of an intact snapshot got SNAPSHOT_LOST.
+
+**Cause.** Until one fetch had ended, `SnapshotService` fetched and decoded the whole catalog for each read.
+
+**Fix.** A read that finds a fetch of its version under way renews its own lease, which detects a lost view, and then waits for that fetch until its own deadline.
+If the fetch fails or takes over 1 s, one waiting read starts another.
+
+**Test.** `SnapshotTest.concurrentFirstReadsShareOneCatalogFetch`. The case with 4 MiB of schemas on real processes was not rerun.
+
+**Cost.** Such a read takes one more round trip, and waits up to 1 s behind a fetch from another snapshot's lost view.

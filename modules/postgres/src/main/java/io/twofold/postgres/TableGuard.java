@@ -150,7 +150,26 @@ final class TableGuard {
             qualifiedName);
     String columnList = columnNames.isEmpty() ? "" : "OF " + String.join(", ", columnNames);
     replaceTrigger(session, qualifiedName, foundingId, columnList);
+    restoreFunction(session, qualifiedName);
     installRowTriggers(session, qualifiedName, foundingId);
+  }
+
+  /**
+   * Restores {@link #FUNCTION} if its body differs in more than whitespace. It must not be replaced
+   * otherwise, since that changes the {@link #VERSION} of every table.
+   */
+  private static void restoreFunction(SqlSession session, String qualifiedName)
+      throws SQLException {
+    String expectedBody =
+        FUNCTION.substring(FUNCTION.indexOf("$$") + 2, FUNCTION.lastIndexOf("$$"));
+    for (String body :
+        session.queryStrings(
+            "SELECT prosrc FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid = to_regclass(?) AND tgname = 'twofold_guard'",
+            qualifiedName)) {
+      if (!body.replaceAll("\\s", "").equals(expectedBody.replaceAll("\\s", ""))) {
+        session.execute(FUNCTION.replace("CREATE FUNCTION", "CREATE OR REPLACE FUNCTION"));
+      }
+    }
   }
 
   /**

@@ -279,6 +279,30 @@ class ForeignChangesTest extends TestServer {
   }
 
   @Test
+  void attachmentRestoresAReplacedGuardFunction() {
+    runSql(
+        url,
+        """
+        CREATE OR REPLACE FUNCTION twofold_internal.reject_other_transactions() RETURNS trigger
+          LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'
+        """);
+    cluster.world.runFor(DETECTION_TIMEOUT_MS);
+
+    attachAgain();
+
+    assertThatThrownBy(() -> runSql(url, "DELETE FROM bills"))
+        .hasMessageContaining("is managed by Twofold");
+    cluster.commit(addOne("bills", 1));
+    assertThat(readFlushedAmount(1)).isEqualTo("11.55");
+    assertRefused(cluster.execute(List.of(addOne("other", 1))), "table attach");
+
+    cluster.changeSchema(new SchemaChange.AttachTable("other"));
+    cluster.world.runFor(DETECTION_TIMEOUT_MS);
+    cluster.commit(addOne("other", 1));
+    assertThat(readAmount(2)).isEqualTo("10.55");
+  }
+
+  @Test
   void unloggedTableIsNotReadUntilItIsAttachedAgain() {
     cluster.commit(addOne("bills", 1));
     runSql(

@@ -144,7 +144,10 @@ final class CongestionWindow {
   private void updateRate(long nowMs, double decayFactor) {
     int dequeuedCount = lastDequeuedSequence - lastCountedSequence;
     long periodMs = Math.max(RATE_TIME_CONSTANT_MS, nowMs - lastCountedAtMs);
-    dequeueRatePerMs = dequeueRatePerMs * decayFactor + (double) dequeuedCount / periodMs;
+    // Idle time says nothing about the participant's capacity.
+    if (dequeuedCount > 0 || countQueued() > 0) {
+      dequeueRatePerMs = dequeueRatePerMs * decayFactor + (double) dequeuedCount / periodMs;
+    }
     if (dequeuedCount > 0 || countQueued() == 0) {
       lastCountedSequence = lastDequeuedSequence;
       lastCountedAtMs = nowMs;

@@ -15,6 +15,31 @@ class CongestionWindowTest {
   private int lastSequence;
   private long nowMs;
 
+  /** Each burst's refusals and its probe, which takes over 200 ms, extend the congestion. */
+  @Test
+  void burstsOverALongRoundTripRegainTheirSize() {
+    CongestionWindow distant = new CongestionWindow(_ -> {});
+    int lastSequence = distant.recordRequest();
+    distant.recordTimeout(lastSequence, 1_000);
+    List<Integer> admittedCounts = new ArrayList<>();
+
+    for (int nowMs = 1_000; nowMs < 45_000; nowMs += 10) {
+      if (nowMs % 3_000 == 0) {
+        int admittedCount = 0;
+        for (; admittedCount < 200 && distant.tryAdmit(nowMs); admittedCount++) {
+          lastSequence = distant.recordRequest();
+        }
+        admittedCounts.add(admittedCount);
+      } else if (nowMs % 3_000 == 240) {
+        distant.recordAnswer(lastSequence);
+      }
+      distant.onTick(nowMs, CongestionWindow.computeDecayFactor(10));
+    }
+
+    assertThat(admittedCounts.getFirst()).isLessThan(200);
+    assertThat(admittedCounts).endsWith(200, 200);
+  }
+
   @Test
   void nothingIsLimitedOrProbedWithoutATimeout() {
     sendBurst();
@@ -77,6 +102,8 @@ class CongestionWindowTest {
     startCongestion();
     advanceTime(2_000);
     window.recordAnswer(lastSequence);
+    // The rate decays only while a request is queued.
+    lastSequence = window.recordRequest();
     advanceTime(2_000);
     assertThat(sendBurst()).isLessThan(BURST_SIZE / 10);
 

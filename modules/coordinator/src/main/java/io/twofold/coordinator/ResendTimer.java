@@ -1,15 +1,14 @@
 package io.twofold.coordinator;
 
-import io.twofold.model.Limits;
-
 /** Decides when unanswered requests are resent: at once to a new leader, else with backoff. */
 final class ResendTimer {
   /** The age below which a request needs no resend, so that a tick need not visit it. */
   static final int MIN_AGE_MS = 75;
 
-  /** Only a broken connection loses a request. A late reply usually means an overloaded leader. */
+  /** A late reply usually means an overloaded leader, not a lost request. */
   private static final int FIRST_DELAY_MS = 500;
 
+  /** Also bounds the first delay, because a receiver at its memory limit drops large messages. */
   private static final int MAX_DELAY_MS = 1_600;
 
   private static final int MIN_TRANSFER_BYTES_PER_MS = 4_000;
@@ -21,8 +20,7 @@ final class ResendTimer {
   ResendTimer(long sentAtMs, long byteCount) {
     this.sentAtMs = sentAtMs;
     this.delayMs =
-        FIRST_DELAY_MS
-            + (int) (Math.min(byteCount, Limits.MAX_REQUEST_BYTES) / MIN_TRANSFER_BYTES_PER_MS);
+        (int) Math.min(FIRST_DELAY_MS + byteCount / MIN_TRANSFER_BYTES_PER_MS, MAX_DELAY_MS);
   }
 
   int getDelayMs() {

@@ -22,7 +22,9 @@ final class ParticipantLinks {
   private static final InternalLimit TIMEOUT_RESENDS_PER_TICK =
       new InternalLimit("resends_per_tick", 24, 2);
 
-  /** The message that carries every step. */
+  private static final byte[] NO_BYTES = {};
+
+  /** The message that carries every step. Each {@link #send} clears its commands. */
   final ParticipantRequest.Execute execute = new ParticipantRequest.Execute();
 
   private final EventLoop loop;
@@ -68,6 +70,8 @@ final class ParticipantLinks {
 
   void send(int shardCode, Message request) {
     router.send(loop, Endpoint.PARTICIPANT, ShardId.fromCode(shardCode), request);
+    // Otherwise the reused message would retain the request's array, outside every budget.
+    execute.commands().wrap(NO_BYTES);
   }
 
   void resend(int shardCode, Message request) {

@@ -2,6 +2,7 @@ package io.twofold.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.CompositeByteBuf;
@@ -28,7 +29,6 @@ import io.twofold.runtime.HeapFootprint;
 import io.twofold.server.access.ClientBuffer;
 import io.twofold.server.access.LargeRequests;
 import io.twofold.server.access.Session;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -58,7 +58,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     final HttpRequest request;
     final long headerBytes;
     final ClientBuffer bodyBuffer;
-    ByteArrayOutputStream body = new ByteArrayOutputStream();
+
+    /** Has small blocks, because one doubling array can take twice the size of the body. */
+    ByteArrayBuilder body = new ByteArrayBuilder();
+
     boolean keepAlive;
     @Nullable Response refusal;
 
@@ -178,7 +181,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static void appendBody(Exchange exchange, HttpContent content) {
     reserveBody(exchange, (long) exchange.body.size() + content.content().readableBytes());
     if (exchange.refusal == null) {
-      exchange.body.writeBytes(ByteBufUtil.getBytes(content.content()));
+      exchange.body.write(ByteBufUtil.getBytes(content.content()));
     }
   }
 
@@ -201,7 +204,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     isResponding = true;
     ClientBuffer replyBuffer = createBuffer(context, budgets.replies());
     byte[] body = exchange.body.toByteArray();
-    exchange.body = new ByteArrayOutputStream(0);
+    exchange.body = new ByteArrayBuilder(0);
     CompletableFuture<Response> response =
         exchange.refusal != null
             ? CompletableFuture.completedFuture(exchange.refusal)
@@ -325,7 +328,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void releaseBody(Exchange exchange) {
     exchange.bodyBuffer.close();
-    exchange.body = new ByteArrayOutputStream(0);
+    exchange.body = new ByteArrayBuilder(0);
   }
 
   private static ClientBuffer createBuffer(ChannelHandlerContext context, ByteBudget budget) {

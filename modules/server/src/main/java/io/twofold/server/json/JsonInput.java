@@ -15,11 +15,14 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
-import java.nio.charset.CharacterCodingException;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CoderResult;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -51,12 +54,13 @@ public final class JsonInput {
   private static final int MAX_EXPANDED_VALUES = 2_000_000;
 
   /** The size of the largest value whose arrays keep their elements. */
-  static final int MAX_EXPANDED_CHARS = 256 << 10;
+  static final int MAX_EXPANDED_BYTES = 256 << 10;
 
   /** Bounds the values in memory. No request has so many fields outside its arrays. */
   private static final int MAX_RETAINED_VALUES = 200_000;
 
   private static final int MAX_QUOTED_CHARS = 60;
+  private static final int VALIDATION_BUFFER_CHARS = 4096;
 
   /**
    * Has no symbol table: that would keep clients' member names in memory after their requests, and
@@ -77,41 +81,39 @@ public final class JsonInput {
 
   private final String name;
   private final JsonToken token;
-  private final char[] source;
+  private final byte[] source;
   private final int start;
   private int end;
   private String text = "";
   private Map<String, JsonInput> fields = Map.of();
   private List<JsonInput> elements = List.of();
 
-  private JsonInput(String name, JsonToken token, char[] source, int start) {
+  private JsonInput(String name, JsonToken token, byte[] source, int start) {
     this.name = name;
     this.token = token;
     this.source = source;
     this.start = start;
   }
 
-  /** Parses one value from UTF-8. Errors call it {@code name}. */
+  /** Parses one value from {@code utf8}, which must not change. Errors call it {@code name}. */
   public static JsonInput parse(String name, byte[] utf8) {
-    try {
-      CharBuffer source = UTF_8.newDecoder().decode(ByteBuffer.wrap(utf8));
-      return parse(name, source.array(), 0, source.length());
-    } catch (CharacterCodingException e) {
+    if (!isValidUtf8(utf8)) {
       throw malformed(name + " is not valid UTF-8");
     }
+    return parse(name, utf8, 0, utf8.length);
   }
 
   public static JsonInput parse(String name, String source) {
-    return parse(name, source.toCharArray(), 0, source.length());
+    return parse(name, Limits.requireWellFormed(source, name).getBytes(UTF_8));
   }
 
-  private static JsonInput parse(String name, char[] source, int start, int end) {
-    try (JsonParser parser = FACTORY.createParser(source, start, end - start)) {
+  private static JsonInput parse(String name, byte[] source, int start, int end) {
+    try (JsonParser parser = createParser(source, start, end - start)) {
       if (parser.nextToken() == null) {
         throw malformed(name + " is empty; expected JSON");
       }
       JsonInput value =
-          new TreeReader(parser, source, start, end - start > MAX_EXPANDED_CHARS).readValue(name);
+          new TreeReader(parser, source, start, end - start > MAX_EXPANDED_BYTES).readValue(name);
       if (parser.nextToken() != null) {
         throw malformed(name + " has more text after its JSON value");
       }
@@ -130,6 +132,25 @@ public final class JsonInput {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static boolean isValidUtf8(byte[] bytes) {
+    CharsetDecoder decoder = UTF_8.newDecoder();
+    ByteBuffer input = ByteBuffer.wrap(bytes);
+    CharBuffer output = CharBuffer.allocate(Math.min(bytes.length, VALIDATION_BUFFER_CHARS));
+    CoderResult result;
+    do {
+      result = decoder.decode(input, output.clear(), true);
+    } while (result.isOverflow());
+    return !result.isError();
+  }
+
+  /** Gives Jackson characters, because with bytes it would also accept UTF-16 and UTF-32. */
+  private static JsonParser createParser(byte[] source, int start, int length) throws IOException {
+    return length > MAX_EXPANDED_BYTES
+        ? FACTORY.createParser(
+            new InputStreamReader(new ByteArrayInputStream(source, start, length), UTF_8))
+        : FACTORY.createParser(new String(source, start, length, UTF_8).toCharArray());
   }
 
   /** Returns Jackson's message without its hints for programmers, which do not help a caller. */
@@ -201,7 +222,7 @@ public final class JsonInput {
   }
 
   public String getSourceText() {
-    return new String(source, start, end - start);
+    return new String(source, start, end - start, UTF_8);
   }
 
   /** Returns the text of a field if this is an object and the field is a string. */
@@ -211,7 +232,7 @@ public final class JsonInput {
   }
 
   boolean isLarge() {
-    return end - start > MAX_EXPANDED_CHARS;
+    return end - start > MAX_EXPANDED_BYTES;
   }
 
   boolean isNull() {
@@ -258,19 +279,16 @@ public final class JsonInput {
 
   private static final class TreeReader {
     private final JsonParser parser;
-    private final char[] source;
-
-    /** The index in {@link #source} from which the parser counts its offsets. */
-    private final int baseOffset;
-
+    private final byte[] source;
+    private final Utf8Cursor cursor;
     private final boolean isLarge;
     private int valueCount;
     private int retainedCount;
 
-    TreeReader(JsonParser parser, char[] source, int baseOffset, boolean isLarge) {
+    TreeReader(JsonParser parser, byte[] source, int baseOffset, boolean isLarge) {
       this.parser = parser;
       this.source = source;
-      this.baseOffset = baseOffset;
+      this.cursor = new Utf8Cursor(source, baseOffset);
       this.isLarge = isLarge;
     }
 
@@ -293,7 +311,7 @@ public final class JsonInput {
               name,
               token,
               source,
-              baseOffset + (int) parser.currentTokenLocation().getCharOffset());
+              cursor.advanceToChar(parser.currentTokenLocation().getCharOffset()));
       if (token.isScalarValue()) {
         value.text = parser.getText();
       } else if (name.equals("value")) {
@@ -307,7 +325,7 @@ public final class JsonInput {
         String elementName = "each element of " + abbreviate(name);
         value.elements = isLarge ? indexElements(elementName) : readElements(elementName);
       }
-      value.end = baseOffset + (int) parser.currentLocation().getCharOffset();
+      value.end = cursor.advanceToChar(parser.currentLocation().getCharOffset());
       return value;
     }
 

@@ -72,6 +72,17 @@ class ResultMemoryTest {
   }
 
   @Test
+  void rowsBesideADroppedColumnRetainNoCopyOfADefault() {
+    byte[] row = createTable(2, ColumnType.INT64, Value.of(1));
+    Column column = Column.of("added", ColumnType.STRING).withDefault(Value.of("x".repeat(100)));
+    catalog = catalog.apply(new SchemaChange.AddColumn("t", column));
+    catalog = catalog.apply(new SchemaChange.DropColumn("t", "c1"));
+
+    assertRetainedBytes(3 * 1_000, () -> decodeScan(3, row, 1_000));
+    assertColumns(3, row, Map.of("k", Value.of(0), "added", column.defaultValue()));
+  }
+
+  @Test
   void rowsThatPredateAColumnShareTheirLayout() {
     int columnCount = MAX_COLUMN_COUNT - 1;
     byte[] row = createTable(columnCount, ColumnType.BOOL, Value.of(true));

@@ -245,13 +245,15 @@ public final class TableLayout {
     return RowCodec.encode(decodeValues(row));
   }
 
-  /** Returns a stored row with null in each dropped column. */
+  /** Returns a stored row with null in each dropped column. It adds no missing column. */
   public byte[] eraseDroppedColumns(byte[] row) {
     if (droppedIndexes.isEmpty()) {
       return row;
     }
-    Value[] values = decodeValues(row);
-    droppedIndexes.stream().forEach(index -> values[index] = Value.NULL);
+    Value[] values = RowCodec.decode(row, new Value[0]);
+    droppedIndexes.stream()
+        .filter(index -> index < values.length)
+        .forEach(index -> values[index] = Value.NULL);
     return RowCodec.encode(values);
   }
 

@@ -11,6 +11,7 @@ This follows from the code; the drops were not traced.
 
 **What remains.** The resends can be dropped too, and a saturated link postpones them. The client then gets `UNAVAILABLE` at its timeout instead of `OVERLOADED`.
 The receiver would have to report the drop, which needs a new message. That was not tried, and no test shows this remainder.
+The simulated network has no `IncomingMessageBudget`, and on real nodes the drop depends on the timing of concurrent transfers.
 
 **Test.** `ResendTimerTest`.
 

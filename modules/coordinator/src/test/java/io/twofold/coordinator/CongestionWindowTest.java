@@ -1,10 +1,13 @@
 package io.twofold.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class CongestionWindowTest {
   private static final int TIMEOUT_MS = 5_000;
@@ -38,6 +41,27 @@ class CongestionWindowTest {
 
     assertThat(admittedCounts.getFirst()).isLessThan(200);
     assertThat(admittedCounts).endsWith(200, 200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the limit lasts for 5 s even if the queue is empty",
+      withExceptions = MultipleFailuresError.class)
+  void idleParticipantAdmitsABurstAfterAShortPause() {
+    lastSequence = window.recordRequest();
+    advanceTime(1_000);
+    window.recordTimeout(lastSequence, 1_000);
+    advanceTime(750);
+    window.recordAnswer(lastSequence);
+    for (int tick = 0; tick < 2_000 / Coordinator.TICK_MS; tick++) {
+      advanceTime(Coordinator.TICK_MS);
+      probeSequences.forEach(window::recordAnswer);
+      probeSequences.clear();
+    }
+
+    int admittedCount = sendBurst();
+
+    assertSoftly(softly -> softly.assertThat(admittedCount).isGreaterThanOrEqualTo(200));
   }
 
   @Test

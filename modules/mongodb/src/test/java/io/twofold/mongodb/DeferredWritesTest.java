@@ -1019,6 +1019,35 @@ final class DeferredWritesTest extends MongoStoreContract {
     assertSoftly(softly -> softly.assertThat(state.isServing()).as("%s", state).isTrue());
   }
 
+  /** A congested store makes its shard refuse writes to every collection with OVERLOADED. */
+  @Test
+  @ExpectedToFail(
+      value = "the limit of 32 MiB counts the changes of a stopped collection",
+      withExceptions = MultipleFailuresError.class)
+  void unflushedCommitsOfAStoppedCollectionDoNotCongestTheStore() {
+    catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
+    writeAndFlushArray();
+    List<ByteKey> keys = Stream.of("a", "b", "c").map(id -> DocumentKeys.encode(1, id)).toList();
+    List<Long> versions = keys.stream().map(key -> get(key, null).version()).toList();
+    List<Edit> patch =
+        List.of(replace("{\"a\":{\"$symbol\":\"x\"},\"b\":\"" + "x".repeat(11 << 20) + "\"}"));
+    List<Long> committedVersions = new ArrayList<>();
+    for (int index = 0; index < keys.size(); index++) {
+      store.compareAndSet(
+          keys.get(index), versions.get(index), patch, new byte[0], committedVersions::add);
+    }
+    // The index rejects every flush of these commits, which stops the collection.
+    runCommand(
+        "{createIndexes: 'trips', indexes: [{name: 'i', key: {a: 1}, collation: {locale: 'en'}}]}");
+    world.runUntil("the collection stops", 10_000, () -> store.findOutage(KEY) != null);
+    assertThat(committedVersions).hasSameSizeAs(keys).allMatch(version -> version > 0);
+
+    world.runFor(3_000);
+
+    assertThat(store.findOutage(DocumentKeys.encode(2, "k"))).isNull();
+    assertSoftly(softly -> softly.assertThat(store.isCongested()).isFalse());
+  }
+
   @Test
   void documentWhosePathsOverflowAWildcardIndexIsRejectedBeforeTheVote() {
     String path = "/" + "n".repeat(1_000);

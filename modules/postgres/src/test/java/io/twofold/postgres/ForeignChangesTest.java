@@ -303,6 +303,28 @@ class ForeignChangesTest extends TestServer {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the attachment waits for a flush that the replaced function rejects",
+      withExceptions = MultipleFailuresError.class)
+  void attachmentRestoresAGuardFunctionThatRejectsFlushes() {
+    cluster.commit(addOne("bills", 1));
+    runSql(
+        url,
+        """
+        CREATE OR REPLACE FUNCTION twofold_internal.reject_other_transactions() RETURNS trigger
+          LANGUAGE plpgsql AS $$BEGIN RAISE 'read only'; END$$
+        """);
+    assertThat(runSql(url, "SELECT amount FROM bills WHERE id = 1")).containsExactly("10.55");
+    cluster.world.runFor(DETECTION_TIMEOUT_MS);
+
+    var reply = cluster.getService().changeSchema(new SchemaChange.AttachTable("bills"));
+    cluster.cluster.waitUntil("the attachment ends", 10_000, reply::isDone);
+
+    assertSoftly(softly -> softly.assertThat(reply).isCompleted());
+    assertThat(readFlushedAmount(1)).isEqualTo("11.55");
+  }
+
+  @Test
   void unloggedTableIsNotReadUntilItIsAttachedAgain() {
     cluster.commit(addOne("bills", 1));
     runSql(

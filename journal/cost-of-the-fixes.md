@@ -8,7 +8,19 @@ Every run passed its audit, without an election.
 
 ## On a quiet host
 
-Every run held its rate, and no check-in failed.
+Every run held its rate, and no check-in failed. `9bda9f46` has all the fixes.
+
+| Rate | Commit | p50, ms | p99, ms | Cores | Read-only p50, ms | Read-only p99, ms | Steal, core-seconds |
+|---|---|---|---|---|---|---|---|
+| 40,000 | 0.3.0 | 6.6, 5.8, 5.5 | 17.2, 11.1, 11.7 | 9.4, 8.8, 8.7 | 5.4, 4.7, 4.4 | 14.6, 9.1, 9.3 | 0.3, 0.1, 0.1 |
+| 40,000 | `9bda9f46` | 6.1, 5.9, 6.0 | 11.6, 11.2, 11.3 | 9.0, 9.0, 9.0 | 5.6, 5.4, 5.5 | 10.2, 9.9, 10.0 | 0.1, 0.1, 0.1 |
+| 250,000 | 0.3.0 | 14.5, 13.5, 12.5 | 32.3, 22.4, 22.3 | 17.2, 15.3, 15.4 | 13.9, 13.3, 11.9 | 30.2, 22.1, 23.0 | 0.8, 0.1, 0.1 |
+| 250,000 | `9bda9f46` | 14.6, 14.9, 14.4 | 27.3, 31.9, 25.1 | 18.7, 17.2, 16.5 | 16.3, 16.2, 15.6 | 28.9, 33.8, 27.0 | 2.6, 0.4, 0.2 |
+
+By the median runs, a check-in at 40,000 a second costs the same. At 250,000 its p50 is 1.1 ms longer and its p99 4.9 ms, on 1.8 more cores, although the ranges overlap.
+Which fixes cause that was not measured. A read-only transaction, which now confirms its coordinator's term, takes 0.8 and 2.9 ms longer.
+
+Before the last memory limits and the limit for congested shards:
 
 | Rate | Commit | p50, ms | p99, ms | Cores | Read-only p50, ms | Read-only p99, ms | Steal, core-seconds |
 |---|---|---|---|---|---|---|---|
@@ -26,12 +38,9 @@ An earlier comparison, with fewer of the fixes, had under one core-second of ste
 | 250,000 | 0.3.0 | 14.0, 13.6, 13.3 | 33.5, 23.2, 24.1 | 17.5, 14.8, 15.4 | 13.6, 13.2, 13.2 | 32.8, 23.3, 25.0 |
 | 250,000 | `01a0ec2a` | 13.6, 15.1, 14.1 | 24.2, 25.7, 24.2 | 16.2, 16.2, 15.4 | 14.7, 16.6, 14.8 | 25.0, 27.5, 25.5 |
 
-In both, the check-ins' ranges overlap. A read-only transaction, which now confirms its coordinator's term, takes 0.7 ms longer at 40,000 a second,
-and 1.3 to 1.6 ms at 250,000, by the median runs.
-
 ## On a busy host
 
-The latest comparison is inconclusive, because the host was busy during its first three runs, and latency followed the steal.
+This comparison is inconclusive, because the host was busy during its first three runs, and latency followed the steal.
 
 | Rate | Commit | p50, ms | p99, ms | Cores | Read-only p50, ms | Read-only p99, ms | Steal, core-seconds |
 |---|---|---|---|---|---|---|---|

@@ -1,6 +1,6 @@
 # Each concurrent first read of a snapshot fetched the catalog
 
-Entry: `recheck8-core-3`. Found by a tester of the fixes for large schemas.
+Entries: `recheck8-core-3` and `recheck9-resend-2`. Found by two testers of other fixes, whose scripts both pass now.
 
 **Symptom.** With 4 MiB of schemas, 30 of 32 concurrent first reads of an intact snapshot got SNAPSHOT_LOST.
 

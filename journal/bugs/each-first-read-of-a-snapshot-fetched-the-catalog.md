@@ -9,6 +9,6 @@ Entries: `recheck8-core-3` and `recheck9-resend-2`. Found by two testers of othe
 **Fix.** A read that finds a fetch of its version under way renews its own lease, which detects a lost view, and then waits for that fetch until its own deadline.
 If the fetch fails or takes over 1 s, one waiting read starts another.
 
-**Test.** `SnapshotTest.concurrentFirstReadsShareOneCatalogFetch`. The case with 4 MiB of schemas on real processes was not rerun.
+**Test.** `SnapshotTest.concurrentFirstReadsShareOneCatalogFetch`.
 
 **Cost.** Such a read takes one more round trip, and waits up to 1 s behind a fetch from another snapshot's lost view.

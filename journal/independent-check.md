@@ -345,3 +345,22 @@ The changed tests were checked by mutation of the code under test:
 - **The reclamation test still detects a needless compaction** after `71f4c854`.
 - **`WindowSizerTest` had become weaker in `9bf92115`.** The new minimum hid the base latency, so the test passed without the latency probe. It now uses a lower capacity and
   its original bound of 1,500. The decay of the peak rate had no test, and now has one.
+
+## Release 0.4.0
+
+Unless a row says otherwise, the runs are of the product code of `6f75e00c`. They shared one machine of 32 cores, at a load average of 60 to 100.
+Testers who wrote none of the fixes wrote and ran the history checker and the upgrades.
+
+| Check | Result |
+|---|---|
+| `bin/simulate --seed 960000000 --count 20000` | All seeds pass: 3,948,690 transactions |
+| Recorded HTTP histories with large values, second attempts and schema changes, under kills, pauses, cuts, and old or empty disks | No violation in 52,230 transactions and 27 faults on the built-in stores, or in 5,103 and 14 on PostgreSQL with MongoDB. The checker detected all 14 planted errors. |
+| The same at `77bf1cdf` | No violation in 151,307 and 53,826 transactions |
+| Upgrades of loaded clusters of all three releases, and their backups and exports | All 6 clusters and 24 restores or imports are intact |
+| The 111 scripts that reproduce the bugs of 0.3.0 | 108 pass. The setups of `feed-1`, `postgres-4` and `storage-5` are now refused, and replacements pass that fail on 0.3.0. |
+| `demo`, the examples and getting started, from a clone and from the archive | All work |
+
+Three runs failed once, and passed when repeated. A history's node got SIGHUP as the shell that had started it ended. The `backup` of 0.2.0 timed out before one upgrade.
+The control run of `review-1`, at `4499c05e`, got LOCK_LOST in its setup, after an election.
+
+In the three histories, each with a long pause, 36 replies came over 2 s after their timeout. They were not investigated.

@@ -363,4 +363,4 @@ Testers who wrote none of the fixes wrote and ran the history checker and the up
 Three runs failed once, and passed when repeated. A history's node got SIGHUP as the shell that had started it ended. The `backup` of 0.2.0 timed out before one upgrade.
 The control run of `review-1`, at `4499c05e`, got LOCK_LOST in its setup, after an election.
 
-In the three histories, each with a long pause, 36 replies came over 2 s after their timeout. They were not investigated.
+In the three histories, 36 replies came over 2 s after their timeout. Of those, 14 came as their node's pause ended. The others took up to 4.3 s, while nodes restarted on the busy cores.

@@ -9,10 +9,12 @@ import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 
 /**
  * A real cluster of one node in this process, for tests. It starts empty on free loopback ports,
@@ -36,12 +38,14 @@ public final class EmbeddedTwofold implements AutoCloseable {
           .with("read_cache_memory", "32MiB")
           .with("block_cache_memory", "32MiB");
 
+  private static final int MAX_START_ATTEMPT_COUNT = 5;
+
   private final EmbeddedNodes nodes;
   private final NodeConfig self;
   private final TwofoldClient client;
 
-  private EmbeddedTwofold() throws IOException {
-    self = createNodeConfig();
+  private EmbeddedTwofold(NodeConfig self) throws IOException {
+    this.self = self;
     String clusterId = UUID.randomUUID().toString();
     nodes =
         new EmbeddedNodes(new ClusterConfig(clusterId, SHARD_COUNTS, 1, List.of(self), SETTINGS));
@@ -57,11 +61,30 @@ public final class EmbeddedTwofold implements AutoCloseable {
 
   /** Starts a cluster, and returns once it serves. */
   public static EmbeddedTwofold start() {
-    try {
-      return new EmbeddedTwofold();
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot start an embedded cluster", e);
+    return startWithListener(_ -> {});
+  }
+
+  /**
+   * {@code portListener} runs between the choice of ports and their use, when another socket can
+   * take one.
+   */
+  static EmbeddedTwofold startWithListener(Consumer<NodeConfig> portListener) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        NodeConfig self = createNodeConfig();
+        portListener.accept(self);
+        return new EmbeddedTwofold(self);
+      } catch (IOException e) {
+        if (attemptCount == MAX_START_ATTEMPT_COUNT || !isBindFailure(e)) {
+          throw new UncheckedIOException("cannot start an embedded cluster", e);
+        }
+      }
     }
+  }
+
+  private static boolean isBindFailure(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return failure instanceof BindException || (cause != null && isBindFailure(cause));
   }
 
   /** Returns a connected client, which is closed with the cluster. */

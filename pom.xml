@@ -34,6 +34,7 @@
     <module>modules/mongodb</module>
     <module>modules/document-participant</module>
     <module>modules/coordinator</module>
+    <module>modules/snapshot</module>
     <module>modules/backup</module>
     <module>modules/node</module>
     <module>modules/api</module>
@@ -44,6 +45,9 @@
     <module>modules/simulator</module>
     <module>modules/postgres</module>
     <module>modules/bench</module>
+    <module>modules/configuration</module>
+    <module>modules/local-cluster</module>
+    <module>modules/transfer</module>
     <module>modules/cli</module>
   </modules>
 

@@ -14,22 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>io.twofold</groupId>
-      <artifactId>twofold-coordinator</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.twofold</groupId>
-      <artifactId>twofold-row-store</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.twofold</groupId>
-      <artifactId>twofold-document-participant</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.twofold</groupId>
-      <artifactId>twofold-topology</artifactId>
+      <artifactId>twofold-snapshot</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

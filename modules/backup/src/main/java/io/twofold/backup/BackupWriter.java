@@ -1,15 +1,15 @@
 package io.twofold.backup;
 
-import io.twofold.backup.cut.Cut;
-import io.twofold.backup.cut.ViewAddress;
 import io.twofold.coordinator.CoordinatorKeys;
-import io.twofold.coordinator.Retention;
+import io.twofold.coordinator.outcome.Retention;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.model.Catalog;
 import io.twofold.model.ClusterService;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.rowstore.format.RowKeys;
+import io.twofold.snapshot.cut.Cut;
+import io.twofold.snapshot.cut.ViewAddress;
 import io.twofold.storage.KeyValue;
 import java.io.IOException;
 import java.io.UncheckedIOException;

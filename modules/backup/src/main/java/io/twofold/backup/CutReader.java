@@ -1,20 +1,20 @@
 package io.twofold.backup;
 
-import io.twofold.backup.cut.Cut;
-import io.twofold.backup.cut.DriverRequest;
-import io.twofold.backup.cut.ShardRequest;
-import io.twofold.backup.cut.ShardRequest.Kind;
-import io.twofold.backup.cut.ShardResponse;
-import io.twofold.backup.cut.ViewAddress;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Cancellable;
+import io.twofold.snapshot.cut.Cut;
+import io.twofold.snapshot.cut.DriverRequest;
+import io.twofold.snapshot.cut.ShardRequest;
+import io.twofold.snapshot.cut.ShardRequest.Kind;
+import io.twofold.snapshot.cut.ShardResponse;
+import io.twofold.snapshot.cut.ViewAddress;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.KeyValue;
-import io.twofold.topology.CatalogCodec;
+import io.twofold.topology.metadata.CatalogCodec;
 import io.twofold.transaction.ScanPage;
 import java.io.IOException;
 import java.util.concurrent.locks.Lock;

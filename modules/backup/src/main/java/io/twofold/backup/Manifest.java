@@ -1,13 +1,13 @@
 package io.twofold.backup;
 
-import io.twofold.coordinator.Retention;
+import io.twofold.coordinator.outcome.Retention;
 import io.twofold.model.Catalog;
 import io.twofold.model.Role;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Checksums;
 import io.twofold.storage.Directories;
-import io.twofold.topology.CatalogCodec;
+import io.twofold.topology.metadata.CatalogCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

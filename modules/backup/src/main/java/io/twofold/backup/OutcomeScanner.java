@@ -1,8 +1,8 @@
 package io.twofold.backup;
 
-import io.twofold.backup.cut.ViewAddress;
 import io.twofold.coordinator.CoordinatorKeys;
 import io.twofold.model.Role;
+import io.twofold.snapshot.cut.ViewAddress;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,14 +1,12 @@
 package io.twofold.cli;
 
-import io.twofold.cli.config.ConfigFile;
-import io.twofold.cli.config.ConfigOption;
-import io.twofold.cli.config.DataDirectory;
-import io.twofold.cli.config.NodeOptions;
 import io.twofold.client.TwofoldClient;
+import io.twofold.configuration.ConfigFile;
+import io.twofold.configuration.DataDirectory;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterStatus;
 import io.twofold.topology.ClusterConfig;
-import io.twofold.topology.FoundingRequest;
+import io.twofold.topology.identity.FoundingRequest;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;

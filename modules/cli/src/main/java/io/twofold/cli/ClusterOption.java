@@ -1,9 +1,10 @@
 package io.twofold.cli;
 
-import io.twofold.cli.local.LocalCluster;
-import io.twofold.cli.security.SecretFiles;
 import io.twofold.client.ClientBuilder;
 import io.twofold.client.TwofoldClient;
+import io.twofold.configuration.CommandException;
+import io.twofold.configuration.credentials.SecretFiles;
+import io.twofold.localcluster.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

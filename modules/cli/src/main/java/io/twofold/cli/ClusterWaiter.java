@@ -1,6 +1,7 @@
 package io.twofold.cli;
 
 import io.twofold.client.TwofoldClient;
+import io.twofold.configuration.CommandException;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.NodeState;
 import io.twofold.model.Status;

@@ -1,6 +1,7 @@
 package io.twofold.cli;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.twofold.configuration.CommandException;
 import io.twofold.databases.LocalDatabases;
 import io.twofold.runtime.process.Ports;
 import java.io.IOException;

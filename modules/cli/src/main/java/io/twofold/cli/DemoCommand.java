@@ -2,7 +2,7 @@ package io.twofold.cli;
 
 import io.twofold.bench.BenchmarkOptions;
 import io.twofold.bench.Reports;
-import io.twofold.cli.local.MachineSize;
+import io.twofold.localcluster.MachineSize;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

@@ -2,10 +2,11 @@ package io.twofold.cli;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.cli.local.LocalLayout;
-import io.twofold.cli.local.MachineSize;
 import io.twofold.cli.security.DatabaseOptions;
-import io.twofold.cli.security.DatabaseUrls;
+import io.twofold.configuration.CommandException;
+import io.twofold.configuration.credentials.DatabaseUrls;
+import io.twofold.localcluster.LocalLayout;
+import io.twofold.localcluster.MachineSize;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;

@@ -2,11 +2,12 @@ package io.twofold.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.twofold.cli.config.ConfigFile;
-import io.twofold.cli.local.DatabaseSetup;
-import io.twofold.cli.local.LocalCluster;
-import io.twofold.cli.security.DatabaseUrls;
 import io.twofold.client.TwofoldClient;
+import io.twofold.configuration.CommandException;
+import io.twofold.configuration.ConfigFile;
+import io.twofold.configuration.credentials.DatabaseUrls;
+import io.twofold.localcluster.DatabaseSetup;
+import io.twofold.localcluster.LocalCluster;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.Role;
 import io.twofold.runtime.process.Ports;

@@ -1,11 +1,11 @@
 package io.twofold.cli;
 
-import io.twofold.cli.config.ConfigFile;
-import io.twofold.cli.config.NodeOptions;
-import io.twofold.cli.local.BlockedPeersFile;
-import io.twofold.cli.local.InterruptCore;
-import io.twofold.cli.local.MachineSize;
-import io.twofold.cli.security.NodeSecurity;
+import io.twofold.configuration.CommandException;
+import io.twofold.configuration.ConfigFile;
+import io.twofold.configuration.credentials.NodeSecurity;
+import io.twofold.localcluster.BlockedPeersFile;
+import io.twofold.localcluster.InterruptCore;
+import io.twofold.localcluster.MachineSize;
 import io.twofold.runtime.process.Processes;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;

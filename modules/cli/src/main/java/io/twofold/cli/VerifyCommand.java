@@ -1,16 +1,17 @@
 package io.twofold.cli;
 
 import io.twofold.checker.workload.WorkloadOptions;
-import io.twofold.cli.local.LocalCluster;
-import io.twofold.cli.local.LocalLayout;
-import io.twofold.cli.local.MachineSize;
-import io.twofold.cli.local.TemporaryCluster;
-import io.twofold.cli.local.TemporaryDatabases;
-import io.twofold.cli.security.DatabaseUrls;
 import io.twofold.cli.verify.Fault;
 import io.twofold.cli.verify.FaultInjector;
 import io.twofold.cli.verify.Verification;
+import io.twofold.configuration.CommandException;
+import io.twofold.configuration.credentials.DatabaseUrls;
 import io.twofold.databases.LocalDatabases;
+import io.twofold.localcluster.LocalCluster;
+import io.twofold.localcluster.LocalLayout;
+import io.twofold.localcluster.MachineSize;
+import io.twofold.localcluster.TemporaryCluster;
+import io.twofold.localcluster.TemporaryDatabases;
 import io.twofold.runtime.process.Ports;
 import java.io.IOException;
 import java.time.Duration;

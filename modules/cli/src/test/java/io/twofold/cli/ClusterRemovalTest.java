@@ -2,8 +2,8 @@ package io.twofold.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twofold.cli.config.ConfigFile;
-import io.twofold.cli.security.CredentialDirectory;
+import io.twofold.configuration.ConfigFile;
+import io.twofold.configuration.credentials.CredentialDirectory;
 import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.runtime.Settings;

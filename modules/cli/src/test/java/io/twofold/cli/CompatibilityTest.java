@@ -3,9 +3,8 @@ package io.twofold.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.backup.BackupWriter;
-import io.twofold.backup.cut.ShardRequest;
-import io.twofold.cli.local.LocalCluster;
 import io.twofold.client.TwofoldClient;
+import io.twofold.localcluster.LocalCluster;
 import io.twofold.model.FeedTransaction;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
@@ -18,6 +17,7 @@ import io.twofold.replication.Endpoint;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.RpcClient;
 import io.twofold.runtime.Settings;
+import io.twofold.snapshot.cut.ShardRequest;
 import io.twofold.storage.Directories;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -9,7 +9,7 @@ import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
-import io.twofold.cli.security.DatabaseUrls;
+import io.twofold.configuration.credentials.DatabaseUrls;
 import io.twofold.databases.MongoReplicaSet;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.FeedTransaction;

@@ -2,10 +2,10 @@ package io.twofold.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twofold.cli.config.ConfigFile;
-import io.twofold.cli.config.DataDirectory;
-import io.twofold.cli.local.LocalCluster;
-import io.twofold.cli.security.NodeSecurity;
+import io.twofold.configuration.ConfigFile;
+import io.twofold.configuration.DataDirectory;
+import io.twofold.configuration.credentials.NodeSecurity;
+import io.twofold.localcluster.LocalCluster;
 import io.twofold.model.ClusterService;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
@@ -18,8 +18,8 @@ import io.twofold.runtime.Settings;
 import io.twofold.runtime.process.Ports;
 import io.twofold.runtime.system.SystemRuntime;
 import io.twofold.topology.ClusterConfig;
-import io.twofold.topology.FoundingRequest;
 import io.twofold.topology.NodeConfig;
+import io.twofold.topology.identity.FoundingRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -15,8 +15,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
-import io.twofold.backup.cut.DriverRequest;
-import io.twofold.backup.cut.OutcomeBatch;
 import io.twofold.cli.transfer.LegacyFileImport;
 import io.twofold.client.Operations;
 import io.twofold.client.TwofoldClient;
@@ -33,6 +31,8 @@ import io.twofold.model.StoreImport;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.runtime.process.Waiting;
+import io.twofold.snapshot.cut.DriverRequest;
+import io.twofold.snapshot.cut.OutcomeBatch;
 import io.twofold.storage.Directories;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -4,12 +4,12 @@ import static io.twofold.cli.CommandRun.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
-import io.twofold.cli.config.ConfigFile;
-import io.twofold.cli.config.DataDirectory;
+import io.twofold.configuration.ConfigFile;
+import io.twofold.configuration.DataDirectory;
 import io.twofold.runtime.system.SystemDisk;
 import io.twofold.storage.Directories;
 import io.twofold.topology.ClusterConfig;
-import io.twofold.topology.FoundingRequest;
+import io.twofold.topology.identity.FoundingRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package io.twofold.cli;
 import static io.twofold.cli.CommandRun.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twofold.cli.config.ConfigFile;
+import io.twofold.configuration.ConfigFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.twofold.cli.config.ConfigFile;
-import io.twofold.cli.local.LocalCluster;
-import io.twofold.cli.local.LocalLayout;
 import io.twofold.client.TwofoldClient;
+import io.twofold.configuration.ConfigFile;
+import io.twofold.localcluster.LocalCluster;
+import io.twofold.localcluster.LocalLayout;
 import io.twofold.model.Operation;
 import io.twofold.runtime.process.Ports;
 import io.twofold.storage.Directories;

@@ -4,7 +4,7 @@ import static io.twofold.cli.CommandRun.run;
 
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
-import io.twofold.cli.security.DatabaseUrls;
+import io.twofold.configuration.credentials.DatabaseUrls;
 import io.twofold.databases.MongoReplicaSet;
 import io.twofold.model.ShardCounts;
 import io.twofold.runtime.Settings;

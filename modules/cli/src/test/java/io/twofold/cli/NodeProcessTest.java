@@ -2,7 +2,7 @@ package io.twofold.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twofold.cli.config.ConfigFile;
+import io.twofold.configuration.ConfigFile;
 import io.twofold.model.ShardCounts;
 import io.twofold.runtime.Settings;
 import java.io.IOException;

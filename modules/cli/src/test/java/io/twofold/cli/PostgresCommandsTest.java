@@ -2,9 +2,9 @@ package io.twofold.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twofold.cli.local.LocalCluster;
-import io.twofold.cli.security.DatabaseUrls;
+import io.twofold.configuration.credentials.DatabaseUrls;
 import io.twofold.databases.PostgresServer;
+import io.twofold.localcluster.LocalCluster;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.Operation;

@@ -3,9 +3,9 @@ package io.twofold.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twofold.cli.local.LocalCluster;
-import io.twofold.cli.security.DatabaseUrls;
+import io.twofold.configuration.credentials.DatabaseUrls;
 import io.twofold.databases.PostgresServer;
+import io.twofold.localcluster.LocalCluster;
 import io.twofold.model.Operation;
 import io.twofold.model.Result;
 import io.twofold.model.ShardCounts;

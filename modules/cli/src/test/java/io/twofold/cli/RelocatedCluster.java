@@ -1,9 +1,9 @@
 package io.twofold.cli;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.twofold.cli.config.ConfigFile;
-import io.twofold.cli.local.LocalCluster;
-import io.twofold.cli.security.DatabaseUrls;
+import io.twofold.configuration.ConfigFile;
+import io.twofold.configuration.credentials.DatabaseUrls;
+import io.twofold.localcluster.LocalCluster;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;

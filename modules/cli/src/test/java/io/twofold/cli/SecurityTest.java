@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.twofold.cli.config.ConfigFile;
-import io.twofold.cli.security.CredentialDirectory;
-import io.twofold.cli.security.NodeSecurity;
-import io.twofold.cli.security.SecretFiles;
 import io.twofold.client.ClientBuilder;
 import io.twofold.client.Operations;
 import io.twofold.client.Snapshot;
 import io.twofold.client.TwofoldClient;
+import io.twofold.configuration.ConfigFile;
+import io.twofold.configuration.credentials.CredentialDirectory;
+import io.twofold.configuration.credentials.NodeSecurity;
+import io.twofold.configuration.credentials.SecretFiles;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;

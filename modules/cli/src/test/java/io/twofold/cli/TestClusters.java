@@ -1,6 +1,6 @@
 package io.twofold.cli;
 
-import io.twofold.cli.local.LocalLayout;
+import io.twofold.localcluster.LocalLayout;
 import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.runtime.Settings;

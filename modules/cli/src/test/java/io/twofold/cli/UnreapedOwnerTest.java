@@ -2,7 +2,7 @@ package io.twofold.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twofold.cli.local.LocalCluster;
+import io.twofold.localcluster.LocalCluster;
 import io.twofold.model.ShardCounts;
 import io.twofold.runtime.Settings;
 import io.twofold.runtime.system.SystemRuntime;

@@ -9,6 +9,7 @@ import static io.twofold.coordinator.Enlistments.WITHHOLDING;
 import static io.twofold.coordinator.Enlistments.WRITTEN;
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.coordinator.admission.CongestionWindow;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Role;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * Once all have answered, every participant that the attempt has read from confirms its locks (R12,
  * R13), and only then does the step end. Each of these two exchanges is a round.
  */
-final class Attempt implements AttemptRef {
+public final class Attempt implements AttemptRef {
   private static final byte[] NO_COMMANDS = {0};
 
   private enum Phase {

@@ -27,7 +27,7 @@ public abstract class Call {
   private Call next = this;
 
   /** Returns the head of an empty list of unanswered calls. */
-  static Call createListHead() {
+  public static Call createListHead() {
     return new Call() {
       @Override
       protected void onLeaderReply(CoordinatorReply reply) {}

@@ -3,7 +3,16 @@ package io.twofold.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
+import io.twofold.coordinator.admission.Admission;
+import io.twofold.coordinator.admission.CongestionControl;
+import io.twofold.coordinator.admission.ParticipantLoad;
+import io.twofold.coordinator.commit.CommitDelivery;
+import io.twofold.coordinator.commit.DecisionGate;
+import io.twofold.coordinator.commit.DecisionLog;
 import io.twofold.coordinator.feed.FeedLog;
+import io.twofold.coordinator.outcome.Outcome;
+import io.twofold.coordinator.outcome.Retention;
+import io.twofold.coordinator.outcome.SeenIds;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
@@ -56,7 +65,7 @@ public final class Coordinator {
           ErrorCode.UNAVAILABLE,
           "after a vouch for an empty disk, transactions wait until all shards serve or all nodes run");
 
-  static final int TICK_MS = 25;
+  public static final int TICK_MS = 25;
 
   /** Exceeds the time by which the end of a suspension follows the last shard's recovery. */
   private static final int SUSPENSION_WAIT_MS = 250;

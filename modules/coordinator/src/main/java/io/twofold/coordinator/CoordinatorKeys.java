@@ -34,7 +34,7 @@ public final class CoordinatorKeys {
   public static final byte SERVED_TERM = 8;
 
   /** The time of an id that carries none. It is above every watermark. */
-  static final long NO_TIME = Long.MAX_VALUE;
+  public static final long NO_TIME = Long.MAX_VALUE;
 
   private static final int TIME_DIGITS = 13;
   private static final int TIME_BYTES = 6;
@@ -85,7 +85,7 @@ public final class CoordinatorKeys {
   }
 
   /** Returns the time of the id in the key of an outcome, or {@link #NO_TIME}. */
-  static long decodeTimeMs(byte[] key) {
+  public static long decodeTimeMs(byte[] key) {
     return key[0] == PERMANENT_OUTCOME
         ? NO_TIME
         : new ByteReader(key).readLong() << Byte.SIZE >>> (2 * Byte.SIZE);
@@ -103,7 +103,7 @@ public final class CoordinatorKeys {
   }
 
   /** Returns the lowest key that an outcome with the given time can have. */
-  static byte[] encodeTimePrefix(long timeMs) {
+  public static byte[] encodeTimePrefix(long timeMs) {
     byte[] prefix = new byte[1 + TIME_BYTES];
     writeTimePrefix(timeMs, prefix);
     return prefix;

@@ -1,5 +1,6 @@
 package io.twofold.coordinator;
 
+import io.twofold.coordinator.outcome.Outcome;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
@@ -80,7 +81,7 @@ public record CoordinatorReply(
         : new CoordinatorReply(status, null, error, duplicate, attempt, outcome);
   }
 
-  CoordinatorReply withImportedOutcome(Outcome imported) {
+  public CoordinatorReply withImportedOutcome(Outcome imported) {
     return new CoordinatorReply(
         status, results, error, duplicate, attempt, outcome, commitTimeMs, running, imported);
   }

@@ -1,6 +1,7 @@
 package io.twofold.coordinator;
 
 import io.twofold.coordinator.feed.FeedCall;
+import io.twofold.coordinator.outcome.Outcome;
 import io.twofold.model.Limits;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;

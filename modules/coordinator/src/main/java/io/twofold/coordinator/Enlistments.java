@@ -12,7 +12,7 @@ import java.util.Arrays;
  * What an attempt knows about its participants, which are addressed by index. One array holds an
  * entry for each, and then their vote tokens.
  */
-final class Enlistments {
+public final class Enlistments {
   static final int NOT_FOUND = -1;
   static final int NO_PART = 0;
 
@@ -55,7 +55,7 @@ final class Enlistments {
   private int count;
   private int voteCount;
 
-  int count() {
+  public int count() {
     return count;
   }
 
@@ -83,7 +83,7 @@ final class Enlistments {
   }
 
   /** Adds a participant and returns its index. */
-  int add(int shardCode) {
+  public int add(int shardCode) {
     Invariants.check(voteCount == 0, "no participant joins after a vote");
     ensureCapacity(size + ENTRY_BYTES);
     size += ENTRY_BYTES;
@@ -101,7 +101,7 @@ final class Enlistments {
     return NOT_FOUND;
   }
 
-  int getShardCode(int index) {
+  public int getShardCode(int index) {
     return getInt(index, SHARD_CODE_AND_FLAGS) >>> FLAG_BITS;
   }
 
@@ -129,7 +129,7 @@ final class Enlistments {
     return getInt(index, PART_OFFSET);
   }
 
-  long getLockToken(int index) {
+  public long getLockToken(int index) {
     return (long) LONG.get(bytes, index * ENTRY_BYTES + LOCK_TOKEN);
   }
 
@@ -146,15 +146,15 @@ final class Enlistments {
     setInt(index, SEND_SEQUENCE, sendSequence);
   }
 
-  int getVoteCount() {
+  public int getVoteCount() {
     return voteCount;
   }
 
-  boolean hasVoted(int index) {
+  public boolean hasVoted(int index) {
     return hasFlag(index, VOTED);
   }
 
-  void addVote(int index, ByteSlice token) {
+  public void addVote(int index, ByteSlice token) {
     Invariants.check(!hasVoted(index), "a participant votes once");
     ensureCapacity(size + token.length());
     System.arraycopy(token.array(), token.offset(), bytes, size, token.length());
@@ -166,7 +166,7 @@ final class Enlistments {
   }
 
   /** Returns a view of the token of a participant that has voted. */
-  ByteSlice getVoteToken(int index) {
+  public ByteSlice getVoteToken(int index) {
     return new ByteSlice().wrap(bytes, getInt(index, VOTE_OFFSET), getInt(index, VOTE_LENGTH));
   }
 

@@ -1,5 +1,6 @@
 package io.twofold.coordinator;
 
+import io.twofold.coordinator.commit.DecisionGate;
 import io.twofold.replication.ReplicatedStore;
 
 /**

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.coordinator.CoordinatorRequest.Action;
 import io.twofold.coordinator.feed.FeedLog;
+import io.twofold.coordinator.outcome.StepDigests;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Status;

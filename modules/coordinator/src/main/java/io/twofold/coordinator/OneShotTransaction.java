@@ -2,6 +2,7 @@ package io.twofold.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.coordinator.admission.Admission;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;

@@ -4,13 +4,13 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
 
 /** Walks the parts of a {@link Work} in place. It starts before the first one. */
-final class PartCursor {
+public final class PartCursor {
   private final ByteReader reader;
   private int shardCode;
   private boolean writes;
   private int offset;
 
-  PartCursor(Work work) {
+  public PartCursor(Work work) {
     reader = new ByteReader(work.parts());
   }
 
@@ -36,7 +36,7 @@ final class PartCursor {
   }
 
   /** Moves to the next part, and returns whether there is one. */
-  boolean advance() {
+  public boolean advance() {
     if (!reader.hasRemaining()) {
       return false;
     }
@@ -50,7 +50,7 @@ final class PartCursor {
     return new ByteReader(reader.array(), offset, reader.position() - offset);
   }
 
-  int shardCode() {
+  public int shardCode() {
     return shardCode;
   }
 

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Sends requests to participants, and notices when their leaders change. */
-final class ParticipantLinks {
+public final class ParticipantLinks {
   /**
    * Bounds the resends that only a timeout justifies, which an overload would otherwise multiply.
    */
@@ -56,25 +56,25 @@ final class ParticipantLinks {
   }
 
   /** Returns a number above the code of every participant. */
-  int getShardCodeCount() {
+  public int getShardCodeCount() {
     return leaderTerms.length;
   }
 
-  List<ShardId> getParticipants() {
+  public List<ShardId> getParticipants() {
     return participants;
   }
 
-  long nowMs() {
+  public long nowMs() {
     return loop.nowMs();
   }
 
-  void send(int shardCode, Message request) {
+  public void send(int shardCode, Message request) {
     router.send(loop, Endpoint.PARTICIPANT, ShardId.fromCode(shardCode), request);
     // Otherwise the reused message would retain the request's array, outside every budget.
     execute.commands().wrap(NO_BYTES);
   }
 
-  void resend(int shardCode, Message request) {
+  public void resend(int shardCode, Message request) {
     resendCounter.increment();
     resendBudget--;
     send(shardCode, request);
@@ -86,15 +86,15 @@ final class ParticipantLinks {
         router.getLeaderNodeId(Endpoint.PARTICIPANT, ShardId.fromCode(shardCode)), timeoutMs);
   }
 
-  boolean hasResendBudget() {
+  public boolean hasResendBudget() {
     return resendBudget > 0;
   }
 
-  ShardRouter.Availability getAvailability(int shardCode) {
+  public ShardRouter.Availability getAvailability(int shardCode) {
     return router.getAvailability(ShardId.fromCode(shardCode));
   }
 
-  boolean hasLeaderChangedSince(int shardCode, long timeMs) {
+  public boolean hasLeaderChangedSince(int shardCode, long timeMs) {
     return leaderChangeTimesMs[shardCode] >= timeMs;
   }
 

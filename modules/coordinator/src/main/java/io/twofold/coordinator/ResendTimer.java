@@ -1,9 +1,9 @@
 package io.twofold.coordinator;
 
 /** Decides when unanswered requests are resent: at once to a new leader, else with backoff. */
-final class ResendTimer {
+public final class ResendTimer {
   /** The age below which a request needs no resend, so that a tick need not visit it. */
-  static final int MIN_AGE_MS = 75;
+  public static final int MIN_AGE_MS = 75;
 
   /** A late reply usually means an overloaded leader, not a lost request. */
   private static final int FIRST_DELAY_MS = 500;
@@ -17,7 +17,7 @@ final class ResendTimer {
   private int delayMs;
 
   /** Delays the first resend by the time that requests or replies of {@code byteCount} may take. */
-  ResendTimer(long sentAtMs, long byteCount) {
+  public ResendTimer(long sentAtMs, long byteCount) {
     this.sentAtMs = sentAtMs;
     this.delayMs =
         (int) Math.min(FIRST_DELAY_MS + byteCount / MIN_TRANSFER_BYTES_PER_MS, MAX_DELAY_MS);
@@ -27,7 +27,7 @@ final class ResendTimer {
     return delayMs;
   }
 
-  long getSentAtMs() {
+  public long getSentAtMs() {
     return sentAtMs;
   }
 
@@ -36,7 +36,8 @@ final class ResendTimer {
    *
    * @param hasNewLeader whether a receiver's leader has changed since {@link #getSentAtMs}
    */
-  boolean restartIfDue(ParticipantLinks links, boolean hasNewLeader, boolean areAllElecting) {
+  public boolean restartIfDue(
+      ParticipantLinks links, boolean hasNewLeader, boolean areAllElecting) {
     if (!hasNewLeader
         && (areAllElecting || !links.hasResendBudget() || links.nowMs() - sentAtMs < delayMs)) {
       return false;

@@ -7,7 +7,7 @@ import java.util.List;
 
 /** What one shard returned for one operation, in the encoding of its store. */
 public record ShardResult(int operationIndex, byte[] bytes) implements Message {
-  static ShardResult decode(ByteReader reader) {
+  public static ShardResult decode(ByteReader reader) {
     return new ShardResult(reader.readVarintAsInt(), reader.readBytes());
   }
 

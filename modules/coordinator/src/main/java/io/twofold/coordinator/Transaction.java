@@ -2,6 +2,8 @@ package io.twofold.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.coordinator.commit.CommitRecord;
+import io.twofold.coordinator.outcome.Outcome;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.ShardId;

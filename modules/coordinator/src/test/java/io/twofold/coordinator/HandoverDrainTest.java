@@ -2,6 +2,7 @@ package io.twofold.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.coordinator.commit.DecisionGate;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.simulation.SimulatedNode;

@@ -5,8 +5,8 @@ import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.model.Catalog;
 import io.twofold.model.SchemaChange;
 import io.twofold.replication.LeaderService;
-import io.twofold.topology.ClusterMetadata;
 import io.twofold.topology.Topology;
+import io.twofold.topology.metadata.ClusterMetadata;
 import java.util.concurrent.CompletableFuture;
 
 /**

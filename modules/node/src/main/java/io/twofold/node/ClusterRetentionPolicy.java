@@ -1,6 +1,6 @@
 package io.twofold.node;
 
-import io.twofold.coordinator.Retention;
+import io.twofold.coordinator.outcome.Retention;
 import io.twofold.runtime.Setting;
 import io.twofold.topology.Topology;
 

@@ -2,7 +2,6 @@ package io.twofold.node;
 
 import static io.twofold.node.RecordedChanges.finishChange;
 
-import io.twofold.backup.cut.ShardResponse;
 import io.twofold.coordinator.feed.FeedCursor;
 import io.twofold.coordinator.feed.FeedShards;
 import io.twofold.model.Catalog;
@@ -15,6 +14,7 @@ import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.EventLoop;
+import io.twofold.snapshot.cut.ShardResponse;
 import io.twofold.topology.Topology;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,7 @@
 package io.twofold.node;
 
-import io.twofold.backup.cut.DriverRequest;
 import io.twofold.coordinator.gateway.Gateway;
+import io.twofold.snapshot.cut.DriverRequest;
 import io.twofold.topology.Topology;
 import java.util.concurrent.CompletableFuture;
 

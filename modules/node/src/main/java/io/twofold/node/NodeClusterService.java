@@ -1,6 +1,5 @@
 package io.twofold.node;
 
-import io.twofold.backup.cut.BackupDriver;
 import io.twofold.document.participant.DocumentBinder;
 import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
@@ -12,8 +11,9 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.rowstore.RowBinder;
-import io.twofold.topology.ClusterMetadata;
+import io.twofold.snapshot.cut.BackupDriver;
 import io.twofold.topology.Topology;
+import io.twofold.topology.metadata.ClusterMetadata;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

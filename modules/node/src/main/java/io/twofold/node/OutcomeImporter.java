@@ -2,12 +2,12 @@ package io.twofold.node;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.backup.cut.OutcomeBatch;
 import io.twofold.coordinator.CoordinatorRequest;
-import io.twofold.coordinator.OutcomeImport;
 import io.twofold.coordinator.gateway.Gateway;
+import io.twofold.coordinator.outcome.OutcomeImport;
 import io.twofold.model.Catalog;
 import io.twofold.model.TwofoldException;
+import io.twofold.snapshot.cut.OutcomeBatch;
 import io.twofold.topology.Topology;
 import java.time.Instant;
 import java.util.List;

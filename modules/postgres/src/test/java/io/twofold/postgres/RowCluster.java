@@ -31,7 +31,7 @@ import io.twofold.simulation.SimulatedWorld;
 import io.twofold.simulator.Host;
 import io.twofold.simulator.SimulatedCluster;
 import io.twofold.topology.ClusterConfig;
-import io.twofold.topology.LineageFile;
+import io.twofold.topology.identity.LineageFile;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;

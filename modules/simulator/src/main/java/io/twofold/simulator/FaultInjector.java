@@ -1,6 +1,5 @@
 package io.twofold.simulator;
 
-import io.twofold.backup.cut.DriverRequest;
 import io.twofold.checker.workload.Workload;
 import io.twofold.model.ClusterService;
 import io.twofold.model.Role;
@@ -11,6 +10,7 @@ import io.twofold.runtime.Cancellable;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.SimulatedNode;
 import io.twofold.simulation.SimulatedWorld;
+import io.twofold.snapshot.cut.DriverRequest;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;

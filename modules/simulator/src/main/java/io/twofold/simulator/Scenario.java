@@ -1,6 +1,5 @@
 package io.twofold.simulator;
 
-import io.twofold.backup.cut.BackupSettings;
 import io.twofold.checker.workload.WorkloadOptions;
 import io.twofold.coordinator.CoordinatorSettings;
 import io.twofold.document.participant.DocumentSettings;
@@ -11,6 +10,7 @@ import io.twofold.raft.log.LogSettings;
 import io.twofold.runtime.Setting;
 import io.twofold.runtime.Settings;
 import io.twofold.runtime.system.RuntimeSettings;
+import io.twofold.snapshot.cut.BackupSettings;
 import io.twofold.storage.StorageSettings;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.TopologySettings;

@@ -1,7 +1,7 @@
 package io.twofold.simulator;
 
-import io.twofold.backup.cut.BackupDriver;
 import io.twofold.runtime.InternalLimit;
+import io.twofold.snapshot.cut.BackupDriver;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;

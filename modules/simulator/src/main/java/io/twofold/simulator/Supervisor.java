@@ -3,7 +3,7 @@ package io.twofold.simulator;
 import io.twofold.raft.log.LogDamagedException;
 import io.twofold.simulation.InjectedDiskException;
 import io.twofold.simulation.SimulatedNode;
-import io.twofold.topology.LineageException;
+import io.twofold.topology.identity.LineageException;
 import java.io.IOException;
 import java.util.function.Predicate;
 

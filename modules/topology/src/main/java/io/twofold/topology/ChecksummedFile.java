@@ -11,13 +11,13 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A small file that is replaced atomically and ends with its CRC. Every method blocks. */
-record ChecksummedFile(Disk disk, String directory, String name) {
-  boolean exists() throws IOException {
+public record ChecksummedFile(Disk disk, String directory, String name) {
+  public boolean exists() throws IOException {
     return disk.list(directory).contains(name);
   }
 
   /** Returns the contents, or null if the file is absent or fails its checksum. */
-  @Nullable ByteReader read() throws IOException {
+  public @Nullable ByteReader read() throws IOException {
     if (!exists()) {
       return null;
     }
@@ -32,7 +32,7 @@ record ChecksummedFile(Disk disk, String directory, String name) {
     }
   }
 
-  void write(Message message) throws IOException {
+  public void write(Message message) throws IOException {
     ByteWriter contents = new ByteWriter();
     message.encode(contents);
     contents.writeInt(Checksums.computeCrc(contents.array(), 0, contents.size()));
@@ -48,14 +48,14 @@ record ChecksummedFile(Disk disk, String directory, String name) {
     disk.syncDirectory(directory);
   }
 
-  void delete() throws IOException {
+  public void delete() throws IOException {
     if (exists()) {
       disk.delete(getPath());
       disk.syncDirectory(directory);
     }
   }
 
-  String getPath() {
+  public String getPath() {
     return directory.isEmpty() ? name : directory + "/" + name;
   }
 }

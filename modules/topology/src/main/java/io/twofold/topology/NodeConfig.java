@@ -33,7 +33,7 @@ public record NodeConfig(
     roles = List.copyOf(roles);
   }
 
-  boolean hasSamePeerAddress(NodeConfig other) {
+  public boolean hasSamePeerAddress(NodeConfig other) {
     return host.equals(other.host) && peerPort == other.peerPort;
   }
 

@@ -5,13 +5,13 @@ public final class ProductVersions {
   public static final String RELEASE = "0.4.0";
 
   /** Nodes with different values refuse each other. */
-  static final int PEER_PROTOCOL = 4;
+  public static final int PEER_PROTOCOL = 4;
 
   /** The cluster version until the metadata shard has recorded the founding. */
-  static final int NO_CLUSTER = 0;
+  public static final int NO_CLUSTER = 0;
 
   /** The cluster version of release 0.1.0, whose data directories have no lineage. */
-  static final int LEGACY_CLUSTER = 1;
+  public static final int LEGACY_CLUSTER = 1;
 
   /**
    * The highest cluster version of this build. A cluster moves to a version once all its members

@@ -16,6 +16,33 @@ import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.UrgentHandler;
+import io.twofold.topology.health.CommitProbe;
+import io.twofold.topology.health.DatabaseProbes;
+import io.twofold.topology.health.DatabaseReachability;
+import io.twofold.topology.health.DatabaseReports;
+import io.twofold.topology.health.Heartbeat;
+import io.twofold.topology.health.LeaderDirectory;
+import io.twofold.topology.health.LinkMonitor;
+import io.twofold.topology.health.NodeWarningLog;
+import io.twofold.topology.health.PeerDirectory;
+import io.twofold.topology.health.RelayingRuntime;
+import io.twofold.topology.identity.AddressCheck;
+import io.twofold.topology.identity.CommitWatermarks;
+import io.twofold.topology.identity.Lineage;
+import io.twofold.topology.identity.MetadataSurvey;
+import io.twofold.topology.identity.NodeIdentity;
+import io.twofold.topology.identity.OlderCopyDetector;
+import io.twofold.topology.identity.RollbackDetector;
+import io.twofold.topology.metadata.ClusterMetadata;
+import io.twofold.topology.metadata.Member;
+import io.twofold.topology.metadata.MetadataClient;
+import io.twofold.topology.metadata.MetadataCopy;
+import io.twofold.topology.metadata.MetadataEpochs;
+import io.twofold.topology.metadata.MetadataExchange;
+import io.twofold.topology.metadata.MetadataFile;
+import io.twofold.topology.metadata.MetadataMaintenance;
+import io.twofold.topology.metadata.MetadataService;
+import io.twofold.topology.metadata.SharedSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -56,7 +83,7 @@ public final class Topology {
   private static final int VOUCH_RESPONSE_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 5;
   private static final int SURVEY_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 6;
   private static final int SURVEY_RESPONSE_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 7;
-  static final int LINK_REPORT_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 16;
+  public static final int LINK_REPORT_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 16;
   private static final int WATERMARK_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 40;
 
   private final NodeRuntime runtime;
@@ -270,7 +297,7 @@ public final class Topology {
   }
 
   /** Returns whether the founding and the creation of {@code shard} are recorded. */
-  boolean mayServe(ShardId shard) {
+  public boolean mayServe(ShardId shard) {
     Lineage lineage = identity.getLineage();
     return lineage.hasFoundingId()
         && lineage.clusterVersion() != ProductVersions.NO_CLUSTER

@@ -9,6 +9,10 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.RpcClient;
 import io.twofold.runtime.RpcServer;
+import io.twofold.topology.health.Heartbeat;
+import io.twofold.topology.health.LeaderDirectory;
+import io.twofold.topology.health.PeerDirectory;
+import io.twofold.topology.identity.NodeIdentity;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

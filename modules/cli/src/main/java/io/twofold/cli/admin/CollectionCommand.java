@@ -1,7 +1,7 @@
 package io.twofold.cli.admin;
 
-import io.twofold.cli.CommandException;
 import io.twofold.client.TwofoldClient;
+import io.twofold.configuration.CommandException;
 import io.twofold.model.Catalog;
 import io.twofold.model.SchemaChange;
 import io.twofold.server.json.SchemaJson;

@@ -3,9 +3,9 @@ package io.twofold.cli.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twofold.cli.ClusterOption;
-import io.twofold.cli.CommandException;
 import io.twofold.cli.OutputOption;
 import io.twofold.client.TwofoldClient;
+import io.twofold.configuration.CommandException;
 import io.twofold.model.FeedTransaction;
 import io.twofold.model.Limits;
 import io.twofold.model.Result;

@@ -1,7 +1,7 @@
 package io.twofold.cli.admin;
 
 import io.twofold.api.Requests;
-import io.twofold.cli.CommandException;
+import io.twofold.configuration.CommandException;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.server.json.ReplyJson;

@@ -2,8 +2,8 @@ package io.twofold.cli.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.twofold.cli.CommandException;
 import io.twofold.client.TwofoldClient;
+import io.twofold.configuration.CommandException;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;

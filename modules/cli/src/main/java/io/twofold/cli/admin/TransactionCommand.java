@@ -2,7 +2,7 @@ package io.twofold.cli.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.twofold.cli.CommandException;
+import io.twofold.configuration.CommandException;
 import io.twofold.model.Inspection;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;

@@ -1,6 +1,8 @@
 package io.twofold.cli.security;
 
-import io.twofold.cli.CommandException;
+import io.twofold.configuration.CommandException;
+import io.twofold.configuration.credentials.DatabaseUrls;
+import io.twofold.configuration.credentials.SecretFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

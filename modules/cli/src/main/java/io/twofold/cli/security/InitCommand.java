@@ -1,8 +1,10 @@
 package io.twofold.cli.security;
 
-import io.twofold.cli.CommandException;
-import io.twofold.cli.config.ConfigFile;
-import io.twofold.cli.config.DataDirectory;
+import io.twofold.configuration.CommandException;
+import io.twofold.configuration.ConfigFile;
+import io.twofold.configuration.DataDirectory;
+import io.twofold.configuration.credentials.CredentialDirectory;
+import io.twofold.configuration.credentials.DatabaseUrls;
 import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.runtime.Settings;

@@ -1,7 +1,8 @@
 package io.twofold.cli.security;
 
-import io.twofold.cli.config.ConfigFile;
-import io.twofold.cli.config.ConfigOption;
+import io.twofold.cli.ConfigOption;
+import io.twofold.configuration.ConfigFile;
+import io.twofold.configuration.credentials.CredentialDirectory;
 import io.twofold.server.access.Right;
 import java.io.IOException;
 import java.nio.file.Path;

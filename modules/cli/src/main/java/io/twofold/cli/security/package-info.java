@@ -1,6 +1,4 @@
-/**
- * A cluster's certificates and tokens, and the commands that issue them. Runs on the main thread.
- */
+/** The commands that issue a cluster's certificates and tokens. Runs on the main thread. */
 @NullMarked
 package io.twofold.cli.security;
 

@@ -4,16 +4,17 @@ import io.twofold.backup.BackupWriter;
 import io.twofold.backup.DataFile;
 import io.twofold.backup.Manifest;
 import io.twofold.cli.ClusterOption;
-import io.twofold.cli.CommandException;
 import io.twofold.cli.OutputOption;
 import io.twofold.client.TwofoldClient;
-import io.twofold.model.Catalog;
+import io.twofold.configuration.CommandException;
 import io.twofold.model.Role;
+import io.twofold.transfer.ExecutorRenewalTimer;
+import io.twofold.transfer.ExportDirectory;
+import io.twofold.transfer.ProgressLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -61,19 +62,10 @@ public final class BackupCommand implements Callable<Integer> {
               new ExecutorRenewalTimer(scheduler),
               (copiedCount, shardCount) ->
                   progress.report(() -> "copied " + copiedCount + " of " + shardCount + " shards"));
-      reportUnfinishedImports(manifest.catalog());
+      ExportDirectory.reportUnfinishedImports(manifest.catalog());
       output.print(describeBackup(manifest));
     }
     return 0;
-  }
-
-  static void reportUnfinishedImports(Catalog catalog) {
-    List<String> storeKeys = catalog.listUnfinishedImports();
-    if (!storeKeys.isEmpty()) {
-      System.err.println(
-          "At the time of the backup, an import had not finished in %s, which may hold half of a transaction. A restored or imported copy of them stays locked; see 'Other clients' in docs/backup.md."
-              .formatted(String.join(", ", storeKeys)));
-    }
   }
 
   static Map<String, Object> describeBackup(Manifest manifest) {

@@ -1,11 +1,11 @@
 package io.twofold.cli.transfer;
 
-import static io.twofold.cli.transfer.ExportLayout.COLLECTIONS;
-import static io.twofold.cli.transfer.ExportLayout.DATA_SUFFIX;
-import static io.twofold.cli.transfer.ExportLayout.OUTCOMES;
-import static io.twofold.cli.transfer.ExportLayout.SCHEMAS;
-import static io.twofold.cli.transfer.ExportLayout.SCHEMA_SUFFIX;
-import static io.twofold.cli.transfer.ExportLayout.TABLES;
+import static io.twofold.transfer.ExportLayout.COLLECTIONS;
+import static io.twofold.transfer.ExportLayout.DATA_SUFFIX;
+import static io.twofold.transfer.ExportLayout.OUTCOMES;
+import static io.twofold.transfer.ExportLayout.SCHEMAS;
+import static io.twofold.transfer.ExportLayout.SCHEMA_SUFFIX;
+import static io.twofold.transfer.ExportLayout.TABLES;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.twofold.backup.Backup;
@@ -16,6 +16,10 @@ import io.twofold.server.json.JsonOutput;
 import io.twofold.server.json.ReplyJson;
 import io.twofold.server.json.SchemaJson;
 import io.twofold.storage.Directories;
+import io.twofold.transfer.ExportDirectory;
+import io.twofold.transfer.LineCounts;
+import io.twofold.transfer.OutcomeFiles;
+import io.twofold.transfer.ProgressLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,7 +56,7 @@ public final class ExportCommand implements Callable<Integer> {
     try (var _ = OutputDirectory.claim(directory)) {
       writeFiles(backup);
     }
-    BackupCommand.reportUnfinishedImports(backup.getManifest().catalog());
+    ExportDirectory.reportUnfinishedImports(backup.getManifest().catalog());
     output.print(BackupCommand.describeBackup(backup.getManifest()));
     return 0;
   }

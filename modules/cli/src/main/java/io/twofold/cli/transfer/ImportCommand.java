@@ -3,10 +3,17 @@ package io.twofold.cli.transfer;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.cli.ClusterOption;
-import io.twofold.cli.CommandException;
 import io.twofold.cli.OutputOption;
 import io.twofold.client.TwofoldClient;
+import io.twofold.configuration.CommandException;
 import io.twofold.model.Catalog;
+import io.twofold.transfer.ExportDirectory;
+import io.twofold.transfer.ExportImport;
+import io.twofold.transfer.ExternalLimits;
+import io.twofold.transfer.FileImport;
+import io.twofold.transfer.FormatOptions;
+import io.twofold.transfer.ImportTarget;
+import io.twofold.transfer.OutcomeLookup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

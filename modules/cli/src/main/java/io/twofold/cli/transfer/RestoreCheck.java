@@ -1,8 +1,8 @@
 package io.twofold.cli.transfer;
 
 import io.twofold.backup.Backup;
-import io.twofold.cli.CommandException;
-import io.twofold.cli.security.DatabaseUrls;
+import io.twofold.configuration.CommandException;
+import io.twofold.configuration.credentials.DatabaseUrls;
 import io.twofold.document.json.EditException;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;

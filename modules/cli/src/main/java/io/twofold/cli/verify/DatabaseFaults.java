@@ -1,10 +1,10 @@
 package io.twofold.cli.verify;
 
-import io.twofold.cli.CommandException;
-import io.twofold.cli.local.LocalCluster;
 import io.twofold.client.TwofoldClient;
+import io.twofold.configuration.CommandException;
 import io.twofold.databases.LocalDatabases;
 import io.twofold.databases.ServerProcess;
+import io.twofold.localcluster.LocalCluster;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;

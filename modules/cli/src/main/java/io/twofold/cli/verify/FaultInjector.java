@@ -3,8 +3,8 @@ package io.twofold.cli.verify;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.bench.load.LoadGenerator;
-import io.twofold.cli.local.LocalCluster;
 import io.twofold.databases.LocalDatabases;
+import io.twofold.localcluster.LocalCluster;
 import io.twofold.storage.Directories;
 import io.twofold.topology.NodeConfig;
 import java.io.IOException;

@@ -3,6 +3,7 @@ package io.twofold.cli.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twofold.configuration.credentials.CertificateAuthority;
 import io.twofold.databases.MongoReplicaSet;
 import io.twofold.databases.PostgresServer;
 import io.twofold.mongodb.MongoStore;

@@ -2,6 +2,10 @@ package io.twofold.cli.transfer;
 
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.Catalog;
+import io.twofold.transfer.ExternalLimits;
+import io.twofold.transfer.FileImport;
+import io.twofold.transfer.FormatOptions;
+import io.twofold.transfer.ImportTarget;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.checker.workload.WorkloadOptions;
 import io.twofold.cli.TestClusters;
-import io.twofold.cli.local.LocalCluster;
-import io.twofold.cli.local.TemporaryCluster;
-import io.twofold.cli.security.DatabaseUrls;
+import io.twofold.configuration.credentials.DatabaseUrls;
+import io.twofold.localcluster.LocalCluster;
+import io.twofold.localcluster.TemporaryCluster;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;

@@ -1,7 +1,7 @@
 package io.twofold.coordinator.feed;
 
 import io.twofold.coordinator.CoordinatorKeys;
-import io.twofold.coordinator.Retention;
+import io.twofold.coordinator.outcome.Retention;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;

@@ -4,7 +4,7 @@ import io.twofold.api.wire.RequestView;
 import io.twofold.coordinator.Coordinator;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
-import io.twofold.coordinator.Retention;
+import io.twofold.coordinator.outcome.Retention;
 import io.twofold.model.Catalog;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;

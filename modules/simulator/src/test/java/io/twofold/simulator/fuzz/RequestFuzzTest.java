@@ -2,7 +2,6 @@ package io.twofold.simulator.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twofold.backup.cut.DriverRequest;
 import io.twofold.document.participant.DocumentSettings;
 import io.twofold.model.Catalog;
 import io.twofold.model.Handle;
@@ -15,6 +14,7 @@ import io.twofold.raft.log.LogSettings;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.CrashMode;
+import io.twofold.snapshot.cut.DriverRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -22,7 +22,7 @@ import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Envelope;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
-import io.twofold.topology.ClusterMetadata;
+import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.transaction.ParticipantRequest;
 import java.util.ArrayList;
 import java.util.Comparator;

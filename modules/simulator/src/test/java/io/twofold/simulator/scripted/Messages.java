@@ -1,11 +1,11 @@
 package io.twofold.simulator.scripted;
 
-import io.twofold.backup.cut.ShardRequest;
 import io.twofold.model.ShardId;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.ByteReader;
 import io.twofold.simulation.Envelope;
 import io.twofold.simulator.Host;
+import io.twofold.snapshot.cut.ShardRequest;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse;
 import java.util.function.Predicate;

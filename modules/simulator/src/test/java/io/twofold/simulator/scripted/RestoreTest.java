@@ -12,7 +12,7 @@ import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulator.Host;
-import io.twofold.topology.FoundingRequest;
+import io.twofold.topology.identity.FoundingRequest;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

@@ -1,9 +1,0 @@
-/**
- * Takes cuts. A cut is one view of every shard such that all of them agree on the set of committed
- * transactions; {@link io.twofold.backup.cut.CutDriver} has the argument. Runs on one event loop of
- * each node.
- */
-@NullMarked
-package io.twofold.backup.cut;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Runs a cluster as processes on this machine. Methods block the caller's thread. */
-@NullMarked
-package io.twofold.cli.local;
-
-import org.jspecify.annotations.NullMarked;

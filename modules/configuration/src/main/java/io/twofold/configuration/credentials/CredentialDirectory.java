@@ -1,0 +1,174 @@
+package io.twofold.configuration.credentials;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.configuration.CommandException;
+import io.twofold.runtime.process.Waiting;
+import io.twofold.runtime.system.NodeCertificate;
+import io.twofold.server.access.Right;
+import io.twofold.server.access.TokenAuthenticator;
+import io.twofold.topology.ClusterConfig;
+import io.twofold.topology.NodeConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The credentials beside a configuration file.
+ *
+ * <ul>
+ *   <li>{@code ca.pem}: the authority's certificate, for every node and client
+ *   <li>{@code token-hashes}: a right, a hash and a name on each line, for every node
+ *   <li>{@code token-hashes.lock}: empty, and locked while a token is issued
+ *   <li>{@code nodes/NAME.pem}: a certificate and its key, for that node alone
+ *   <li>{@code secrets/}: the authority's key and the tokens, for the operator alone
+ * </ul>
+ */
+public record CredentialDirectory(Path directory) {
+  private static final Pattern TOKEN_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
+  private static final Pattern TOKEN_LINE =
+      Pattern.compile("(read|write|admin) ([0-9a-f]{64}) \\S+");
+  private static final int TOKEN_BYTES = 32;
+  private static final Duration LOCK_TIMEOUT = Duration.ofMinutes(1);
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  public static CredentialDirectory locateBeside(Path configFile) {
+    return new CredentialDirectory(requireNonNull(configFile.toAbsolutePath().getParent()));
+  }
+
+  public Path getCaFile() {
+    return directory.resolve("ca.pem");
+  }
+
+  public Path getTokenFile(String name) {
+    return directory.resolve("secrets").resolve(name + ".token");
+  }
+
+  Path getNodeFile(String nodeName) {
+    return directory.resolve("nodes").resolve(nodeName + ".pem");
+  }
+
+  Path getTokenHashFile() {
+    return directory.resolve("token-hashes");
+  }
+
+  Path getCaKeyFile() {
+    return directory.resolve("secrets").resolve("ca-key.pem");
+  }
+
+  /** Creates an authority, a certificate for each node, and a token named after each right. */
+  public void create(ClusterConfig config) throws IOException, GeneralSecurityException {
+    for (Path file : List.of(getCaFile(), getCaKeyFile(), getTokenHashFile())) {
+      if (Files.exists(file)) {
+        throw new CommandException(file + " already exists");
+      }
+    }
+    CertificateAuthority authority = CertificateAuthority.create(config.clusterId());
+    SecretFiles.write(getCaKeyFile(), authority.formatKey(), SecretFiles.OWNER_ONLY);
+    SecretFiles.write(getCaFile(), authority.formatCertificate(), SecretFiles.PUBLIC);
+    SecretFiles.write(getTokenHashFile(), "", SecretFiles.OWNER_ONLY);
+    for (NodeConfig node : config.nodes()) {
+      issueNodeCertificate(node.name(), List.of(node.host()));
+    }
+    for (Right right : Right.values()) {
+      issueToken(formatRight(right), right);
+    }
+  }
+
+  /** Creates or renews a node's certificate, and returns its file. */
+  public Path issueNodeCertificate(String nodeName, List<String> hosts)
+      throws IOException, GeneralSecurityException {
+    CertificateAuthority authority =
+        CertificateAuthority.parse(
+            Files.readString(SecretFiles.requirePresent(getCaFile())),
+            SecretFiles.read(getCaKeyFile()));
+    Path file = getNodeFile(nodeName);
+    SecretFiles.write(file, authority.issueNodePem(nodeName, hosts), SecretFiles.OWNER_ONLY);
+    return file;
+  }
+
+  /** Creates a token, records its hash, and returns its file. */
+  public Path issueToken(String name, Right right) throws IOException {
+    if (!TOKEN_NAME.matcher(name).matches()) {
+      throw new CommandException(
+          "a token's name must match " + TOKEN_NAME + ", got '" + name + "'");
+    }
+    Path lockFile =
+        SecretFiles.requirePresent(getTokenHashFile()).resolveSibling("token-hashes.lock");
+    // A file lock excludes only other processes.
+    synchronized (CredentialDirectory.class) {
+      try (FileChannel channel =
+          FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        if (!Waiting.waitUntil(LOCK_TIMEOUT, () -> tryLockFile(channel))) {
+          throw new CommandException(
+              "another command has locked %s for %d s"
+                  .formatted(lockFile, LOCK_TIMEOUT.toSeconds()));
+        }
+        return writeToken(name, right);
+      }
+    }
+  }
+
+  private static boolean tryLockFile(FileChannel channel) {
+    try {
+      return channel.tryLock() != null;
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot lock token-hashes.lock", e);
+    }
+  }
+
+  private Path writeToken(String name, Right right) throws IOException {
+    Path file = getTokenFile(name);
+    if (Files.exists(file)) {
+      throw new CommandException(file + " already exists");
+    }
+    String hashes = SecretFiles.read(getTokenHashFile());
+    byte[] secret = new byte[TOKEN_BYTES];
+    RANDOM.nextBytes(secret);
+    String token = Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
+    String line = String.join(" ", formatRight(right), TokenAuthenticator.hashToken(token), name);
+    SecretFiles.write(file, token + "\n", SecretFiles.OWNER_ONLY);
+    SecretFiles.write(
+        getTokenHashFile(), (hashes + "\n" + line).strip() + "\n", SecretFiles.OWNER_ONLY);
+    return file;
+  }
+
+  public NodeCertificate loadNodeCertificate(String nodeName) throws IOException {
+    Path caFile = SecretFiles.requirePresent(getCaFile());
+    Path nodeFile = SecretFiles.requirePrivate(getNodeFile(nodeName));
+    return new NodeCertificate(caFile, nodeFile, new NodeFileValidator(nodeFile, nodeName));
+  }
+
+  Map<String, Right> readRightsByTokenHash() throws IOException {
+    Map<String, Right> rightsByTokenHash = new HashMap<>();
+    List<String> lines = Files.readAllLines(SecretFiles.requirePrivate(getTokenHashFile()));
+    for (int index = 0; index < lines.size(); index++) {
+      Matcher matcher = TOKEN_LINE.matcher(lines.get(index));
+      if (matcher.matches()) {
+        rightsByTokenHash.put(
+            matcher.group(2), Right.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)));
+      } else if (!lines.get(index).isBlank()) {
+        throw new CommandException(
+            "line %d of %s is not 'RIGHT SHA256 NAME'".formatted(index + 1, getTokenHashFile()));
+      }
+    }
+    return rightsByTokenHash;
+  }
+
+  private static String formatRight(Right right) {
+    return right.name().toLowerCase(Locale.ROOT);
+  }
+}

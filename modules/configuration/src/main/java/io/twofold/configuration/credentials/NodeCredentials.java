@@ -1,0 +1,122 @@
+package io.twofold.configuration.credentials;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.twofold.configuration.CommandException;
+import io.twofold.runtime.system.NodeCertificate;
+import io.twofold.server.access.Authenticator;
+import io.twofold.server.access.TokenAuthenticator;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running node's certificate and tokens, which follow their files. */
+public final class NodeCredentials implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeCredentials.class);
+  private static final long POLL_INTERVAL_MS = 500;
+  private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(30);
+
+  private final NodeCertificate certificate;
+  private final TokenAuthenticator authenticator;
+  private final List<WatchedFile> files;
+  private final ScheduledExecutorService poller =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("credentials").daemon().factory());
+
+  private interface Loader {
+    void load() throws IOException;
+  }
+
+  NodeCredentials(CredentialDirectory directory, String nodeName) throws IOException {
+    certificate = directory.loadNodeCertificate(nodeName);
+    authenticator = new TokenAuthenticator(directory.readRightsByTokenHash());
+    files =
+        List.of(
+            new WatchedFile(directory.getNodeFile(nodeName), certificate::reload),
+            new WatchedFile(
+                directory.getTokenHashFile(),
+                () -> authenticator.replaceTokens(directory.readRightsByTokenHash())));
+  }
+
+  NodeCertificate getCertificate() {
+    return certificate;
+  }
+
+  Authenticator getAuthenticator() {
+    return authenticator;
+  }
+
+  /**
+   * Reloads changed files until closed, and keeps passing the present warnings to {@code listener}.
+   */
+  public void watchFiles(MeterRegistry meters, Consumer<List<String>> listener) {
+    Gauge.builder(
+            "twofold.certificate.expiry.timestamp.seconds",
+            () -> certificate.getExpiryTime().getEpochSecond())
+        .register(meters);
+    var _ =
+        poller.scheduleWithFixedDelay(
+            () -> listener.accept(pollFiles(Instant.now())),
+            0,
+            POLL_INTERVAL_MS,
+            TimeUnit.MILLISECONDS);
+  }
+
+  /** Reloads what has changed, and returns the warnings. */
+  List<String> pollFiles(Instant now) {
+    List<String> warnings = new ArrayList<>();
+    for (WatchedFile file : files) {
+      try {
+        file.loadIfChanged();
+      } catch (IOException | CommandException e) {
+        warnings.add(
+            "the earlier contents of %s stay in use: %s"
+                .formatted(file.path.getFileName(), e.getMessage()));
+      }
+    }
+    if (now.plus(EXPIRY_WARNING_PERIOD).isAfter(certificate.getExpiryTime())) {
+      warnings.add(
+          "its certificate is valid only until %s; renew it with `twofold issue certificate`"
+              .formatted(certificate.getExpiryTime()));
+    }
+    return warnings;
+  }
+
+  @Override
+  public void close() {
+    poller.close();
+  }
+
+  private static final class WatchedFile {
+    private final Path path;
+    private final Loader loader;
+    private @Nullable String polledText;
+    private @Nullable String loadedText;
+
+    WatchedFile(Path path, Loader loader) {
+      this.path = path;
+      this.loader = loader;
+    }
+
+    /** Waits for two equal polls, because a file that is being copied is incomplete. */
+    void loadIfChanged() throws IOException {
+      String text = SecretFiles.read(path);
+      if (text.equals(polledText) && !text.equals(loadedText)) {
+        loader.load();
+        loadedText = text;
+        LOG.info("loaded {}", path);
+      }
+      polledText = text;
+    }
+  }
+}

@@ -1,0 +1,195 @@
+package io.twofold.coordinator.commit;
+
+import io.twofold.coordinator.ParticipantLinks;
+import io.twofold.coordinator.ResendTimer;
+import io.twofold.coordinator.admission.CongestionControl;
+import io.twofold.coordinator.commit.CommitBatch.PendingCommit;
+import io.twofold.model.Inspection;
+import io.twofold.model.ShardId;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.runtime.Message;
+import io.twofold.transaction.AttemptId;
+import io.twofold.transaction.ParticipantRequest.Commit;
+import io.twofold.transaction.ParticipantResponse;
+import io.twofold.transaction.PreparedAttemptGauge;
+import io.twofold.transaction.inspection.InspectionOrder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Phase two: resends each durable commit until all of its participants acknowledge it (R4).
+ *
+ * <p>The commits of a Raft entry are encoded when it is proposed, while their votes are in the
+ * processor's cache, and are sent once it is durable. Their records are removed together. Resends
+ * to different participants are independent, so one that is unreachable delays no other.
+ */
+public final class CommitDelivery {
+  private final ReplicatedStore store;
+  private final DecisionLog decisionLog;
+  private final ParticipantLinks links;
+  private final PreparedAttemptGauge preparedGauge;
+  private final CommitBatch.Encoder encoder;
+  private final List<CommitStream> streams = new ArrayList<>();
+  private final @Nullable CommitStream[] streamsByShardCode;
+  private final ArrayDeque<CommitBatch> unsentBatches = new ArrayDeque<>();
+
+  /** Oldest first. */
+  private final ArrayDeque<CommitBatch> sentBatches = new ArrayDeque<>();
+
+  private List<CommitRecord> unencodedCommits = new ArrayList<>();
+
+  public CommitDelivery(
+      ReplicatedStore store,
+      DecisionLog decisionLog,
+      ParticipantLinks links,
+      PreparedAttemptGauge preparedGauge) {
+    this.store = store;
+    this.decisionLog = decisionLog;
+    this.links = links;
+    this.preparedGauge = preparedGauge;
+    this.streamsByShardCode = new CommitStream[links.getShardCodeCount()];
+    this.encoder =
+        new CommitBatch.Encoder(
+            this::getStream,
+            links.getShardCodeCount(),
+            store.loop().getLimit(CommitBatch.MAX_MESSAGE_BYTES));
+  }
+
+  /** Adds a commit whose record the caller has just logged. */
+  public void addCommit(CommitRecord commit) {
+    unencodedCommits.add(commit);
+    if (unencodedCommits.size() == 1) {
+      store.writeAtBatchEnd(this::encodeBatch);
+      store.whenDurable(this::sendBatch);
+    }
+  }
+
+  /** Sends the commits of earlier leaders. */
+  public void resumeCommits(List<CommitRecord> commits) {
+    for (int index = 0; index < commits.size(); index++) {
+      unencodedCommits.add(commits.get(index));
+      if (index == commits.size() - 1
+          || commits.get(index + 1).attempt.term() != commits.get(index).attempt.term()
+          || unencodedCommits.size() == Commit.MAX_COUNT) {
+        encodeBatch();
+        sendBatch();
+      }
+    }
+  }
+
+  public void onAcknowledged(ParticipantResponse.Committed acknowledgement) {
+    getStream(acknowledgement.participant().code())
+        .acknowledge(acknowledgement.deliveryNumber(), acknowledgement.count());
+    while (!sentBatches.isEmpty() && sentBatches.getFirst().isAcknowledged()) {
+      forgetBatch(sentBatches.remove());
+    }
+  }
+
+  /** Returns the durable commit that a participant has not acknowledged, or null. */
+  public @Nullable Message findCommit(AttemptId attempt, ShardId participant) {
+    CommitStream stream = getStream(participant.code());
+    return sentBatches.stream()
+        .filter(batch -> batch.containsSequence(attempt.sequence()))
+        .flatMap(batch -> batch.listPendingCommits(stream, attempt::isSameAttempt))
+        .map(PendingCommit::message)
+        .findFirst()
+        .orElse(null);
+  }
+
+  public void onTick(CongestionControl congestion) {
+    long nowMs = links.nowMs();
+    Map<CommitStream, List<CommitBatch>> overdueBatches = new HashMap<>();
+    for (int rest = sentBatches.size(); rest > 0; rest--) {
+      CommitBatch batch = sentBatches.remove();
+      if (batch.isAcknowledged()) {
+        forgetBatch(batch);
+        continue;
+      }
+      sentBatches.add(batch);
+      if (nowMs - batch.getSentAtMs() >= ResendTimer.MIN_AGE_MS) {
+        batch
+            .listAwaitedStreams()
+            .distinct()
+            .forEach(
+                stream ->
+                    overdueBatches.computeIfAbsent(stream, _ -> new ArrayList<>()).add(batch));
+      }
+    }
+    // In rotation, so that an unreachable participant cannot take the whole resend budget.
+    Collections.rotate(streams, 1);
+    for (CommitStream stream : streams) {
+      List<CommitBatch> batches = overdueBatches.get(stream);
+      if (batches != null) {
+        long firstSentAtMs = batches.getFirst().getSentAtMs();
+        stream.resendIfDue(
+            batches.stream().flatMap(batch -> batch.listPendingCommits(stream, _ -> true)),
+            firstSentAtMs,
+            congestion.getWindow(stream.shardCode).delaysCommit(firstSentAtMs, nowMs),
+            links);
+      }
+    }
+  }
+
+  /** Describes the oldest deliveries, oldest first. */
+  public Stream<Inspection.OpenTransaction> describeDeliveries() {
+    record SentCommit(AttemptId attempt, long sentAtMs) {}
+    Map<SentCommit, List<String>> awaitedShards = new LinkedHashMap<>();
+    for (CommitStream stream : streams) {
+      String shardName = ShardId.fromCode(stream.shardCode).toString();
+      sentBatches.stream()
+          .flatMap(batch -> batch.listPendingCommits(stream, _ -> true))
+          .limit(InspectionOrder.MAX_ENTRIES + 1)
+          .map(commit -> new SentCommit(commit.message().attempt(), commit.sentAtMs()))
+          .forEach(
+              commit ->
+                  awaitedShards.computeIfAbsent(commit, _ -> new ArrayList<>()).add(shardName));
+    }
+    return awaitedShards.entrySet().stream()
+        .sorted(Comparator.comparingLong(entry -> entry.getKey().sentAtMs))
+        .map(
+            entry ->
+                new Inspection.OpenTransaction(
+                    entry.getKey().attempt.toString(),
+                    null,
+                    Inspection.State.COMMITTING,
+                    links.nowMs() - entry.getKey().sentAtMs,
+                    entry.getValue(),
+                    0,
+                    0));
+  }
+
+  private void encodeBatch() {
+    unsentBatches.add(encoder.encode(unencodedCommits));
+    unencodedCommits = new ArrayList<>(unencodedCommits.size() * 3 / 2);
+  }
+
+  private void sendBatch() {
+    CommitBatch batch = unsentBatches.remove();
+    preparedGauge.add(batch.recordHandles.length);
+    sentBatches.add(batch);
+    batch.send(links);
+  }
+
+  private void forgetBatch(CommitBatch batch) {
+    preparedGauge.add(-batch.recordHandles.length);
+    decisionLog.forgetCommits(batch.recordHandles);
+  }
+
+  private CommitStream getStream(int shardCode) {
+    CommitStream stream = streamsByShardCode[shardCode];
+    if (stream == null) {
+      stream = new CommitStream(shardCode, store.term());
+      streamsByShardCode[shardCode] = stream;
+      streams.add(stream);
+    }
+    return stream;
+  }
+}

@@ -1,0 +1,119 @@
+package io.twofold.coordinator.commit;
+
+import io.twofold.coordinator.Attempt;
+import io.twofold.coordinator.CoordinatorKeys;
+import io.twofold.coordinator.outcome.Outcome;
+import io.twofold.coordinator.outcome.Retention;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.TransientLog;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Invariants;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable state of a coordinator shard: outcomes, commit records and the expiry watermark.
+ *
+ * <p>The store accepts writes only in this leader's term and shows them at once, so checking and
+ * writing an outcome on the loop is the same as letting the first applied outcome win (R1).
+ */
+public final class DecisionLog {
+  private final ReplicatedStore store;
+  private final Retention retention;
+  private final TransientLog commitRecords;
+  private final ByteWriter outcomeBytes = new ByteWriter();
+  private final ByteSlice valueView = new ByteSlice();
+
+  public DecisionLog(ReplicatedStore store, Retention.Policy retentionPolicy) {
+    this.store = store;
+    this.commitRecords = new TransientLog(store, CoordinatorKeys.COMMIT_RECORD);
+    store.excludeFromCache(CoordinatorKeys.TIMED_OUTCOME);
+    store.excludeFromCache(CoordinatorKeys.PERMANENT_OUTCOME);
+    this.retention = new Retention(store, retentionPolicy);
+  }
+
+  /** Loads the watermark, and the commits that earlier leaders did not finish. */
+  public void recover(Consumer<List<CommitRecord>> onRecovered) {
+    List<CommitRecord> commits = new ArrayList<>();
+    retention.load(
+        () ->
+            commitRecords.recover(
+                (entry, handle) -> {
+                  commits.add(CommitRecord.decode(entry));
+                  commits.getLast().handle = handle;
+                },
+                () -> onRecovered.accept(commits)));
+  }
+
+  /** Looks up an outcome, which is a fact only after {@link ReplicatedStore#whenDurable}. */
+  public void findOutcome(byte[] key, Consumer<@Nullable Outcome> callback) {
+    store.get(
+        key,
+        value -> callback.accept(value == null ? null : Outcome.decode(new ByteReader(value))));
+  }
+
+  public boolean isExpired(byte[] key) {
+    return retention.isExpired(CoordinatorKeys.decodeTimeMs(key));
+  }
+
+  public boolean isRetained(byte[] key) {
+    return retention.isRetained(CoordinatorKeys.decodeTimeMs(key));
+  }
+
+  public void logImportedWatermark(long watermarkMs, Runnable onDurable) {
+    retention.raiseImportedWatermark(watermarkMs);
+    store.whenDurable(onDurable);
+  }
+
+  /** Makes the expiry of all ids with a time up to {@code idTimeMs} final. */
+  public void logExpiry(long idTimeMs, Runnable onDurable) {
+    retention.expire(idTimeMs);
+    store.whenDurable(onDurable);
+  }
+
+  /** Logs an outcome of commit. The commit point is when that is durable (R1). */
+  public void logCommit(
+      byte[] key,
+      Attempt attempt,
+      byte[] fingerprint,
+      Outcome.@Nullable StoredResults results,
+      long commitTimeMs,
+      List<Integer> stepDigests) {
+    outcomeBytes.truncate(0);
+    Outcome.encodeFields(
+        attempt, fingerprint, null, results, commitTimeMs, stepDigests, outcomeBytes);
+    writeOutcome(key);
+  }
+
+  /** Logs the votes of a commit, in the same loop callback as its outcome. */
+  public void logVotes(CommitRecord commit) {
+    commit.attempt.encodeAttempt(commitRecords.beginKey());
+    commit.encodeValue(commitRecords.beginValue());
+    commit.handle = commitRecords.endRecord();
+  }
+
+  public void logOutcome(byte[] key, Outcome outcome, Runnable onDurable) {
+    outcomeBytes.truncate(0);
+    outcome.encode(outcomeBytes);
+    writeOutcome(key);
+    store.whenDurable(onDurable);
+  }
+
+  private void writeOutcome(byte[] key) {
+    long idTimeMs = CoordinatorKeys.decodeTimeMs(key);
+    Invariants.check(retention.isRetained(idTimeMs), "an expired id gets no outcome");
+    retention.onOutcomeLogged(idTimeMs);
+    store.put(ByteSlice.of(key), valueView.wrap(outcomeBytes));
+  }
+
+  /** Deletes commit records. If a crash loses the deletion, the commits are merely sent again. */
+  void forgetCommits(long[] recordHandles) {
+    for (long handle : recordHandles) {
+      commitRecords.remove(handle);
+    }
+  }
+}

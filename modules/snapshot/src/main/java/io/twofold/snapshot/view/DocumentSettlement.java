@@ -1,0 +1,101 @@
+package io.twofold.snapshot.view;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.document.json.Edit;
+import io.twofold.document.json.JsonTree;
+import io.twofold.document.json.ValueMapping;
+import io.twofold.document.participant.DocumentSnapshotReads;
+import io.twofold.document.participant.Intent;
+import io.twofold.document.participant.IntentToken;
+import io.twofold.document.store.Document;
+import io.twofold.document.store.DocumentFormat;
+import io.twofold.document.store.DocumentKeys;
+import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Status;
+import io.twofold.model.TransactionError;
+import io.twofold.model.TwofoldException;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.runtime.ByteKey;
+import io.twofold.transaction.AttemptId;
+import io.twofold.transaction.SnapshotRead;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Settles a document shard. Each document's JSON text is under its body's key. */
+final class DocumentSettlement implements ShardSettlement {
+  private final Map<Integer, String> collectionNames = new HashMap<>();
+  private final NavigableMap<ByteKey, List<Edit>> patches = new TreeMap<>();
+  private final ValueMapping mapping;
+
+  DocumentSettlement(Catalog catalog, ValueMapping mapping) {
+    this.mapping = mapping;
+    catalog.collections().forEach((name, collection) -> collectionNames.put(collection.id(), name));
+  }
+
+  @Override
+  public byte getPreparedKeyspace() {
+    return DocumentFormat.ATTACHMENT_KEYSPACE;
+  }
+
+  @Override
+  public void addPrepared(
+      List<ReplicatedStore.Entry> records, Map<AttemptId, byte[]> committedVotes) {
+    Map<AttemptId, Set<IntentToken>> committedTokens = new HashMap<>();
+    committedVotes.forEach(
+        (attempt, vote) ->
+            committedTokens.put(attempt, new HashSet<>(IntentToken.decodeVoteToken(vote))));
+    for (ReplicatedStore.Entry entry : records) {
+      ByteKey key = DocumentFormat.toDocumentKey(entry.key());
+      DocumentFormat.Attachment attachment = DocumentFormat.Attachment.decode(entry.value());
+      Intent intent = Intent.decode(attachment.bytes());
+
+      IntentToken token = new IntentToken(key, attachment.version());
+      if (committedTokens.getOrDefault(intent.attempt(), Set.of()).contains(token)) {
+        byte[] bodyKey = DocumentFormat.toRecordKey(DocumentFormat.BODY_KEYSPACE, key);
+        patches.put(new ByteKey(bodyKey), intent.patch().decodeEdits());
+      }
+    }
+  }
+
+  @Override
+  public NavigableSet<ByteKey> getChangedKeys() {
+    return patches.navigableKeySet();
+  }
+
+  @Override
+  public byte @Nullable [] settleValue(byte[] key, byte @Nullable [] storedValue) {
+    ByteKey documentKey = DocumentFormat.toDocumentKey(key);
+    String collectionName = collectionNames.get(DocumentKeys.getCollectionId(documentKey));
+    if (collectionName == null) {
+      return null;
+    }
+    JsonTree body = DocumentFormat.decodeViewBody(storedValue);
+    if (body == null) {
+      String message =
+          DocumentKeys.describeDocument(documentKey, collectionName)
+              + " "
+              + Document.LOST_BODY_MESSAGE;
+      throw new TwofoldException(
+          Status.RETRY, new TransactionError(ErrorCode.SNAPSHOT_LOST, message));
+    }
+    List<Edit> patch = patches.getOrDefault(new ByteKey(key), List.of());
+    patch.forEach(body::apply);
+    byte[] text = body.read("");
+    return text == null || patch.isEmpty() ? text : mapping.normalize(text);
+  }
+
+  @Override
+  public SnapshotRead decodeRead(byte[] command) {
+    return DocumentSnapshotReads.decode(
+        command, id -> requireNonNull(collectionNames.get(id)), mapping);
+  }
+}

@@ -1,0 +1,147 @@
+package io.twofold.topology.health;
+
+import io.twofold.model.ShardCounts;
+import io.twofold.model.ShardId;
+import io.twofold.replication.Endpoint;
+import io.twofold.replication.ShardRouter;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.UnaryOperator;
+
+/**
+ * The leader of each shard, as announced in heartbeats. One loop writes it and any thread reads it.
+ *
+ * <p>Silence is counted in this node's own heartbeat intervals, so that its own pause does not make
+ * every peer look dead.
+ */
+public final class LeaderDirectory implements ShardRouter {
+  private static final int ELECTING_AFTER_INTERVALS = 3;
+  private static final int UNAVAILABLE_AFTER_INTERVALS = 20;
+
+  private record Leader(int nodeId, long term, Availability availability) {}
+
+  private final List<ShardId> shards;
+  private final UnaryOperator<ShardId> participantHosts;
+  private final AtomicReferenceArray<Leader> leaders;
+  private final int[] silentIntervals;
+
+  /** By shard code, the time since the last successful {@link CommitProbe} of any term. */
+  private final AtomicLongArray stallsMs;
+
+  private volatile Set<ShardId> fullShards = Set.of();
+
+  /** {@code participantHosts} maps a store shard to the shard whose leader runs its participant. */
+  public LeaderDirectory(ShardCounts shardCounts, UnaryOperator<ShardId> participantHosts) {
+    this.shards = shardCounts.listAllShards();
+    this.participantHosts = participantHosts;
+    int codeCount = shards.stream().mapToInt(ShardId::code).max().orElseThrow() + 1;
+    leaders = new AtomicReferenceArray<>(codeCount);
+    silentIntervals = new int[codeCount];
+    stallsMs = new AtomicLongArray(codeCount);
+    shards.forEach(
+        shard -> leaders.set(shard.code(), new Leader(NO_LEADER, 0, Availability.ELECTING)));
+  }
+
+  public void onAnnouncement(int nodeId, Heartbeat.Leadership leadership) {
+    ShardId shard = leadership.shard();
+    long term = leadership.term();
+    Leader known = leaders.get(shard.code());
+    if (term >= known.term) {
+      silentIntervals[shard.code()] = 0;
+      if (leadership.hasProgressed() || leadership.stallMs() > stallsMs.get(shard.code())) {
+        stallsMs.set(shard.code(), leadership.stallMs());
+      }
+      if (term > known.term || known.availability != Availability.AVAILABLE) {
+        leaders.set(shard.code(), new Leader(nodeId, term, Availability.AVAILABLE));
+      }
+    }
+  }
+
+  public long getKnownTerm(ShardId shard) {
+    return leaders.get(shard.code()).term;
+  }
+
+  public List<Long> listKnownTerms() {
+    return shards.stream().map(this::getKnownTerm).toList();
+  }
+
+  /** Forgets the leaders that another node's {@link #listKnownTerms} shows to be replaced. */
+  public void mergeKnownTerms(List<Long> terms) {
+    for (int index = 0; index < shards.size(); index++) {
+      ShardId shard = shards.get(index);
+      Leader known = leaders.get(shard.code());
+      if (terms.get(index) > known.term) {
+        Availability availability =
+            known.availability == Availability.AVAILABLE
+                ? Availability.ELECTING
+                : known.availability;
+        leaders.set(shard.code(), new Leader(NO_LEADER, terms.get(index), availability));
+      }
+    }
+  }
+
+  public void onHeartbeatInterval() {
+    for (ShardId shard : shards) {
+      if (getKnownTerm(shard) > 0) {
+        stallsMs.addAndGet(shard.code(), Heartbeat.INTERVAL_MS);
+      }
+      int silence = ++silentIntervals[shard.code()];
+      if (silence == ELECTING_AFTER_INTERVALS || silence == UNAVAILABLE_AFTER_INTERVALS) {
+        Leader known = leaders.get(shard.code());
+        leaders.set(
+            shard.code(),
+            new Leader(
+                known.nodeId,
+                known.term,
+                silence == ELECTING_AFTER_INTERVALS
+                    ? Availability.ELECTING
+                    : Availability.UNAVAILABLE));
+      }
+    }
+  }
+
+  /** Returns whether a shard has a leader, but none of its leaders has committed for seconds. */
+  public boolean isStalled(ShardId shard) {
+    return getLiveLeaderNodeId(shard) != NO_LEADER
+        && stallsMs.get(shard.code()) >= CommitProbe.STALL_TIMEOUT_MS;
+  }
+
+  /** Returns the node that leads a shard and was heard from recently, or {@link #NO_LEADER}. */
+  public int getLiveLeaderNodeId(ShardId shard) {
+    Leader leader = leaders.get(shard.code());
+    return leader.availability == Availability.AVAILABLE ? leader.nodeId : NO_LEADER;
+  }
+
+  @Override
+  public int getLeaderNodeId(Endpoint endpoint, ShardId shard) {
+    return getServer(endpoint, shard).nodeId;
+  }
+
+  @Override
+  public long getLeaderTerm(Endpoint endpoint, ShardId shard) {
+    return getServer(endpoint, shard).term;
+  }
+
+  @Override
+  public Availability getAvailability(ShardId shard) {
+    Availability ofShard = leaders.get(shard.code()).availability;
+    Availability ofParticipant = getServer(Endpoint.PARTICIPANT, shard).availability;
+    return ofShard.compareTo(ofParticipant) > 0 ? ofShard : ofParticipant;
+  }
+
+  @Override
+  public boolean isFull(ShardId shard) {
+    return fullShards.contains(shard);
+  }
+
+  public void setFullShards(List<ShardId> shards) {
+    fullShards = Set.copyOf(shards);
+  }
+
+  private Leader getServer(Endpoint endpoint, ShardId shard) {
+    return leaders.get(
+        (endpoint == Endpoint.PARTICIPANT ? participantHosts.apply(shard) : shard).code());
+  }
+}

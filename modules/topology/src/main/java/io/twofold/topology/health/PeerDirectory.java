@@ -1,0 +1,144 @@
+package io.twofold.topology.health;
+
+import io.twofold.model.ClusterStatus;
+import io.twofold.model.ShardId;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last heartbeat of each node, this one included. One loop writes it and any thread reads it.
+ * Silence is counted in this node's own heartbeat intervals, as in {@link LeaderDirectory}.
+ */
+public final class PeerDirectory {
+  private static final int UNREACHABLE_AFTER_INTERVALS = 5;
+
+  private record Peer(@Nullable Heartbeat heartbeat, long interval) {}
+
+  private record ReceivedState(ClusterStatus.DatabaseState state, long interval) {}
+
+  private final Map<ShardId, ReceivedState> lastDatabaseStates = new ConcurrentHashMap<>();
+  private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
+  private final AtomicLong intervalCount = new AtomicLong();
+
+  /** Begins to count a node's silence, unless that has begun already. */
+  public void addNode(int nodeId) {
+    peers.putIfAbsent(nodeId, new Peer(null, intervalCount.get()));
+  }
+
+  public void onHeartbeat(int nodeId, Heartbeat heartbeat) {
+    peers.put(nodeId, new Peer(heartbeat, intervalCount.get()));
+    for (DatabaseReports.Report report : heartbeat.databases()) {
+      lastDatabaseStates.put(
+          report.shard(), new ReceivedState(report.state(), intervalCount.get()));
+    }
+  }
+
+  /**
+   * Returns the unflushed writes that any node last reported for {@code shard}, at their present
+   * age and with {@code problem}, or null if no report has arrived.
+   */
+  public ClusterStatus.@Nullable DatabaseState findLastDatabaseState(
+      ShardId shard, String problem) {
+    ReceivedState last = lastDatabaseStates.get(shard);
+    if (last == null) {
+      return null;
+    }
+    long ageMs = (intervalCount.get() - last.interval) * Heartbeat.INTERVAL_MS;
+    long unflushedCount = last.state.unflushedCount();
+    long lagMs = unflushedCount == 0 ? 0 : last.state.flushLagMs() + ageMs;
+    return new ClusterStatus.DatabaseState(
+        last.state.name(), problem, false, unflushedCount, lagMs);
+  }
+
+  public void onHeartbeatInterval() {
+    intervalCount.incrementAndGet();
+  }
+
+  /** Returns a node's last heartbeat, or null if the node is unreachable. */
+  public @Nullable Heartbeat findHeartbeat(int nodeId) {
+    Peer peer = peers.get(nodeId);
+    return peer != null && intervalCount.get() - peer.interval < UNREACHABLE_AFTER_INTERVALS
+        ? peer.heartbeat
+        : null;
+  }
+
+  List<Heartbeat> listHeartbeatsExcept(int nodeId) {
+    return peers.keySet().stream()
+        .filter(peerId -> peerId != nodeId)
+        .map(this::findHeartbeat)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** Returns the reachable nodes that have any metadata, in ascending order. */
+  public List<Integer> listNodeIdsWithMetadata() {
+    return peers.keySet().stream()
+        .filter(
+            nodeId -> {
+              Heartbeat heartbeat = findHeartbeat(nodeId);
+              return heartbeat != null && heartbeat.metadataVersion() > 0;
+            })
+        .sorted()
+        .toList();
+  }
+
+  public boolean isReachable(int nodeId) {
+    return findHeartbeat(nodeId) != null;
+  }
+
+  /**
+   * Returns the lower median of the nodes' last reported clocks. An unreachable node counts as 0,
+   * so that a minority cannot put the result ahead even while it hears nobody else.
+   */
+  public long computeMedianWallClockMs(Collection<Integer> nodeIds) {
+    long[] times =
+        nodeIds.stream()
+            .map(this::findHeartbeat)
+            .mapToLong(heartbeat -> heartbeat == null ? 0 : heartbeat.wallClockMs())
+            .sorted()
+            .toArray();
+    return times[(times.length - 1) / 2];
+  }
+
+  /** Returns a number that changes whenever a node starts or becomes unreachable. */
+  public long computeStartsDigest() {
+    return peers.keySet().stream()
+        .map(this::findHeartbeat)
+        .mapToLong(heartbeat -> heartbeat == null ? 0 : heartbeat.incarnation())
+        .sum();
+  }
+
+  public boolean isFull(int nodeId) {
+    Heartbeat heartbeat = findHeartbeat(nodeId);
+    return heartbeat != null && heartbeat.isFull();
+  }
+
+  public boolean hasFullNode() {
+    return peers.keySet().stream().anyMatch(this::isFull);
+  }
+
+  /**
+   * Returns whether {@code leaderNodeId} reports that {@code shard} commits only with a full node.
+   */
+  public boolean needsFullNode(int leaderNodeId, ShardId shard) {
+    Heartbeat heartbeat = findHeartbeat(leaderNodeId);
+    return heartbeat != null
+        && heartbeat.leaderships().stream()
+            .anyMatch(leadership -> leadership.needsFullNode() && leadership.shard().equals(shard));
+  }
+
+  public boolean isWarmingUp(int nodeId) {
+    Heartbeat heartbeat = findHeartbeat(nodeId);
+    return heartbeat != null && heartbeat.isWarmingUp();
+  }
+
+  public long getSilenceMs(int nodeId) {
+    Peer peer = peers.get(nodeId);
+    return peer == null ? 0 : (intervalCount.get() - peer.interval) * Heartbeat.INTERVAL_MS;
+  }
+}

@@ -1,0 +1,213 @@
+package io.twofold.topology.identity;
+
+import io.twofold.model.Role;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Checksums;
+import io.twofold.runtime.PeerIdentity;
+import io.twofold.runtime.Setting;
+import io.twofold.topology.ClusterConfig;
+import io.twofold.topology.NodeConfig;
+import io.twofold.topology.ProductVersions;
+import io.twofold.topology.metadata.SharedSettings;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * Which cluster a data directory belongs to (R20).
+ *
+ * @param parameters the values of the configuration file that never change, by key
+ * @param foundingId drawn once at each founding; {@link #NONE} or {@link #LEGACY} before that
+ * @param backupId the backup from which the cluster was restored, or {@link #NONE}. Data of release
+ *     0.1.0 may have a mark here instead, which {@link LineageFile} sets.
+ * @param clusterVersion the highest that the directory's node has heard of
+ */
+public record Lineage(
+    Map<String, String> parameters, String foundingId, String backupId, int clusterVersion) {
+  public static final String NONE = "none";
+
+  /** Stands for the founding id of data that release 0.1.0 wrote. */
+  public static final String LEGACY = "legacy";
+
+  /**
+   * Starts the founding id of legacy data until its peers confirm its {@link LegacyHistory}. The
+   * node's id follows, so that it matches no peer.
+   */
+  private static final String UNCONFIRMED_PREFIX = "unconfirmed-";
+
+  private static final String PEER_PROTOCOL_KEY = "peer_protocol";
+  private static final String FOUNDING_ID_KEY = "founding id";
+  private static final String BACKUP_KEY = "restored backup";
+  private static final String UPGRADE_ID_KEY = "upgrade id";
+  private static final String UPGRADE_ID_PREFIX = "upgrade id ";
+  private static final String NO_UPGRADE_ID = "not set";
+  private static final String CLUSTER_VERSION_KEY = "cluster_version";
+
+  static Lineage createEmpty(ClusterConfig config, SharedSettings sharedSettings) {
+    Map<String, String> parameters = new TreeMap<>();
+    parameters.put("cluster_id", config.clusterId());
+    parameters.put("replicas", Integer.toString(config.replicationFactor()));
+    for (Role role : List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT)) {
+      parameters.put(
+          "shards." + role.getLabel(), Integer.toString(config.shardCounts().getCount(role)));
+    }
+    parameters.put("founding_nodes", describeFounders(config.getFoundingNodes()));
+    for (Setting<?> setting : sharedSettings.fixed()) {
+      parameters.put(setting.key(), config.settings().getText(setting));
+    }
+    return new Lineage(parameters, NONE, NONE, ProductVersions.NO_CLUSTER);
+  }
+
+  /** Summarizes what the first placement is derived from. */
+  private static String describeFounders(List<NodeConfig> founders) {
+    ByteWriter writer = new ByteWriter();
+    for (NodeConfig node : founders) {
+      writer
+          .writeVarint(node.id())
+          .writeString(node.name())
+          .writeString(node.zone())
+          .writeList(new TreeSet<>(node.roles()), (role, output) -> output.writeEnum(role));
+    }
+    return "%s (ids, names, roles and zones with checksum %s)"
+        .formatted(
+            founders.size(),
+            Integer.toHexString(Checksums.computeCrc(writer.array(), 0, writer.size())));
+  }
+
+  public static boolean isFoundingId(String text) {
+    return !text.equals(NONE) && !text.equals(LEGACY) && !text.startsWith(UNCONFIRMED_PREFIX);
+  }
+
+  public Lineage withUnconfirmedLegacy(int nodeId) {
+    return withFounding(UNCONFIRMED_PREFIX + nodeId, ProductVersions.LEGACY_CLUSTER);
+  }
+
+  public boolean isUnconfirmed() {
+    return foundingId.startsWith(UNCONFIRMED_PREFIX);
+  }
+
+  /** Returns whether the directory holds data of release 0.1.0 and has no founding id yet. */
+  boolean isLegacy() {
+    return isFounded() && !hasFoundingId();
+  }
+
+  /** Returns whether {@code peer} differs from this directory in its founding id at most. */
+  boolean matchesExceptFoundingId(PeerIdentity peer) {
+    return withFounding(parsePeerLineage(peer).foundingId, clusterVersion)
+        .toIdentity(Map.of())
+        .matches(peer);
+  }
+
+  /** Returns whether {@code peer} is empty, or in the same unfinished upgrade as this directory. */
+  public boolean sharesUpgrade(PeerIdentity peer) {
+    return parsePeerLineage(peer).clusterVersion <= ProductVersions.LEGACY_CLUSTER
+        && (matchesExceptFoundingId(peer) || withFounding(LEGACY, clusterVersion).isJoining(peer));
+  }
+
+  /** Returns whether the directory belongs to a cluster, and so may hold replicas. */
+  public boolean isFounded() {
+    return !foundingId.equals(NONE);
+  }
+
+  /** Returns whether {@code restore} wrote a first checkpoint for every replica of the cluster. */
+  public boolean isRestored() {
+    return !backupId.equals(NONE) && !backupId.equals(LEGACY) && !hasUpgradeId();
+  }
+
+  public boolean hasUpgradeId() {
+    return backupId.startsWith(UPGRADE_ID_PREFIX);
+  }
+
+  public boolean hasFoundingId() {
+    return isFoundingId(foundingId);
+  }
+
+  public Lineage withFounding(String newFoundingId, int newClusterVersion) {
+    return new Lineage(
+        parameters, newFoundingId, backupId, Math.max(clusterVersion, newClusterVersion));
+  }
+
+  Lineage withBackup(String newBackupId) {
+    return new Lineage(parameters, foundingId, newBackupId, clusterVersion);
+  }
+
+  public Lineage withUpgradeId(String upgradeId) {
+    return withBackup(UPGRADE_ID_PREFIX + upgradeId);
+  }
+
+  public PeerIdentity toIdentity(Map<String, String> nodeAttributes) {
+    Map<String, String> requirements = new TreeMap<>(parameters);
+    requirements.put(PEER_PROTOCOL_KEY, Integer.toString(ProductVersions.PEER_PROTOCOL));
+    requirements.put(FOUNDING_ID_KEY, foundingId);
+    boolean hasUpgradeId = hasUpgradeId();
+    requirements.put(BACKUP_KEY, hasUpgradeId ? NONE : backupId);
+    requirements.put(
+        UPGRADE_ID_KEY,
+        hasUpgradeId ? backupId.substring(UPGRADE_ID_PREFIX.length()) : NO_UPGRADE_ID);
+    Map<String, String> attributes = new TreeMap<>(nodeAttributes);
+    attributes.put(CLUSTER_VERSION_KEY, Integer.toString(clusterVersion));
+    return new PeerIdentity(requirements, attributes);
+  }
+
+  /**
+   * Returns a peer's lineage if a directory with this one may take it. An empty directory joins any
+   * cluster, a restored one a cluster from the same backup, and a legacy one an unfinished upgrade.
+   */
+  Optional<Lineage> findAdoptable(PeerIdentity peer) {
+    Lineage other = parsePeerLineage(peer);
+    boolean isAdoptable =
+        switch (foundingId) {
+          case NONE ->
+              other.isFounded()
+                  && !other.isUnconfirmed()
+                  && (backupId.equals(NONE) || backupId.equals(other.backupId));
+          case LEGACY ->
+              other.hasFoundingId()
+                  && other.clusterVersion == ProductVersions.LEGACY_CLUSTER
+                  && backupId.equals(other.backupId);
+          default -> false;
+        };
+    return isAdoptable && other.toIdentity(Map.of()).matches(peer)
+        ? Optional.of(other)
+        : Optional.empty();
+  }
+
+  /** Returns whether one of this directory and {@code peer} will take the other's lineage. */
+  boolean isJoining(PeerIdentity peer) {
+    Lineage other = parsePeerLineage(peer);
+    return findAdoptable(peer).isPresent()
+        || (other.toIdentity(Map.of()).matches(peer)
+            && other.findAdoptable(toIdentity(Map.of())).isPresent());
+  }
+
+  /** Returns the lineage that {@code peer} has if its parameters are this directory's. */
+  public Lineage parsePeerLineage(PeerIdentity peer) {
+    String upgradeId = peer.requirements().getOrDefault(UPGRADE_ID_KEY, NO_UPGRADE_ID);
+    return new Lineage(
+        parameters,
+        peer.requirements().getOrDefault(FOUNDING_ID_KEY, NONE),
+        upgradeId.equals(NO_UPGRADE_ID)
+            ? peer.requirements().getOrDefault(BACKUP_KEY, NONE)
+            : UPGRADE_ID_PREFIX + upgradeId,
+        Integer.parseInt(peer.attributes().getOrDefault(CLUSTER_VERSION_KEY, "0")));
+  }
+
+  /** Describes each key that has different values in the two maps, or returns an empty string. */
+  static String describeDifferences(
+      Map<String, String> first,
+      String firstSource,
+      Map<String, String> second,
+      String secondSource) {
+    return first.keySet().stream()
+        .filter(key -> second.containsKey(key) && !Objects.equals(first.get(key), second.get(key)))
+        .map(
+            key ->
+                "%s is %s %s but %s %s"
+                    .formatted(key, first.get(key), firstSource, second.get(key), secondSource))
+        .collect(Collectors.joining("; "));
+  }
+}

@@ -1,0 +1,12 @@
+package io.twofold.topology.identity;
+
+import java.io.IOException;
+
+/** A data directory does not belong to the node or the cluster that the configuration describes. */
+public final class LineageException extends IOException {
+  private static final long serialVersionUID = 1;
+
+  LineageException(String message) {
+    super(message);
+  }
+}

@@ -1,0 +1,268 @@
+package io.twofold.topology.identity;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.twofold.model.Role;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.Disk;
+import io.twofold.runtime.DiskFile;
+import io.twofold.topology.ChecksummedFile;
+import io.twofold.topology.ClusterConfig;
+import io.twofold.topology.NodeConfig;
+import io.twofold.topology.ProductVersions;
+import io.twofold.topology.metadata.ClusterMetadata;
+import io.twofold.topology.metadata.MetadataFile;
+import io.twofold.topology.metadata.SharedSettings;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores a data directory's {@link Lineage}, and checks it against the configuration. Every method
+ * blocks.
+ */
+public final class LineageFile {
+  /**
+   * Every version starts with the cluster version that a reader must support. Version 1 has no
+   * other; in version 2 the cluster's own follows, which is lower during an upgrade.
+   */
+  private static final int FORMAT_VERSION = 2;
+
+  /** Written by the operator while release 0.1.0 still runs on the directory. */
+  public static final String UPGRADE_ID_PATH = "upgrade-id";
+
+  public static final String FILE_NAME = "lineage";
+
+  private static final int MAX_UPGRADE_ID_LENGTH = 64;
+
+  private final Disk disk;
+  private final ChecksummedFile file;
+
+  /** Copies of the founding id in the subdirectories, which may be volumes of their own. */
+  private final List<ChecksummedFile> stamps;
+
+  private final ClusterConfig config;
+  private final int nodeId;
+  private final Lineage emptyLineage;
+
+  public LineageFile(Disk disk, ClusterConfig config, SharedSettings sharedSettings, int nodeId) {
+    this.disk = disk;
+    this.file = new ChecksummedFile(disk, "", FILE_NAME);
+    this.stamps =
+        Stream.of("log", "checkpoints")
+            .map(directory -> new ChecksummedFile(disk, directory, "founding-id"))
+            .toList();
+    this.config = config;
+    this.nodeId = nodeId;
+    this.emptyLineage = Lineage.createEmpty(config, sharedSettings);
+  }
+
+  /** Marks the directory as filled from a backup. A restore also asks the first node to found. */
+  public void recordRestore(String backupId) throws IOException {
+    write(emptyLineage.withBackup(backupId));
+    if (nodeId == config.nodes().getFirst().id()) {
+      new FoundingRequest(disk).write(FoundingRequest.NO_DEADLINE);
+    }
+  }
+
+  /**
+   * Marks a directory of release 0.1.0 as not the one that its host last ran. It is an old copy or
+   * another cluster's, so it matches only directories with the same mark.
+   */
+  public void recordSupersededLegacy() throws IOException {
+    Lineage lineage = open(MetadataFile.load(disk));
+    if (lineage.isLegacy()) {
+      write(lineage.withBackup("an outdated or foreign directory of 0.1.0"));
+    }
+  }
+
+  /** Makes the writes of a first start or an upgrade, so that a caller can retry them alone. */
+  public void prepareStart() throws IOException {
+    open(MetadataFile.load(disk));
+  }
+
+  /** Returns whether the directory belongs to a founded cluster. */
+  public boolean isFounded() throws IOException {
+    return read().isFounded();
+  }
+
+  /**
+   * Returns the lineage with which a node starts, before it writes anything else.
+   *
+   * @param metadata the directory's copy, if it has one
+   * @throws LineageException if the node must not start
+   */
+  Lineage open(@Nullable ClusterMetadata metadata) throws IOException {
+    Lineage lineage = read();
+    if (metadata != null) {
+      checkMetadata(lineage, metadata);
+    }
+    if (lineage.hasFoundingId()) {
+      checkStamps(lineage);
+    }
+    if (file.exists() ? isWrittenByEarlierRelease() : !lineage.isFounded()) {
+      write(lineage);
+    } else if (lineage.isFounded()) {
+      new FoundingRequest(disk).delete();
+    }
+    return lineage;
+  }
+
+  void write(Lineage lineage) throws IOException {
+    if (lineage.hasFoundingId()) {
+      for (ChecksummedFile stamp : stamps) {
+        stamp.write(writer -> writer.writeString(lineage.foundingId()));
+      }
+    }
+    file.write(
+        writer ->
+            writer
+                .writeByte(FORMAT_VERSION)
+                .writeVarint(Math.max(lineage.clusterVersion(), ProductVersions.MAX_CLUSTER))
+                .writeVarint(lineage.clusterVersion())
+                .writeVarint(nodeId)
+                .writeStringMap(lineage.parameters())
+                .writeString(lineage.foundingId())
+                .writeString(lineage.backupId()));
+    if (lineage.isFounded()) {
+      new FoundingRequest(disk).delete();
+    }
+  }
+
+  private Lineage read() throws IOException {
+    if (!file.exists()) {
+      return inferLineage();
+    }
+    ByteReader reader = readContents();
+    int formatVersion = reader.readByte();
+    int requiredVersion = reader.readVarintAsInt();
+    if (formatVersion > FORMAT_VERSION || requiredVersion > ProductVersions.MAX_CLUSTER) {
+      throw new LineageException(
+          "a later release wrote the data directory: it has cluster version %d, and release %s supports %d"
+              .formatted(requiredVersion, ProductVersions.RELEASE, ProductVersions.MAX_CLUSTER));
+    }
+    int clusterVersion = formatVersion == 1 ? requiredVersion : reader.readVarintAsInt();
+    requireEqual("the node's id", reader.readVarintAsInt(), nodeId);
+    Lineage stored =
+        new Lineage(
+            reader.readStringMap(), reader.readString(), reader.readString(), clusterVersion);
+    if (!stored.isFounded() && stored.backupId().equals(Lineage.NONE)) {
+      // The directory holds no data yet, so a corrected configuration may differ from the first.
+      return emptyLineage;
+    }
+    requireEqual(stored.parameters(), emptyLineage.parameters());
+
+    return emptyLineage
+        .withBackup(stored.backupId())
+        .withFounding(stored.foundingId(), clusterVersion);
+  }
+
+  private boolean isWrittenByEarlierRelease() throws IOException {
+    ByteReader reader = readContents();
+    return reader.readByte() < FORMAT_VERSION
+        || reader.readVarintAsInt() < ProductVersions.MAX_CLUSTER;
+  }
+
+  private ByteReader readContents() throws IOException {
+    ByteReader reader = file.read();
+    if (reader == null) {
+      throw new LineageException("the data directory's file 'lineage' fails its checksum");
+    }
+    return reader;
+  }
+
+  /** Release 0.1.0 wrote no lineage. Its nodes left a log, and its restores only checkpoints. */
+  private Lineage inferLineage() throws IOException {
+    if (!disk.list("log").isEmpty() || !disk.list("metadata").isEmpty()) {
+      return applyUpgradeId(emptyLineage.withUnconfirmedLegacy(nodeId));
+    }
+    return disk.list("checkpoints").isEmpty()
+        ? emptyLineage
+        : emptyLineage.withBackup(Lineage.LEGACY);
+  }
+
+  /** Directories match only if the operator gave them the same upgrade id, or all of them none. */
+  private Lineage applyUpgradeId(Lineage legacy) throws IOException {
+    if (!disk.list("").contains(UPGRADE_ID_PATH)) {
+      return legacy;
+    }
+    ByteBuffer contents = ByteBuffer.allocate(2 * MAX_UPGRADE_ID_LENGTH);
+    try (DiskFile idFile = disk.open(UPGRADE_ID_PATH)) {
+      idFile.read(0, contents);
+    }
+    String upgradeId = US_ASCII.decode(contents.flip()).toString().strip();
+    if (!upgradeId.matches("[\\w.-]{1," + MAX_UPGRADE_ID_LENGTH + "}")) {
+      throw new LineageException(
+          "the data directory's file '%s' must hold 1 to %d letters, digits, '.', '_' or '-'"
+              .formatted(UPGRADE_ID_PATH, MAX_UPGRADE_ID_LENGTH));
+    }
+    return legacy.withUpgradeId(upgradeId);
+  }
+
+  /** Checks what needs no peer. {@link LegacyHistory} tells similar legacy clusters apart. */
+  private void checkMetadata(Lineage lineage, ClusterMetadata metadata) throws LineageException {
+    if (lineage.isLegacy()) {
+      requireEqual("replicas", metadata.getReplicationFactor(), config.replicationFactor());
+      for (Role role : Role.values()) {
+        long shardCount =
+            metadata.placement().keySet().stream().filter(shard -> shard.role() == role).count();
+        requireEqual("shards." + role.getLabel(), shardCount, config.shardCounts().getCount(role));
+      }
+      requireEqual(describePeers(metadata.listNodes()), describePeers(config.nodes()));
+    } else if (metadata.state().hasFoundingId()) {
+      requireSameFounding(lineage, metadata.state().foundingId());
+    }
+  }
+
+  /** A subdirectory without a stamp was emptied, which its replicas detect by themselves (R18). */
+  private void checkStamps(Lineage lineage) throws IOException {
+    for (ChecksummedFile stamp : stamps) {
+      ByteReader contents = stamp.read();
+      if (contents == null) {
+        stamp.write(writer -> writer.writeString(lineage.foundingId()));
+      } else {
+        requireSameFounding(lineage, contents.readString());
+      }
+    }
+  }
+
+  private static void requireSameFounding(Lineage lineage, String foundingId)
+      throws LineageException {
+    if (!foundingId.equals(lineage.foundingId())) {
+      throw new LineageException(
+          "the data directory mixes files of two clusters, with founding ids %s and %s"
+              .formatted(lineage.foundingId(), foundingId));
+    }
+  }
+
+  private Map<String, String> describePeers(List<NodeConfig> nodes) {
+    Map<String, String> addresses = new TreeMap<>();
+    nodes.stream()
+        .filter(node -> node.id() != nodeId)
+        .forEach(
+            node ->
+                addresses.put(
+                    "the address of node " + node.id(), node.host() + ":" + node.peerPort()));
+    return addresses;
+  }
+
+  private static void requireEqual(String key, long stored, long configured)
+      throws LineageException {
+    requireEqual(Map.of(key, Long.toString(stored)), Map.of(key, Long.toString(configured)));
+  }
+
+  private static void requireEqual(Map<String, String> stored, Map<String, String> configured)
+      throws LineageException {
+    String differences =
+        Lineage.describeDifferences(
+            stored, "in the data directory", configured, "in the configuration");
+    if (!differences.isEmpty()) {
+      throw new LineageException(
+          "the data directory does not match the configuration: " + differences);
+    }
+  }
+}

@@ -1,0 +1,200 @@
+package io.twofold.topology.identity;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.model.NodeState;
+import io.twofold.model.ShardId;
+import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Message;
+import io.twofold.runtime.RpcClient;
+import io.twofold.runtime.RpcServer;
+import io.twofold.topology.ClusterConfig;
+import io.twofold.topology.NodeConfig;
+import io.twofold.topology.metadata.ClusterMetadata;
+import io.twofold.topology.metadata.Member;
+import io.twofold.topology.metadata.MetadataCodec;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a node may create a replica of the metadata shard before it has read that shard.
+ *
+ * <p>A node with an empty disk knows only the first placement. If the shard has moved since, empty
+ * replicas on its founders would form a rival. So the node asks its peers for their copies of the
+ * metadata, and creates the replica only if the newest copy still places it there and either:
+ *
+ * <ul>
+ *   <li>a majority of the shard's nodes hold a replica, so that empty ones cannot form a quorum; or
+ *   <li>every node has answered or an operator has vouched, and the cluster is new or some node of
+ *       the shard holds a replica.
+ * </ul>
+ *
+ * <p>A new cluster awaits only its founders if the directory is known to be no copy.
+ *
+ * <p>The answers also carry {@link CommitWatermarks}, and serve the {@link RollbackDetector}.
+ */
+public final class MetadataSurvey {
+
+  private static final int CALL_TIMEOUT_MS = 3_000;
+
+  /**
+   * A node's state at some time after the surveying node's start.
+   *
+   * @param hasAwaitedContact whether it has read the metadata shard or has run long enough to hear
+   *     of its removal, and has not heard of one
+   */
+  public record Answer(boolean holdsReplica, boolean hasAwaitedContact, ClusterMetadata metadata) {}
+
+  private final MetadataCodec codec = new MetadataCodec();
+  private final EventLoop loop;
+  private final ClusterConfig config;
+  private final int requestAddress;
+  private final RpcClient client;
+  private final CommitWatermarks watermarks;
+  private final Consumer<ClusterMetadata> observer;
+
+  /** For each node that has answered, whether it holds a replica. */
+  private final Map<Integer, Boolean> answers = new ConcurrentHashMap<>();
+
+  private volatile boolean hasPeerAwaitedContact;
+
+  /** {@code observer} gets the metadata of each answer. */
+  public MetadataSurvey(
+      EventLoop loop,
+      ClusterConfig config,
+      int requestAddress,
+      int responseAddress,
+      CommitWatermarks watermarks,
+      Consumer<ClusterMetadata> observer) {
+    this.watermarks = watermarks;
+    this.observer = observer;
+    this.loop = loop;
+    this.config = config;
+    this.requestAddress = requestAddress;
+    this.client = new RpcClient(loop, responseAddress);
+  }
+
+  public void listen(Supplier<Answer> localState) {
+    RpcServer.register(
+        loop,
+        requestAddress,
+        (request, responder) -> {
+          Answer answer = localState.get();
+          Message metadata =
+              codec.encodeMetadata(answer.metadata, MetadataCodec.readDigests(request));
+          responder.accept(
+              writer -> {
+                metadata.encode(
+                    writer
+                        .writeBoolean(answer.holdsReplica)
+                        .writeBoolean(answer.hasAwaitedContact));
+                watermarks.encode(writer);
+              });
+        });
+  }
+
+  /** Asks the shard's nodes, and all that have not answered. */
+  public void sendRound(ClusterMetadata metadata) {
+
+    Set<Integer> nodeIds = findSilentNodeIds(metadata);
+    nodeIds.addAll(metadata.getReplicas(ShardId.METADATA));
+    askNodes(nodeIds, metadata);
+  }
+
+  void askSilentNodes(ClusterMetadata metadata) {
+    askNodes(findSilentNodeIds(metadata), metadata);
+  }
+
+  private void askNodes(Set<Integer> nodeIds, ClusterMetadata metadata) {
+    List<MetadataCodec.KnownCatalog> catalogs = List.of(codec.describeCatalog(metadata.catalog()));
+    for (int nodeId : nodeIds) {
+      client.call(
+          nodeId,
+          requestAddress,
+          writer -> MetadataCodec.writeDigests(catalogs, writer),
+          CALL_TIMEOUT_MS,
+          response -> {
+            if (response != null) {
+              Answer answer =
+                  new Answer(
+                      response.readBoolean(),
+                      response.readBoolean(),
+                      requireNonNull(MetadataCodec.decodeMetadata(response, catalogs)));
+              observer.accept(answer.metadata());
+              watermarks.mergePositions(response);
+              answers.put(nodeId, answer.holdsReplica());
+              if (answer.hasAwaitedContact()) {
+                hasPeerAwaitedContact = true;
+              }
+            }
+          });
+    }
+  }
+
+  /** Returns why no replica may be created yet, or null. {@code metadata} is the newest copy. */
+  public @Nullable String getStallReason(
+      ClusterMetadata metadata,
+      boolean mayBeNew,
+      boolean isVouchedFor,
+      boolean isOriginalDirectory) {
+    List<Integer> replicas = metadata.getReplicas(ShardId.METADATA);
+    long holderCount = replicas.stream().filter(id -> answers.getOrDefault(id, false)).count();
+    if (holderCount > replicas.size() / 2) {
+      return null;
+    }
+    Set<Integer> silentNodeIds = findSilentNodeIds(metadata);
+    if (mayBeNew && isOriginalDirectory) {
+      silentNodeIds.retainAll(metadata.listCurrentMemberIds());
+    }
+    if (!silentNodeIds.isEmpty() && !(isVouchedFor && holderCount > 0)) {
+      return describeSilence(silentNodeIds);
+    }
+    return holderCount > 0 || mayBeNew
+        ? null
+        : "unable to start: every replica of the shard is lost";
+  }
+
+  static String describeSilence(Collection<Integer> nodeIds) {
+    return "waiting for nodes %s to confirm that the shard has not moved".formatted(nodeIds);
+  }
+
+  /** Thread-safe. */
+  boolean hasPeerAwaitedContact() {
+    return hasPeerAwaitedContact;
+  }
+
+  /** Thread-safe. */
+  Set<Integer> listAnsweredNodeIds() {
+    return Set.copyOf(answers.keySet());
+  }
+
+  /** Returns the nodes of the configuration file and of {@code metadata}, except removed ones. */
+  List<NodeConfig> listKnownNodes(ClusterMetadata metadata) {
+    Map<Integer, NodeConfig> nodes = new TreeMap<>();
+    config.nodes().forEach(node -> nodes.put(node.id(), node));
+    for (Member member : metadata.members()) {
+      if (member.state() == NodeState.REMOVED) {
+        nodes.remove(member.id());
+      } else {
+        nodes.put(member.id(), member.node());
+      }
+    }
+    return List.copyOf(nodes.values());
+  }
+
+  private Set<Integer> findSilentNodeIds(ClusterMetadata metadata) {
+    return listKnownNodes(metadata).stream()
+        .map(NodeConfig::id)
+        .filter(nodeId -> !answers.containsKey(nodeId))
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+}

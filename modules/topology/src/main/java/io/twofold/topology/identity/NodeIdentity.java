@@ -1,0 +1,419 @@
+package io.twofold.topology.identity;
+
+import static java.util.Objects.requireNonNullElseGet;
+
+import io.twofold.raft.log.SharedLog;
+import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Invariants;
+import io.twofold.runtime.NodeRuntime;
+import io.twofold.runtime.PeerIdentity;
+import io.twofold.runtime.Settings;
+import io.twofold.topology.ClusterConfig;
+import io.twofold.topology.NodeConfig;
+import io.twofold.topology.ProductVersions;
+import io.twofold.topology.health.PeerDirectory;
+import io.twofold.topology.metadata.ClusterMetadata;
+import io.twofold.topology.metadata.ClusterState;
+import io.twofold.topology.metadata.SharedSettings;
+import io.twofold.topology.migration.LegacyConfirmation;
+import io.twofold.topology.migration.LegacyHistory;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives a node its lineage and presents it to the peers (R20, R21). Runs on the first loop; its
+ * getters are thread-safe.
+ *
+ * <p>The first node founds the cluster if it holds a {@link FoundingRequest} and every founder is
+ * as empty as itself, or restored from the same backup. Every other directory takes its lineage
+ * from the peers. A lineage is presented only once it is durable.
+ */
+public final class NodeIdentity {
+  private static final Logger logger = LoggerFactory.getLogger(NodeIdentity.class);
+  private static final String RELEASE_KEY = "release";
+  private static final String MAX_CLUSTER_VERSION_KEY = "max_cluster_version";
+
+  /** A handshake is all that reaches a removed node whose certificate is revoked. */
+  private static final String REMOVED_NODES_KEY = "removed_nodes";
+
+  /** The {@link Heartbeat#incarnation} of a node that started without a lineage. */
+  private static final String INCARNATION_KEY = "incarnation";
+
+  /** Followed by a node id. The value is that node's incarnation for which an operator vouched. */
+  private static final String VOUCH_KEY_PREFIX = "vouch.";
+
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final ClusterConfig config;
+  private final SharedSettings sharedSettings;
+  private final PeerDirectory peers;
+  private final LineageFile file;
+  private final Executor worker;
+  private final Map<String, String> attributes;
+  private final LegacyConfirmation legacyConfirmation;
+
+  /** Used if this process founds the cluster, or gives a legacy cluster its id. */
+  private final String drawnFoundingId;
+
+  private final boolean isOriginalDirectory;
+
+  private boolean isWorkerBusy;
+  private boolean isVouchedFor;
+  private volatile boolean isRemoved;
+  private volatile Lineage lineage;
+  private volatile boolean hasFoundingRequest;
+  private volatile @Nullable String diskFailure;
+
+  private interface DiskTask {
+    void run() throws IOException;
+  }
+
+  public NodeIdentity(
+      NodeRuntime runtime,
+      ClusterConfig config,
+      SharedSettings sharedSettings,
+      PeerDirectory peers,
+      @Nullable ClusterMetadata storedMetadata)
+      throws IOException {
+    this.runtime = runtime;
+    this.config = config;
+    this.sharedSettings = sharedSettings;
+    this.peers = peers;
+    loop = runtime.loops().getFirst();
+    file = new LineageFile(runtime.disk(), config, sharedSettings, runtime.nodeId());
+    worker = runtime.createWorker("lineage", 1);
+    attributes = new ConcurrentSkipListMap<>(sharedSettings.getFileValues(config.settings()));
+    attributes.put(RELEASE_KEY, ProductVersions.RELEASE);
+    attributes.put(MAX_CLUSTER_VERSION_KEY, Integer.toString(ProductVersions.MAX_CLUSTER));
+    drawnFoundingId = new UUID(loop.random().nextLong(), loop.random().nextLong()).toString();
+    lineage = file.open(storedMetadata);
+    isOriginalDirectory = new FoundingRequest(runtime.disk()).isOriginalAt(loop.wallClockMs());
+    legacyConfirmation =
+        new LegacyConfirmation(
+            runtime.nodeId(),
+            storedMetadata == null
+                ? config.nodes().stream().map(NodeConfig::id).toList()
+                : storedMetadata.listCurrentMemberIds(),
+            config.replicationFactor());
+    if (lineage.clusterVersion() == ProductVersions.LEGACY_CLUSTER) {
+      attributes.put(
+          LegacyConfirmation.HISTORY_KEY,
+          LegacyHistory.create(SharedLog.readSamples(runtime), storedMetadata).toText());
+      attributes.put(
+          LegacyConfirmation.WITNESS_KEY, Boolean.toString(SharedLog.isProvenIntact(runtime)));
+    }
+    runtime.setIdentity(lineage.toIdentity(attributes));
+  }
+
+  public Lineage getLineage() {
+    return lineage;
+  }
+
+  /**
+   * Returns whether this process started on a directory that has just been prepared, and is no
+   * copy.
+   */
+  public boolean isOriginalDirectory() {
+    return isOriginalDirectory;
+  }
+
+  /** Lets a vouch name this start of a node that exchanges no heartbeats yet. */
+  public void presentIncarnation(long incarnation) {
+    if (!lineage.isFounded()) {
+      presentAttribute(INCARNATION_KEY, Long.toString(incarnation));
+    }
+  }
+
+  /**
+   * Lets the peer {@code nodeId} take this node's lineage without a second opinion. Returns the
+   * peer's incarnation, or null unless it waits for a lineage.
+   */
+  public @Nullable Long presentVouch(int nodeId) {
+    PeerIdentity peer = runtime.getPeerIdentities().get(nodeId);
+    String incarnation =
+        peer != null && lineage.isFounded() && lineage.isJoining(peer)
+            ? peer.attributes().get(INCARNATION_KEY)
+            : null;
+    if (incarnation == null) {
+      return null;
+    }
+    presentAttribute(VOUCH_KEY_PREFIX + nodeId, incarnation);
+    return Long.valueOf(incarnation);
+  }
+
+  public void recordVouch() {
+    isVouchedFor = true;
+  }
+
+  /** Returns whether an operator has vouched for this start of the node. */
+  public boolean isVouchedFor() {
+    return isVouchedFor;
+  }
+
+  /** Presents the nodes that {@code metadata} shows as removed, and learns whether this one is. */
+  public void exchangeRemovedNodes(ClusterMetadata metadata) {
+    List<Integer> removedIds = metadata.listRemovedNodeIds();
+    if (!removedIds.isEmpty()) {
+      presentAttribute(
+          REMOVED_NODES_KEY,
+          removedIds.stream().map(String::valueOf).collect(Collectors.joining(",")));
+    }
+    runtime
+        .getPeerIdentities()
+        .forEach(
+            (peerId, peer) -> {
+              if (isRemovedBy(peer)
+                  && !removedIds.contains(peerId)
+                  && (lineage.toIdentity(Map.of()).matches(peer)
+                      || (!lineage.hasFoundingId() && lineage.findAdoptable(peer).isPresent()))) {
+                isRemoved = true;
+              }
+            });
+  }
+
+  /**
+   * Returns whether a peer of the same or an adoptable lineage has presented this node as removed.
+   */
+  public boolean isRemoved() {
+    return isRemoved;
+  }
+
+  private boolean isRemovedBy(PeerIdentity peer) {
+    String listedIds = peer.attributes().get(REMOVED_NODES_KEY);
+    return listedIds != null
+        && List.of(listedIds.split(",")).contains(Integer.toString(runtime.nodeId()));
+  }
+
+  private void presentAttribute(String key, String value) {
+    if (!value.equals(attributes.put(key, value))) {
+      runtime.setIdentity(lineage.toIdentity(attributes));
+    }
+  }
+
+  /** Takes the next step toward the lineage of the cluster, if there is one to take. */
+  public void advanceLineage(ClusterState state) {
+    if (lineage.isUnconfirmed()) {
+      confirmLegacyHistory();
+    } else if (state.hasFoundingId()) {
+      Lineage recorded = lineage.withFounding(state.foundingId(), state.clusterVersion());
+      Invariants.check(
+          !lineage.hasFoundingId() || lineage.foundingId().equals(state.foundingId()),
+          "the metadata has this node's founding id");
+      if (!recorded.equals(lineage)) {
+        runOnWorker(() -> store(recorded));
+      }
+    } else if (!lineage.hasFoundingId()) {
+      List<Lineage> offers =
+          runtime.getPeerIdentities().values().stream()
+              .flatMap(peer -> lineage.findAdoptable(peer).stream())
+              .toList();
+      if (!offers.isEmpty()) {
+        // A removed node neither rejoins nor founds a rival.
+        if (runtime.getPeerIdentities().values().stream()
+            .noneMatch(peer -> isRemovedBy(peer) && lineage.findAdoptable(peer).isPresent())) {
+          chooseLineage(offers).ifPresent(chosen -> runOnWorker(() -> store(chosen)));
+        }
+      } else if (!lineage.isFounded() && runtime.nodeId() == config.nodes().getFirst().id()) {
+        foundIfRequested();
+      }
+    }
+  }
+
+  /**
+   * Returns what the metadata shard's leader should record next, which may equal the present state.
+   */
+  public ClusterState computeNextState(ClusterMetadata metadata) {
+    ClusterState state = metadata.state();
+    if (lineage.isUnconfirmed()) {
+      return state;
+    }
+    if (!state.hasFoundingId()) {
+      state =
+          lineage.hasFoundingId()
+              ? state.withFounding(lineage.foundingId(), ProductVersions.MAX_CLUSTER)
+              : state.withFounding(drawnFoundingId, ProductVersions.LEGACY_CLUSTER);
+    }
+    PeerIdentity own = lineage.toIdentity(attributes);
+    List<Integer> memberIds = metadata.listCurrentMemberIds();
+    List<Map<String, String>> memberAttributes =
+        memberIds.stream()
+            .flatMap(nodeId -> findIdentity(nodeId).stream())
+            .filter(own::matches)
+            .map(PeerIdentity::attributes)
+            .toList();
+    if (lineage.hasFoundingId() && memberAttributes.size() == memberIds.size()) {
+      int supportedVersion =
+          memberAttributes.stream()
+              .mapToInt(member -> Integer.parseInt(member.get(MAX_CLUSTER_VERSION_KEY)))
+              .min()
+              .orElseThrow();
+      state =
+          state.withFounding(
+              state.foundingId(), Math.max(state.clusterVersion(), supportedVersion));
+    }
+    return sharedSettings.recordMajorityValues(
+        state, memberAttributes.stream().map(Settings::new).toList(), memberIds.size());
+  }
+
+  /** Returns the release that a node ran when it last connected, or null if it never has. */
+  public @Nullable String findRelease(int nodeId) {
+    return findIdentity(nodeId).map(peer -> peer.attributes().get(RELEASE_KEY)).orElse(null);
+  }
+
+  /** Returns why this node has no lineage, or why it refuses the peer {@code nodeId}. */
+  public Optional<String> findProblem(int nodeId) {
+    boolean isSelf = nodeId == runtime.nodeId();
+    if (isSelf && (diskFailure != null || !lineage.isFounded())) {
+      return Optional.of(requireNonNullElseGet(diskFailure, this::describeWait));
+    }
+    return isSelf && lineage.isUnconfirmed()
+        ? findUpgradeWaitReason()
+        : findIdentity(nodeId).map(this::describeRefusal);
+  }
+
+  private @Nullable String describeRefusal(PeerIdentity peer) {
+    if (lineage.matchesExceptFoundingId(peer)) {
+      if (lineage.isUnconfirmed()) {
+        return null;
+      }
+      if (lineage.parsePeerLineage(peer).isUnconfirmed()) {
+        return "waiting for a peer whose data of release 0.1.0 has the same history. If all peers"
+            + " run, this data directory is another cluster's or far behind: see docs/upgrading.md";
+      }
+    }
+    PeerIdentity own = lineage.toIdentity(attributes);
+    return peer.matches(own) || lineage.isJoining(peer)
+        ? null
+        : "refused (release %s): %s"
+            .formatted(
+                peer.attributes().get(RELEASE_KEY),
+                Lineage.describeDifferences(
+                    peer.requirements(),
+                    "there",
+                    own.requirements(),
+                    "on nodes " + List.of(runtime.nodeId())));
+  }
+
+  private String describeWait() {
+    if (isRemoved) {
+      return "stopped: this node was removed from the cluster. Its data directory belongs to none, and cannot rejoin";
+    }
+    return hasFoundingRequest
+        ? "waiting for nodes %s to found the cluster".formatted(listMissingFounderIds())
+        : ("waiting to hear from the cluster, because the data directory belongs to none. If it should hold data,"
+            + " check that its volume is mounted. If the disk was replaced and other nodes are lost, vouch for it."
+            + " If the cluster is new, run `twofold cluster found` on "
+            + config.nodes().getFirst().name());
+  }
+
+  private Optional<PeerIdentity> findIdentity(int nodeId) {
+    return nodeId == runtime.nodeId()
+        ? Optional.of(lineage.toIdentity(attributes))
+        : Optional.ofNullable(runtime.getPeerIdentities().get(nodeId));
+  }
+
+  /**
+   * Chooses the lineage of most peers. One peer may run on a foreign directory, so an empty
+   * directory follows a single peer only once it has heard every founder, or after a vouch.
+   */
+  private Optional<Lineage> chooseLineage(List<Lineage> offers) {
+    boolean hasHeardAll =
+        config.getFoundingNodes().stream().allMatch(node -> findIdentity(node.id()).isPresent());
+    boolean trustsOnePeer =
+        hasHeardAll || lineage.isFounded() || isVouchedFor || isVouchPresented();
+    int minCount =
+        Math.max(
+            offers.size() / 2 + 1, trustsOnePeer ? 1 : Math.min(2, config.replicationFactor()));
+    return offers.stream()
+        .filter(
+            offer ->
+                offers.stream()
+                        .filter(other -> other.foundingId().equals(offer.foundingId()))
+                        .count()
+                    >= minCount)
+        .max(Comparator.comparingInt(Lineage::clusterVersion));
+  }
+
+  private boolean isVouchPresented() {
+    return runtime.getPeerIdentities().values().stream()
+        .map(peer -> peer.attributes().get(VOUCH_KEY_PREFIX + runtime.nodeId()))
+        .anyMatch(
+            incarnation ->
+                incarnation != null && incarnation.equals(attributes.get(INCARNATION_KEY)));
+  }
+
+  private Optional<String> findUpgradeWaitReason() {
+    Map<Integer, PeerIdentity> identities = new TreeMap<>(runtime.getPeerIdentities());
+    identities.put(runtime.nodeId(), lineage.toIdentity(attributes));
+    return legacyConfirmation.findWaitReason(lineage, identities);
+  }
+
+  private void confirmLegacyHistory() {
+    if (findUpgradeWaitReason().isEmpty()) {
+      Lineage confirmed = lineage.withFounding(Lineage.LEGACY, ProductVersions.LEGACY_CLUSTER);
+      runOnWorker(() -> store(confirmed));
+    }
+  }
+
+  private void foundIfRequested() {
+    boolean areFoundersReady = listMissingFounderIds().isEmpty();
+    long wallClockMs = loop.wallClockMs();
+    runOnWorker(
+        () -> {
+          hasFoundingRequest = new FoundingRequest(runtime.disk()).isValidAt(wallClockMs);
+          if (hasFoundingRequest && areFoundersReady) {
+            store(lineage.withFounding(drawnFoundingId, ProductVersions.NO_CLUSTER));
+          }
+        });
+  }
+
+  /** Only a peer with the same lineage is reachable. */
+  private List<Integer> listMissingFounderIds() {
+    return config.getFoundingNodes().stream()
+        .map(NodeConfig::id)
+        .filter(nodeId -> !peers.isReachable(nodeId))
+        .toList();
+  }
+
+  /** Drops {@code task} while another runs, and reports its failure. The next step repeats it. */
+  private void runOnWorker(DiskTask task) {
+    if (isWorkerBusy) {
+      return;
+    }
+    isWorkerBusy = true;
+    worker.execute(
+        () -> {
+          try {
+            task.run();
+            diskFailure = null;
+          } catch (IOException e) {
+            diskFailure = "cannot store the lineage: " + e.getMessage();
+          }
+          loop.execute(() -> isWorkerBusy = false);
+        });
+  }
+
+  private void store(Lineage next) throws IOException {
+    file.write(next);
+    loop.execute(
+        () -> {
+          logger.info(
+              "the data directory has founding id {} and cluster version {}",
+              next.foundingId(),
+              next.clusterVersion());
+          lineage = next;
+          runtime.setIdentity(next.toIdentity(attributes));
+        });
+  }
+}

@@ -1,0 +1,87 @@
+package io.twofold.topology.metadata;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.twofold.api.SchemaProtos;
+import io.twofold.api.v1.Proto;
+import io.twofold.model.Catalog;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
+import io.twofold.model.TableSchema;
+import io.twofold.replication.ValueCodec;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.DecodingException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Stores a {@link Catalog} as its protobuf message, and reads format 1 too. That has no version of
+ * its own, so later formats put zeros where it has {@code version} and {@code nextId}. Format 2
+ * lacks some fields, and format 3 only {@code attached_version}.
+ */
+public final class CatalogCodec {
+  private static final int FORMAT_VERSION = 4;
+
+  private CatalogCodec() {}
+
+  public static void encode(Catalog catalog, ByteWriter writer) {
+    writer
+        .writeByte(0)
+        .writeByte(0)
+        .writeByte(FORMAT_VERSION)
+        .writeBytes(SchemaProtos.toProto(catalog).toByteArray());
+  }
+
+  public static Catalog decode(ByteReader reader) {
+    long version = reader.readVarint();
+    int nextId = reader.readVarintAsInt();
+    if (nextId != 0) {
+      return decodeFormat1(version, nextId, reader);
+    }
+    int formatVersion = reader.readByte();
+    if (formatVersion < 2 || formatVersion > FORMAT_VERSION) {
+      throw new DecodingException(
+          "catalog has format version " + formatVersion + ", expected " + FORMAT_VERSION);
+    }
+    try {
+      return SchemaProtos.fromProto(Proto.Catalog.parseFrom(reader.readBytes()));
+    } catch (InvalidProtocolBufferException e) {
+      throw new DecodingException("malformed catalog: " + e.getMessage());
+    }
+  }
+
+  private static Catalog decodeFormat1(long version, int nextId, ByteReader reader) {
+    Map<String, Catalog.Table> tables = new LinkedHashMap<>();
+    reader
+        .readList(CatalogCodec::decodeFormat1Table)
+        .forEach(table -> tables.put(table.schema().name(), table));
+    Map<String, Catalog.DocumentCollection> collections = new LinkedHashMap<>();
+    reader
+        .readList(
+            input -> new Catalog.DocumentCollection(input.readVarintAsInt(), input.readString()))
+        .forEach(collection -> collections.put(collection.name(), collection));
+    return new Catalog(version, nextId, tables, collections);
+  }
+
+  private static Catalog.Table decodeFormat1Table(ByteReader reader) {
+    return new Catalog.Table(
+        reader.readVarintAsInt(),
+        new TableSchema(
+            reader.readString(),
+            reader.readList(ByteReader::readString),
+            reader.readList(ByteReader::readString),
+            reader.readList(CatalogCodec::decodeFormat1Column)));
+  }
+
+  private static Column decodeFormat1Column(ByteReader reader) {
+    return Column.ofStored(
+        reader.readString(),
+        reader.readEnum(ColumnType.values()),
+        reader.readBoolean(),
+        reader.readOptional(ValueCodec::decode),
+        reader.readOptional(ValueCodec::decode),
+        reader.readOptional(ValueCodec::decode),
+        0,
+        0);
+  }
+}

@@ -1,0 +1,34 @@
+package io.twofold.topology.metadata;
+
+import java.util.List;
+
+/**
+ * What an administrative request changes.
+ *
+ * @param name such as {@code table billing}
+ * @param columns the columns that the request names, or empty if it concerns the whole subject
+ */
+public record ChangeSubject(String name, List<String> columns) {
+  /** The only entry of {@code columns} for a table's attachment. It is no valid column name. */
+  public static final String ATTACHMENT = "(attachment)";
+
+  private static final String COLUMN_SEPARATOR = " column ";
+
+  /** Returns the log subjects that the request fences if it alters nothing. */
+  List<String> listFenceSubjects() {
+    return columns.isEmpty()
+        ? List.of(name)
+        : columns.stream().map(column -> name + COLUMN_SEPARATOR + column).toList();
+  }
+
+  /** Returns whether a later log entry for {@code loggedSubject} makes the request stale. */
+  boolean conflictsWith(String loggedSubject, boolean isFence) {
+    if (isFence && columns.contains(ATTACHMENT)) {
+      // An attachment keeps the definition that a repeated creation or addition has confirmed.
+      return listFenceSubjects().contains(loggedSubject);
+    }
+    return loggedSubject.equals(name)
+        || (loggedSubject.startsWith(name + COLUMN_SEPARATOR)
+            && (columns.isEmpty() || listFenceSubjects().contains(loggedSubject)));
+  }
+}

@@ -1,0 +1,225 @@
+package io.twofold.topology.metadata;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.model.Catalog;
+import io.twofold.model.NodeState;
+import io.twofold.model.Role;
+import io.twofold.model.ShardId;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.DecodingException;
+import io.twofold.runtime.Message;
+import io.twofold.topology.ClusterConfig;
+import io.twofold.topology.NodeConfig;
+import io.twofold.topology.placement.Placement;
+import io.twofold.topology.placement.ShardPlacement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+
+/** One version of what the metadata shard holds. Version 0 is derived from the configuration. */
+public record ClusterMetadata(
+    long version,
+    Catalog catalog,
+    List<Member> members,
+    NavigableMap<ShardId, ShardPlacement> placement,
+    ChangeLog changeLog,
+    ClusterState state)
+    implements Message {
+  private static final int FORMAT_VERSION = 2;
+
+  public ClusterMetadata {
+    members = List.copyOf(members);
+    placement = Collections.unmodifiableNavigableMap(new TreeMap<>(placement));
+  }
+
+  public static ClusterMetadata createInitial(ClusterConfig config) {
+    List<Member> members =
+        config.getFoundingNodes().stream().map(node -> new Member(node, NodeState.ACTIVE)).toList();
+    return new ClusterMetadata(
+        0,
+        Catalog.EMPTY,
+        members,
+        Placement.createInitial(config),
+        ChangeLog.EMPTY,
+        ClusterState.INITIAL);
+  }
+
+  public ClusterMetadata withCatalog(Catalog newCatalog) {
+    return new ClusterMetadata(version, newCatalog, members, placement, changeLog, state);
+  }
+
+  public ClusterMetadata withNextVersion() {
+    return withVersion(version + 1);
+  }
+
+  ClusterMetadata withVersion(long newVersion) {
+    return new ClusterMetadata(newVersion, catalog, members, placement, changeLog, state);
+  }
+
+  public ClusterMetadata withChangeLog(ChangeLog newChangeLog) {
+    return new ClusterMetadata(version, catalog, members, placement, newChangeLog, state);
+  }
+
+  public ClusterMetadata withState(ClusterState newState) {
+    return new ClusterMetadata(version, catalog, members, placement, changeLog, newState);
+  }
+
+  /** Replaces the members, and plans the placement for them if that is a change. */
+  public ClusterMetadata withMembers(List<Member> newMembers) {
+    return newMembers.equals(members)
+        ? this
+        : new ClusterMetadata(
+            version, catalog, newMembers, Placement.plan(newMembers, placement), changeLog, state);
+  }
+
+  public ClusterMetadata withPlacement(ShardId shard, UnaryOperator<ShardPlacement> change) {
+    NavigableMap<ShardId, ShardPlacement> changed = new TreeMap<>(placement);
+    changed.put(shard, change.apply(getPlacement(shard)));
+    return new ClusterMetadata(version, catalog, members, changed, changeLog, state);
+  }
+
+  /** Returns the nodes of all members, removed ones included. */
+  public List<NodeConfig> listNodes() {
+    return members.stream().map(Member::node).toList();
+  }
+
+  /** Returns whether {@code nodeId} is a member, removed or not. */
+  public boolean hasMember(int nodeId) {
+    return members.stream().anyMatch(member -> member.id() == nodeId);
+  }
+
+  public List<Integer> listCurrentMemberIds() {
+    return members.stream()
+        .filter(member -> member.state() != NodeState.REMOVED)
+        .map(Member::id)
+        .toList();
+  }
+
+  public List<Integer> listRemovedNodeIds() {
+    return members.stream()
+        .filter(member -> member.state() == NodeState.REMOVED)
+        .map(Member::id)
+        .toList();
+  }
+
+  /** Returns whether a member that is not removed has the peer address of {@code node}. */
+  public boolean isAddressInUse(NodeConfig node) {
+    return members.stream()
+        .anyMatch(
+            member ->
+                member.state() != NodeState.REMOVED && member.node().hasSamePeerAddress(node));
+  }
+
+  public Set<String> listRemovedNodeNames() {
+    return members.stream()
+        .filter(member -> member.state() == NodeState.REMOVED)
+        .map(member -> member.node().name())
+        .collect(Collectors.toSet());
+  }
+
+  public ShardPlacement getPlacement(ShardId shard) {
+    return requireNonNull(placement.get(shard));
+  }
+
+  /** Returns whether a replica of {@code shard} on {@code nodeId} is obsolete. */
+  public boolean hasMovedFrom(ShardId shard, int nodeId) {
+    return version > 0 && !getPlacement(shard).getHolders().contains(nodeId);
+  }
+
+  public boolean holdsReplica(int nodeId) {
+    return placement.values().stream().anyMatch(shard -> shard.getHolders().contains(nodeId));
+  }
+
+  /** Returns whether {@code nodeId} is a member that holds no replica and may not receive one. */
+  public boolean isEvacuated(int nodeId) {
+    return !holdsReplica(nodeId)
+        && members.stream()
+            .anyMatch(member -> member.id() == nodeId && member.state() != NodeState.ACTIVE);
+  }
+
+  /** Returns the node ids of a shard's replicas; the first is the preferred leader. */
+  public List<Integer> getReplicas(ShardId shard) {
+    return getPlacement(shard).replicas();
+  }
+
+  /**
+   * Returns a shard's replicas in the order in which they should lead. The second choice alternates
+   * among the shards of one preferred leader, so that its peers share them equally if it fails.
+   */
+  public List<Integer> listLeadersByPreference(ShardId shard) {
+    List<Integer> nodeIds = new ArrayList<>(getReplicas(shard));
+    List<Integer> successors = nodeIds.subList(1, nodeIds.size());
+    Collections.sort(successors);
+    Collections.rotate(successors, listShardsOfPreferredLeader(shard).indexOf(shard));
+    return List.copyOf(nodeIds);
+  }
+
+  /**
+   * Returns the rank of a shard among those of its role and preferred leader, from 0 to below 1.
+   */
+  public double getPositionAtPreferredLeader(ShardId shard) {
+    List<ShardId> siblings = listShardsOfPreferredLeader(shard);
+    return (double) siblings.indexOf(shard) / siblings.size();
+  }
+
+  private List<ShardId> listShardsOfPreferredLeader(ShardId shard) {
+    int nodeId = getReplicas(shard).getFirst();
+    return placement.keySet().stream()
+        .filter(other -> other.role() == shard.role() && getReplicas(other).getFirst() == nodeId)
+        .toList();
+  }
+
+  /** Returns whether a move of some shard of {@code role} is planned or in progress. */
+  public boolean hasMoves(Role role) {
+    return placement.entrySet().stream()
+        .filter(entry -> entry.getKey().role() == role)
+        .anyMatch(entry -> entry.getValue().move() != null || entry.getValue().needsMove());
+  }
+
+  public int getReplicationFactor() {
+    return getReplicas(ShardId.METADATA).size();
+  }
+
+  @Override
+  public void encode(ByteWriter writer) {
+    CatalogCodec.encode(catalog, writer.writeByte(FORMAT_VERSION).writeVarint(version));
+    writer
+        .writeList(members, Member::encode)
+        .writeList(
+            placement.entrySet(),
+            (entry, output) -> entry.getValue().encode(output.writeVarint(entry.getKey().code())));
+    changeLog.encode(writer);
+    state.encode(writer);
+  }
+
+  public static ClusterMetadata decode(ByteReader reader) {
+    int formatVersion = reader.readByte();
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
+      throw new DecodingException(
+          "cluster metadata has format version " + formatVersion + ", expected " + FORMAT_VERSION);
+    }
+    long version = reader.readVarint();
+    Catalog catalog = CatalogCodec.decode(reader);
+    List<Member> members = reader.readList(Member::decode);
+    NavigableMap<ShardId, ShardPlacement> placement = new TreeMap<>();
+    for (int count = reader.readVarintAsInt(); count > 0; count--) {
+      placement.put(ShardId.fromCode(reader.readVarintAsInt()), ShardPlacement.decode(reader));
+    }
+    return new ClusterMetadata(
+        version,
+        catalog,
+        members,
+        placement,
+        formatVersion == 1 ? ChangeLog.EMPTY : ChangeLog.decode(reader),
+        formatVersion == 1
+            ? ClusterState.createLegacy(placement.keySet())
+            : ClusterState.decode(reader));
+  }
+}

@@ -1,0 +1,73 @@
+package io.twofold.topology.metadata;
+
+import io.twofold.model.ShardId;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Setting;
+import io.twofold.runtime.Settings;
+import io.twofold.topology.ProductVersions;
+import io.twofold.topology.identity.Lineage;
+import java.util.Collections;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The part of the metadata that describes the cluster as a whole.
+ *
+ * @param foundingId see {@link Lineage}
+ * @param clusterVersion see {@link ProductVersions}
+ * @param settings the recorded values of {@link SharedSettings#replicated}
+ * @param createdShards the shards that may have served, whose empty replicas are never new (R21)
+ */
+public record ClusterState(
+    String foundingId, int clusterVersion, Settings settings, Set<ShardId> createdShards) {
+  static final ClusterState INITIAL =
+      new ClusterState(Lineage.NONE, ProductVersions.NO_CLUSTER, Settings.DEFAULTS, Set.of());
+
+  public ClusterState {
+    createdShards = Collections.unmodifiableSet(new TreeSet<>(createdShards));
+  }
+
+  static ClusterState createLegacy(Set<ShardId> shards) {
+    return new ClusterState(
+        Lineage.LEGACY, ProductVersions.LEGACY_CLUSTER, Settings.DEFAULTS, shards);
+  }
+
+  public boolean hasSetting(Setting<?> setting) {
+    return settings.overrides().containsKey(setting.key());
+  }
+
+  public boolean hasFoundingId() {
+    return Lineage.isFoundingId(foundingId);
+  }
+
+  public ClusterState withFounding(String newFoundingId, int newClusterVersion) {
+    return new ClusterState(newFoundingId, newClusterVersion, settings, createdShards);
+  }
+
+  ClusterState withSetting(String key, String value) {
+    return new ClusterState(foundingId, clusterVersion, settings.with(key, value), createdShards);
+  }
+
+  public ClusterState withCreatedShards(Set<ShardId> shards) {
+    Set<ShardId> union = new TreeSet<>(createdShards);
+    union.addAll(shards);
+    return new ClusterState(foundingId, clusterVersion, settings, union);
+  }
+
+  void encode(ByteWriter writer) {
+    writer
+        .writeString(foundingId)
+        .writeVarint(clusterVersion)
+        .writeStringMap(settings.overrides())
+        .writeList(createdShards, (shard, output) -> output.writeVarint(shard.code()));
+  }
+
+  static ClusterState decode(ByteReader reader) {
+    return new ClusterState(
+        reader.readString(),
+        reader.readVarintAsInt(),
+        new Settings(reader.readStringMap()),
+        new TreeSet<>(reader.readList(input -> ShardId.fromCode(input.readVarintAsInt()))));
+  }
+}

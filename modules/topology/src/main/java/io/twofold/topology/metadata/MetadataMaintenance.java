@@ -1,0 +1,53 @@
+package io.twofold.topology.metadata;
+
+import io.twofold.model.ShardId;
+import io.twofold.replication.ShardRouter;
+import io.twofold.runtime.EventLoop;
+import io.twofold.topology.ClusterConfig;
+import io.twofold.topology.health.LeaderDirectory;
+import io.twofold.topology.health.PeerDirectory;
+import io.twofold.topology.identity.NodeIdentity;
+import io.twofold.topology.placement.Rebalancer;
+
+/**
+ * The changes that the metadata shard's leader makes by itself: it records the cluster's identity
+ * and rebalances. Runs on the first loop.
+ */
+public final class MetadataMaintenance {
+  private final EventLoop loop;
+  private final LeaderDirectory leaders;
+  private final MetadataClient client;
+  private final NodeIdentity identity;
+  private final Rebalancer rebalancer;
+  private boolean isUpdating;
+
+  public MetadataMaintenance(
+      EventLoop loop,
+      ClusterConfig config,
+      PeerDirectory peers,
+      LeaderDirectory leaders,
+      MetadataClient client,
+      NodeIdentity identity) {
+    this.loop = loop;
+    this.leaders = leaders;
+    this.client = client;
+    this.identity = identity;
+    this.rebalancer =
+        new Rebalancer(
+            peers,
+            shard -> leaders.getLiveLeaderNodeId(shard) != ShardRouter.NO_LEADER,
+            config.settings());
+  }
+
+  public void updateIfLeader(ClusterMetadata known) {
+    boolean isLeader = leaders.getLiveLeaderNodeId(ShardId.METADATA) == loop.nodeId();
+    if (isLeader && !isUpdating && !takeStep(known).equals(known)) {
+      isUpdating = true;
+      client.update(this::takeStep).whenCompleteAsync((_, _) -> isUpdating = false, loop);
+    }
+  }
+
+  private ClusterMetadata takeStep(ClusterMetadata current) {
+    return rebalancer.takeStep(current.withState(identity.computeNextState(current)));
+  }
+}

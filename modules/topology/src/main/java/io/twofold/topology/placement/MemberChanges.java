@@ -1,0 +1,96 @@
+package io.twofold.topology.placement;
+
+import io.twofold.model.ErrorCode;
+import io.twofold.model.NodeState;
+import io.twofold.model.Role;
+import io.twofold.model.TwofoldException;
+import io.twofold.topology.NodeConfig;
+import io.twofold.topology.metadata.ClusterMetadata;
+import io.twofold.topology.metadata.Member;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/** An operator's changes to the members. Each throws an INVALID {@link TwofoldException}. */
+public final class MemberChanges {
+  private MemberChanges() {}
+
+  /** Adds nodes, and returns to service those that are members with the same configuration. */
+  public static ClusterMetadata addNodes(ClusterMetadata metadata, List<NodeConfig> nodes) {
+    List<Member> members = new ArrayList<>(metadata.members());
+    for (NodeConfig node : nodes) {
+      node.findDefect()
+          .ifPresent(
+              defect -> {
+                throw createError("cannot add a node: " + defect);
+              });
+      Member existing =
+          members.stream().filter(member -> conflicts(member, node)).findFirst().orElse(null);
+      if (existing == null) {
+        members.add(new Member(node, NodeState.ACTIVE));
+      } else if (existing.state() == NodeState.REMOVED || !existing.node().equals(node)) {
+        throw createError(
+            "cannot add %s: it repeats the id, name or address of the %s node %s (id %d)"
+                .formatted(
+                    node.name(),
+                    existing.state().getLabel(),
+                    existing.node().name(),
+                    existing.id()));
+      } else if (existing.state() != NodeState.DEAD) {
+        members.set(members.indexOf(existing), existing.withState(NodeState.ACTIVE));
+      }
+    }
+    return metadata.withMembers(members);
+  }
+
+  /** Sets {@code state}, which is DRAINED or LEAVING, if enough active nodes remain. */
+  public static ClusterMetadata evacuateNodes(
+      ClusterMetadata metadata, List<String> nodeNames, NodeState state) {
+    List<Member> members = new ArrayList<>(metadata.members());
+    Set<Role> affectedRoles = EnumSet.noneOf(Role.class);
+    for (String name : nodeNames) {
+      Member member = getMember(members, name);
+      if (member.state() != NodeState.REMOVED) {
+        members.set(members.indexOf(member), member.withState(state));
+        affectedRoles.addAll(member.node().roles());
+      }
+    }
+    for (Role role : affectedRoles) {
+      int activeCount = Placement.listActiveNodes(members, role).size();
+      if (activeCount < metadata.getReplicationFactor()) {
+        throw createError(
+            "only %d active %s nodes would remain for %d replicas; add a node first"
+                .formatted(activeCount, role.getLabel(), metadata.getReplicationFactor()));
+      }
+    }
+    return metadata.withMembers(members);
+  }
+
+  /** Returns the member named {@code name}, unless it has been removed. */
+  public static Member getCurrentMember(List<Member> members, String name) {
+    Member member = getMember(members, name);
+    if (member.state() == NodeState.REMOVED) {
+      throw createError(name + " has been removed from the cluster");
+    }
+    return member;
+  }
+
+  static Member getMember(List<Member> members, String name) {
+    return members.stream()
+        .filter(member -> member.node().name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> createError("no member of the cluster is named '" + name + "'"));
+  }
+
+  private static boolean conflicts(Member member, NodeConfig node) {
+    NodeConfig other = member.node();
+    return other.id() == node.id()
+        || other.name().equals(node.name())
+        || (other.hasSamePeerAddress(node) && member.state() != NodeState.REMOVED);
+  }
+
+  private static TwofoldException createError(String message) {
+    return TwofoldException.invalid(ErrorCode.MALFORMED, message);
+  }
+}

@@ -1,0 +1,67 @@
+package io.twofold.topology.placement;
+
+import io.twofold.model.NodeState;
+import io.twofold.model.Role;
+import io.twofold.model.ShardId;
+import io.twofold.topology.ClusterConfig;
+import io.twofold.topology.NodeConfig;
+import io.twofold.topology.metadata.Member;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Decides which nodes should hold each shard, role by role. */
+public final class Placement {
+  private Placement() {}
+
+  public static NavigableMap<ShardId, ShardPlacement> createInitial(ClusterConfig config) {
+    NavigableMap<ShardId, ShardPlacement> placement = new TreeMap<>();
+    int replicaCount = config.replicationFactor();
+    for (Role role : Role.values()) {
+      List<NodeConfig> nodes =
+          config.getFoundingNodes().stream().filter(node -> node.canHold(role)).toList();
+      if (nodes.size() < replicaCount) {
+        throw new IllegalArgumentException(
+            "%d nodes can hold %s shards, but the replication factor is %d"
+                .formatted(nodes.size(), role.getLabel(), replicaCount));
+      }
+      List<ShardId> shards = config.shardCounts().listShards(role);
+      List<List<Integer>> planned =
+          new RolePlanner(nodes, replicaCount, Collections.nCopies(shards.size(), List.of()))
+              .rebalance();
+      for (int i = 0; i < shards.size(); i++) {
+        placement.put(shards.get(i), ShardPlacement.of(planned.get(i)));
+      }
+    }
+    return placement;
+  }
+
+  /** Sets the desired replicas for the active ones among {@code members}. */
+  public static NavigableMap<ShardId, ShardPlacement> plan(
+      List<Member> members, NavigableMap<ShardId, ShardPlacement> current) {
+    NavigableMap<ShardId, ShardPlacement> placement = new TreeMap<>(current);
+    for (Role role : Role.values()) {
+      List<Map.Entry<ShardId, ShardPlacement>> shards =
+          current.entrySet().stream().filter(entry -> entry.getKey().role() == role).toList();
+      List<List<Integer>> replicas =
+          shards.stream().map(entry -> entry.getValue().getEventualReplicas()).toList();
+      RolePlanner planner =
+          new RolePlanner(listActiveNodes(members, role), replicas.getFirst().size(), replicas);
+      // The metadata shard has no load to balance.
+      List<List<Integer>> planned = role == Role.METADATA ? planner.repair() : planner.rebalance();
+      for (int i = 0; i < shards.size(); i++) {
+        placement.put(shards.get(i).getKey(), shards.get(i).getValue().withDesired(planned.get(i)));
+      }
+    }
+    return placement;
+  }
+
+  static List<NodeConfig> listActiveNodes(List<Member> members, Role role) {
+    return members.stream()
+        .filter(member -> member.state() == NodeState.ACTIVE && member.node().canHold(role))
+        .map(Member::node)
+        .toList();
+  }
+}

@@ -1,0 +1,36 @@
+package io.twofold.topology.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class ChangeLogTest {
+  @Test
+  void evictedFenceExpiresEarlierTokensPermanently() {
+    Set<String> subjects =
+        IntStream.range(0, ChangeLog.MAX_FENCES)
+            .mapToObj(index -> "table t" + index)
+            .collect(Collectors.toSet());
+    ChangeLog log =
+        ChangeLog.EMPTY
+            .append(new ChangeLog.Entry(1, 1, "table a"))
+            .appendFences(2, Set.of("table a"))
+            .appendFences(3, subjects);
+
+    assertThat(log.forgottenVersion()).isEqualTo(2);
+    assertThat(log.find(1)).isPresent();
+
+    for (int index = 0; index < ChangeLog.MAX_ENTRIES; index++) {
+      log = log.append(new ChangeLog.Entry(4 + index, 4 + index, "table b"));
+    }
+
+    assertThat(log.forgottenVersion()).isEqualTo(2);
+    assertThat(log.find(1)).isEmpty();
+    assertThat(log.entries()).hasSize(ChangeLog.MAX_ENTRIES + ChangeLog.MAX_FENCES);
+    assertThat(log.append(new ChangeLog.Entry(1_000, 1_000, "table b")).entries())
+        .hasSize(ChangeLog.MAX_ENTRIES);
+  }
+}

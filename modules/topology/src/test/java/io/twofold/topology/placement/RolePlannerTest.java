@@ -1,0 +1,102 @@
+package io.twofold.topology.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.model.Role;
+import io.twofold.topology.NodeConfig;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RolePlannerTest {
+  @Test
+  void doublingTheNodesMovesHalfOfTheShardsAndBalancesLeaders() {
+    List<List<Integer>> before = planNew(createNodes(3, 3), 32);
+    List<List<Integer>> after = new RolePlanner(createNodes(6, 3), 3, before).rebalance();
+
+    assertThat(after.stream().map(Set::copyOf).distinct())
+        .containsExactlyInAnyOrder(Set.of(0, 1, 2), Set.of(3, 4, 5));
+    assertThat(countCopies(before, after)).isEqualTo(16 * 3);
+    assertThat(countByNode(after.stream().map(List::getFirst))).hasSize(6).containsOnly(5L, 6L);
+  }
+
+  @Test
+  void losingANodeCopiesOnlyItsReplicasAndItsReturnRestoresTheTriples() {
+    List<NodeConfig> nodes = createNodes(9, 3);
+    List<List<Integer>> before = planNew(nodes, 12);
+    List<List<Integer>> degraded = new RolePlanner(nodes.subList(1, 9), 3, before).rebalance();
+    List<List<Integer>> restored = new RolePlanner(nodes, 3, degraded).rebalance();
+
+    assertThat(countCopies(before, degraded)).isEqualTo(4);
+    assertThat(countCopies(degraded, restored)).isEqualTo(4);
+    assertThat(restored.stream().map(Set::copyOf).distinct()).hasSize(3);
+  }
+
+  @Test
+  void replicaStaysOnAnInactiveNodeThatHasNoSubstitute() {
+    List<NodeConfig> nodes = createNodes(3, 3);
+    List<List<Integer>> planned =
+        new RolePlanner(nodes.subList(1, 3), 3, planNew(nodes, 6)).rebalance();
+    assertThat(planned).allMatch(replicas -> replicas.size() == 3 && replicas.indexOf(0) > 0);
+  }
+
+  @Test
+  void everyPlanSpansTheZonesUsesOnlyActiveNodesAndIsStable() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int trial = 0; trial < 300; trial++) {
+      int zoneCount = random.nextInt(1, 6);
+      List<NodeConfig> pool = new ArrayList<>(createNodes(15, zoneCount));
+      List<List<Integer>> plan = Collections.nCopies(random.nextInt(1, 40), List.of());
+      for (int step = 0; step < 4; step++) {
+        Collections.shuffle(pool, random);
+        List<NodeConfig> active = List.copyOf(pool.subList(0, random.nextInt(3, 16)));
+        plan = new RolePlanner(active, 3, plan).rebalance();
+
+        long zoneSpan = Math.min(3, active.stream().map(NodeConfig::zone).distinct().count());
+        for (List<Integer> replicas : plan) {
+          assertThat(replicas).hasSize(3).doesNotHaveDuplicates();
+          assertThat(replicas).isSubsetOf(active.stream().map(NodeConfig::id).toList());
+          assertThat(replicas.stream().map(id -> id % zoneCount).distinct().count())
+              .isEqualTo(zoneSpan);
+        }
+        assertThat(countCopies(plan, new RolePlanner(active, 3, plan).rebalance())).isZero();
+      }
+    }
+  }
+
+  @Test
+  void nodeCountThatFormsNoTriplesStillBalancesReplicas() {
+    List<List<Integer>> plan =
+        new RolePlanner(createNodes(5, 5), 3, planNew(createNodes(3, 5), 16)).rebalance();
+    assertThat(countByNode(plan.stream().flatMap(List::stream))).hasSize(5).containsOnly(9L, 10L);
+  }
+
+  private static List<List<Integer>> planNew(List<NodeConfig> nodes, int shardCount) {
+    return new RolePlanner(nodes, 3, Collections.nCopies(shardCount, List.of())).rebalance();
+  }
+
+  private static List<NodeConfig> createNodes(int nodeCount, int zoneCount) {
+    return IntStream.range(0, nodeCount)
+        .mapToObj(
+            id ->
+                new NodeConfig(id, "n" + id, List.of(Role.ROW), "z" + id % zoneCount, "h", 1, 2, 3))
+        .toList();
+  }
+
+  private static long countCopies(List<List<Integer>> before, List<List<Integer>> after) {
+    return IntStream.range(0, before.size())
+        .mapToLong(i -> after.get(i).stream().filter(id -> !before.get(i).contains(id)).count())
+        .sum();
+  }
+
+  private static Collection<Long> countByNode(Stream<Integer> nodeIds) {
+    return nodeIds.collect(Collectors.groupingBy(id -> id, Collectors.counting())).values();
+  }
+}

@@ -1,0 +1,17 @@
+package io.twofold.transfer;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The options of a delimited file.
+ *
+ * @param nullText the field that stands for null, or null for the format's default
+ * @param columns the names of the fields, or null if the file may have a header
+ * @param bytesEncoding null if the file must show it
+ */
+record Dialect(
+    char delimiter,
+    @Nullable String nullText,
+    @Nullable List<String> columns,
+    BytesFields.@Nullable Encoding bytesEncoding) {}

@@ -1,0 +1,161 @@
+package io.twofold.transfer;
+
+import static io.twofold.transfer.ExportLayout.COLLECTIONS;
+import static io.twofold.transfer.ExportLayout.DATA_SUFFIX;
+import static io.twofold.transfer.ExportLayout.OUTCOMES;
+import static io.twofold.transfer.ExportLayout.SCHEMAS;
+import static io.twofold.transfer.ExportLayout.SCHEMA_SUFFIX;
+import static io.twofold.transfer.ExportLayout.TABLES;
+
+import io.twofold.configuration.CommandException;
+import io.twofold.model.Catalog;
+import io.twofold.model.Column;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.TableSchema;
+import io.twofold.model.TwofoldException;
+import io.twofold.server.json.JsonInput;
+import io.twofold.server.json.SchemaJson;
+import io.twofold.storage.Directories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The files of an export that is about to be imported. */
+public record ExportDirectory(Path path) {
+  private static final int DIGEST_BYTES = 16;
+
+  /** Throws {@link CommandException} unless the export is complete. */
+  void validate() throws IOException {
+    if (!Stream.of(SCHEMAS, TABLES, COLLECTIONS).map(path::resolve).allMatch(Files::isDirectory)) {
+      throw new CommandException(
+          "%s is not a complete export: it needs the directories %s, %s and %s"
+              .formatted(path, SCHEMAS, TABLES, COLLECTIONS));
+    }
+    if (!Files.exists(path.resolve(OUTCOMES))) {
+      System.err.println(
+          "The export has no outcomes, so its transaction ids can apply again. To keep them, export the backup with this release.");
+      return;
+    }
+    OutcomeFiles outcomes = new OutcomeFiles(path.resolve(OUTCOMES));
+    OutcomeFiles.Header header = outcomes.validate();
+    reportUnfinishedImports(header.catalog());
+    List<Path> requiredFiles = new ArrayList<>(List.of(outcomes.getIdsFile()));
+    for (String name : header.catalog().tables().keySet()) {
+      requiredFiles.add(path.resolve(TABLES).resolve(name + DATA_SUFFIX));
+    }
+    for (String name : header.catalog().collections().keySet()) {
+      requiredFiles.add(path.resolve(COLLECTIONS).resolve(name + DATA_SUFFIX));
+    }
+    for (Path file : requiredFiles) {
+      if (!Files.exists(file)) {
+        throw new CommandException(
+            "%s is missing, so the export's committed ids would lack their data. To import the other data alone, remove %s"
+                .formatted(file, path.resolve(OUTCOMES)));
+      }
+    }
+    if (header.hasLineCounts()) {
+      new LineCounts(path).validate(requiredFiles);
+    }
+  }
+
+  Optional<OutcomeFiles> findOutcomes() {
+    return Optional.of(path.resolve(OUTCOMES)).filter(Files::exists).map(OutcomeFiles::new);
+  }
+
+  /**
+   * Returns the changes that create what {@code catalog} lacks. Throws {@link CommandException} if
+   * one of its tables differs by more than added columns and bounds.
+   */
+  List<SchemaChange> listCreations(Catalog catalog) throws IOException {
+    List<SchemaChange> creations = new ArrayList<>();
+    for (Path file : listFiles(SCHEMAS, SCHEMA_SUFFIX).values()) {
+      TableSchema schema = readSchema(file);
+      Catalog.Table existing = catalog.tables().get(schema.name());
+      if (existing == null || existing.schema().equals(schema)) {
+        creations.add(new SchemaChange.CreateTable(schema));
+      } else if (!existing.schema().partitionKey().equals(schema.partitionKey())
+          || !existing.schema().clusteringKey().equals(schema.clusteringKey())
+          || !listUnboundedColumns(existing.schema()).containsAll(listUnboundedColumns(schema))) {
+        throw new CommandException(
+            "%s: table %s already exists with a different definition"
+                .formatted(file, schema.name()));
+      }
+    }
+    for (String name : listFiles(COLLECTIONS, DATA_SUFFIX).keySet()) {
+      creations.add(new SchemaChange.CreateCollection(name));
+    }
+    return creations;
+  }
+
+  private static List<Column> listUnboundedColumns(TableSchema schema) {
+    return schema.columns().stream()
+        .map(
+            column ->
+                Column.ofStored(
+                    column.name(),
+                    column.type(),
+                    column.nullable(),
+                    column.defaultValue(),
+                    null,
+                    null,
+                    column.precision(),
+                    column.scale()))
+        .toList();
+  }
+
+  private static TableSchema readSchema(Path file) throws IOException {
+    try {
+      return SchemaJson.readExportedTable(JsonInput.parse("schema", Files.readAllBytes(file)));
+    } catch (TwofoldException e) {
+      throw new CommandException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns the files of a subdirectory with a suffix, by their names without it. */
+  Map<String, Path> listFiles(String subdirectory, String suffix) throws IOException {
+    Map<String, Path> files = new TreeMap<>();
+    for (Path file : Directories.list(path.resolve(subdirectory))) {
+      String name = file.getFileName().toString();
+      if (name.endsWith(suffix)) {
+        files.put(name.substring(0, name.length() - suffix.length()), file);
+      }
+    }
+    return files;
+  }
+
+  String computeDataDigest() throws IOException {
+    List<Path> files = new ArrayList<>(listFiles(TABLES, DATA_SUFFIX).values());
+    files.addAll(listFiles(COLLECTIONS, DATA_SUFFIX).values());
+    return computeDigest(files, "data");
+  }
+
+  /** Returns a digest of the whole export, whose data files have {@code dataDigest}. */
+  String computeOutcomesDigest(OutcomeFiles outcomes, String dataDigest) throws IOException {
+    return computeDigest(List.of(outcomes.getIdsFile(), outcomes.getSourceFile()), dataDigest);
+  }
+
+  private String computeDigest(List<Path> files, String seed) throws IOException {
+    String digest = seed;
+    for (Path file : files) {
+      byte[] bytes = InputFile.computeDigest(file, digest + path.relativize(file) + "\n");
+      digest = HexFormat.of().formatHex(bytes, 0, DIGEST_BYTES);
+    }
+    return digest;
+  }
+
+  public static void reportUnfinishedImports(Catalog catalog) {
+    List<String> storeKeys = catalog.listUnfinishedImports();
+    if (!storeKeys.isEmpty()) {
+      System.err.println(
+          "At the time of the backup, an import had not finished in %s, which may hold half of a transaction. A restored or imported copy of them stays locked; see 'Other clients' in docs/backup.md."
+              .formatted(String.join(", ", storeKeys)));
+    }
+  }
+}

@@ -1,0 +1,326 @@
+package io.twofold.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.twofold.client.Snapshot;
+import io.twofold.document.participant.DocumentBinder;
+import io.twofold.model.Catalog;
+import io.twofold.model.Column;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Operation;
+import io.twofold.model.ShardCounts;
+import io.twofold.model.StoreImport;
+import io.twofold.model.TwofoldException;
+import io.twofold.model.Value;
+import io.twofold.rowstore.RowBinder;
+import io.twofold.server.json.JsonFields;
+import io.twofold.server.json.JsonInput;
+import io.twofold.server.json.ReplyJson;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A table or a collection, which turns input records into valid write operations. */
+public sealed interface ImportTarget {
+  /** Shard counts do not affect validation. */
+  ShardCounts ONE_SHARD_EACH = new ShardCounts(1, 1, 1);
+
+  /** Returns {@code value} as JSON on one line. */
+  static String formatValue(Value value) {
+    return new String(ReplyJson.encodeValue(value).toBytes(), UTF_8).strip();
+  }
+
+  /** Returns whether {@code other} has a target of this kind and name. */
+  boolean isListedIn(Catalog other);
+
+  /** Returns the target's key in {@link Catalog#imports}. */
+  String getStoreKey();
+
+  /** Returns an operation's key as text that is equal for all its spellings. */
+  String formatKey(Operation operation);
+
+  /** Returns the stored keys, as {@link #formatKey} writes them. */
+  Stream<String> streamKeys(Snapshot snapshot);
+
+  /** Returns the record that an operation writes, as text that is equal only for equal records. */
+  String formatRecord(Operation operation);
+
+  /** Returns the stored records, as {@link #formatRecord} writes them. */
+  Stream<String> streamRecords(Snapshot snapshot);
+
+  /** Returns the catalog id, which differs once the target is dropped and created again. */
+  int getId();
+
+  /** Converts one JSON value, or throws an INVALID {@link TwofoldException}. */
+  Operation parseRecord(JsonInput json);
+
+  /** Returns a value that is equal for all spellings of an operation's key. */
+  Object getKey(Operation operation);
+
+  /** Throws an INVALID {@link TwofoldException} if the cluster would refuse the operation. */
+  void validateOperation(Operation operation);
+
+  /** A table, whose records are objects of column names and values. */
+  final class Table implements ImportTarget {
+    private final Catalog catalog;
+    private final Catalog.Table table;
+    private final boolean replaces;
+    private final FieldParser fieldParser;
+    private final ExternalLimits limits;
+    private final Map<String, Column> columns = new LinkedHashMap<>();
+    private final Set<String> keyNames = new HashSet<>();
+    private final RowBinder binder = new RowBinder(ONE_SHARD_EACH);
+
+    public Table(
+        Catalog catalog,
+        String name,
+        boolean replaces,
+        FieldParser fieldParser,
+        ExternalLimits limits) {
+      this.limits = limits;
+      this.fieldParser = fieldParser;
+      this.catalog = catalog;
+      this.table = catalog.getTable(name);
+      this.replaces = replaces;
+      table.schema().columns().forEach(column -> columns.put(column.name(), column));
+      keyNames.addAll(table.schema().partitionKey());
+      keyNames.addAll(table.schema().clusteringKey());
+    }
+
+    @Override
+    public int getId() {
+      return table.id();
+    }
+
+    @Override
+    public boolean isListedIn(Catalog other) {
+      return other.tables().containsKey(table.schema().name());
+    }
+
+    @Override
+    public String getStoreKey() {
+      return StoreImport.getTableKey(table.schema().name());
+    }
+
+    @Override
+    public String formatKey(Operation operation) {
+      return formatColumns(keyNames, ((Operation.RowOperation) operation).key(), Column::convert);
+    }
+
+    @Override
+    public Stream<String> streamKeys(Snapshot snapshot) {
+      return streamColumns(snapshot, keyNames);
+    }
+
+    @Override
+    public String formatRecord(Operation operation) {
+      Map<String, Value> row = new HashMap<>(((Operation.RowOperation) operation).key());
+      row.putAll(
+          operation instanceof Operation.RowPut put
+              ? put.values()
+              : ((Operation.RowInsert) operation).values());
+      columns.forEach(
+          (name, column) ->
+              row.putIfAbsent(name, requireNonNullElse(column.defaultValue(), Value.NULL)));
+      return formatColumns(columns.keySet(), row, Column::convert);
+    }
+
+    @Override
+    public Stream<String> streamRecords(Snapshot snapshot) {
+      return streamColumns(snapshot, columns.keySet());
+    }
+
+    private Stream<String> streamColumns(Snapshot snapshot, Set<String> names) {
+      return snapshot
+          .streamRows(table.schema().name())
+          .map(row -> formatColumns(names, row, Table::convertStoredValue));
+    }
+
+    private String formatColumns(
+        Set<String> names, Map<String, Value> row, BiFunction<Column, Value, Value> converter) {
+      return names.stream()
+          .sorted()
+          .map(
+              name ->
+                  name
+                      + "="
+                      + formatValue(
+                          converter.apply(getColumn(name), requireNonNull(row.get(name)))))
+          .collect(Collectors.joining(", "));
+    }
+
+    private static Value convertStoredValue(Column column, Value value) {
+      return column.convert(column.type().allowExtendedYear(value));
+    }
+
+    List<String> listColumnNames() {
+      return List.copyOf(columns.keySet());
+    }
+
+    Set<String> getKeyNames() {
+      return keyNames;
+    }
+
+    /** Returns the columns that a header names, or throws an INVALID {@link TwofoldException}. */
+    List<Column> resolveHeader(List<String> names) {
+      Set<Column> header = new LinkedHashSet<>();
+      for (String name : names) {
+        Column column = getColumnIgnoringCase(name.strip());
+        if (!header.add(column)) {
+          throw FieldParser.createError("the header names column " + column.name() + " twice");
+        }
+      }
+      return List.copyOf(header);
+    }
+
+    /** Refuses a second header, as in files that were concatenated. */
+    static void requireNotHeader(List<Column> header, Map<String, Value> row) {
+      if (header.size() > 1
+          && header.stream()
+              .allMatch(
+                  column ->
+                      row.get(column.name()) instanceof Value.Text(String text)
+                          && text.strip().equalsIgnoreCase(column.name()))) {
+        throw FieldParser.createError(
+            "the line repeats the header; if it is a row, remove the header and use --no-header or --columns");
+      }
+    }
+
+    /** Ignores case unless that makes the name ambiguous. */
+    private Column getColumnIgnoringCase(String name) {
+      List<String> matches = columns.keySet().stream().filter(name::equalsIgnoreCase).toList();
+      return getColumn(matches.size() == 1 ? matches.getFirst() : name);
+    }
+
+    private Column getColumn(String name) {
+      Column column = columns.get(name);
+      if (column == null) {
+        throw TwofoldException.invalid(
+            ErrorCode.UNKNOWN_COLUMN,
+            "unknown column '%s'; table %s has %s"
+                .formatted(name, table.schema().name(), String.join(", ", columns.keySet())));
+      }
+      return column;
+    }
+
+    @Override
+    public Operation parseRecord(JsonInput json) {
+      return createOperation(json.asColumns());
+    }
+
+    Operation createOperation(Map<String, Value> row) {
+      Map<String, Value> key = new HashMap<>();
+      Map<String, Value> values = new LinkedHashMap<>();
+      row.forEach(
+          (name, given) -> {
+            Column column = getColumn(name);
+            Value normalized = fieldParser.normalize(column, given);
+            Value value = column.convert(normalized);
+            if (!column.isWithinBounds(value)) {
+              throw TwofoldException.invalid(
+                  ErrorCode.BOUND_VIOLATED,
+                  "value %s is outside the bounds of column %s".formatted(value.describe(), name));
+            }
+            limits.checkValue(column, value);
+            (keyNames.contains(name) ? key : values).put(name, normalized);
+          });
+      String name = table.schema().name();
+      return replaces
+          ? new Operation.RowPut(name, key, values)
+          : new Operation.RowInsert(name, key, values);
+    }
+
+    @Override
+    public Object getKey(Operation operation) {
+      Map<String, Value> key = new HashMap<>(((Operation.RowOperation) operation).key());
+      key.replaceAll((name, value) -> getColumn(name).convert(value));
+      return key;
+    }
+
+    @Override
+    public void validateOperation(Operation operation) {
+      binder.bind((Operation.RowOperation) operation, catalog);
+    }
+  }
+
+  /** A collection, whose records have the fields {@code key} and {@code value}. */
+  record DocumentCollection(
+      Catalog catalog, String name, boolean replaces, boolean isExport, ExternalLimits limits)
+      implements ImportTarget {
+    @Override
+    public int getId() {
+      return catalog.getCollection(name).id();
+    }
+
+    @Override
+    public boolean isListedIn(Catalog other) {
+      return other.collections().containsKey(name);
+    }
+
+    @Override
+    public String getStoreKey() {
+      return StoreImport.getCollectionKey(name);
+    }
+
+    @Override
+    public String formatKey(Operation operation) {
+      return formatValue(Value.of(((Operation.DocumentOperation) operation).key()));
+    }
+
+    @Override
+    public Stream<String> streamKeys(Snapshot snapshot) {
+      return snapshot
+          .streamDocuments(name, "")
+          .map(document -> formatValue(Value.of(document.key())));
+    }
+
+    @Override
+    public String formatRecord(Operation operation) {
+      return formatKey(operation) + limits.normalizeDocument(getJson(operation));
+    }
+
+    @Override
+    public Stream<String> streamRecords(Snapshot snapshot) {
+      return snapshot
+          .streamDocuments(name, "")
+          .map(document -> formatValue(Value.of(document.key())) + document.json());
+    }
+
+    @Override
+    public Operation parseRecord(JsonInput json) {
+      JsonFields fields = json.asObject().allowOnly("key", "value");
+      String key = fields.getString("key");
+      String text = fields.get("value").getSourceText();
+      String value = isExport ? limits.convertExportedDocument(text) : text;
+      return replaces
+          ? new Operation.DocumentPut(name, key, value)
+          : new Operation.DocumentInsert(name, key, value);
+    }
+
+    @Override
+    public Object getKey(Operation operation) {
+      return ((Operation.DocumentOperation) operation).key();
+    }
+
+    @Override
+    public void validateOperation(Operation operation) {
+      new DocumentBinder(ONE_SHARD_EACH).bind((Operation.DocumentOperation) operation, catalog);
+      limits.checkDocument(getJson(operation));
+    }
+
+    private static String getJson(Operation operation) {
+      return operation instanceof Operation.DocumentPut put
+          ? put.json()
+          : ((Operation.DocumentInsert) operation).json();
+    }
+  }
+}

@@ -1,0 +1,311 @@
+package io.twofold.transfer;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.twofold.backup.Backup;
+import io.twofold.backup.Manifest;
+import io.twofold.client.TwofoldClient;
+import io.twofold.configuration.CommandException;
+import io.twofold.coordinator.outcome.OutcomeImport;
+import io.twofold.model.Catalog;
+import io.twofold.model.Status;
+import io.twofold.model.TwofoldException;
+import io.twofold.model.Value;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.DecodingException;
+import io.twofold.runtime.Message;
+import io.twofold.server.json.JsonFields;
+import io.twofold.server.json.JsonInput;
+import io.twofold.server.json.JsonOutput;
+import io.twofold.snapshot.cut.DriverRequest;
+import io.twofold.snapshot.cut.OutcomeBatch;
+import io.twofold.topology.metadata.CatalogCodec;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The outcomes in an export. Without them, a redelivered event would apply again after an import.
+ */
+public record OutcomeFiles(Path directory) {
+  private static final int MIN_FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 4;
+  private static final int LINE_COUNTS_FORMAT_VERSION = 3;
+  private static final int IMPORTED_WATERMARK_FORMAT_VERSION = 4;
+  private static final int MAX_BATCH_ENTRIES = 1_000;
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  /** The contents of {@code source.json}. The watermarks are those of the export's cluster. */
+  record Header(long formatVersion, Catalog catalog, long watermarkMs, long importedWatermarkMs) {
+    /** Returns whether release 0.3.0 or an earlier one can have imported the export. */
+    boolean isLegacyFormat() {
+      return formatVersion < IMPORTED_WATERMARK_FORMAT_VERSION;
+    }
+
+    boolean hasLineCounts() {
+      return formatVersion >= LINE_COUNTS_FORMAT_VERSION;
+    }
+  }
+
+  public void write(Backup backup) throws IOException {
+    Manifest manifest = backup.getManifest();
+    Message catalog = writer -> CatalogCodec.encode(manifest.catalog(), writer);
+    Files.createDirectory(directory);
+    Files.write(
+        getSourceFile(),
+        JsonOutput.ofObject(
+                json -> {
+                  json.writeNumberField("format_version", FORMAT_VERSION);
+                  json.writeStringField("backup_id", manifest.computeId());
+                  json.writeNumberField("backup_time_ms", manifest.timeMs());
+                  json.writeNumberField("expired_before_ms", manifest.retention().watermarkMs());
+                  json.writeNumberField(
+                      "imported_expired_before_ms", manifest.retention().importedWatermarkMs());
+                  json.writeBinaryField("catalog", catalog.toBytes());
+                })
+            .toBytes());
+    try (JsonGenerator json =
+        JsonOutput.FACTORY
+            .createGenerator(Files.newOutputStream(getIdsFile()))
+            .setRootValueSeparator(null)) {
+      backup.readOutcomes(
+          (id, outcome) -> {
+            // The ids of an earlier import would make the next one skip an identical file.
+            if (!FileImport.isBatchId(id)) {
+              json.writeStartObject();
+              json.writeStringField("id", id);
+              json.writeStringField("status", getReportedStatus(outcome).name());
+              json.writeBinaryField("record", outcome);
+              json.writeEndObject();
+              json.writeRaw('\n');
+            }
+          });
+    }
+  }
+
+  private static Status getReportedStatus(byte[] outcome) {
+    return OutcomeImport.isPending(outcome) ? Status.UNKNOWN : OutcomeImport.decodeStatus(outcome);
+  }
+
+  /** Throws {@link CommandException} naming the first damaged line, and reports pending ids. */
+  Header validate() {
+    Header header = readSource();
+    LongAdder pendingCount = new LongAdder();
+    readEntries(entry -> pendingCount.add(OutcomeImport.isPending(entry.outcome()) ? 1 : 0));
+    if (pendingCount.sum() > 0) {
+      System.err.println(
+          pendingCount
+              + " id(s) belong to an import that had not finished in the export's cluster, so their data may be incomplete. They stay UNKNOWN until the export of that import is imported here with --replace.");
+    }
+    return header;
+  }
+
+  /**
+   * Returns the statuses that the export's commits have in the cluster, without changing it. Omits
+   * those that are pending in the export. Throws {@link CommandException} if one is ABORTED.
+   */
+  Set<Status> checkCommits(TwofoldClient client, OutcomeLookup lookup) {
+    Set<Status> statuses = EnumSet.noneOf(Status.class);
+    Map<OutcomeBatch.Entry, CompletableFuture<Status>> lookups = new LinkedHashMap<>();
+    Runnable awaitLookups =
+        () -> {
+          lookups.forEach(
+              (entry, future) -> {
+                Status status = client.await(future);
+                if (status == Status.ABORTED) {
+                  throw createConflictError(entry.id());
+                }
+                if (!OutcomeImport.isPending(entry.outcome())) {
+                  statuses.add(status);
+                }
+              });
+          lookups.clear();
+        };
+    readCommits(
+        entry -> {
+          lookups.put(entry, lookup.getStatus(entry.id()));
+          if (lookups.size() == MAX_BATCH_ENTRIES) {
+            awaitLookups.run();
+          }
+        });
+    awaitLookups.run();
+    return statuses;
+  }
+
+  /** Reads the commits that had not expired in the export's cluster. */
+  void readCommits(Consumer<OutcomeBatch.Entry> consumer) {
+    long watermarkMs = readSource().watermarkMs();
+    readEntries(
+        entry -> {
+          if (isCommit(entry) && !OutcomeImport.isExpired(entry.id(), watermarkMs)) {
+            consumer.accept(entry);
+          }
+        });
+  }
+
+  private static boolean isCommit(OutcomeBatch.Entry entry) {
+    return OutcomeImport.decodeStatus(entry.outcome()) == Status.COMMITTED;
+  }
+
+  private static CommandException createConflictError(String id) {
+    return new CommandException(
+        "id %s is COMMITTED in the export but ABORTED here, so its retry would apply twice. This run wrote no data. Import into a new cluster before clients use it; or, if the id is never retried, remove its line from outcomes/ids.jsonl and lower that file's count in outcomes/line-counts.txt"
+            .formatted(ImportTarget.formatValue(Value.of(id))));
+  }
+
+  /**
+   * Stores the outcomes. Commits stay pending until this is repeated with {@code isDataImported},
+   * which also names each id that keeps a different outcome on standard error. Without it, throws
+   * {@link CommandException} if one of the export's commits is ABORTED in the cluster.
+   */
+  void importInto(TwofoldClient client, OutcomeLookup lookup, boolean isDataImported) {
+    Header header = readSource();
+    OutcomeImport.Source source = new OutcomeImport.Source(header.catalog());
+    Sender sender = new Sender(client, lookup, isDataImported);
+    sender.send(
+        new OutcomeBatch(
+            header.catalog(),
+            Math.max(header.watermarkMs(), header.importedWatermarkMs()),
+            List.of()));
+    readEntries(
+        entry -> {
+          if (!OutcomeImport.isExpired(entry.id(), header.watermarkMs())) {
+            sender.add(
+                new OutcomeBatch.Entry(
+                    entry.id(), source.convertOutcome(entry.outcome(), isDataImported)));
+          }
+        });
+    sender.flush();
+  }
+
+  Path getSourceFile() {
+    return directory.resolve("source.json");
+  }
+
+  Path getIdsFile() {
+    return directory.resolve("ids.jsonl");
+  }
+
+  Header readSource() {
+    List<Header> sources = new ArrayList<>();
+    readLines(
+        getSourceFile(),
+        fields -> {
+          long version = Long.parseLong(fields.get("format_version").getSourceText());
+          if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
+            throw new DecodingException(
+                "format_version is %d, expected %d to %d"
+                    .formatted(version, MIN_FORMAT_VERSION, FORMAT_VERSION));
+          }
+          Catalog catalog =
+              CatalogCodec.decode(
+                  new ByteReader(Base64.getDecoder().decode(fields.getString("catalog"))));
+          return new Header(
+              version,
+              catalog,
+              Long.parseLong(fields.get("expired_before_ms").getSourceText()),
+              version < IMPORTED_WATERMARK_FORMAT_VERSION
+                  ? 0
+                  : Long.parseLong(fields.get("imported_expired_before_ms").getSourceText()));
+        },
+        sources::add);
+    if (sources.size() != 1) {
+      throw new CommandException(getSourceFile() + " has " + sources.size() + " lines, expected 1");
+    }
+    return sources.getFirst();
+  }
+
+  private void readEntries(Consumer<OutcomeBatch.Entry> consumer) {
+    readLines(
+        getIdsFile(),
+        fields -> {
+          byte[] outcome = Base64.getDecoder().decode(fields.getString("record"));
+          String status = fields.getString("status");
+          // Format 3 lists a pending commit as COMMITTED.
+          if (!getReportedStatus(outcome).name().equals(status)
+              && !OutcomeImport.decodeStatus(outcome).name().equals(status)) {
+            throw new DecodingException("status contradicts record");
+          }
+          return new OutcomeBatch.Entry(fields.getString("id"), outcome);
+        },
+        consumer);
+  }
+
+  private static <T> void readLines(
+      Path file, Function<JsonFields, T> parser, Consumer<T> consumer) {
+    long lineNumber = 1;
+    try (BufferedReader reader = Files.newBufferedReader(file)) {
+      for (String line; (line = reader.readLine()) != null; lineNumber++) {
+        T value;
+        try {
+          value = parser.apply(JsonInput.parse("the line", line).asObject());
+        } catch (TwofoldException | DecodingException | IllegalArgumentException e) {
+          throw new CommandException(file + ", line " + lineNumber + ": " + e.getMessage(), e);
+        }
+        consumer.accept(value);
+      }
+    } catch (IOException e) {
+      throw new CommandException("cannot read " + file + ": " + e, e);
+    }
+  }
+
+  private static final class Sender {
+    private final TwofoldClient client;
+    private final OutcomeLookup lookup;
+    private final boolean isDataImported;
+    private final ProgressLog progress = new ProgressLog();
+    private final List<OutcomeBatch.Entry> entries = new ArrayList<>();
+    private int byteCount;
+    private long sentCount;
+
+    Sender(TwofoldClient client, OutcomeLookup lookup, boolean isDataImported) {
+      this.client = client;
+      this.lookup = lookup;
+      this.isDataImported = isDataImported;
+    }
+
+    void add(OutcomeBatch.Entry entry) {
+      entries.add(entry);
+      byteCount += entry.outcome().length;
+      if (entries.size() == MAX_BATCH_ENTRIES || byteCount >= MAX_BATCH_BYTES) {
+        flush();
+      }
+    }
+
+    void flush() {
+      send(new OutcomeBatch(null, 0, entries));
+      sentCount += entries.size();
+      entries.clear();
+      byteCount = 0;
+      progress.report(() -> (isDataImported ? "imported " : "reserved ") + sentCount + " outcomes");
+    }
+
+    void send(OutcomeBatch batch) {
+      byte[] answer =
+          client.await(
+              client.exchangeBackupMessage(new DriverRequest.ImportOutcomes(batch).toBytes()));
+      for (String id : new ByteReader(answer).readList(ByteReader::readString)) {
+        if (isDataImported) {
+          System.err.println(
+              "This cluster keeps its own, different outcome of id "
+                  + ImportTarget.formatValue(Value.of(id)));
+        } else if (batch.entries().stream()
+                .anyMatch(entry -> entry.id().equals(id) && isCommit(entry))
+            && client.await(lookup.getStatus(id)) == Status.ABORTED) {
+          throw createConflictError(id);
+        }
+      }
+    }
+  }
+}

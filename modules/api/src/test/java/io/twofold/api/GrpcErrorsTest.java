@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class GrpcErrorsTest {
   @Test
-  void longListOfObstaclesArrivesWhole() {
+  void longListOfViolationsArrivesWhole() {
     String message = "column c has the unsupported type jsonb; ".repeat(60);
 
     assertThat(GrpcErrors.fromGrpc(createFailure(message), "node").getError().message())

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BenchmarkRunTest {
-  private static final FakeCluster.Defect NONE =
+  private static final FakeCluster.InjectedBug NONE =
       (cluster, checkIn) -> cluster.apply(checkIn.id(), checkIn.operations());
 
   @Test
@@ -151,7 +151,7 @@ class BenchmarkRunTest {
         .hasMessage("find-max does not apply to deadlock");
   }
 
-  private static FakeCluster.Defect omitOperation(int index) {
+  private static FakeCluster.InjectedBug omitOperation(int index) {
     return (cluster, checkIn) -> {
       List<Operation> operations = new ArrayList<>(checkIn.operations());
       operations.remove(index);
@@ -159,12 +159,12 @@ class BenchmarkRunTest {
     };
   }
 
-  private static void assertAuditFails(FakeCluster.Defect defect) {
-    assertThat(runCheckIns(defect)).containsEntry("audit_passed", false);
+  private static void assertAuditFails(FakeCluster.InjectedBug injectedBug) {
+    assertThat(runCheckIns(injectedBug)).containsEntry("audit_passed", false);
   }
 
-  private static Map<String, Object> runCheckIns(FakeCluster.Defect defect) {
-    return run(new FakeCluster(defect), 0, 1);
+  private static Map<String, Object> runCheckIns(FakeCluster.InjectedBug injectedBug) {
+    return run(new FakeCluster(injectedBug), 0, 1);
   }
 
   /** Runs 3,000 check-ins of 40 vehicles, so that the busy ones complete several trips. */

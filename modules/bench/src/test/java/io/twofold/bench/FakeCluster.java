@@ -28,21 +28,21 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** An in-memory cluster for the check-in's operations, with a hook that injects defects. */
+/** An in-memory cluster for the check-in's operations, with a hook that injects bugs. */
 final class FakeCluster implements TransactionService, ClusterService {
   private final Map<List<Object>, Map<String, Value>> rows = new HashMap<>();
   private final Map<String, List<String>> readingsByTrip = new HashMap<>();
   private final Set<String> committedIds = new HashSet<>();
-  private final Defect defect;
+  private final InjectedBug injectedBug;
   private int checkInCount;
 
   /** Handles every hundredth check-in in place of the cluster. */
-  interface Defect {
+  interface InjectedBug {
     Reply handle(FakeCluster cluster, Request.OneShot checkIn);
   }
 
-  FakeCluster(Defect defect) {
-    this.defect = defect;
+  FakeCluster(InjectedBug injectedBug) {
+    this.injectedBug = injectedBug;
   }
 
   static Reply createReply(Status status) {
@@ -60,7 +60,7 @@ final class FakeCluster implements TransactionService, ClusterService {
     boolean isCheckIn = oneShot.operations().getLast() instanceof DocumentAppend;
     return CompletableFuture.completedFuture(
         isCheckIn && ++checkInCount % 100 == 0
-            ? defect.handle(this, oneShot)
+            ? injectedBug.handle(this, oneShot)
             : apply(oneShot.id(), oneShot.operations()));
   }
 

@@ -6,7 +6,7 @@ import io.twofold.configuration.DataDirectory;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterStatus;
 import io.twofold.topology.ClusterConfig;
-import io.twofold.topology.identity.FoundingRequest;
+import io.twofold.topology.identity.BootstrapRequest;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
@@ -46,7 +46,7 @@ final class ClusterCommand {
             node.getDataDirectory(), config, ConfigFile.getNode(config, node.getName()));
     getErr()
         .println(
-            directory.requestFounding(FoundingRequest.NO_DEADLINE)
+            directory.requestBootstrap(BootstrapRequest.NO_DEADLINE)
                 ? "%s founds the cluster once all %d founding nodes run."
                     .formatted(node.getName(), config.foundingNodeCount())
                 : "The cluster is already founded; nothing was changed.");

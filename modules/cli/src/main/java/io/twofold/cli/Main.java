@@ -17,7 +17,7 @@ import io.twofold.cli.transfer.RestoreCommand;
 import io.twofold.configuration.CommandException;
 import io.twofold.model.TwofoldException;
 import io.twofold.topology.ProductVersions;
-import io.twofold.topology.identity.LineageException;
+import io.twofold.topology.identity.ClusterIdentityException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -125,13 +125,16 @@ public final class Main {
         : failure;
   }
 
-  /** Prints one line for a failure that the user can act on, and a stack trace for a defect. */
+  /**
+   * Prints one line for a failure that the user can act on, and a stack trace for a validation
+   * error.
+   */
   private static int report(Throwable failure, CommandLine commandLine) {
     switch (failure) {
       case CompletionException wrapper when wrapper.getCause() != null ->
           report(wrapper.getCause(), commandLine);
       case CommandException _,
-          LineageException _,
+          ClusterIdentityException _,
           BackupException _,
           IllegalArgumentException _,
           TwofoldException _ ->

@@ -69,7 +69,7 @@ final class NodeCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Polls, because {@link ProcessHandle#onExit} waits until the owner's parent has reaped it. */
+  /** Polls, because {@code ProcessHandle#onExit} waits until the owner's parent has reaped it. */
   private static void haltAfterExit(ProcessHandle owner) {
     while (!Processes.hasExited(owner)) {
       LockSupport.parkNanos(OWNER_POLL_INTERVAL_NANOS);

@@ -21,7 +21,7 @@ import io.twofold.storage.Directories;
 import io.twofold.storage.RocksStorageEngine;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
-import io.twofold.topology.identity.LineageFile;
+import io.twofold.topology.identity.ClusterIdentityFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -73,19 +73,19 @@ record NodeProcess(
     SystemRuntime runtime = SystemRuntime.start(options);
     MachineLoad load = MachineLoadSampler.start(options.isLoopback(), runtime::setCpuPercent);
     CompletableFuture<?> prefetch = prefetchFiles(dataDirectory.resolve(SharedLog.DIRECTORY));
-    new DataDirectory(dataDirectory, config, self).activateFoundingRequest(runtime.disk());
+    new DataDirectory(dataDirectory, config, self).activateBootstrapRequest(runtime.disk());
     syncExistingData(dataDirectory);
-    LineageFile lineageFile =
-        new LineageFile(runtime.disk(), config, Node.SHARED_SETTINGS, self.id());
+    ClusterIdentityFile clusterIdentityFile =
+        new ClusterIdentityFile(runtime.disk(), config, Node.SHARED_SETTINGS, self.id());
     boolean isSupersededLegacy = SharedLog.isSupersededLegacyLog(runtime);
     // The engine writes to the temporary directory, which may be on the data volume.
     RocksStorageEngine engine =
         NoSpaceRetry.runStep(
             () -> {
               if (isSupersededLegacy) {
-                lineageFile.recordSupersededLegacy();
+                clusterIdentityFile.recordSupersededLegacy();
               }
-              lineageFile.prepareStart();
+              clusterIdentityFile.prepareStart();
               return RocksStorageEngine.open(
                   RestoreCommand.getCheckpointDirectory(dataDirectory), config.settings());
             });

@@ -15,7 +15,7 @@ final class StandardOutput extends OutputStream {
 
   private StandardOutput() {}
 
-  /** Replaces {@link System#out}. */
+  /** Replaces {@code System#out}. */
   static StandardOutput install() {
     StandardOutput output = new StandardOutput();
     System.setOut(new PrintStream(output, true, System.out.charset()));

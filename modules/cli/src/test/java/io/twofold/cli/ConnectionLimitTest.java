@@ -51,7 +51,7 @@ class ConnectionLimitTest {
       }
     } finally {
       process.destroyForcibly().waitFor();
-      SystemRuntime.deleteWitnesses(config.clusterId(), config.settings());
+      SystemRuntime.deleteSyncMarkers(config.clusterId(), config.settings());
       for (Socket socket : sockets) {
         socket.close();
       }

@@ -133,7 +133,7 @@ class CrashCompatibilityTest {
 
   /** The other cluster had the same addresses, shard counts and tables, and higher terms. */
   @Test
-  void foreignDirectoryOfTheFirstReleaseIsRefusedWithoutAWitness() throws IOException {
+  void foreignDirectoryOfTheFirstReleaseIsRefusedWithoutASyncMarker() throws IOException {
     Path release = Path.of("src/test/fixtures/0.1.0");
     Path foreign = directory.resolve("data/node-0");
     extractArchive(release.resolve("crashed-cluster.zip"));
@@ -161,7 +161,8 @@ class CrashCompatibilityTest {
   }
 
   /**
-   * Asserts that no directory takes a lineage, since the two that agree may be the foreign ones.
+   * Asserts that no directory takes a cluster identity, since the two that agree may be the foreign
+   * ones.
    */
   private void assertUpgradeWaits(String expectedWarning) throws IOException {
     try (RelocatedCluster cluster = new RelocatedCluster(directory)) {

@@ -19,7 +19,7 @@ import io.twofold.runtime.process.Ports;
 import io.twofold.runtime.system.SystemRuntime;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
-import io.twofold.topology.identity.FoundingRequest;
+import io.twofold.topology.identity.BootstrapRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,7 +42,7 @@ final class EmbeddedCluster implements AutoCloseable {
   /** Starts the nodes of {@code configFile}, on free ports unless it needs its configured ones. */
   EmbeddedCluster(Path configFile, boolean usesConfiguredPorts) throws IOException {
     config = ConfigFile.read(configFile);
-    DataDirectory.locateFirst(configFile, config).requestFounding(FoundingRequest.NO_DEADLINE);
+    DataDirectory.locateFirst(configFile, config).requestBootstrap(BootstrapRequest.NO_DEADLINE);
     for (NodeConfig self : usesConfiguredPorts ? config.nodes() : List.of(createNode(0, 0, 0))) {
       processes.add(
           NodeProcess.start(
@@ -110,7 +110,7 @@ final class EmbeddedCluster implements AutoCloseable {
   @Override
   public void close() throws IOException {
     processes.parallelStream().forEach(NodeProcess::close);
-    SystemRuntime.deleteWitnesses(config.clusterId(), config.settings());
+    SystemRuntime.deleteSyncMarkers(config.clusterId(), config.settings());
   }
 
   private static NodeConfig createNode(int peerPort, int grpcPort, int httpPort) {

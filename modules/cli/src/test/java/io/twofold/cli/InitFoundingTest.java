@@ -9,7 +9,7 @@ import io.twofold.configuration.DataDirectory;
 import io.twofold.runtime.system.SystemDisk;
 import io.twofold.storage.Directories;
 import io.twofold.topology.ClusterConfig;
-import io.twofold.topology.identity.FoundingRequest;
+import io.twofold.topology.identity.BootstrapRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,8 +84,8 @@ class InitFoundingTest {
 
   private static Path activateRequest(DataDirectory dataDirectory) throws IOException {
     try (SystemDisk disk = new SystemDisk(dataDirectory.path())) {
-      dataDirectory.activateFoundingRequest(disk);
+      dataDirectory.activateBootstrapRequest(disk);
     }
-    return dataDirectory.path().resolve(FoundingRequest.FILE_NAME);
+    return dataDirectory.path().resolve(BootstrapRequest.FILE_NAME);
   }
 }

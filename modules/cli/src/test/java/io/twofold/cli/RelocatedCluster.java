@@ -29,7 +29,7 @@ import java.util.function.Predicate;
 
 /**
  * Runs the nodes of a fixture, whose data stores their ports, on free ports instead. They have no
- * witness, as after a reboot. Requests go to the last node.
+ * sync marker, as after a reboot. Requests go to the last node.
  */
 final class RelocatedCluster implements AutoCloseable {
   private final List<SystemRuntime> runtimes = new ArrayList<>();
@@ -42,7 +42,9 @@ final class RelocatedCluster implements AutoCloseable {
     Settings settings =
         config
             .settings()
-            .with(RuntimeSettings.WITNESS_DIRECTORY.key(), directory.resolve("absent").toString());
+            .with(
+                RuntimeSettings.SYNC_MARKER_DIRECTORY.key(),
+                directory.resolve("absent").toString());
     for (NodeConfig node : config.nodes()) {
       Path dataDirectory = ConfigFile.getDataDirectory(configFile, node.name());
       runtimes.add(

@@ -15,7 +15,7 @@ import io.twofold.runtime.Settings;
 import io.twofold.runtime.process.Waiting;
 import io.twofold.runtime.system.SystemRuntime;
 import io.twofold.topology.ClusterConfig;
-import io.twofold.topology.identity.FoundingRequest;
+import io.twofold.topology.identity.BootstrapRequest;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -50,7 +50,7 @@ final class SmallHeapTest {
     Path configFile =
         EmbeddedCluster.writeConfig(directory, new ShardCounts(1, 1, 1), Settings.DEFAULTS);
     config = LocalCluster.open(directory).getConfig();
-    DataDirectory.locateFirst(configFile, config).requestFounding(FoundingRequest.NO_DEADLINE);
+    DataDirectory.locateFirst(configFile, config).requestBootstrap(BootstrapRequest.NO_DEADLINE);
     process =
         new ProcessBuilder(
                 NodeCommands.createCommand(
@@ -79,7 +79,7 @@ final class SmallHeapTest {
   @AfterAll
   static void stopNode() throws Exception {
     process.destroyForcibly().waitFor();
-    SystemRuntime.deleteWitnesses(config.clusterId(), config.settings());
+    SystemRuntime.deleteSyncMarkers(config.clusterId(), config.settings());
     http.close();
     channel.shutdownNow();
   }

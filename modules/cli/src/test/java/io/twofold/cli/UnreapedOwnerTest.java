@@ -40,7 +40,7 @@ class UnreapedOwnerTest {
       node.destroyForcibly().waitFor();
       parent.children().forEach(ProcessHandle::destroyForcibly);
       parent.destroyForcibly();
-      SystemRuntime.deleteWitnesses(config.clusterId(), config.settings());
+      SystemRuntime.deleteSyncMarkers(config.clusterId(), config.settings());
     }
   }
 }

@@ -298,8 +298,8 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
     if (shardIndex >= leadersByShard.length) {
       leadersByShard = Arrays.copyOf(leadersByShard, shardIndex + 1);
     }
-    NodeStream rival = leadersByShard[shardIndex];
-    if (rival == null || !rival.hasNewerClaim(shardIndex, stream)) {
+    NodeStream currentLeader = leadersByShard[shardIndex];
+    if (currentLeader == null || !currentLeader.hasNewerClaim(shardIndex, stream)) {
       leadersByShard[shardIndex] = stream;
     }
   }

@@ -63,7 +63,7 @@ public final class ConfigFile {
 
   private ConfigFile() {}
 
-  /** Reads and validates a file, or throws {@link IllegalArgumentException} naming the key. */
+  /** Reads and validates a file, or throws {@code IllegalArgumentException} naming the key. */
   public static ClusterConfig read(Path file) {
     try {
       ClusterConfig config = parseCluster(ConfigSection.parseDocument(Files.readString(file)));
@@ -76,7 +76,7 @@ public final class ConfigFile {
     }
   }
 
-  /** Throws {@link IllegalArgumentException}, naming the key, if a value is invalid. */
+  /** Throws {@code IllegalArgumentException}, naming the key, if a value is invalid. */
   public static void validate(ClusterConfig config) {
     ConfigValidator.validate(config);
   }
@@ -96,7 +96,7 @@ public final class ConfigFile {
     }
   }
 
-  /** Returns a node by name, or throws {@link IllegalArgumentException}. */
+  /** Returns a node by name, or throws {@code IllegalArgumentException}. */
   public static NodeConfig getNode(ClusterConfig config, String name) {
     for (NodeConfig node : config.nodes()) {
       if (node.name().equals(name)) {

@@ -16,7 +16,7 @@ import org.yaml.snakeyaml.nodes.SequenceNode;
 import org.yaml.snakeyaml.nodes.Tag;
 
 /**
- * A YAML mapping whose accessors throw {@link IllegalArgumentException} naming the key's path. A
+ * A YAML mapping whose accessors throw {@code IllegalArgumentException} naming the key's path. A
  * scalar keeps its spelling, because YAML's own typing reads {@code no} as false and {@code 010} as
  * 8.
  */

@@ -20,7 +20,7 @@ final class ConfigValidator {
 
   private ConfigValidator() {}
 
-  /** Throws {@link IllegalArgumentException} for the first invalid value. */
+  /** Throws {@code IllegalArgumentException} for the first invalid value. */
   static void validate(ClusterConfig config) {
     requireMatch("cluster_id", config.clusterId(), NodeConfig.NAME);
     int replicas = config.replicationFactor();
@@ -54,7 +54,8 @@ final class ConfigValidator {
   }
 
   private void validateNode(String prefix, NodeConfig node) {
-    node.findDefect().ifPresent(defect -> require(false, prefix + defect));
+    node.findValidationError()
+        .ifPresent(validationError -> require(false, prefix + validationError));
     requireUnique(prefix + "id", "id " + node.id());
     requireUnique(prefix + "name", "name " + node.name());
     requireUnique(prefix + "peer_port", "address " + node.host() + ":" + node.peerPort());

@@ -6,8 +6,8 @@ import io.twofold.runtime.Disk;
 import io.twofold.runtime.system.SystemDisk;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
-import io.twofold.topology.identity.FoundingRequest;
-import io.twofold.topology.identity.LineageFile;
+import io.twofold.topology.identity.BootstrapRequest;
+import io.twofold.topology.identity.ClusterIdentityFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -42,27 +42,27 @@ public record DataDirectory(Path path, ClusterConfig config, NodeConfig node) {
    * Permits the node, running or not, to found the cluster until the Unix time {@code deadlineMs}.
    * Returns false, and changes nothing, if the directory already belongs to the cluster.
    */
-  public boolean requestFounding(long deadlineMs) {
+  public boolean requestBootstrap(long deadlineMs) {
     NodeConfig first = config.nodes().getFirst();
     if (!node.equals(first)) {
       throw new CommandException("the first node founds the cluster; run this on " + first.name());
     }
     try (SystemDisk disk = new SystemDisk(path)) {
-      if (createLineageFile(disk).isFounded()) {
+      if (createClusterIdentityFile(disk).isFounded()) {
         return false;
       }
-      new FoundingRequest(disk).write(deadlineMs);
+      new BootstrapRequest(disk).write(deadlineMs);
       return true;
     } catch (IOException e) {
       throw new UncheckedIOException("cannot request a founding in " + path, e);
     }
   }
 
-  /** Like {@link #requestFounding}, for the next start on this directory and on no copy of it. */
-  public void requestFoundingInPlace() throws IOException {
+  /** Like {@link #requestBootstrap}, for the next start on this directory and on no copy of it. */
+  public void requestBootstrapInPlace() throws IOException {
     long deadlineMs = Instant.now().plus(FOUNDING_PERIOD).toEpochMilli();
     try (SystemDisk disk = new SystemDisk(path)) {
-      if (!createLineageFile(disk).isFounded()) {
+      if (!createClusterIdentityFile(disk).isFounded()) {
         // Distinguishes the modification time from the birth time.
         Files.setLastModifiedTime(
             path.resolve(SystemDisk.LOCK_FILE_NAME), FileTime.from(Instant.now().minusSeconds(2)));
@@ -74,15 +74,15 @@ public record DataDirectory(Path path, ClusterConfig config, NodeConfig node) {
   }
 
   /**
-   * Consumes the request of {@link #requestFoundingInPlace}. The starting node has locked {@code
+   * Consumes the request of {@link #requestBootstrapInPlace}. The starting node has locked {@code
    * disk}.
    */
-  public void activateFoundingRequest(Disk disk) throws IOException {
+  public void activateBootstrapRequest(Disk disk) throws IOException {
     Path file = path.resolve(LOCAL_REQUEST_FILE_NAME);
     if (Files.exists(file)) {
       List<String> lines = Files.readAllLines(file, StandardCharsets.ISO_8859_1);
       if (lines.size() == 2 && lines.getLast().equals(readLockIdentity())) {
-        new FoundingRequest(disk).extendTo(Long.parseLong(lines.getFirst()));
+        new BootstrapRequest(disk).extendTo(Long.parseLong(lines.getFirst()));
       } else {
         logger.warn("ignoring the founding request in {}, because the directory is a copy", path);
       }
@@ -102,21 +102,21 @@ public record DataDirectory(Path path, ClusterConfig config, NodeConfig node) {
     return attributes.get("ino") + " " + (hasBirthTime ? birthTime : attributes.get("ctime"));
   }
 
-  /** Claims the directory, which may hold only the files of {@link #requestFounding}. */
+  /** Claims the directory, which may hold only the files of {@link #requestBootstrap}. */
   public OutputDirectory claimForRestore() throws IOException {
     return OutputDirectory.claim(
-        path, FoundingRequest.FILE_NAME, LOCAL_REQUEST_FILE_NAME, SystemDisk.LOCK_FILE_NAME);
+        path, BootstrapRequest.FILE_NAME, LOCAL_REQUEST_FILE_NAME, SystemDisk.LOCK_FILE_NAME);
   }
 
   public void recordRestore(String backupId) throws IOException {
     try (SystemDisk disk = new SystemDisk(path)) {
-      createLineageFile(disk).recordRestore(backupId);
+      createClusterIdentityFile(disk).recordRestore(backupId);
     }
     // Lets each founder proceed without the other nodes that the configuration lists.
-    requestFoundingInPlace();
+    requestBootstrapInPlace();
   }
 
-  private LineageFile createLineageFile(SystemDisk disk) {
-    return new LineageFile(disk, config, Node.SHARED_SETTINGS, node.id());
+  private ClusterIdentityFile createClusterIdentityFile(SystemDisk disk) {
+    return new ClusterIdentityFile(disk, config, Node.SHARED_SETTINGS, node.id());
   }
 }

@@ -412,12 +412,12 @@ public final class Attempt implements AttemptRef {
         recordStage(StageTimers.getVoteStage(executed.participant()));
       }
     }
-    if (executed.withheldBytes() > 0 || CommandResults.countBytes(executed.results()) > 0) {
+    if (executed.deferredBytes() > 0 || CommandResults.countBytes(executed.results()) > 0) {
       if (results == null) {
         results = new StepResults(coordinator.resultMemory, participants.count());
       }
-      results.add(index, executed.results(), executed.withheldBytes());
-      participants.setFlag(index, WITHHOLDING, executed.withheldBytes() > 0);
+      results.add(index, executed.results(), executed.deferredBytes());
+      participants.setFlag(index, WITHHOLDING, executed.deferredBytes() > 0);
     }
     Mode mode = getMode(index);
     TransactionError error = executed.rejection();
@@ -471,7 +471,7 @@ public final class Attempt implements AttemptRef {
         rejection =
             new TransactionError(
                 ErrorCode.TOO_LARGE, "results exceed " + Limits.MAX_RESULT_BYTES + " bytes");
-      } else if (!results.reserveWithheld()) {
+      } else if (!results.reserveDeferred()) {
         refuse(ErrorCode.OVERLOADED, "unsent results fill buffer_budget on the coordinator node");
         return;
       }
@@ -489,8 +489,9 @@ public final class Attempt implements AttemptRef {
   }
 
   /**
-   * Only the current leader's {@link CatalogFence} shows that the step's schemas still hold (R32).
-   * A logged decision proves the term, and any other result needs a confirmation after its reads.
+   * Only the current leader's {@link MinCatalogVersion} shows that the step's schemas still hold
+   * (R32). A logged decision proves the term, and any other result needs a confirmation after its
+   * reads.
    */
   private void finishStep() {
     if (transaction.key != null && (rejection != null || transaction.isCommitting())) {

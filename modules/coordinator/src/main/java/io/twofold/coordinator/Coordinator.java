@@ -90,7 +90,7 @@ public final class Coordinator {
   final DeadlockHistory deadlockHistory;
   final ByteBudget.Account resultMemory;
   final AttemptMemory attemptMemory;
-  final CatalogFence catalogFence;
+  final MinCatalogVersion minCatalogVersion;
   final FeedLog feed;
   final Counter retryCounter;
   final StageTimers stageTimers;
@@ -131,7 +131,7 @@ public final class Coordinator {
     decisionLog = new DecisionLog(store, retentionPolicy);
     writeGroups = new WriteGroups(loop, context.meters());
     deadlockHistory = new DeadlockHistory(loop);
-    catalogFence = new CatalogFence(store, context.catalog());
+    minCatalogVersion = new MinCatalogVersion(store, context.catalog());
     feed = new FeedLog(store, context.catalog(), feedPolicy);
     links = new ParticipantLinks(loop, context);
     preparedGauge = new PreparedAttemptGauge(context.meters(), store.shard());
@@ -179,7 +179,7 @@ public final class Coordinator {
                   coordinator.serve();
                   onReady.accept(coordinator);
                 });
-    coordinator.catalogFence.load(() -> coordinator.feed.load(recover));
+    coordinator.minCatalogVersion.load(() -> coordinator.feed.load(recover));
   }
 
   /** Has {@code listener} told by how much the queue of requests that await admission grows. */
@@ -194,7 +194,7 @@ public final class Coordinator {
 
   /** Returns whether {@code work} is bound to a catalog under which it may commit. */
   boolean admits(Work work) {
-    return catalogFence.admits(work)
+    return minCatalogVersion.admits(work)
         && (!feed.isEnabled()
             || !work.hasUnrecordedWrites()
             || feed.admitsUnrecordedWrites(work.catalogVersion()));
@@ -319,7 +319,7 @@ public final class Coordinator {
    * so it must pass the fence. That of the deciding call has passed it already.
    */
   private CoordinatorReply createReply(Outcome outcome, CoordinatorRequest request) {
-    if (!catalogFence.admits(request.work()) && !outcome.isDecidedByCall(request)) {
+    if (!minCatalogVersion.admits(request.work()) && !outcome.isDecidedByCall(request)) {
       return request.attempt() == null ? STALE_CATALOG_IN_DOUBT : STALE_CATALOG;
     }
     // An attempt that has ended here may have the same name as that of an imported outcome.
@@ -377,7 +377,7 @@ public final class Coordinator {
     }
     switch (call.getRequest()) {
       case CoordinatorRequest.RequireCatalogVersion(long version) ->
-          catalogFence.raise(version, () -> call.reply(CoordinatorReply.COMMITTED));
+          minCatalogVersion.raise(version, () -> call.reply(CoordinatorReply.COMMITTED));
       case CoordinatorRequest.OneShot _, CoordinatorRequest.Begin _ ->
           startTransaction(call, running);
       case CoordinatorRequest.Step step -> continueTransaction(call, step);

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 
 /** The key layout of a coordinator shard. */
 public final class CoordinatorKeys {
-  /** The single record of {@link Retention}. */
+  /** The single record of {@code Retention}. */
   public static final byte RETENTION = 0;
 
   /** Outcomes of ids that carry a time, ordered by that time, so that expiry deletes one range. */
@@ -19,8 +19,8 @@ public final class CoordinatorKeys {
   public static final byte PERMANENT_OUTCOME = 2;
   public static final byte COMMIT_RECORD = 3;
 
-  /** The single record of {@link CatalogFence}. */
-  public static final byte CATALOG_FENCE = 4;
+  /** The single record of {@link MinCatalogVersion}. */
+  public static final byte MIN_CATALOG_VERSION = 4;
 
   /** The state and the entries of the change feed. */
   public static final byte FEED_STATE = 5;

@@ -13,7 +13,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link Reply} whose results are still encoded.
+ * A {@code Reply} whose results are still encoded.
  *
  * @param results the results that are not empty, or null if they were not stored
  * @param attempt the attempt that a BEGIN request started

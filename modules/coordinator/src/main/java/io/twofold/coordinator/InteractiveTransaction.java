@@ -151,7 +151,7 @@ final class InteractiveTransaction extends Transaction {
               ErrorCode.LOCK_LOST, "the change feed was enabled after the transaction wrote"));
       return true;
     }
-    CatalogFence fence = coordinator.catalogFence;
+    MinCatalogVersion fence = coordinator.minCatalogVersion;
     if (fence.areUnchanged(storeIds, boundVersion, getStepVersion())
         && seenSchemas.addSchemas(storeIds, fence.getSchemasById())) {
       return false;
@@ -235,14 +235,14 @@ final class InteractiveTransaction extends Transaction {
    */
   private void awaitCatalog(Runnable continuation) {
     long version = getStepVersion();
-    coordinator.catalogFence.awaitCatalog(
+    coordinator.minCatalogVersion.awaitCatalog(
         version,
         requireNonNull(activeCall).deadlineMs,
         () -> {
           if (hasEnded()) {
             return;
           }
-          if (coordinator.catalogFence.isCatalogBehind(version)) {
+          if (coordinator.minCatalogVersion.isCatalogBehind(version)) {
             refuse(
                 new TransactionError(
                     ErrorCode.UNAVAILABLE,
@@ -317,7 +317,7 @@ final class InteractiveTransaction extends Transaction {
     if (isCommitting()
         || work.isEmpty()
         || hasBindingOfLastStep(call)
-        || !coordinator.catalogFence.isNewerCatalogKnown(work)) {
+        || !coordinator.minCatalogVersion.isNewerCatalogKnown(work)) {
       return false;
     }
     renewLease();
@@ -346,7 +346,7 @@ final class InteractiveTransaction extends Transaction {
       unrecordedVersion = work.catalogVersion();
     }
     storeIds.addAll(work.storeIds());
-    seenSchemas.addSchemas(storeIds, coordinator.catalogFence.getSchemasById());
+    seenSchemas.addSchemas(storeIds, coordinator.minCatalogVersion.getSchemasById());
     boundVersion = Math.max(boundVersion, work.catalogVersion());
     attempt.runStep(work, isCommitting(), call.deadlineMs);
   }

@@ -329,7 +329,7 @@ final class OneShotTransaction extends Transaction {
       refuse(error);
       return;
     }
-    if (coordinator.catalogFence.isNewerCatalogKnown(work)) {
+    if (coordinator.minCatalogVersion.isNewerCatalogKnown(work)) {
       endWithoutOutcome(Coordinator.STALE_CATALOG);
       return;
     }

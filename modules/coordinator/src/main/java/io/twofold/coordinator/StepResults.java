@@ -24,7 +24,7 @@ final class StepResults {
   private long reservedBytes;
 
   /** The size of the further results that participants hold until they are fetched. */
-  private long withheldBytes;
+  private long deferredBytes;
 
   StepResults(ByteBudget.Account memory, int participantCount) {
     this.memory = memory;
@@ -36,21 +36,21 @@ final class StepResults {
     if (reserve(CommandResults.countBytes(results))) {
       received.set(participantIndex, results);
     }
-    withheldBytes += furtherBytes;
+    deferredBytes += furtherBytes;
   }
 
-  /** Keeps results whose memory {@link #reserveWithheld} has reserved. */
+  /** Keeps results whose memory {@link #reserveDeferred} has reserved. */
   void addFetched(int participantIndex, List<byte[]> results) {
     received.set(participantIndex, results);
   }
 
   boolean exceedsLimit() {
-    return countedBytes + withheldBytes > Limits.MAX_RESULT_BYTES;
+    return countedBytes + deferredBytes > Limits.MAX_RESULT_BYTES;
   }
 
-  /** Returns whether all results, the withheld ones too, fit the node's budget. */
-  boolean reserveWithheld() {
-    return reserve(withheldBytes);
+  /** Returns whether all results, the deferred ones too, fit the node's budget. */
+  boolean reserveDeferred() {
+    return reserve(deferredBytes);
   }
 
   long getReservedBytes() {

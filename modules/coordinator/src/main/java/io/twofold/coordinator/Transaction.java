@@ -122,7 +122,7 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
   /** Appends what the attempt commits to the enabled feed. Returns the last stamp, or 0. */
   abstract long appendToFeed(long commitTimeMs);
 
-  /** Returns the {@link StepDigests} of the transaction's commit, or of its abort. */
+  /** Returns the {@code StepDigests} of the transaction's commit, or of its abort. */
   abstract List<Integer> listStepDigests(boolean isCommitted);
 
   /** Starts again if the voted attempt holds writes that must no longer commit. */

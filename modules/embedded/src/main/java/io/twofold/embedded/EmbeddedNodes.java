@@ -13,7 +13,7 @@ import io.twofold.storage.Directories;
 import io.twofold.storage.RocksStorageEngine;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
-import io.twofold.topology.identity.FoundingRequest;
+import io.twofold.topology.identity.BootstrapRequest;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,7 +41,7 @@ public final class EmbeddedNodes implements AutoCloseable {
 
   public EmbeddedNodes(ClusterConfig config) {
     this.config = config;
-    resources.push(() -> SystemRuntime.deleteWitnesses(config.clusterId(), config.settings()));
+    resources.push(() -> SystemRuntime.deleteSyncMarkers(config.clusterId(), config.settings()));
   }
 
   /** Starts one node of the configuration. Its threads join the caller's thread group. */
@@ -50,7 +50,7 @@ public final class EmbeddedNodes implements AutoCloseable {
     resources.push(() -> Directories.deleteRecursively(directory));
     if (self.equals(config.nodes().getFirst())) {
       try (SystemDisk disk = new SystemDisk(directory)) {
-        new FoundingRequest(disk).write(FoundingRequest.NO_DEADLINE);
+        new BootstrapRequest(disk).write(BootstrapRequest.NO_DEADLINE);
       }
     }
 

@@ -12,7 +12,7 @@ import io.twofold.runtime.process.Signal;
 import io.twofold.runtime.process.Waiting;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
-import io.twofold.topology.identity.FoundingRequest;
+import io.twofold.topology.identity.BootstrapRequest;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -68,7 +68,7 @@ public final class LocalCluster implements NodeProcesses {
     }
     ConfigFile.write(directory.resolve(CONFIG_FILE_NAME), config);
     DataDirectory.locateFirst(directory.resolve(CONFIG_FILE_NAME), config)
-        .requestFounding(FoundingRequest.NO_DEADLINE);
+        .requestBootstrap(BootstrapRequest.NO_DEADLINE);
     return open(directory);
   }
 

@@ -7,7 +7,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.twofold.raft.log.SharedLog;
-import io.twofold.topology.identity.LineageFile;
+import io.twofold.topology.identity.ClusterIdentityFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +28,8 @@ final class LocalUpgradeId {
         dataDirectories.stream()
             .filter(
                 directory ->
-                    Files.exists(directory.resolve(SharedLog.DIRECTORY)) && !hasLineage(directory))
+                    Files.exists(directory.resolve(SharedLog.DIRECTORY))
+                        && !hasClusterIdentity(directory))
             .toList();
     if (legacyDirectories.isEmpty()) {
       return;
@@ -40,9 +41,10 @@ final class LocalUpgradeId {
       }
     }
     for (Path directory : legacyDirectories) {
-      Path temporaryFile = directory.resolve(LineageFile.UPGRADE_ID_PATH + ".new");
+      Path temporaryFile = directory.resolve(ClusterIdentityFile.UPGRADE_ID_PATH + ".new");
       Files.writeString(temporaryFile, UPGRADE_ID, CREATE, WRITE, SYNC);
-      Files.move(temporaryFile, directory.resolve(LineageFile.UPGRADE_ID_PATH), ATOMIC_MOVE);
+      Files.move(
+          temporaryFile, directory.resolve(ClusterIdentityFile.UPGRADE_ID_PATH), ATOMIC_MOVE);
     }
   }
 
@@ -52,13 +54,13 @@ final class LocalUpgradeId {
   }
 
   private static boolean acceptsId(Path directory) throws IOException {
-    Path file = directory.resolve(LineageFile.UPGRADE_ID_PATH);
+    Path file = directory.resolve(ClusterIdentityFile.UPGRADE_ID_PATH);
     return Files.exists(file)
         ? Files.readString(file, ISO_8859_1).equals(UPGRADE_ID)
-        : !hasLineage(directory);
+        : !hasClusterIdentity(directory);
   }
 
-  private static boolean hasLineage(Path directory) {
-    return Files.exists(directory.resolve(LineageFile.FILE_NAME));
+  private static boolean hasClusterIdentity(Path directory) {
+    return Files.exists(directory.resolve(ClusterIdentityFile.FILE_NAME));
   }
 }

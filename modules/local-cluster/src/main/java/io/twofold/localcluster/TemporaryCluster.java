@@ -65,7 +65,7 @@ public final class TemporaryCluster implements AutoCloseable {
     cluster.killAll();
     leases.close();
     try {
-      SystemRuntime.deleteWitnesses(
+      SystemRuntime.deleteSyncMarkers(
           cluster.getConfig().clusterId(), cluster.getConfig().settings());
       if (keepsLogs) {
         Directories.deleteRecursively(directory.resolve("data"));

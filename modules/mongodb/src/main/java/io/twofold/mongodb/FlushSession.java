@@ -42,15 +42,15 @@ final class FlushSession {
   private static final ReadConcern READ_CONCERN = ReadConcern.SNAPSHOT;
 
   private final MongoConnection connection;
-  private final Findings findings;
+  private final ForeignWriteLog foreignWriteLog;
   private final FlushTimeouts timeouts;
   private MongoClient client;
   private ClientSession session;
   private boolean mayHaveOpenTransaction;
 
-  FlushSession(MongoConnection connection, Findings findings) {
+  FlushSession(MongoConnection connection, ForeignWriteLog foreignWriteLog) {
     this.connection = connection;
-    this.findings = findings;
+    this.foreignWriteLog = foreignWriteLog;
     this.timeouts = new FlushTimeouts(connection.getTimeoutMs());
     startSession();
   }
@@ -83,7 +83,9 @@ final class FlushSession {
     BulkWrite raise = new BulkWrite(connection.database().getName());
     BsonDocument previousId = writes.isEmpty() ? endOpenTransaction(raiseFilter, sessionId) : null;
     raise.addUpdate(
-        Registration.COLLECTION, raiseFilter, Fences.createRaise(newFence, sessionId, previousId));
+        Registration.COLLECTION,
+        raiseFilter,
+        FencingTokens.createRaise(newFence, sessionId, previousId));
     if (writes.isEmpty()) {
       BsonDocument command =
           raise.toCommand().append("writeConcern", MongoConnection.WRITE_CONCERN.asDocument());
@@ -152,7 +154,7 @@ final class FlushSession {
             .withReadConcern(ReadConcern.LOCAL)
             .find(raiseFilter)
             .first();
-    if (fence == null || !(fence.get(Fences.SESSION) instanceof BsonDocument previous)) {
+    if (fence == null || !(fence.get(FencingTokens.SESSION) instanceof BsonDocument previous)) {
       return null;
     }
     if (mayHaveOpenTransaction || !previous.equals(sessionId)) {
@@ -186,7 +188,7 @@ final class FlushSession {
       }
       if (result.getNumber("n").intValue() != 1) {
         // The fence has matched, so no other leader has written the record.
-        findings.recordWrite(
+        foreignWriteLog.recordWrite(
             getCollection(collections, write),
             new BsonString(DocumentKeys.getName(write.key())),
             requireNonNull(session.getOperationTime()));

@@ -36,9 +36,9 @@ import org.bson.conversions.Bson;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows a database's change stream, and records as {@link Findings} all writes but those of
- * flushes. A flush is a transaction that starts by raising a fence. The server omits the sessions
- * that the fences name, so only a new or a much earlier leader's flushes are sent.
+ * Follows a database's change stream, and records as {@link ForeignWriteLog} all writes but those
+ * of flushes. A flush is a transaction that starts by raising a fence. The server omits the
+ * sessions that the fences name, so only a new or a much earlier leader's flushes are sent.
  *
  * <p>Every node does so. They share {@code {_id: "changeStream", catalogVersion, checkedTime}} in
  * {@link Registration#COLLECTION}: all writes up to that time are recorded. Thread-safe.
@@ -59,7 +59,9 @@ final class ForeignWriteDetector {
   /** Shorter than an initial sync, so that the oplog of a new member has the saved position. */
   private static final long SAVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** The findings have each write to {@code registration}'s collections up to {@code time}. */
+  /**
+   * The foreign write log has each write to {@code registration}'s collections up to {@code time}.
+   */
   private record Position(Registration registration, long time) {
     boolean covers(Registration required, long requiredTime) {
       return registration.catalogVersion() >= required.catalogVersion() && time >= requiredTime;
@@ -68,7 +70,7 @@ final class ForeignWriteDetector {
 
   private final MongoConnection connection;
   private final Supplier<MongoCollection<BsonDocument>> metadata;
-  private final Findings findings;
+  private final ForeignWriteLog foreignWriteLog;
   private final Runnable onCollectionRemoved;
   private final Consumer<Registration> onIndexesChanged;
   private final AtomicBoolean isRestartRequested = new AtomicBoolean();
@@ -100,13 +102,13 @@ final class ForeignWriteDetector {
    */
   ForeignWriteDetector(
       MongoConnection connection,
-      Findings findings,
+      ForeignWriteLog foreignWriteLog,
       Runnable onCollectionRemoved,
       Consumer<Registration> onIndexesChanged) {
     this.onIndexesChanged = onIndexesChanged;
     this.onCollectionRemoved = onCollectionRemoved;
     this.connection = connection;
-    this.findings = findings;
+    this.foreignWriteLog = foreignWriteLog;
     this.metadata = () -> Registration.getCollection(connection);
   }
 
@@ -125,19 +127,22 @@ final class ForeignWriteDetector {
             new UpdateOptions().upsert(true));
   }
 
-  /** Reads the stream to its end, and reloads the findings. */
-  void refreshFindings(Registration registration) {
+  /** Reads the stream to its end, and reloads the foreign write log. */
+  void refreshForeignWriteLog(Registration registration) {
     lock.lock();
     try {
       pollStream(registration);
-      findings.reload();
+      foreignWriteLog.reload();
     } finally {
       lock.unlock();
     }
   }
 
-  /** Returns once the findings have each write up to {@code clusterTime}. Callers share polls. */
-  void awaitFindings(Registration registration, long clusterTime) {
+  /**
+   * Returns once the foreign write log has each write up to {@code clusterTime}. Callers share
+   * polls.
+   */
+  void awaitForeignWriteLog(Registration registration, long clusterTime) {
     long deadlineNanos =
         System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(connection.getTimeoutMs());
     for (int pollCount = 1; !hasChecked(registration, clusterTime); pollCount++) {
@@ -216,7 +221,7 @@ final class ForeignWriteDetector {
         saved != null && saved.get(CHECKED_TIME) instanceof BsonTimestamp time
             ? new Position(registration, time.getValue())
             : skipToPresent(registration);
-    findings.reload();
+    foreignWriteLog.reload();
     onIndexesChanged.accept(registration);
     position = loaded;
   }
@@ -224,7 +229,9 @@ final class ForeignWriteDetector {
   /** Stops every collection, because any may have lost documents in the gap (R26). */
   private Position skipToPresent(Registration registration) {
     BsonTimestamp now = connection.readClusterTime();
-    registration.collections().forEach(collection -> findings.recordWrite(collection, null, now));
+    registration
+        .collections()
+        .forEach(collection -> foreignWriteLog.recordWrite(collection, null, now));
     prepareCatalog(registration.catalogVersion());
     Position present = new Position(registration, now.getValue());
     savePosition(present, MongoConnection.WRITE_CONCERN);
@@ -285,14 +292,14 @@ final class ForeignWriteDetector {
           BsonValue documentId = requireNonNull(latest.getDocumentKey()).get(RecordFormat.ID);
           BsonTimestamp time = requireNonNull(latest.getClusterTime());
           WrittenIds ids = requireNonNull(idsByName.get(name));
-          findings.recordRepair(connection.database(), collection, ids, time);
-          findings.recordWrites(collection, documentId, ids.getAll(), time);
+          foreignWriteLog.recordRepair(connection.database(), collection, ids, time);
+          foreignWriteLog.recordWrites(collection, documentId, ids.getAll(), time);
         });
     if (hasIndexChange) {
       onIndexesChanged.accept(registration);
     }
     if (foreignCount > 0) {
-      findings.reload();
+      foreignWriteLog.reload();
     }
     if (event == null) {
       advancePosition(
@@ -317,7 +324,7 @@ final class ForeignWriteDetector {
             .filter(each -> namespaces.contains(new MongoNamespace(databaseName, each.name())))
             .filter(each -> time.getValue() > each.startTime())
             .toList();
-    renamed.forEach(collection -> findings.recordWrite(collection, null, time));
+    renamed.forEach(collection -> foreignWriteLog.recordWrite(collection, null, time));
     return renamed.size();
   }
 
@@ -362,7 +369,7 @@ final class ForeignWriteDetector {
     Bson isFenceUpdate =
         Filters.and(
             Filters.eq("ns.coll", Registration.COLLECTION),
-            Filters.regex("documentKey._id", Fences.ID_PATTERN));
+            Filters.regex("documentKey._id", FencingTokens.ID_PATTERN));
     Bson isWrite =
         Filters.and(
             Filters.in(
@@ -374,7 +381,7 @@ final class ForeignWriteDetector {
     return List.of(
         Aggregates.match(
             Filters.and(
-                Filters.nin("lsid.id", new Fences(metadata).readSessionIds()),
+                Filters.nin("lsid.id", new FencingTokens(metadata).readSessionIds()),
                 Filters.or(isFenceUpdate, isWrite, Filters.in("operationType", REMOVAL_TYPES)))),
         Aggregates.project(
             Projections.include(

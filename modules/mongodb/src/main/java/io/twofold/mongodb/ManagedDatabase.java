@@ -56,9 +56,9 @@ final class ManagedDatabase {
   private final int serverIndex;
   private final List<Integer> shardIndexes;
   private final MongoCollections collections;
-  private final Fences fences;
+  private final FencingTokens fences;
   private final AttachmentMarkers attachments;
-  private final Findings findings;
+  private final ForeignWriteLog foreignWriteLog;
   private final ForeignWriteDetector detector;
   private final Map<Integer, FlushSession> flushSessions = new ConcurrentHashMap<>();
   private final Map<Integer, IndexRestrictions> indexesByCollectionId = new ConcurrentHashMap<>();
@@ -80,11 +80,13 @@ final class ManagedDatabase {
     this.serverIndex = serverIndex;
     this.shardIndexes = shardIndexes;
     this.collections = new MongoCollections(connection, connection.database());
-    this.findings = new Findings(() -> Registration.getCollection(connection), shardIndexes);
+    this.foreignWriteLog =
+        new ForeignWriteLog(() -> Registration.getCollection(connection), shardIndexes);
     this.detector =
-        new ForeignWriteDetector(connection, findings, () -> verified = null, this::reloadIndexes);
+        new ForeignWriteDetector(
+            connection, foreignWriteLog, () -> verified = null, this::reloadIndexes);
     this.attachments = new AttachmentMarkers(() -> Registration.getCollection(connection));
-    this.fences = new Fences(() -> Registration.getCollection(connection));
+    this.fences = new FencingTokens(() -> Registration.getCollection(connection));
   }
 
   /**
@@ -120,12 +122,13 @@ final class ManagedDatabase {
     return connection;
   }
 
-  Fences getFences() {
+  FencingTokens getFences() {
     return fences;
   }
 
   FlushSession getFlushSession(int shardIndex) {
-    return flushSessions.computeIfAbsent(shardIndex, _ -> new FlushSession(connection, findings));
+    return flushSessions.computeIfAbsent(
+        shardIndex, _ -> new FlushSession(connection, foreignWriteLog));
   }
 
   ReadLimiter createReadLimiter() {
@@ -137,8 +140,8 @@ final class ManagedDatabase {
     return slowReadLimiters.computeIfAbsent(shardIndex, _ -> new ReadLimiter(slowReplyPermits));
   }
 
-  Findings getFindings() {
-    return findings;
+  ForeignWriteLog getForeignWriteLog() {
+    return foreignWriteLog;
   }
 
   ForeignWriteDetector getDetector() {
@@ -170,7 +173,7 @@ final class ManagedDatabase {
   /** Only the database's first shard publishes, so that the feed has no entry for each node. */
   void publishAcceptances(int shardIndex) {
     if (shardIndex == shardIndexes.getFirst()) {
-      findings.publishAcceptances(acceptancePublisher);
+      foreignWriteLog.publishAcceptances(acceptancePublisher);
     }
   }
 
@@ -356,7 +359,7 @@ final class ManagedDatabase {
     if (documentId != null
         && readRegistration(Catalog.EMPTY).collections().stream()
             .noneMatch(each -> each.id() >= created.id())) {
-      findings.recordWrite(created, documentId, new BsonTimestamp(created.startTime()));
+      foreignWriteLog.recordWrite(created, documentId, new BsonTimestamp(created.startTime()));
     }
     return created;
   }

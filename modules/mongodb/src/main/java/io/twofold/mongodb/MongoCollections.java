@@ -112,7 +112,7 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
       return;
     }
     BsonValue validator = options.get("validator", new BsonDocument());
-    requireNoObstacle(
+    requireNoViolation(
         name,
         isHarmless("validator", validator) ? List.of() : List.of("it has the option validator"));
     BsonDocument command =
@@ -191,34 +191,34 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
           "collection %s already holds documents; take it over with `collection attach %s`"
               .formatted(name, name));
     }
-    requireNoObstacle(name, listDefinitionObstacles(name, description));
+    requireNoViolation(name, listDefinitionViolations(name, description));
   }
 
   /**
-   * Throws, naming every obstacle, unless an existing collection can enter the catalog. Returns its
-   * UUID.
+   * Throws, naming every violation, unless an existing collection can enter the catalog. Returns
+   * its UUID.
    */
   BsonBinary requireAttachable(String name) {
     BsonDocument description = findDescription(name);
     if (description == null) {
       throw TwofoldException.invalid(ErrorCode.UNKNOWN_COLLECTION, "it has no collection " + name);
     }
-    List<String> obstacles = listDefinitionObstacles(name, description);
-    addDocumentObstacle(
-        obstacles,
+    List<String> violations = listDefinitionViolations(name, description);
+    addDocumentViolation(
+        violations,
         name,
         Filters.not(Filters.type(RecordFormat.ID, BsonType.STRING)),
         "has an _id that is not a string");
-    addDocumentObstacle(
-        obstacles, name, HAS_RESERVED_FIELD, "has a field that starts with _twofold");
-    addDocumentObstacle(
-        obstacles,
+    addDocumentViolation(
+        violations, name, HAS_RESERVED_FIELD, "has a field that starts with _twofold");
+    addDocumentViolation(
+        violations,
         name,
         HAS_INVALID_KEY_LENGTH,
         "has an _id that is empty or exceeds " + Limits.MAX_KEY_BYTES + " bytes");
-    addDocumentObstacle(
-        obstacles, name, IS_TOO_LARGE, "exceeds " + RecordFormat.MAX_BODY_SIZE + " bytes");
-    requireNoObstacle(name, obstacles);
+    addDocumentViolation(
+        violations, name, IS_TOO_LARGE, "exceeds " + RecordFormat.MAX_BODY_SIZE + " bytes");
+    requireNoViolation(name, violations);
     requireRepresentable(name);
     return getUuid(description);
   }
@@ -229,16 +229,16 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
         getCollection(name).find(RawBsonDocument.class).cursor()) {
       while (records.hasNext()) {
         RawBsonDocument record = records.next();
-        String defect = findDocumentDefect(record);
-        if (defect != null) {
+        String validationError = findDocumentValidationError(record);
+        if (validationError != null) {
           String id = BsonToJson.format(record.getString(RecordFormat.ID));
-          requireNoObstacle(name, List.of("document %.200s: %s".formatted(id, defect)));
+          requireNoViolation(name, List.of("document %.200s: %s".formatted(id, validationError)));
         }
       }
     }
   }
 
-  private static @Nullable String findDocumentDefect(RawBsonDocument record) {
+  private static @Nullable String findDocumentValidationError(RawBsonDocument record) {
     if (RecordFormat.getSize(record) <= MAX_UNMEASURED_SIZE && PlainBson.isPlain(record)) {
       return null;
     }
@@ -254,29 +254,29 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
     }
   }
 
-  private List<String> listDefinitionObstacles(String name, BsonDocument description) {
+  private List<String> listDefinitionViolations(String name, BsonDocument description) {
     String type = description.getString("type").getValue();
-    requireNoObstacle(name, type.equals("collection") ? List.of() : List.of("it is a " + type));
-    List<String> obstacles = new ArrayList<>();
+    requireNoViolation(name, type.equals("collection") ? List.of() : List.of("it is a " + type));
+    List<String> violations = new ArrayList<>();
     description
         .getDocument("options")
         .forEach(
             (option, value) -> {
               if (!isHarmless(option, value)) {
-                obstacles.add("it has the option " + option);
+                violations.add("it has the option " + option);
               }
             });
     for (BsonDocument index : getCollection(name).listIndexes(BsonDocument.class)) {
-      String defect = findIndexDefect(index);
-      if (defect != null) {
-        obstacles.add("index " + index.getString("name").getValue() + " " + defect);
+      String validationError = findIndexValidationError(index);
+      if (validationError != null) {
+        violations.add("index " + index.getString("name").getValue() + " " + validationError);
       }
     }
-    return obstacles;
+    return violations;
   }
 
   /** Returns how an index could reject a commit (R9) or delete a document, or null. */
-  private static @Nullable String findIndexDefect(BsonDocument index) {
+  private static @Nullable String findIndexValidationError(BsonDocument index) {
     BsonDocument key = index.getDocument("key");
     if (Stream.of("unique", "prepareUnique")
         .anyMatch(option -> !index.get(option, BsonBoolean.FALSE).equals(BsonBoolean.FALSE))) {
@@ -296,20 +296,20 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
         : null;
   }
 
-  private void addDocumentObstacle(
-      List<String> obstacles, String name, Bson filter, String predicate) {
+  private void addDocumentViolation(
+      List<String> violations, String name, Bson filter, String predicate) {
     BsonValue id = findId(name, filter);
     if (id != null) {
-      obstacles.add(
+      violations.add(
           "document %.200s (%s) %s".formatted(BsonToJson.format(id), id.getBsonType(), predicate));
     }
   }
 
-  private static void requireNoObstacle(String name, List<String> obstacles) {
-    if (!obstacles.isEmpty()) {
+  private static void requireNoViolation(String name, List<String> violations) {
+    if (!violations.isEmpty()) {
       throw TwofoldException.invalid(
           ErrorCode.MALFORMED,
-          "cannot manage collection " + name + ": " + String.join("; ", obstacles));
+          "cannot manage collection " + name + ": " + String.join("; ", violations));
     }
   }
 

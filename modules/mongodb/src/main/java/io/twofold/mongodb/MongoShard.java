@@ -36,7 +36,7 @@ record MongoShard(
     ShardId shard,
     ShardCounts shardCounts,
     ReadLimiter limiter,
-    AtomicReference<Findings.Report> lastReport,
+    AtomicReference<ForeignWriteLog.Report> lastReport,
     Executor executor,
     long minReadTimeoutMs)
     implements DocumentDatabase {
@@ -90,7 +90,7 @@ record MongoShard(
 
   @Override
   public CompletableFuture<Long> readFence(Catalog catalog) {
-    database.getFindings().resetShard(shard.index());
+    database.getForeignWriteLog().resetShard(shard.index());
     return call(
         () -> {
           database.readRegistration(catalog);
@@ -159,7 +159,7 @@ record MongoShard(
                                   collections.containsKey(
                                       DocumentKeys.getCollectionId(write.key())))
                           .toList(),
-                      Fences.createRaiseFilter(
+                      FencingTokens.createRaiseFilter(
                           getFenceFilter(), minFence, newFence, catalog.version()),
                       newFence,
                       time -> awaitForeignWrites(catalog, collections, time, LATEST));
@@ -180,14 +180,14 @@ record MongoShard(
           Map<Integer, ManagedCollection> collections = getCollections(catalog, LATEST);
           Registration registration = database.getRegistration(catalog);
           database
-              .getFindings()
+              .getForeignWriteLog()
               .acknowledgeReport(requireNonNull(lastReport.get()), shard.index(), drainedIds);
           database.publishAcceptances(shard.index());
-          database.getDetector().refreshFindings(registration);
+          database.getDetector().refreshForeignWriteLog(registration);
           // Without a failure, the caller's next write creates the pending collections.
           Map<Integer, String> problems =
               database.hasUpdateFailed() ? describePending(catalog, collections) : new HashMap<>();
-          Findings.Report report = database.getFindings().report(shard.index());
+          ForeignWriteLog.Report report = database.getForeignWriteLog().report(shard.index());
           lastReport.set(report);
           problems.putAll(registration.selectManaged(report.stopped()));
           return new ForeignWrites(problems, registration.selectManaged(report.describeResuming()));
@@ -201,10 +201,11 @@ record MongoShard(
       long clusterTime,
       long snapshotTime) {
     Registration registration = database.getRegistration(catalog);
-    database.getDetector().awaitFindings(registration, clusterTime);
+    database.getDetector().awaitForeignWriteLog(registration, clusterTime);
     Map<Integer, String> problems = describePending(catalog, collections);
     problems.putAll(
-        registration.selectManaged(database.getFindings().describe(shard.index(), snapshotTime)));
+        registration.selectManaged(
+            database.getForeignWriteLog().describe(shard.index(), snapshotTime)));
     return problems;
   }
 
@@ -228,7 +229,7 @@ record MongoShard(
   }
 
   private BsonDocument getFenceFilter() {
-    return Fences.createFilter(database.getFoundingId(), shard.index());
+    return FencingTokens.createFilter(database.getFoundingId(), shard.index());
   }
 
   private ShardReader createReader(Map<Integer, ManagedCollection> collections, long snapshotTime) {

@@ -113,7 +113,7 @@ public final class MongoStore implements DocumentDatabases {
         shard,
         owner.shardCounts(),
         database.createReadLimiter(),
-        new AtomicReference<>(Findings.Report.EMPTY),
+        new AtomicReference<>(ForeignWriteLog.Report.EMPTY),
         executor,
         0);
   }

@@ -38,7 +38,7 @@ record Registration(
 
   /**
    * Version 2 added validators and {@link ForeignWriteDetector}, and ended intents in records.
-   * Version 3 added optional fields to {@link Findings}.
+   * Version 3 added optional fields to {@link ForeignWriteLog}.
    */
   static final int FORMAT_VERSION = 3;
 

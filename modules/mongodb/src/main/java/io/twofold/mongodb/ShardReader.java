@@ -56,7 +56,7 @@ record ShardReader(
   /** What a read has found so far. */
   private static final class PartialRead {
     final Map<ByteKey, StoredDocument> documents = new HashMap<>();
-    final Map<ByteKey, String> defects = new HashMap<>();
+    final Map<ByteKey, String> validationErrors = new HashMap<>();
     long fence;
     long clusterTime;
     int keyCount;
@@ -72,7 +72,7 @@ record ShardReader(
       BsonDocument fenceFilter,
       List<ByteKey> keys,
       LongFunction<Map<Integer, String>> findForeignWrites) {
-    BsonArray fenceStages = Fences.createReadStages(fenceFilter);
+    BsonArray fenceStages = FencingTokens.createReadStages(fenceFilter);
     Map<Integer, List<ByteKey>> keysByCollection = new LinkedHashMap<>();
     PartialRead read = new PartialRead();
     for (ByteKey key : keys.subList(0, Math.min(keys.size(), limiter.getMaxKeyCount()))) {
@@ -85,7 +85,7 @@ record ShardReader(
     }
     if (keysByCollection.isEmpty()) {
       BsonDocument reply = runQuery(0, createAggregation(Registration.COLLECTION, fenceStages, 0));
-      read.fence = Fences.decodeLast(getFirstBatch(reply));
+      read.fence = FencingTokens.decodeLast(getFirstBatch(reply));
       read.clusterTime = getReadTime(reply);
     } else {
       for (List<ByteKey> group : keysByCollection.values()) {
@@ -96,7 +96,10 @@ record ShardReader(
       limiter.recordRead(read.keyCount, read.byteCount);
     }
     return new ReadResult(
-        read.fence, read.documents, read.defects, findForeignWrites.apply(read.clusterTime));
+        read.fence,
+        read.documents,
+        read.validationErrors,
+        findForeignWrites.apply(read.clusterTime));
   }
 
   private static long getReadTime(BsonDocument reply) {
@@ -114,7 +117,7 @@ record ShardReader(
       reply = tryFetchRecords(prefix, fenceStages);
     } while (reply == null);
     BsonArray results = new BsonArray(List.copyOf(getFirstBatch(reply)));
-    long fence = Fences.decodeLast(results);
+    long fence = FencingTokens.decodeLast(results);
     if (read.keyCount > 0 && fence != read.fence) {
       return false;
     }
@@ -147,7 +150,7 @@ record ShardReader(
       read.documents.put(
           key, record == null ? StoredDocument.MISSING : ReadLimiter.decodeRecord(record));
     } catch (RuntimeException e) {
-      read.defects.put(key, String.valueOf(e.getMessage()));
+      read.validationErrors.put(key, String.valueOf(e.getMessage()));
     }
     return true;
   }

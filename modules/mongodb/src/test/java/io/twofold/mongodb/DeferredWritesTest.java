@@ -946,7 +946,7 @@ final class DeferredWritesTest extends MongoStoreContract {
     try (ClientSession dead = client.startSession()) {
       Bson fence = Filters.exists("fence");
       metadata.updateOne(
-          fence, Updates.set(Fences.SESSION, dead.getServerSession().getIdentifier()));
+          fence, Updates.set(FencingTokens.SESSION, dead.getServerSession().getIdentifier()));
       dead.startTransaction();
       metadata.updateOne(dead, fence, Updates.inc("fence", 1));
       startLeader();
@@ -1161,15 +1161,15 @@ final class DeferredWritesTest extends MongoStoreContract {
                 version,
                 Patch.of(List.of(edits)),
                 () -> true,
-                obstacle ->
+                violation ->
                     callback.accept(
-                        Optional.ofNullable(obstacle).map(PatchValidator.Obstacle::editIndex))));
+                        Optional.ofNullable(violation).map(PatchValidator.Violation::editIndex))));
   }
 
   private List<Long> readFences() {
     return database
         .getCollection(Registration.COLLECTION)
-        .distinct(Fences.FENCE, Long.class)
+        .distinct(FencingTokens.FENCE, Long.class)
         .into(new ArrayList<>());
   }
 

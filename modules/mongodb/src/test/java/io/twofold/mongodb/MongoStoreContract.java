@@ -663,9 +663,9 @@ abstract class MongoStoreContract extends DocumentStoreContract {
                 version,
                 Patch.of(List.of(edit)),
                 () -> true,
-                obstacle ->
+                violation ->
                     callback.accept(
-                        Optional.ofNullable(obstacle).map(found -> found.cause().getCode()))));
+                        Optional.ofNullable(violation).map(found -> found.cause().getCode()))));
   }
 
   List<BsonDocument> findBodies() {
@@ -698,7 +698,9 @@ abstract class MongoStoreContract extends DocumentStoreContract {
           () -> {
             for (long increment : new long[] {1, -1}) {
               metadata.updateOne(
-                  session, Filters.exists(Fences.FENCE), Updates.inc(Fences.FENCE, increment));
+                  session,
+                  Filters.exists(FencingTokens.FENCE),
+                  Updates.inc(FencingTokens.FENCE, increment));
             }
             return database
                 .getCollection(collection, BsonDocument.class)

@@ -100,7 +100,7 @@ final class MongoStoreTest {
           {insert: 'c', documents: [{_id: 'k', _twofold: 1}]} | starts with _twofold
           {aggregate: 1, pipeline: [{$documents: [{_id: 'k', a: {$arrayToObject: {$literal: [['$numberInt', '5']]}}}]}, {$out: 'c'}], cursor: {}} | Extended JSON
           """)
-  void attachNamesTheObstacle(String command, String expectedMessage) {
+  void attachNamesTheViolation(String command, String expectedMessage) {
     runCommand(command);
     assertThatThrownBy(store.attach("c")::join).hasMessageContaining(expectedMessage);
   }
@@ -133,7 +133,8 @@ final class MongoStoreTest {
                   ::join)
           .hasMessageContaining("UTF-8");
     } else {
-      assertThat(shard.read(CATALOG, List.of(key), DocumentDatabase.LATEST).join().defects())
+      assertThat(
+              shard.read(CATALOG, List.of(key), DocumentDatabase.LATEST).join().validationErrors())
           .containsOnlyKeys(key);
     }
   }
@@ -172,11 +173,12 @@ final class MongoStoreTest {
                   "{update: 'c', updates: [{q: {}, u: {$set: {a: 7}}}], bypassDocumentValidation: true, writeConcern: {w: 1}}"));
 
       new FlushSession(
-              connection, new Findings(() -> Registration.getCollection(connection), List.of(0)))
+              connection,
+              new ForeignWriteLog(() -> Registration.getCollection(connection), List.of(0)))
           .write(
               Map.of(1, collection),
               List.of(new DocumentDatabase.Write(DocumentKeys.encode(1, "00"), 1, 2, null)),
-              Fences.createFilter("founding", 0),
+              FencingTokens.createFilter("founding", 0),
               2,
               time -> {
                 checkedTimes.add(time);
@@ -428,18 +430,18 @@ final class MongoStoreTest {
 
   @Test
   void findingThatNamesAnEarlierCollectionOfTheSameNameIsReplaced() {
-    Findings findings =
-        new Findings(
+    ForeignWriteLog foreignWriteLog =
+        new ForeignWriteLog(
             () -> database.getCollection(Registration.COLLECTION, BsonDocument.class), List.of(0));
     for (int collectionId : new int[] {1, 2, 1}) {
-      findings.recordWrite(
+      foreignWriteLog.recordWrite(
           new Registration.ManagedCollection(
               collectionId, "c", new BsonBinary(new byte[16]), 0, false),
           null,
           new BsonTimestamp(7, 1));
     }
-    findings.reload();
-    assertThat(findings.report(0).stopped()).containsOnlyKeys(2);
+    foreignWriteLog.reload();
+    assertThat(foreignWriteLog.report(0).stopped()).containsOnlyKeys(2);
   }
 
   @Test

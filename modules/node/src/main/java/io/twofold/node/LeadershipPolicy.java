@@ -96,7 +96,7 @@ final class LeadershipPolicy {
       returnProgressMs = 0;
       saturatedMs = 0;
       takeOverFromImpairedLeader(status.leaderNodeId());
-    } else if (topology.isUnfitToLead() || topology.getLinks().isCutOff()) {
+    } else if (!topology.isLeaderEligible() || topology.getLinks().isCutOff()) {
       tryHandOver(status);
     } else if (!isMoving && !status.isTransferring()) {
       returnLeadership(status);

@@ -30,8 +30,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>After a start the node's copy of the metadata may be as old as its disk. Until it is known to
  * be current, the node runs only the replicas that it finds on disk: it must neither delete a voter
- * nor found a rival of a shard that has moved away. The metadata shard may need this node before it
- * can be read, so {@link Topology#mayCreateMetadataReplica} decides about its replica.
+ * nor bootstrap a second copy of a shard that has moved away. The metadata shard may need this node
+ * before it can be read, so {@link Topology#mayCreateMetadataReplica} decides about its replica.
  *
  * <p>A replica that has moved away runs until its views are closed. Raft has removed it, so it is
  * in the same state as on a node that has not learned of the move yet.

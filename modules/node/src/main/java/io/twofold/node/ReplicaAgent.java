@@ -73,7 +73,7 @@ final class ReplicaAgent {
 
   /**
    * Completes with the result of {@link RaftGroup#vouchForDisk}, once the group has started. It
-   * skips a replica of a shard that has moved, which would become a rival.
+   * skips a replica of a shard that has moved, which would cause a split brain.
    */
   CompletableFuture<VouchResult> vouchForDisk(boolean isOriginalDestroyed) {
     CompletableFuture<VouchResult> result = new CompletableFuture<>();

@@ -85,7 +85,7 @@ final class ClusterTables {
       }
       ClusterTables cluster = new ClusterTables(session, ids.getValue());
       for (StoredTable table : cluster.queryRecords().tables()) {
-        new RehearsedDrops(session, cluster.foundingId).consumeRecord(table.id());
+        new DryRunDrops(session, cluster.foundingId).consumeRecord(table.id());
         cluster.dropTable(table, true);
       }
       new GuardPublication(session, cluster.foundingId).dropPublication();
@@ -111,8 +111,8 @@ final class ClusterTables {
     boolean hasCurrentFormat = InternalSchema.hasCurrentFormat(session, foundingId);
     for (TableChange change : queryRecords().listChanges(catalog)) {
       if (!hasCurrentFormat && change.target() == null) {
-        // Earlier formats recorded no rehearsal, and the drop may stay pending after the migration.
-        new RehearsedDrops(session, foundingId).addRecord(change.tableId());
+        // Earlier formats recorded no dry run, and the drop may stay pending after the migration.
+        new DryRunDrops(session, foundingId).addRecord(change.tableId());
       }
       tryChange(change.tableId(), change.name(), () -> applyCommittedChange(change), failures);
     }
@@ -145,7 +145,7 @@ final class ClusterTables {
   }
 
   /**
-   * Rehearses a change, which the caller rolls back. It skips the pending changes of other tables,
+   * Dry-runs a change, which the caller rolls back. It skips the pending changes of other tables,
    * and those of a table that it drops. Returns whether the change excludes views.
    */
   boolean checkCatalog(Catalog current, Catalog next) throws SQLException {
@@ -153,7 +153,7 @@ final class ClusterTables {
     Predicate<String> isAffected =
         name -> !Objects.equals(current.tables().get(name), next.tables().get(name));
     boolean excludesViews = applyChanges(current, isAffected.and(next.tables()::containsKey));
-    Set<String> knownObstacles = new HashSet<>();
+    Set<String> knownViolations = new HashSet<>();
     for (Catalog.Table table : current.tables().values()) {
       String name = table.schema().name();
       Catalog.Table changed = next.tables().get(name);
@@ -164,7 +164,7 @@ final class ClusterTables {
           throw TwofoldException.invalid(
               ErrorCode.MALFORMED, TableMonitor.describeForeignChange(name));
         }
-        knownObstacles.addAll(inspect(name).listFlushObstacles(table.schema()));
+        knownViolations.addAll(inspect(name).listFlushViolations(table.schema()));
       }
     }
     for (Catalog.Table table : next.tables().values()) {
@@ -182,10 +182,10 @@ final class ClusterTables {
     for (Catalog.Table table : next.tables().values()) {
       String name = table.schema().name();
       if (!table.equals(current.tables().get(name))) {
-        List<String> obstacles = inspect(name).listFlushObstacles(table.schema());
-        if (!knownObstacles.containsAll(obstacles)) {
+        List<String> violations = inspect(name).listFlushViolations(table.schema());
+        if (!knownViolations.containsAll(violations)) {
           throw TwofoldException.invalid(
-              ErrorCode.MALFORMED, TableInspector.describeFlushObstacles(name, obstacles));
+              ErrorCode.MALFORMED, TableInspector.describeFlushViolations(name, violations));
         }
       }
     }
@@ -330,7 +330,7 @@ final class ClusterTables {
       ViewExclusion.terminateViews(session, foundingId, change.tableId());
       dropTable(
           Objects.requireNonNull(change.stored()),
-          new RehearsedDrops(session, foundingId).consumeRecord(change.tableId()));
+          new DryRunDrops(session, foundingId).consumeRecord(change.tableId()));
     } else {
       applyChange(change);
     }

@@ -9,8 +9,8 @@ import java.util.List;
  */
 final class InternalSchema {
   /**
-   * Version 3 adds row triggers on each table, {@link GuardPublication}, {@link RehearsedDrops} and
-   * a {@link TableIdSet} of released tables.
+   * Version 3 adds row triggers on each table, {@link GuardPublication}, {@link DryRunDrops} and a
+   * {@link TableIdSet} of released tables.
    */
   static final int FORMAT_VERSION = 3;
 

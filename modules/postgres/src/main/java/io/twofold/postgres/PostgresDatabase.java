@@ -89,13 +89,13 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   @Override
-  public @Nullable String findDefect(Value value) {
-    return findValueDefect(value);
+  public @Nullable String findValidationError(Value value) {
+    return findValueValidationError(value);
   }
 
-  /** As {@link #findDefect}, for a caller without a database URL. */
-  public static @Nullable String findValueDefect(Value value) {
-    return SqlType.findDefect(value);
+  /** As {@link #findValidationError}, for a caller without a database URL. */
+  public static @Nullable String findValueValidationError(Value value) {
+    return SqlType.findValidationError(value);
   }
 
   @Override
@@ -106,7 +106,7 @@ public final class PostgresDatabase implements RowDatabase {
         (session, tables) -> {
           List<Entry> rows = new ArrayList<>();
           List<byte[]> unreadKeys = new ArrayList<>();
-          List<ShardFence> fences = new ArrayList<>();
+          List<FencingToken> fences = new ArrayList<>();
           for (Map.Entry<SqlTable, List<byte[]>> group :
               groupByTable(tables, keys, key -> key).entrySet()) {
             SqlTable.Result result = group.getKey().readRows(session, caller, group.getValue());
@@ -115,10 +115,10 @@ public final class PostgresDatabase implements RowDatabase {
             fences.add(result.fence());
           }
           if (fences.isEmpty()) {
-            fences.add(ShardFence.query(session, caller, List.of()));
+            fences.add(FencingToken.query(session, caller, List.of()));
           }
           long lowestFence = Long.MAX_VALUE;
-          for (ShardFence fence : fences) {
+          for (FencingToken fence : fences) {
             lowestFence = Math.min(lowestFence, requireOwnTables(fence, caller).batchNumber());
           }
           pool.release(session);
@@ -148,11 +148,11 @@ public final class PostgresDatabase implements RowDatabase {
                   && new GuardPublication(session, caller.foundingId())
                       .findMissingTables()
                       .isEmpty();
-          requireOwnTables(ShardFence.query(session, caller, List.of()), caller);
-          boolean hasFenceRequest = SqlFenceRequest.isAnyOpen(session, caller.foundingId());
+          requireOwnTables(FencingToken.query(session, caller, List.of()), caller);
+          boolean hasFlushBarrier = SqlFlushBarrier.isAnyOpen(session, caller.foundingId());
           pool.release(session);
           return new Inspection(
-              recorded.version(), pendingTableIds, problems, hasCurrentFormat, hasFenceRequest);
+              recorded.version(), pendingTableIds, problems, hasCurrentFormat, hasFlushBarrier);
         });
   }
 
@@ -182,7 +182,7 @@ public final class PostgresDatabase implements RowDatabase {
           SnapshotLocks locks =
               SnapshotLocks.beginSnapshot(session, lockedTables, snapshotIdleTimeoutMs);
           if (isView && !ViewExclusion.tryRegisterView(session, caller.foundingId())) {
-            throw DatabaseException.ofRunningChange(ShardFence.queryBatchNumber(session, caller));
+            throw DatabaseException.ofRunningChange(FencingToken.queryBatchNumber(session, caller));
           }
           SqlSnapshot snapshot =
               new SqlSnapshot(
@@ -191,7 +191,7 @@ public final class PostgresDatabase implements RowDatabase {
                   pool,
                   caller,
                   tables.byId(),
-                  requireOwnTables(ShardFence.query(session, caller, lockedTables), caller));
+                  requireOwnTables(FencingToken.query(session, caller, lockedTables), caller));
           if (isView) {
             snapshot.scheduleKeepalive(snapshotIdleTimeoutMs / 10);
           }
@@ -206,14 +206,14 @@ public final class PostgresDatabase implements RowDatabase {
         tables -> groupByTable(tables, batch.rows(), Entry::key).keySet(),
         (session, tables) -> {
           session.begin();
-          ShardFence.advance(session, caller, batch);
+          FencingToken.advance(session, caller, batch);
           Map<SqlTable, List<Entry>> groups = groupByTable(tables, batch.rows(), Entry::key);
           for (Map.Entry<SqlTable, List<Entry>> group : groups.entrySet()) {
             group.getKey().writeRows(session, group.getValue());
           }
           // Only now do the locks on the tables keep their definitions from changing.
           List<Catalog.Table> written = groups.keySet().stream().map(SqlTable::getTable).toList();
-          requireCallerCatalog(ShardFence.query(session, caller, groups.keySet()), caller);
+          requireCallerCatalog(FencingToken.query(session, caller, groups.keySet()), caller);
           for (TableProblem problem :
               monitor.findProblems(session, caller.foundingId(), written).values()) {
             if (!problem.isFlushable()) {
@@ -233,13 +233,13 @@ public final class PostgresDatabase implements RowDatabase {
         changeSchema(
             session -> {
               boolean isLocked =
-                  ViewExclusion.rehearseChange(
+                  ViewExclusion.dryRunChange(
                       session,
                       foundingId,
                       () ->
                           ClusterTables.open(session, clusterId, foundingId)
                               .checkCatalog(current, next));
-              new RehearsedDrops(session, foundingId).recordDrops(current, next);
+              new DryRunDrops(session, foundingId).recordDrops(current, next);
               if (isLocked) {
                 viewExclusion.beginChange(session);
               }
@@ -256,7 +256,7 @@ public final class PostgresDatabase implements RowDatabase {
         session -> {
           session.selectCluster(caller.foundingId());
           InternalSchema.lockWithoutWaiting(session);
-          fenceCheck.requireIntact(ShardFence.queryBatchNumber(session, caller));
+          fenceCheck.requireIntact(FencingToken.queryBatchNumber(session, caller));
           Map<Integer, String> failures =
               ClusterTables.open(session, clusterId, caller.foundingId())
                   .applyCatalog(caller.catalog());
@@ -271,8 +271,8 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   @Override
-  public FenceRequest openFenceRequest(String foundingId) throws DatabaseException {
-    return runOnNewSession(session -> SqlFenceRequest.open(session, foundingId), _ -> true);
+  public FlushBarrier openFlushBarrier(String foundingId) throws DatabaseException {
+    return runOnNewSession(session -> SqlFlushBarrier.open(session, foundingId), _ -> true);
   }
 
   @Override
@@ -329,7 +329,7 @@ public final class PostgresDatabase implements RowDatabase {
                 session,
                 () -> {
                   ClusterTables cluster = ClusterTables.open(session, clusterId, foundingId);
-                  ShardFence.requireMinFences(session, foundingId, minFences);
+                  FencingToken.requireMinFences(session, foundingId, minFences);
                   session.replaceTimeoutWithProbes(url);
                   T result = call.run(cluster);
                   session.commit();
@@ -407,13 +407,13 @@ public final class PostgresDatabase implements RowDatabase {
   private DatabaseException diagnoseFailure(
       SqlSession session, Caller caller, Collection<SqlTable> usedTables, SQLException failure)
       throws SQLException, DatabaseException {
-    ShardFence fence;
+    FencingToken fence;
     try {
       if (!isPermanent(failure) && !DISK_FULL_STATE.equals(failure.getSQLState())) {
         throw failure;
       }
       session.rollBack();
-      fence = ShardFence.query(session, caller, usedTables);
+      fence = FencingToken.query(session, caller, usedTables);
     } catch (SQLException e) {
       session.close();
       if (isPermanent(e)) {
@@ -460,13 +460,13 @@ public final class PostgresDatabase implements RowDatabase {
       knownTables = null;
       InternalSchema.requireNoOtherSchema(session, caller.foundingId());
       throw DatabaseException.ofCatalogMismatch(
-          -1, caller.catalog().version(), ShardFence.queryBatchNumber(session, caller));
+          -1, caller.catalog().version(), FencingToken.queryBatchNumber(session, caller));
     }
     return RecordedCatalog.query(session, caller.foundingId());
   }
 
   /** Throws unless the tables that {@code fence} was read with follow the caller's catalog. */
-  private static void requireCallerCatalog(ShardFence fence, Caller caller)
+  private static void requireCallerCatalog(FencingToken fence, Caller caller)
       throws DatabaseException {
     long version = caller.catalog().version();
     if (fence.catalogVersion() < 0 || fence.catalogVersion() > version) {
@@ -479,7 +479,7 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   /** Returns {@code fence}, or throws if its tables are not those of the caller. */
-  private static ShardFence requireOwnTables(ShardFence fence, Caller caller)
+  private static FencingToken requireOwnTables(FencingToken fence, Caller caller)
       throws DatabaseException {
     requireCallerCatalog(fence, caller);
     if (fence.changedTable() != null) {

@@ -21,7 +21,7 @@ final class SqlSnapshot implements RowDatabase.Snapshot {
   private final SessionPool pool;
   private final RowDatabase.Caller caller;
   private final Map<Integer, SqlTable> tablesById;
-  private final ShardFence fence;
+  private final FencingToken fence;
   private boolean isClosed;
 
   SqlSnapshot(
@@ -30,7 +30,7 @@ final class SqlSnapshot implements RowDatabase.Snapshot {
       SessionPool pool,
       RowDatabase.Caller caller,
       Map<Integer, SqlTable> tablesById,
-      ShardFence fence) {
+      FencingToken fence) {
     this.session = session;
     this.locks = locks;
     this.pool = pool;

@@ -56,7 +56,7 @@ final class SqlTable {
    *
    * @param unreadKeys the keys after the row that reached {@link #MAX_RESULT_BYTES}
    */
-  record Result(ShardFence fence, List<Entry> rows, List<byte[]> unreadKeys) {}
+  record Result(FencingToken fence, List<Entry> rows, List<byte[]> unreadKeys) {}
 
   SqlTable(String qualifiedName, Catalog.Table table) {
     this.table = table;
@@ -99,20 +99,20 @@ final class SqlTable {
     List<List<Value>> decodedKeys = new ArrayList<>(keys.size());
     for (byte[] key : keys) {
       List<Value> decodedKey = decodeKey(key);
-      if (findDefect(decodedKey) == null) {
+      if (findValidationError(decodedKey) == null) {
         storableKeys.add(key);
         decodedKeys.add(decodedKey);
       }
     }
-    List<Object> parameters = new ArrayList<>(ShardFence.listParameters(caller, List.of(this)));
+    List<Object> parameters = new ArrayList<>(FencingToken.listParameters(caller, List.of(this)));
     addArrays(session, keyColumns, decodedKeys, parameters);
     List<Entry> rows = new ArrayList<>(keys.size());
     List<byte[]> unreadKeys = new ArrayList<>();
-    List<ShardFence> fences =
+    List<FencingToken> fences =
         session.query(
             readSql,
             row -> {
-              int firstIndex = ShardFence.COLUMN_COUNT + 1;
+              int firstIndex = FencingToken.COLUMN_COUNT + 1;
               if (row.getObject(firstIndex) != null) {
                 rows.add(
                     new Entry(
@@ -123,7 +123,7 @@ final class SqlTable {
                       storableKeys.subList(row.getInt(ordinalIndex), storableKeys.size()));
                 }
               }
-              return ShardFence.readFrom(row);
+              return FencingToken.readFrom(row);
             },
             parameters.toArray());
     return new Result(fences.getFirst(), rows, unreadKeys);
@@ -135,12 +135,12 @@ final class SqlTable {
     List<Boolean> deletionFlags = new ArrayList<>(rows.size());
     for (Entry row : rows) {
       List<Value> values = decodeRow(row);
-      String defect = findDefect(values);
-      if (defect == null) {
+      String validationError = findValidationError(values);
+      if (validationError == null) {
         storableRows.add(values);
         deletionFlags.add(row.value().length == 0);
       } else if (row.value().length > 0) {
-        throw new SQLException("a row of table " + layout.getName() + ": " + defect);
+        throw new SQLException("a row of table " + layout.getName() + ": " + validationError);
       }
     }
     List<Object> parameters = new ArrayList<>();
@@ -263,7 +263,7 @@ final class SqlTable {
       return """
           SELECT fence.*, found.* FROM (%s) fence LEFT JOIN (%s) ON true ORDER BY s."#"
           """
-          .formatted(ShardFence.QUERY, lookup);
+          .formatted(FencingToken.QUERY, lookup);
     }
     String rowBytes =
         valueColumns.stream()
@@ -279,7 +279,7 @@ final class SqlTable {
           FROM %2$s
         ) sized ON "total bytes" - "row bytes" < %4$s ORDER BY sized."#"
         """
-        .formatted(ShardFence.QUERY, lookup, rowBytes, MAX_RESULT_BYTES);
+        .formatted(FencingToken.QUERY, lookup, rowBytes, MAX_RESULT_BYTES);
   }
 
   private String formatWrite() {
@@ -361,11 +361,11 @@ final class SqlTable {
     return column.toStored(value);
   }
 
-  private static @Nullable String findDefect(List<Value> values) {
+  private static @Nullable String findValidationError(List<Value> values) {
     for (Value value : values) {
-      String defect = SqlType.findDefect(value);
-      if (defect != null) {
-        return defect;
+      String validationError = SqlType.findValidationError(value);
+      if (validationError != null) {
+        return validationError;
       }
     }
     return null;

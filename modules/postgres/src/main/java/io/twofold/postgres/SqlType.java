@@ -66,7 +66,7 @@ final class SqlType {
   }
 
   /** Returns why PostgreSQL cannot store {@code value} exactly, or null. */
-  static @Nullable String findDefect(Value value) {
+  static @Nullable String findValidationError(Value value) {
     return switch (value) {
       case Value.Text(String text) when text.indexOf('\0') >= 0 ->
           "PostgreSQL cannot store the character U+0000 in text";
@@ -172,7 +172,7 @@ final class SqlType {
           case UUID -> Value.of((UUID) stored);
         };
     try {
-      return findDefect(value) == null ? column.convert(value) : null;
+      return findValidationError(value) == null ? column.convert(value) : null;
     } catch (TwofoldException _) {
       return null;
     }

@@ -162,11 +162,12 @@ final class TableDefinition {
 
   private String formatColumn(Column column) {
     requireShortName(column.name());
-    String defect =
-        SqlType.findDefect(Objects.requireNonNullElse(column.defaultValue(), Value.NULL));
-    if (defect != null) {
+    String validationError =
+        SqlType.findValidationError(Objects.requireNonNullElse(column.defaultValue(), Value.NULL));
+    if (validationError != null) {
       throw TwofoldException.invalid(
-          ErrorCode.TYPE_MISMATCH, "the default of column " + column.name() + ": " + defect);
+          ErrorCode.TYPE_MISMATCH,
+          "the default of column " + column.name() + ": " + validationError);
     }
     boolean isTextKey =
         column.type() == ColumnType.STRING && layout.findKeyIndex(column.name()) >= 0;

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * committed (R9), so whatever could reject a row and is not enforced by that schema is refused.
  */
 final class TableInspector {
-  private static final String OBSTACLES =
+  private static final String VIOLATIONS =
       """
       WITH t AS (SELECT * FROM pg_class WHERE oid = ?::regclass)
       SELECT 'it is UNLOGGED' FROM t WHERE relpersistence <> 'p'
@@ -111,7 +111,7 @@ final class TableInspector {
 
   /** {@code columns} have the widest bounds that the table's types and constraints admit. */
   private record StoredDefinition(
-      List<String> keyNames, Map<String, Column> columns, List<String> obstacles) {}
+      List<String> keyNames, Map<String, Column> columns, List<String> violations) {}
 
   TableInspector(SqlSession session, String qualifiedName, String name) {
     this.session = session;
@@ -128,11 +128,11 @@ final class TableInspector {
 
   /**
    * Returns a schema whose partition key is the first column of the primary key, or throws an
-   * INVALID {@link TwofoldException} that lists every obstacle.
+   * INVALID {@link TwofoldException} that lists every violation.
    */
   TableSchema readSchema() throws SQLException {
     StoredDefinition stored = readDefinition(true);
-    requireNone(stored.obstacles());
+    requireNone(stored.violations());
     List<String> keyNames = stored.keyNames();
     return new TableSchema(
         name,
@@ -141,42 +141,42 @@ final class TableInspector {
         List.copyOf(stored.columns().values()));
   }
 
-  static String describeFlushObstacles(String tableName, List<String> obstacles) {
+  static String describeFlushViolations(String tableName, List<String> violations) {
     return "PostgreSQL could reject a committed row of table %s: %s"
-        .formatted(tableName, String.join("; ", obstacles));
+        .formatted(tableName, String.join("; ", violations));
   }
 
   /** Returns all that could reject or change a row that {@code schema} admits. */
-  List<String> listFlushObstacles(TableSchema schema) throws SQLException {
+  List<String> listFlushViolations(TableSchema schema) throws SQLException {
     StoredDefinition stored = readDefinition(false);
-    List<String> obstacles = new ArrayList<>(stored.obstacles());
+    List<String> violations = new ArrayList<>(stored.violations());
     Map<String, Column> remainingColumns = new LinkedHashMap<>(stored.columns());
     for (Column column : schema.columns()) {
       Column widest = remainingColumns.remove(column.name());
       if (widest == null || !widest.describeType().equals(column.describeType())) {
-        obstacles.add(
+        violations.add(
             "column %s is missing or is no %s".formatted(column.name(), column.describeType()));
       } else if (column.nullable() && !widest.nullable()) {
-        obstacles.add("column %s is NOT NULL only in PostgreSQL".formatted(column.name()));
+        violations.add("column %s is NOT NULL only in PostgreSQL".formatted(column.name()));
       } else if (!widest.isAsWideAs(column)) {
-        obstacles.add(
+        violations.add(
             "the bounds of column %s exceed those of a CHECK constraint, or of its type smallint or integer"
                 .formatted(column.name()));
       }
     }
     remainingColumns
         .keySet()
-        .forEach(extra -> obstacles.add("column %s exists only in PostgreSQL".formatted(extra)));
+        .forEach(extra -> violations.add("column %s exists only in PostgreSQL".formatted(extra)));
     if (!stored.keyNames().stream().allMatch(schema::isKeyColumn)
         || stored.keyNames().size() != listKeyColumns(schema).size()) {
-      obstacles.add("its primary key is not Twofold's key");
+      violations.add("its primary key is not Twofold's key");
     }
-    return obstacles;
+    return violations;
   }
 
   /** Throws unless the table can be served under {@code schema}, with the rows that it has. */
   void requireConformance(TableSchema schema) throws SQLException {
-    requireNone(listFlushObstacles(schema));
+    requireNone(listFlushViolations(schema));
     List<String> conditions = new ArrayList<>();
     for (Column column : schema.columns()) {
       String columnName = SqlSession.quoteName(column.name());
@@ -224,10 +224,10 @@ final class TableInspector {
   }
 
   private StoredDefinition readDefinition(boolean includesDefaults) throws SQLException {
-    List<String> obstacles = new ArrayList<>(session.queryStrings(OBSTACLES, qualifiedName));
+    List<String> violations = new ArrayList<>(session.queryStrings(VIOLATIONS, qualifiedName));
     List<String> keyNames = session.queryStrings(KEY_NAMES, qualifiedName);
     if (keyNames.isEmpty()) {
-      obstacles.add("it has no primary key");
+      violations.add("it has no primary key");
     }
     Map<String, Column> columns = new LinkedHashMap<>();
     for (SqlColumn stored : queryColumns()) {
@@ -236,19 +236,19 @@ final class TableInspector {
             stored.isNullable() ? convertType(stored).withNullable() : convertType(stored);
         columns.put(stored.name(), includesDefaults ? addDefault(column, stored) : column);
       } catch (TwofoldException e) {
-        obstacles.add(e.getError().message());
+        violations.add(e.getError().message());
       }
     }
     for (Check check :
         session.query(
             CHECKS, row -> new Check(row.getString(1), row.getString(2)), qualifiedName)) {
       if (!CheckConstraints.applyAsBounds(check.expression(), columns)) {
-        obstacles.add(
+        violations.add(
             "constraint %s is CHECK %s, which is not a constant bound of a number"
                 .formatted(check.name(), check.expression()));
       }
     }
-    return new StoredDefinition(keyNames, columns, obstacles);
+    return new StoredDefinition(keyNames, columns, violations);
   }
 
   private static List<Column> listKeyColumns(TableSchema schema) {
@@ -343,11 +343,11 @@ final class TableInspector {
     return sum.isEmpty() ? "0" : sum;
   }
 
-  private void requireNone(List<String> obstacles) {
-    if (!obstacles.isEmpty()) {
+  private void requireNone(List<String> violations) {
+    if (!violations.isEmpty()) {
       throw TwofoldException.invalid(
           ErrorCode.MALFORMED,
-          "cannot attach table %s: %s".formatted(name, String.join("; ", obstacles)));
+          "cannot attach table %s: %s".formatted(name, String.join("; ", violations)));
     }
   }
 }

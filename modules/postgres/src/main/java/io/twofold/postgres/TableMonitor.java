@@ -81,16 +81,16 @@ final class TableMonitor {
         problems.put(table.id(), new TableProblem(describeForeignChange(name), false, false));
         continue;
       }
-      List<String> obstacles = listFlushObstacles(session, state);
+      List<String> violations = listFlushViolations(session, state);
       if (!state.hasRecordedGuard()) {
         String message =
-            obstacles.isEmpty()
+            violations.isEmpty()
                 ? describeForeignChange(name)
                 : "the rows of table %s may have changed outside Twofold; 'table attach' accepts them once this is undone: %s"
-                    .formatted(name, String.join("; ", obstacles));
-        problems.put(table.id(), new TableProblem(message, false, obstacles.isEmpty()));
-      } else if (!obstacles.isEmpty()) {
-        String message = TableInspector.describeFlushObstacles(name, obstacles);
+                    .formatted(name, String.join("; ", violations));
+        problems.put(table.id(), new TableProblem(message, false, violations.isEmpty()));
+      } else if (!violations.isEmpty()) {
+        String message = TableInspector.describeFlushViolations(name, violations);
         problems.put(table.id(), new TableProblem(message, state.canSelect(), false));
       }
     }
@@ -119,18 +119,18 @@ final class TableMonitor {
     }
   }
 
-  private List<String> listFlushObstacles(SqlSession session, State state) throws SQLException {
+  private List<String> listFlushViolations(SqlSession session, State state) throws SQLException {
     Catalog.Table table = state.definition().table();
     if (state.definition().equals(approvedDefinitions.get(table.id()))) {
       return List.of();
     }
-    List<String> obstacles =
+    List<String> violations =
         new TableInspector(session, state.qualifiedName(), table.schema().name())
-            .listFlushObstacles(table.schema());
-    if (obstacles.isEmpty()) {
+            .listFlushViolations(table.schema());
+    if (violations.isEmpty()) {
       approvedDefinitions.put(table.id(), state.definition());
     }
-    return obstacles;
+    return violations;
   }
 
   private static List<State> queryStates(

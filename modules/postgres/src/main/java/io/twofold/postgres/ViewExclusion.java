@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * would otherwise queue behind a view and block the table. Thread-safe.
  *
  * <p>A view holds the advisory view lock in shared mode, and opens only if nobody holds the change
- * lock. A rehearsal holds the view lock exclusively while it takes the shared change lock, which
+ * lock. A dry run holds the view lock exclusively while it takes the shared change lock, which
  * lasts until the change ends. Neither side queues for a lock. The change lock also delays the scan
  * of an attachment.
  */
@@ -83,14 +83,14 @@ final class ViewExclusion {
   }
 
   /**
-   * Runs {@code rehearsal}, which returns whether it called {@link #requireNoViews}, and rolls it
+   * Runs {@code dry run}, which returns whether it called {@link #requireNoViews}, and rolls it
    * back. Returns whether {@code session} now holds the change lock.
    */
-  static boolean rehearseChange(SqlSession session, String foundingId, Attempt<Boolean> rehearsal)
+  static boolean dryRunChange(SqlSession session, String foundingId, Attempt<Boolean> dryRun)
       throws SQLException {
     // The timeout frees the change lock of a paused node.
     session.execute("SET idle_session_timeout = '5s'");
-    boolean excludesViews = retryWhileLockIsHeld(session, rehearsal);
+    boolean excludesViews = retryWhileLockIsHeld(session, dryRun);
     if (excludesViews) {
       session.execute("SELECT pg_advisory_lock_shared(%s)".formatted(formatChangeKey(foundingId)));
     }

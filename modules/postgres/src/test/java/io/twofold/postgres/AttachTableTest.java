@@ -101,7 +101,7 @@ class AttachTableTest extends TestServer {
   }
 
   @Test
-  void refusalNamesTheObstacleAndLeavesTheTableOpen() {
+  void refusalNamesTheViolationAndLeavesTheTableOpen() {
     String url = createDatabase();
     String cases =
         """
@@ -187,11 +187,11 @@ class AttachTableTest extends TestServer {
   }
 
   @Test
-  void attachThatIsRefusedAfterItsRehearsalRemovesItsGuard() {
+  void attachThatIsRefusedAfterItsDryRunRemovesItsGuard() {
     String url = createDatabase();
     runSql(url, "CREATE TABLE t (id int8 PRIMARY KEY)");
     try (RowCluster cluster = RowCluster.createOnPostgres(1, url)) {
-      cluster.afterNextRehearsal =
+      cluster.afterNextDryRun =
           () -> {
             throw TwofoldException.invalid(ErrorCode.TOO_LARGE, "injected refusal");
           };
@@ -209,12 +209,12 @@ class AttachTableTest extends TestServer {
     TableSchema schema =
         new TableSchema("t", List.of("id"), List.of(), List.of(Column.of("id", ColumnType.INT64)));
     try (RowCluster cluster = RowCluster.createOnPostgres(1, url)) {
-      cluster.afterNextRehearsal =
+      cluster.afterNextDryRun =
           () -> {
             throw TwofoldException.unavailable("injected failure");
           };
       assertThat(tryAttach(cluster, issueToken(cluster))).isFalse();
-      cluster.afterNextRehearsal = () -> {};
+      cluster.afterNextDryRun = () -> {};
 
       assertThatThrownBy(() -> cluster.changeSchema(new SchemaChange.CreateTable(schema)))
           .hasMessageContaining("already has a relation");

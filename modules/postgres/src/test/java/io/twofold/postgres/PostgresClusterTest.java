@@ -329,8 +329,8 @@ class PostgresClusterTest extends TestServer {
   }
 
   @Test
-  void creationThatFailsAfterItsRehearsalBlocksOnlyItsTableAndCanBeDropped() {
-    cluster.afterNextRehearsal = () -> runSql(url, "CREATE TABLE taken (id int8)");
+  void creationThatFailsAfterItsDryRunBlocksOnlyItsTableAndCanBeDropped() {
+    cluster.afterNextDryRun = () -> runSql(url, "CREATE TABLE taken (id int8)");
     cluster.changeSchema(defineTable("taken", 1));
 
     cluster.commit(ADD_ONE);
@@ -356,12 +356,12 @@ class PostgresClusterTest extends TestServer {
   }
 
   @Test
-  void readerThatStartsAfterTheRehearsalBlocksOnlyTheAlteredTable() throws SQLException {
+  void readerThatStartsAfterTheDryRunBlocksOnlyTheAlteredTable() throws SQLException {
     cluster.changeSchema(defineTable("other", 1));
     try (SqlSession reader = SqlSession.open(new PostgresUrl(url))) {
       reader.execute("SET idle_in_transaction_session_timeout = 0");
       reader.begin();
-      cluster.afterNextRehearsal = () -> assertDoesNotThrow(() -> reader.execute("TABLE depots"));
+      cluster.afterNextDryRun = () -> assertDoesNotThrow(() -> reader.execute("TABLE depots"));
       cluster.commit(ADD_ONE);
       cluster.waitForChange(new SchemaChange.RenameColumn("depots", "stock", "amount"));
 
@@ -380,7 +380,7 @@ class PostgresClusterTest extends TestServer {
 
   @Test
   void tableWhoseDropIsPendingIsNeitherAdoptedNorAttached() {
-    cluster.afterNextRehearsal = () -> runSql(url, "CREATE VIEW report AS TABLE depots");
+    cluster.afterNextDryRun = () -> runSql(url, "CREATE VIEW report AS TABLE depots");
     cluster.changeSchema(new SchemaChange.DropTable("depots"));
 
     assertThatThrownBy(() -> cluster.changeSchema(new SchemaChange.CreateTable(DEPOTS)))

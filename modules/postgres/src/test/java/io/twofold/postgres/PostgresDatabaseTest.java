@@ -138,7 +138,7 @@ class PostgresDatabaseTest extends TestServer {
   }
 
   @Test
-  void standbyThatIsPromotedAfterTheRehearsalOfAReleaseKeepsTheTable() throws DatabaseException {
+  void standbyThatIsPromotedAfterTheDryRunOfAReleaseKeepsTheTable() throws DatabaseException {
     String url = createDatabase();
     Catalog next = CATALOG.apply(new SchemaChange.DropTable("t"));
     try (PostgresDatabase primary = new PostgresDatabase(url, "test")) {

@@ -31,7 +31,7 @@ import io.twofold.simulation.SimulatedWorld;
 import io.twofold.simulator.Host;
 import io.twofold.simulator.SimulatedCluster;
 import io.twofold.topology.ClusterConfig;
-import io.twofold.topology.identity.LineageFile;
+import io.twofold.topology.identity.ClusterIdentityFile;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -52,8 +52,8 @@ final class RowCluster implements AutoCloseable {
   private final List<RowDatabase> databases;
   private int transactionCount;
 
-  /** Runs once, between a schema change's rehearsal and the commit of its catalog. */
-  Runnable afterNextRehearsal = () -> {};
+  /** Runs once, between a schema change's dry run and the commit of its catalog. */
+  Runnable afterNextDryRun = () -> {};
 
   /** Gets the name of each method of a {@link RowDatabase} before it runs. */
   Consumer<String> beforeCall = _ -> {};
@@ -103,8 +103,8 @@ final class RowCluster implements AutoCloseable {
             Object result = method.invoke(database, arguments);
             afterCall.accept(method.getName());
             if (method.getName().equals("checkCatalog")) {
-              afterNextRehearsal.run();
-              afterNextRehearsal = () -> {};
+              afterNextDryRun.run();
+              afterNextDryRun = () -> {};
             }
             return result;
           } catch (InvocationTargetException e) {
@@ -257,7 +257,8 @@ final class RowCluster implements AutoCloseable {
       host.machine().crash(CrashMode.POWER_LOSS);
       host.eraseDisk();
       NodeRestorer.restoreNode(backup, cluster.config(), host.id(), host.engine());
-      new LineageFile(host.machine().disk(), cluster.config(), Node.SHARED_SETTINGS, host.id())
+      new ClusterIdentityFile(
+              host.machine().disk(), cluster.config(), Node.SHARED_SETTINGS, host.id())
           .recordRestore(backup.getManifest().computeId());
     }
     cluster.hosts().forEach(host -> host.machine().start());

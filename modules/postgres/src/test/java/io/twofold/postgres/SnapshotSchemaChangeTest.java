@@ -49,7 +49,7 @@ class SnapshotSchemaChangeTest extends TestServer {
   }
 
   @Test
-  void snapshotThatIsRequestedAfterTheRehearsalBlocksNoWriteAndIsNotLost() {
+  void snapshotThatIsRequestedAfterTheDryRunBlocksNoWriteAndIsNotLost() {
     AtomicReference<CompletableFuture<Reply>> opening = new AtomicReference<>();
 
     CompletableFuture<Catalog> change =

@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A learner needs only its leader's answer. Otherwise a dead voter could never be replaced.
  *
- * <p>A witness waives the probe, but proves only that this host wrote nothing newer. So each probe
- * has the voters accept a higher incarnation, and a replica whose incarnation they refuse probes
- * after all (R22).
+ * <p>A sync marker waives the probe, but proves only that this host wrote nothing newer. So each
+ * probe has the voters accept a higher incarnation, and a replica whose incarnation they refuse
+ * probes after all (R22).
  *
  * <p>Voters that are all outdated confirm each other, so a probe also awaits the {@link
  * RollbackCheck}.
@@ -88,7 +88,7 @@ final class DiskRecovery {
       evaluateAnswers();
       sendProbes(false);
     } else {
-      state.recordWitnessLocation();
+      state.recordSyncMarkerLocation();
     }
   }
 
@@ -186,7 +186,7 @@ final class DiskRecovery {
       return VouchResult.ACCEPTED;
     }
     // A silent voter does not know this incarnation, and would form a quorum with the original.
-    if (isProbing() && state.hasWitnessElsewhere() && !isOriginalDestroyed) {
+    if (isProbing() && state.hasSyncMarkerElsewhere() && !isOriginalDestroyed) {
       return VouchResult.DIRECTORY_MOVED;
     }
     if (Math.max(findHighestTerm(), knownTerm) >= MAX_VOUCH_TERM) {

@@ -11,7 +11,7 @@ final class HardState {
     /** It has not yet caught up with its group for the first time. */
     NEW,
     RECOVERED,
-    /** It discarded its log after losing its checkpoint, which the witness does not record. */
+    /** It discarded its log after losing its checkpoint, which the sync marker does not record. */
     CHECKPOINT_LOST
   }
 
@@ -38,11 +38,13 @@ final class HardState {
   /** Where the log ended when it was discarded with a lost checkpoint, until it has recovered. */
   LogPosition discardedPosition = LogPosition.ORIGIN;
 
-  /** The last incarnation that reached its floor on this disk, which a witness resumes (R22). */
+  /**
+   * The last incarnation that reached its floor on this disk, which a sync marker resumes (R22).
+   */
   long recoveredIncarnation = Incarnations.NONE;
 
-  /** The location of the witness that can resume {@link #recoveredIncarnation}. */
-  long witnessLocationId = UNKNOWN_LOCATION;
+  /** The location of the sync marker that can resume {@link #recoveredIncarnation}. */
+  long syncMarkerLocationId = UNKNOWN_LOCATION;
 
   /** Never decrease, and are durable before a probe is answered. */
   Incarnations acceptedIncarnations = Incarnations.EMPTY;
@@ -64,8 +66,8 @@ final class HardState {
       state.recoveredIncarnation = reader.readLong();
       state.acceptedIncarnations = Incarnations.decode(reader);
     }
-    if (StoredFormat.hasWitnessLocation(bytes)) {
-      state.witnessLocationId = reader.readLong();
+    if (StoredFormat.hasSyncMarkerLocation(bytes)) {
+      state.syncMarkerLocationId = reader.readLong();
     }
     return state;
   }
@@ -76,6 +78,6 @@ final class HardState {
     committedConfiguration.encode(writer);
     discardedPosition.encode(writer);
     acceptedIncarnations.encode(writer.writeLong(recoveredIncarnation));
-    return writer.writeLong(witnessLocationId).toByteArray();
+    return writer.writeLong(syncMarkerLocationId).toByteArray();
   }
 }

@@ -9,8 +9,8 @@ import java.util.TreeMap;
 /**
  * The highest known incarnation of each node's replica (R22). Immutable.
  *
- * <p>An incarnation lasts from one probed start to the next, through any restarts that a witness
- * covers. A replica whose number is below the known one has run on another disk since.
+ * <p>An incarnation lasts from one probed start to the next, through any restarts that a sync
+ * marker covers. A replica whose number is below the known one has run on another disk since.
  */
 record Incarnations(SortedMap<Integer, Long> numbersByNode) {
   static final long NONE = 0;

@@ -241,7 +241,7 @@ public final class RaftReplica implements RaftGroup {
         boolean isDiscarded =
             message.carriesGeneration()
                 && isFromDiscardedLog(senderNodeId, message, reader.readVarint());
-        // The next leader's term must pass a voter's. Other nodes may be a rival group, which
+        // The next leader's term must pass a voter's. Other nodes may be a split-brain group, which
         // would compete for terms.
         if (divergenceReason == null
             && (!isDiscarded || state.getConfiguration().isVoter(senderNodeId))

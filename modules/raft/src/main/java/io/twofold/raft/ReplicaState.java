@@ -216,26 +216,26 @@ final class ReplicaState {
     hardState.provenance = Provenance.RECOVERED;
     hardState.discardedPosition = LogPosition.ORIGIN;
     hardState.recoveredIncarnation = incarnation;
-    hardState.witnessLocationId = log.getWitnessLocationId();
+    hardState.syncMarkerLocationId = log.getSyncMarkerLocationId();
     saveHardState();
     log.markRecovered();
   }
 
-  /** Records the location of a witness that has waived the probe, if it is new. */
-  void recordWitnessLocation() {
-    if (hardState.witnessLocationId != log.getWitnessLocationId()) {
-      hardState.witnessLocationId = log.getWitnessLocationId();
+  /** Records the location of a sync marker that has waived the probe, if it is new. */
+  void recordSyncMarkerLocation() {
+    if (hardState.syncMarkerLocationId != log.getSyncMarkerLocationId()) {
+      hardState.syncMarkerLocationId = log.getSyncMarkerLocationId();
       saveHardState();
     }
   }
 
   /**
-   * Returns whether this disk last recovered with a witness on another host or in another
+   * Returns whether this disk last recovered with a sync marker on another host or in another
    * directory.
    */
-  boolean hasWitnessElsewhere() {
-    return hardState.witnessLocationId != HardState.UNKNOWN_LOCATION
-        && hardState.witnessLocationId != log.getWitnessLocationId();
+  boolean hasSyncMarkerElsewhere() {
+    return hardState.syncMarkerLocationId != HardState.UNKNOWN_LOCATION
+        && hardState.syncMarkerLocationId != log.getSyncMarkerLocationId();
   }
 
   long getIncarnation() {

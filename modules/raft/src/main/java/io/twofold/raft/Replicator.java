@@ -98,7 +98,7 @@ final class Replicator {
 
   private boolean spaceCritical;
 
-  /** Whether entries are withheld for lack of space on the peer. See {@link #updateSuspension}. */
+  /** Whether entries are deferred for lack of space on the peer. See {@link #updateSuspension}. */
   private boolean suspended;
 
   private int ticksSinceSnapshotOffer;
@@ -165,9 +165,9 @@ final class Replicator {
   }
 
   /**
-   * Withholds entries from a peer whose disk space is critical (R28). It could not append the log
-   * up to a later drop, but it can install a snapshot from after the drop while it has its
-   * workspace. A peer that the quorum needs still gets entries, because the drop must commit.
+   * Defers entries from a peer whose disk space is critical (R28). It could not append the log up
+   * to a later drop, but it can install a snapshot from after the drop while it has its workspace.
+   * A peer that the quorum needs still gets entries, because the drop must commit.
    */
   void updateSuspension(boolean hasQuorumWithoutPeer) {
     boolean wasSuspended = suspended;

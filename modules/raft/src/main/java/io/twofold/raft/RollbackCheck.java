@@ -9,7 +9,7 @@ public interface RollbackCheck {
    *
    * @param last the end of its log, or of the log that it discarded with a lost checkpoint
    * @param isOnlyVoter whether it has no peer to probe
-   * @param isProvenIntact whether the witness shows that this host wrote nothing newer
+   * @param isProvenIntact whether the sync marker shows that this host wrote nothing newer
    */
   record StoredReplica(LogPosition last, boolean isOnlyVoter, boolean isProvenIntact) {}
 

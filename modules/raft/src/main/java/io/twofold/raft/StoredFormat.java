@@ -29,8 +29,10 @@ final class StoredFormat {
     return bytes[0] >= 2;
   }
 
-  /** Returns whether a hard state ends with the location of its witness, which version 2 lacks. */
-  static boolean hasWitnessLocation(byte[] bytes) {
+  /**
+   * Returns whether a hard state ends with the location of its sync marker, which version 2 lacks.
+   */
+  static boolean hasSyncMarkerLocation(byte[] bytes) {
     return bytes[0] >= 3;
   }
 }

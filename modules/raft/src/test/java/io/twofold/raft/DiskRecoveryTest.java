@@ -37,7 +37,7 @@ class DiskRecoveryTest {
     cluster.network.isolate(1);
     cluster.startNode(2);
     cluster.world.runFor(3_000);
-    // The witness must not vouch for the damaged disk after a second, clean restart.
+    // The sync marker must not vouch for the damaged disk after a second, clean restart.
     cluster.getNode(2).restart(PROCESS_KILL);
     cluster.world.runFor(3_000);
     assertThat(cluster.findLeaders()).isEmpty();
@@ -181,7 +181,7 @@ class DiskRecoveryTest {
   }
 
   @Test
-  void witnessWaivesTheProbeAfterAProcessRestart() {
+  void syncMarkerWaivesTheProbeAfterAProcessRestart() {
     RaftCluster cluster = RaftCluster.startWithLeader(7);
     cluster.getNode(3).crash(POWER_LOSS);
     cluster.getNode(2).restart(PROCESS_KILL);

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class HardStateTest {
   @Test
-  void version2KeepsItsFieldsAndGainsAWitnessLocation() {
+  void version2KeepsItsFieldsAndGainsASyncMarkerLocation() {
     ByteWriter version2 = new ByteWriter().writeByte(2);
     version2.writeVarint(7).writeInt(3).writeEnum(Provenance.RECOVERED);
     new LogPosition(4, 5).encode(version2);
@@ -16,8 +16,8 @@ class HardStateTest {
     Incarnations.EMPTY.raise(3, 11).encode(version2.writeLong(9));
 
     HardState migrated = HardState.fromBytes(version2.toByteArray());
-    assertThat(migrated.witnessLocationId).isEqualTo(HardState.UNKNOWN_LOCATION);
-    migrated.witnessLocationId = 13;
+    assertThat(migrated.syncMarkerLocationId).isEqualTo(HardState.UNKNOWN_LOCATION);
+    migrated.syncMarkerLocationId = 13;
     HardState state = HardState.fromBytes(migrated.toBytes());
 
     assertThat(state.term).isEqualTo(7);
@@ -25,6 +25,6 @@ class HardStateTest {
     assertThat(state.committedConfiguration).isEqualTo(new LogPosition(4, 5));
     assertThat(state.recoveredIncarnation).isEqualTo(9);
     assertThat(state.acceptedIncarnations.get(3)).isEqualTo(11);
-    assertThat(state.witnessLocationId).isEqualTo(13);
+    assertThat(state.syncMarkerLocationId).isEqualTo(13);
   }
 }

@@ -12,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Nodes that run on another host and then return to one whose witness is valid (R22). */
+/** Nodes that run on another host and then return to one whose sync marker is valid (R22). */
 class IncarnationTest {
   private final RaftCluster cluster = RaftCluster.startWithLeader(1);
 
@@ -79,7 +79,7 @@ class IncarnationTest {
   }
 
   @Test
-  void witnessDoesNotResumeAnIncarnationBelowItsFloor() {
+  void syncMarkerDoesNotResumeAnIncarnationBelowItsFloor() {
     FormerHost formerHost = moveAndConverge(2);
     commitWithout(3);
     Cancellable lostAppends = cluster.network.drop(matchMessages(Append.class));
@@ -96,7 +96,7 @@ class IncarnationTest {
   }
 
   @Test
-  void learnerProbesDespiteItsWitness() {
+  void learnerProbesDespiteItsSyncMarker() {
     cluster.startNode(4);
     cluster.getGroup(1).addLearners(1, List.of(1, 2, 4));
     cluster.world.runFor(1_000);

@@ -44,8 +44,8 @@ final class RaftCluster {
 
   record DiskImage(SimulatedDisk.Image log, Checkpoint checkpoint) {}
 
-  /** A host that a node has left, with the data directory and the witness that stayed there. */
-  record FormerHost(int nodeId, DiskImage image, Runnable restoreWitness) {}
+  /** A host that a node has left, with the data directory and the sync marker that stayed there. */
+  record FormerHost(int nodeId, DiskImage image, Runnable restoreSyncMarker) {}
 
   private record Replica(RaftGroup group, GroupLog log, ListStateMachine stateMachine) {}
 
@@ -260,16 +260,16 @@ final class RaftCluster {
     checkpoints.put(nodeId, image.checkpoint);
   }
 
-  /** Restarts a node on a host without a witness, from a copy of its data directory. */
+  /** Restarts a node on a host without a sync marker, from a copy of its data directory. */
   FormerHost moveToNewHost(int nodeId) {
-    Runnable restoreWitness = getNode(nodeId).moveToNewHost();
-    FormerHost formerHost = new FormerHost(nodeId, takeImage(nodeId), restoreWitness);
+    Runnable restoreSyncMarker = getNode(nodeId).moveToNewHost();
+    FormerHost formerHost = new FormerHost(nodeId, takeImage(nodeId), restoreSyncMarker);
     startNode(nodeId);
     return formerHost;
   }
 
   void returnToHost(FormerHost host) {
-    host.restoreWitness.run();
+    host.restoreSyncMarker.run();
     restoreImage(host.nodeId, host.image, CrashMode.PROCESS_KILL);
     startNode(host.nodeId);
   }

@@ -39,7 +39,7 @@ public final class ReplicaHost implements AutoCloseable {
   private final Map<ShardId, HostedReplica> replicas = new ConcurrentSkipListMap<>();
 
   /** Decides whether a replica that has never run may found its shard. */
-  public interface FoundingPolicy {
+  public interface BootstrapPolicy {
     boolean mayFound(boolean hasCheckpoint);
   }
 
@@ -78,7 +78,7 @@ public final class ReplicaHost implements AutoCloseable {
    * Opens or creates a replica in the background. Called on {@code loop}.
    *
    * @param initialVoters see {@link RaftOptions}; asked at each start of the group
-   * @param foundingPolicy supplies {@link RaftOptions#mayBeNew}
+   * @param bootstrapPolicy supplies {@link RaftOptions#mayBeNew}
    * @param service started each time that the replica acquires leadership
    * @param onStarted gets the group, and its successor after each repair of a damaged database
    */
@@ -86,7 +86,7 @@ public final class ReplicaHost implements AutoCloseable {
       ShardId shard,
       EventLoop loop,
       Supplier<List<Integer>> initialVoters,
-      FoundingPolicy foundingPolicy,
+      BootstrapPolicy bootstrapPolicy,
       RollbackCheck rollbackCheck,
       LeaderService service,
       Consumer<RaftGroup> onStarted) {
@@ -105,7 +105,7 @@ public final class ReplicaHost implements AutoCloseable {
                       loop,
                       store,
                       initialVoters.get(),
-                      foundingPolicy,
+                      bootstrapPolicy,
                       rollbackCheck,
                       service);
               onStarted.accept(raft);
@@ -141,7 +141,7 @@ public final class ReplicaHost implements AutoCloseable {
       EventLoop loop,
       LocalStore store,
       List<Integer> voters,
-      FoundingPolicy foundingPolicy,
+      BootstrapPolicy bootstrapPolicy,
       RollbackCheck rollbackCheck,
       LeaderService service) {
     GroupLog groupLog = log.openGroup(shard.code(), loop);
@@ -159,7 +159,7 @@ public final class ReplicaHost implements AutoCloseable {
             shard.toString(),
             Endpoint.RAFT.getAddress(shard),
             voters,
-            () -> foundingPolicy.mayFound(store.getCheckpointMetadata() != null),
+            () -> bootstrapPolicy.mayFound(store.getCheckpointMetadata() != null),
             rollbackCheck,
             settings,
             catchUpBandwidth);

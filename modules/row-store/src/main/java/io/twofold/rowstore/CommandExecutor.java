@@ -309,10 +309,10 @@ final class CommandExecutor {
   private byte[] writeRow(RowBranch branch, TableLayout layout, RowHold hold, byte[] afterImage)
       throws Rejection {
     byte[] key = hold.getRow().getKey();
-    String defect =
-        afterImage.length == 0 ? null : restrictions.findDefect(layout, key, afterImage);
-    if (defect != null) {
-      throw new Rejection(ErrorCode.TYPE_MISMATCH, defect);
+    String validationError =
+        afterImage.length == 0 ? null : restrictions.findValidationError(layout, key, afterImage);
+    if (validationError != null) {
+      throw new Rejection(ErrorCode.TYPE_MISMATCH, validationError);
     }
     branch.writtenBytes +=
         afterImage.length + (hold.isWriting() ? -hold.measureOwnRow() : key.length);

@@ -103,10 +103,10 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
               + Limits.MAX_ROW_BYTES
               + " bytes");
     }
-    bound.meaningWriter().writeRaw(command);
+    bound.fingerprintInputWriter().writeRaw(command);
     if (operation.kind() == Kind.GET) {
       command.writeVarint(layout.getColumnCount());
-      bound.meaningWriter().writeVarint(0);
+      bound.fingerprintInputWriter().writeVarint(0);
     }
   }
 

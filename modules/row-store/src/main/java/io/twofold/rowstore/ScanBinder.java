@@ -72,11 +72,11 @@ final class ScanBinder {
             maxPageBytes / shards.size(),
             layout.getColumnCount(),
             scan.reverse());
-    RowCommand.Scan meaning =
+    RowCommand.Scan fingerprintInput =
         new RowCommand.Scan(prefix, fromKey, toKey, limit, 0, 0, scan.reverse());
     shards.forEach(bound::addShard);
     command.encode(bound.commandWriter());
-    meaning.encode(bound.meaningWriter());
+    fingerprintInput.encode(bound.fingerprintInputWriter());
   }
 
   static Result.Rows mergePages(

@@ -63,7 +63,7 @@ public interface StoreRestrictions {
   default void setOutdatedAddCheck(BooleanSupplier check) {}
 
   /** Returns why a row cannot be stored exactly, or null. Asked before the vote (R9). */
-  default @Nullable String findDefect(TableLayout layout, byte[] key, byte[] row) {
+  default @Nullable String findValidationError(TableLayout layout, byte[] key, byte[] row) {
     return null;
   }
 }

@@ -99,7 +99,7 @@ class RowBinderTest {
   }
 
   @Test
-  void meaningIgnoresColumnOrderShardCountsAndAddedColumns() {
+  void fingerprintInputIgnoresColumnOrderShardCountsAndAddedColumns() {
     RowBinder otherBinder = new RowBinder(new ShardCounts(2, 3, 4));
     Catalog laterCatalog =
         CATALOG.apply(
@@ -110,10 +110,10 @@ class RowBinderTest {
         new Operation.RowPut("depots", KEY, toColumns("weight", 2.0, "id", 1, "stock", 1));
     Operation.RowScan scan = scanTable("depots", 500, null);
 
-    assertThat(otherBinder.bind(samePut, laterCatalog).meaning())
-        .isEqualTo(binder.bind(put, CATALOG).meaning());
-    assertThat(otherBinder.bind(scan, laterCatalog).meaning())
-        .isEqualTo(binder.bind(scan, CATALOG).meaning());
+    assertThat(otherBinder.bind(samePut, laterCatalog).fingerprintInput())
+        .isEqualTo(binder.bind(put, CATALOG).fingerprintInput());
+    assertThat(otherBinder.bind(scan, laterCatalog).fingerprintInput())
+        .isEqualTo(binder.bind(scan, CATALOG).fingerprintInput());
   }
 
   @Test

@@ -216,7 +216,7 @@ final class RowShardFixture implements ShardRouter {
     List<Result> getResults() {
       Executed reply = getReply();
       assertThat(reply.rejection()).isNull();
-      List<byte[]> results = reply.withheldBytes() == 0 ? reply.results() : fetchResults();
+      List<byte[]> results = reply.deferredBytes() == 0 ? reply.results() : fetchResults();
       return IntStream.range(0, operations.length)
           .mapToObj(
               index ->

@@ -26,7 +26,7 @@ public interface NodeRuntime {
    * Returns a store that survives a process crash but not a machine restart, and lies outside the
    * data directory, so that it cannot be rolled back together with it.
    */
-  Witness witness();
+  SyncMarker syncMarker();
 
   MeterRegistry meters();
 

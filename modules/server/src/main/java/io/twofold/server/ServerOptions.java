@@ -22,7 +22,7 @@ public record ServerOptions(
     this(clusterId, bindHost, grpcPort, httpPort, authenticator, null);
   }
 
-  /** Returns options that grant every caller every right, which suits loopback only. */
+  /** Returns options that grant every caller every permission, which suits loopback only. */
   public ServerOptions(String clusterId, String bindHost, int grpcPort, int httpPort) {
     this(clusterId, bindHost, grpcPort, httpPort, Authenticator.TRUST_ALL);
   }

@@ -8,7 +8,7 @@ import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Status;
-import io.twofold.server.access.Right;
+import io.twofold.server.access.Permission;
 import io.twofold.server.access.TokenAuthenticator;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -208,11 +208,11 @@ class HttpProtocolTest {
 
   @Test
   void onlyReadTokensBeginPreemptibleTransactions() throws IOException {
-    cluster.authenticator = token -> "READ".equals(token) ? Right.READ : Right.WRITE;
+    cluster.authenticator = token -> "READ".equals(token) ? Permission.READ : Permission.WRITE;
     String begin =
         "POST /v1/transactions/begin HTTP/1.1\r\nAuthorization: %s\r\nContent-Length: 2\r\n\r\n{}";
 
-    exchange(begin.formatted(Right.READ) + begin.formatted(Right.WRITE) + LAST_REQUEST);
+    exchange(begin.formatted(Permission.READ) + begin.formatted(Permission.WRITE) + LAST_REQUEST);
 
     assertThat(cluster.received)
         .extracting(call -> ((Request.Begin) call.request()).isPreemptible())

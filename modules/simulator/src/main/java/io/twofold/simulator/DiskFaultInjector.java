@@ -83,14 +83,14 @@ final class DiskFaultInjector {
     if (host.isMisconfigured()) {
       return () -> {};
     }
-    Runnable restoreWitness = host.machine().moveToNewHost();
+    Runnable restoreSyncMarker = host.machine().moveToNewHost();
     Host.Image original = host.takeImage();
     host.machine().start();
     return () ->
         replaceDisk(
             host,
             () -> {
-              restoreWitness.run();
+              restoreSyncMarker.run();
               host.restoreImage(original);
             });
   }

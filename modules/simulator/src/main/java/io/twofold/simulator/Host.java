@@ -12,7 +12,7 @@ import io.twofold.simulation.SimulatedWorld;
 import io.twofold.simulation.engine.MemoryStorageEngine;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
-import io.twofold.topology.identity.FoundingRequest;
+import io.twofold.topology.identity.BootstrapRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +48,7 @@ public final class Host implements MachineLoad {
     this.clusterConfig = clusterConfig;
     this.machine = world.addNode(config.id(), loopCount, this::startNode);
     if (config.equals(clusterConfig.nodes().getFirst())) {
-      requestFounding();
+      requestBootstrap();
     }
   }
 
@@ -83,9 +83,9 @@ public final class Host implements MachineLoad {
   }
 
   /** Does what {@code twofold cluster found} does. */
-  public void requestFounding() {
+  public void requestBootstrap() {
     try {
-      new FoundingRequest(machine.disk()).write(FoundingRequest.NO_DEADLINE);
+      new BootstrapRequest(machine.disk()).write(BootstrapRequest.NO_DEADLINE);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

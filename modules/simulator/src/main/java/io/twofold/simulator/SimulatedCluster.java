@@ -223,7 +223,10 @@ public final class SimulatedCluster {
     return host.machine().isRunning() && !isRemovedAndEmpty(host);
   }
 
-  /** A removed node that has lost its data directory never takes the cluster's lineage again. */
+  /**
+   * A removed node that has lost its data directory never takes the cluster's cluster identity
+   * again.
+   */
   private boolean isRemovedAndEmpty(Host host) {
     return removalNodeIds.contains(host.id())
         && getStatus(host).clusterVersion() == 0

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedRowDatabase implements RowDatabase {
   private static final int HISTORY_LENGTH = 8;
   private static final int MAX_LATE_WRITE_DELAY_MS = 2_000;
-  private static final long FENCE_REQUEST_TIMEOUT_US = 5_000_000;
+  private static final long FLUSH_BARRIER_TIMEOUT_US = 5_000_000;
 
   private final SimulatedWorld world;
 
@@ -49,7 +49,7 @@ public final class SimulatedRowDatabase implements RowDatabase {
   private int openSnapshotCount;
 
   private boolean areWritesBlocked;
-  private long fenceRequestExpiryUs = Long.MIN_VALUE;
+  private long flushBarrierExpiryUs = Long.MIN_VALUE;
 
   public SimulatedRowDatabase(SimulatedWorld world) {
     this.world = world;
@@ -98,7 +98,7 @@ public final class SimulatedRowDatabase implements RowDatabase {
   }
 
   @Override
-  public @Nullable String findDefect(Value value) {
+  public @Nullable String findValidationError(Value value) {
     return null;
   }
 
@@ -122,7 +122,7 @@ public final class SimulatedRowDatabase implements RowDatabase {
         listPendingTableIds(caller),
         Map.of(),
         true,
-        world.nowUs() < fenceRequestExpiryUs);
+        world.nowUs() < flushBarrierExpiryUs);
   }
 
   @Override
@@ -207,13 +207,13 @@ public final class SimulatedRowDatabase implements RowDatabase {
   }
 
   @Override
-  public FenceRequest openFenceRequest(String foundingId) {
-    fenceRequestExpiryUs = world.nowUs() + FENCE_REQUEST_TIMEOUT_US;
-    return new FenceRequest() {
+  public FlushBarrier openFlushBarrier(String foundingId) {
+    flushBarrierExpiryUs = world.nowUs() + FLUSH_BARRIER_TIMEOUT_US;
+    return new FlushBarrier() {
       @Override
       public Map<Integer, Long> readFences() throws DatabaseException {
         failAtRandom(() -> {});
-        fenceRequestExpiryUs = world.nowUs() + FENCE_REQUEST_TIMEOUT_US;
+        flushBarrierExpiryUs = world.nowUs() + FLUSH_BARRIER_TIMEOUT_US;
         Map<Integer, Long> fences = new TreeMap<>();
         histories.forEach((index, history) -> fences.put(index, history.getLast().fence()));
         return fences;
@@ -221,7 +221,7 @@ public final class SimulatedRowDatabase implements RowDatabase {
 
       @Override
       public void close() {
-        fenceRequestExpiryUs = Long.MIN_VALUE;
+        flushBarrierExpiryUs = Long.MIN_VALUE;
       }
     };
   }

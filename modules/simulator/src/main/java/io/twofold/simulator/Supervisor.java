@@ -3,7 +3,7 @@ package io.twofold.simulator;
 import io.twofold.raft.log.LogDamagedException;
 import io.twofold.simulation.InjectedDiskException;
 import io.twofold.simulation.SimulatedNode;
-import io.twofold.topology.identity.LineageException;
+import io.twofold.topology.identity.ClusterIdentityException;
 import java.io.IOException;
 import java.util.function.Predicate;
 
@@ -26,7 +26,7 @@ final class Supervisor {
   void onHalt(SimulatedNode machine, Throwable cause) {
     Host host = cluster.hosts().get(machine.id());
     timeline.log("%s halted: %s", host, cause);
-    boolean isRefusal = hasCause(cause, LineageException.class::isInstance);
+    boolean isRefusal = hasCause(cause, ClusterIdentityException.class::isInstance);
     if (isRefusal && host.isMisconfigured()) {
       timeline.count("halt.misconfiguration");
     } else if (host.isCorrupted()

@@ -30,7 +30,7 @@ import io.twofold.snapshot.cut.DriverRequest;
 import io.twofold.snapshot.cut.ShardRequest.Kind;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.TopologySettings;
-import io.twofold.topology.identity.LineageFile;
+import io.twofold.topology.identity.ClusterIdentityFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -336,7 +336,7 @@ class BackupSimulationTest {
       host.machine().crash(CrashMode.POWER_LOSS);
       host.eraseDisk();
       NodeRestorer.restoreNode(backup, config, host.id(), host.engine());
-      new LineageFile(host.machine().disk(), config, Node.SHARED_SETTINGS, host.id())
+      new ClusterIdentityFile(host.machine().disk(), config, Node.SHARED_SETTINGS, host.id())
           .recordRestore(backup.getManifest().computeId());
     }
     cluster.hosts().forEach(host -> host.machine().start());

@@ -73,7 +73,7 @@ class SelfHealingTest {
   }
 
   @Test
-  void foundersWithEmptyDisksFoundNoRivalWhileCutOffFromTheMovedShards() {
+  void foundersWithEmptyDisksCauseNoSplitBrainWhileCutOffFromTheMovedShards() {
     start(3);
     addHosts(3);
     change(3, new ClusterChange.DrainNodes(List.of("node-0", "node-1", "node-2")));

@@ -227,8 +227,8 @@ public final class SnapshotService {
   }
 
   /**
-   * Takes the catalog from a view, which only a node of the cut's lineage can reach. This node's
-   * own catalog may be another cluster's, with the same version.
+   * Takes the catalog from a view, which only a node of the cut's cluster identity can reach. This
+   * node's own catalog may be another cluster's, with the same version.
    */
   private CompletableFuture<Catalog> getCatalog(Cut cut, ShardReads reads) {
     if (fetchedCatalog.version() == cut.catalogVersion()) {

@@ -11,12 +11,12 @@ import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.EventLoop;
 import io.twofold.topology.health.PeerDirectory;
-import io.twofold.topology.identity.Lineage;
+import io.twofold.topology.identity.ClusterIdentity;
 import io.twofold.topology.metadata.ChangeLog;
 import io.twofold.topology.metadata.ChangeSubject;
 import io.twofold.topology.metadata.ClusterMetadata;
-import io.twofold.topology.metadata.FenceWriter;
 import io.twofold.topology.metadata.SharedSettings;
+import io.twofold.topology.metadata.TokenInvalidator;
 import io.twofold.topology.placement.MemberChanges;
 import java.util.List;
 import java.util.UUID;
@@ -40,7 +40,7 @@ public final class Administration {
   private final PeerDirectory peers;
   private final VouchChannel vouchChannel;
   private final SharedSettings sharedSettings;
-  private final FenceWriter fenceWriter;
+  private final TokenInvalidator tokenInvalidator;
 
   Administration(
       EventLoop loop,
@@ -53,7 +53,7 @@ public final class Administration {
     this.peers = peers;
     this.vouchChannel = vouchChannel;
     this.sharedSettings = sharedSettings;
-    this.fenceWriter = new FenceWriter(loop, topology);
+    this.tokenInvalidator = new TokenInvalidator(loop, topology);
   }
 
   /**
@@ -67,7 +67,7 @@ public final class Administration {
         () -> loop.schedule(TOKEN_FETCH_TIMEOUT_MS, () -> newest.complete(topology.getMetadata())));
     return newest.thenApplyAsync(
         metadata -> {
-          if (topology.getFoundingId().equals(Lineage.NONE)) {
+          if (topology.getFoundingId().equals(ClusterIdentity.NONE)) {
             throw TwofoldException.unavailable("this node has not heard from its cluster");
           }
           return createToken(metadata);
@@ -156,7 +156,7 @@ public final class Administration {
             metadata ->
                 metadata.changeLog().containsRequest(condition.requestId)
                     ? CompletableFuture.completedFuture(metadata)
-                    : fenceWriter
+                    : tokenInvalidator
                         .writeFence(condition.requestId, condition.subject)
                         .thenApply(guarded),
             loop);

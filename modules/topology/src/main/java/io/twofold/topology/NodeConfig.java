@@ -54,7 +54,7 @@ public record NodeConfig(
   }
 
   /** Describes the first invalid value, beginning with its key in the configuration file. */
-  public Optional<String> findDefect() {
+  public Optional<String> findValidationError() {
     return checkRange("id", id, 0, MAX_ID)
         .or(() -> checkMatch("name", name, NAME))
         .or(() -> check(!roles.isEmpty(), "roles is empty"))
@@ -83,7 +83,7 @@ public record NodeConfig(
         "%s must match %s, got '%s'".formatted(key, pattern, value));
   }
 
-  private static Optional<String> check(boolean valid, String defect) {
-    return valid ? Optional.empty() : Optional.of(defect);
+  private static Optional<String> check(boolean valid, String validationError) {
+    return valid ? Optional.empty() : Optional.of(validationError);
   }
 }

@@ -10,7 +10,7 @@ public final class ProductVersions {
   /** The cluster version until the metadata shard has recorded the founding. */
   public static final int NO_CLUSTER = 0;
 
-  /** The cluster version of release 0.1.0, whose data directories have no lineage. */
+  /** The cluster version of release 0.1.0, whose data directories have no cluster identity. */
   public static final int LEGACY_CLUSTER = 1;
 
   /**

@@ -27,8 +27,8 @@ import io.twofold.topology.health.NodeWarningLog;
 import io.twofold.topology.health.PeerDirectory;
 import io.twofold.topology.health.RelayingRuntime;
 import io.twofold.topology.identity.AddressCheck;
+import io.twofold.topology.identity.ClusterIdentity;
 import io.twofold.topology.identity.CommitWatermarks;
-import io.twofold.topology.identity.Lineage;
 import io.twofold.topology.identity.MetadataSurvey;
 import io.twofold.topology.identity.NodeIdentity;
 import io.twofold.topology.identity.OlderCopyDetector;
@@ -277,7 +277,7 @@ public final class Topology {
   /** Returns whether a new replica of the metadata shard is safe. Called on the first loop. */
   public boolean mayCreateMetadataReplica() {
     return isMetadataCurrent
-        || (identity.getLineage().isFounded() && findSurveyStallReason() == null);
+        || (identity.getClusterIdentity().isFounded() && findSurveyStallReason() == null);
   }
 
   /**
@@ -285,28 +285,28 @@ public final class Topology {
    * checkpoint has lost the backup's data.
    */
   public boolean mayFound(ShardId shard, boolean hasCheckpoint) {
-    return mayBeNew(shard) && (hasCheckpoint || !identity.getLineage().isRestored());
+    return mayBeNew(shard) && (hasCheckpoint || !identity.getClusterIdentity().isRestored());
   }
 
   /** Returns whether {@code shard} had never served when this node started (R21). */
   private boolean mayBeNew(ShardId shard) {
     return shard.equals(ShardId.METADATA)
         ? getMetadata().version() == 0
-            && identity.getLineage().clusterVersion() == ProductVersions.NO_CLUSTER
+            && identity.getClusterIdentity().clusterVersion() == ProductVersions.NO_CLUSTER
         : isMetadataCurrent && !getMetadata().state().createdShards().contains(shard);
   }
 
   /** Returns whether the founding and the creation of {@code shard} are recorded. */
   public boolean mayServe(ShardId shard) {
-    Lineage lineage = identity.getLineage();
-    return lineage.hasFoundingId()
-        && lineage.clusterVersion() != ProductVersions.NO_CLUSTER
+    ClusterIdentity clusterIdentity = identity.getClusterIdentity();
+    return clusterIdentity.hasFoundingId()
+        && clusterIdentity.clusterVersion() != ProductVersions.NO_CLUSTER
         && getMetadata().state().createdShards().contains(shard);
   }
 
   /** Returns the cluster's founding id, which is final before any shard with user data serves. */
   public String getFoundingId() {
-    return identity.getLineage().foundingId();
+    return identity.getClusterIdentity().foundingId();
   }
 
   /** Returns metadata that has every change completed before this call. */
@@ -430,9 +430,9 @@ public final class Topology {
     }
   }
 
-  /** Returns whether this node's leaders refuse work that those of another node would accept. */
-  public boolean isUnfitToLead() {
-    return isShortOfSpace || databaseReachability.isCutOff();
+  /** Returns false if this node's leaders refuse work that those of another node would accept. */
+  public boolean isLeaderEligible() {
+    return !isShortOfSpace && !databaseReachability.isCutOff();
   }
 
   /** Sets the call that succeeds if this node reaches the database with a given first shard. */
@@ -515,7 +515,9 @@ public final class Topology {
 
   private void surveyIfReplicaIsMissing() {
     Listener replicas = requireNonNull(listener);
-    if (isMetadataCurrent || replicas.hasMetadataReplica() || !identity.getLineage().isFounded()) {
+    if (isMetadataCurrent
+        || replicas.hasMetadataReplica()
+        || !identity.getClusterIdentity().isFounded()) {
       return;
     }
     if (getMetadata().getPlacement(ShardId.METADATA).getHolders().contains(runtime.nodeId())) {
@@ -534,7 +536,7 @@ public final class Topology {
     links.onHeartbeatInterval();
     databaseReachability.onHeartbeatInterval(loop.nowMs(), databaseReports.listReports());
     queueHeartbeat();
-    identity.advanceLineage(getMetadata().state());
+    identity.advanceClusterIdentity(getMetadata().state());
     identity.exchangeRemovedNodes(getMetadata());
     rollbackDetector.onHeartbeatInterval();
     watermarks.onHeartbeatInterval(getMetadata());
@@ -556,7 +558,7 @@ public final class Topology {
             incarnation,
             loop.wallClockMs(),
             getMetadata().version(),
-            isStopping || isUnfitToLead(),
+            isStopping || !isLeaderEligible(),
             isShortOfSpace,
             isWarmingUp,
             cpuPercent,
@@ -597,7 +599,7 @@ public final class Topology {
   private void onHeartbeat(int senderNodeId, Heartbeat heartbeat) {
     peers.onHeartbeat(senderNodeId, heartbeat);
     if (isRemoved(senderNodeId)) {
-      // On an old disk image, its terms and metadata versions may belong to a rival history.
+      // On an old disk image, its terms and metadata versions may belong to a divergent history.
       return;
     }
     // The ids in a catalog of an earlier epoch may denote other stores at the sender's leaders.
@@ -617,7 +619,7 @@ public final class Topology {
     if (candidate.version() > getMetadata().version()
         && !addressCheck.haltIfOwnAddressDiffers(candidate, loop)) {
       hasRequestedMetadata = false;
-      identity.advanceLineage(candidate.state());
+      identity.advanceClusterIdentity(candidate.state());
       copy.adoptMetadata(candidate);
       publishMetadata();
     }

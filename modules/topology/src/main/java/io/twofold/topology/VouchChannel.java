@@ -85,7 +85,7 @@ final class VouchChannel {
     return result;
   }
 
-  /** A node with an empty directory becomes reachable once it has taken the lineage. */
+  /** A node with an empty directory becomes reachable once it has taken the cluster identity. */
   private void sendOnceReachable(
       NodeConfig node,
       long incarnation,

@@ -9,14 +9,14 @@ import java.util.List;
 /** The reusable buffers into which an {@link OperationBinder} encodes and routes one operation. */
 public final class BoundOperation {
   private final ByteWriter command = new ByteWriter(256);
-  private final ByteWriter meaning = new ByteWriter(256);
+  private final ByteWriter fingerprintInput = new ByteWriter(256);
   private final IntArrayList shardCodes = new IntArrayList();
   private final ByteWriter scratch = new ByteWriter(256);
   private final LongArrayList scratchNumbers = new LongArrayList();
 
   public void clear() {
     command.truncate(0);
-    meaning.truncate(0);
+    fingerprintInput.truncate(0);
     shardCodes.clear();
   }
 
@@ -28,8 +28,8 @@ public final class BoundOperation {
    * Returns the writer of bytes that are equal exactly for operations that mean the same (R15),
    * whatever the shard counts and later added columns. Their hash is stored, so they never change.
    */
-  public ByteWriter meaningWriter() {
-    return meaning;
+  public ByteWriter fingerprintInputWriter() {
+    return fingerprintInput;
   }
 
   /** Adds a shard that runs the command. Only a scan has several. */
@@ -53,8 +53,8 @@ public final class BoundOperation {
     return command.toByteArray();
   }
 
-  public byte[] meaning() {
-    return meaning.toByteArray();
+  public byte[] fingerprintInput() {
+    return fingerprintInput.toByteArray();
   }
 
   /** Empties and returns a writer for the binder's own use. */

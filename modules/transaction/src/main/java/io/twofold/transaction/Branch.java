@@ -27,7 +27,7 @@ public abstract class Branch extends LockOwner implements AttemptRef {
     EXECUTED,
     VOTED,
     CONFIRMED,
-    /** It is confirmed, and the reply has the withheld results. */
+    /** It is confirmed, and the reply has the deferred results. */
     FETCHED,
     REFUSED,
 

@@ -188,7 +188,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
   /**
    * Asks whether everything read so far still holds (R12, R13). Answered by Confirmed or Refused.
    *
-   * @param fetchesResults whether the reply is to carry the results that Executed has withheld
+   * @param fetchesResults whether the reply is to carry the results that Executed has deferred
    */
   record Confirm(AttemptId attempt, int requestNumber, long lockToken, boolean fetchesResults)
       implements ParticipantRequest, Immutable {

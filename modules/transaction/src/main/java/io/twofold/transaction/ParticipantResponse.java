@@ -34,7 +34,7 @@ public sealed interface ParticipantResponse extends AttemptMessage {
     List<byte[]> results = List.of();
     @Nullable TransactionError rejection;
     @Nullable BitSet rejectedMembers;
-    long withheldBytes;
+    long deferredBytes;
     long stamp;
 
     @Override
@@ -95,8 +95,8 @@ public sealed interface ParticipantResponse extends AttemptMessage {
      * Returns 0, or the size of results that are too large to send unasked. The coordinator fetches
      * them with a Confirm once it has the memory.
      */
-    public long withheldBytes() {
-      return withheldBytes;
+    public long deferredBytes() {
+      return deferredBytes;
     }
 
     /** See {@link ParticipantStamp}. */
@@ -107,7 +107,7 @@ public sealed interface ParticipantResponse extends AttemptMessage {
     @Override
     public void encode(ByteWriter writer) {
       boolean hasContent =
-          rejection != null || withheldBytes > 0 || CommandResults.countBytes(results) > 0;
+          rejection != null || deferredBytes > 0 || CommandResults.countBytes(results) > 0;
       encodeAttempt(writer.writeByte(TYPE))
           .writeVarint(participantCode)
           .writeVarint(requestNumber)
@@ -120,7 +120,7 @@ public sealed interface ParticipantResponse extends AttemptMessage {
             .writeOptional(rejection, ErrorCodec::encode)
             .writeOptional(
                 rejectedMembers, (members, output) -> output.writeBytes(members.toByteArray()))
-            .writeVarint(withheldBytes);
+            .writeVarint(deferredBytes);
       } else {
         writer.writeVarint(results.size());
       }
@@ -143,7 +143,7 @@ public sealed interface ParticipantResponse extends AttemptMessage {
       rejection = hasContent ? reader.readOptional(ErrorCodec::decode) : null;
       rejectedMembers =
           hasContent ? reader.readOptional(input -> BitSet.valueOf(input.readBytes())) : null;
-      withheldBytes = hasContent ? reader.readVarint() : 0;
+      deferredBytes = hasContent ? reader.readVarint() : 0;
       return this;
     }
   }

@@ -17,8 +17,8 @@ final class ReplyContent {
 
   long reservedBytes;
 
-  /** See {@link ParticipantResponse.Executed#withheldBytes}. */
-  long withheldBytes;
+  /** See {@link ParticipantResponse.Executed#deferredBytes}. */
+  long deferredBytes;
 
   @Nullable TransactionError rejection;
   @Nullable BitSet rejectedMembers;
@@ -33,7 +33,7 @@ final class ReplyContent {
   }
 
   /** Returns the results that the coordinator has to fetch, or null if there are none. */
-  @Nullable List<byte[]> getWithheldResults() {
-    return withheldBytes > 0 ? results : null;
+  @Nullable List<byte[]> getDeferredResults() {
+    return deferredBytes > 0 ? results : null;
   }
 }

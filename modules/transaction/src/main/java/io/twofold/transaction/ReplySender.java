@@ -73,8 +73,8 @@ final class ReplySender<A extends Branch> {
     executed.needsConfirmation = branch.needsConfirmation;
     executed.rejection = content == null ? null : content.rejection;
     executed.rejectedMembers = content == null ? null : content.rejectedMembers;
-    executed.withheldBytes = content == null ? 0 : content.withheldBytes;
-    executed.results = executed.withheldBytes > 0 ? List.of() : branch.getResults();
+    executed.deferredBytes = content == null ? 0 : content.deferredBytes;
+    executed.results = executed.deferredBytes > 0 ? List.of() : branch.getResults();
     executed.stamp = stamp.getValue();
     send(nodeId, executed);
     if (voteToken.size() + branch.getResultBytes() > ByteBudget.SMALL_BUFFER_BYTES) {

@@ -24,10 +24,10 @@ final class RequestRunner<A extends Branch> {
   /**
    * The largest results that are sent unasked by one of several participants, and by the only one.
    */
-  private static final InternalLimit MAX_UNASKED_RESULT_BYTES =
+  private static final InternalLimit MAX_INLINE_RESULT_BYTES =
       new InternalLimit("unasked_result_bytes", 256 << 10, 16);
 
-  private static final InternalLimit MAX_UNASKED_SOLE_RESULT_BYTES =
+  private static final InternalLimit MAX_INLINE_SOLE_RESULT_BYTES =
       new InternalLimit("unasked_sole_result_bytes", 2 << 20, 16);
 
   final BranchMemory memory;
@@ -154,16 +154,16 @@ final class RequestRunner<A extends Branch> {
     }
   }
 
-  /** Decides whether the results are sent, withheld or dropped. */
+  /** Decides whether the results are sent, deferred or dropped. */
   private void settleResults(
       Branch branch, @Nullable TransactionError rejection, boolean isComplete) {
     ReplyContent content = branch.getOrCreateContent();
     content.rejection = rejection;
-    int maxUnaskedBytes =
+    int maxInlineBytes =
         loop.getLimit(
-            branch.isDistributed ? MAX_UNASKED_RESULT_BYTES : MAX_UNASKED_SOLE_RESULT_BYTES);
-    if (branch.hasDiscardedResults() || content.resultBytes > maxUnaskedBytes) {
-      content.withheldBytes = content.resultBytes;
+            branch.isDistributed ? MAX_INLINE_RESULT_BYTES : MAX_INLINE_SOLE_RESULT_BYTES);
+    if (branch.hasDiscardedResults() || content.resultBytes > maxInlineBytes) {
+      content.deferredBytes = content.resultBytes;
     }
     if (!isComplete) {
       memory.releaseResults(branch);
@@ -212,7 +212,7 @@ final class RequestRunner<A extends Branch> {
       case CONFIRMING_EXECUTION -> finishExecute(branch, State.EXECUTED, false);
       case CONFIRMING -> reply(branch, State.CONFIRMED);
       case FETCHING -> {
-        if (branch.getOrCreateContent().getWithheldResults() == null) {
+        if (branch.getOrCreateContent().getDeferredResults() == null) {
           refuse(branch, memory.exhaustionError);
         } else {
           reply(branch, State.FETCHED);

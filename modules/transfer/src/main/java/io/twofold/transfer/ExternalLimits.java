@@ -25,9 +25,9 @@ public record ExternalLimits(boolean hasPostgres, boolean hasMongoDb) {
   }
 
   void checkValue(Column column, Value value) {
-    String defect = hasPostgres ? PostgresDatabase.findValueDefect(value) : null;
-    if (defect != null) {
-      throw FieldParser.createError("column " + column.name() + ": " + defect);
+    String validationError = hasPostgres ? PostgresDatabase.findValueValidationError(value) : null;
+    if (validationError != null) {
+      throw FieldParser.createError("column " + column.name() + ": " + validationError);
     }
   }
 

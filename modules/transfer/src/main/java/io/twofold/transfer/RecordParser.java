@@ -4,7 +4,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.function.Consumer;
 
-/** Parses one pass over an input file. A bad record throws {@link TwofoldException}. */
+/** Parses one pass over an input file. A bad record throws {@code TwofoldException}. */
 interface RecordParser {
   void parseRecords(BufferedReader reader, Consumer<InputRecord> consumer) throws IOException;
 

@@ -209,7 +209,7 @@ public final class ApplyBenchmark {
       }
       benchmark.measureFailover();
     } finally {
-      SystemRuntime.deleteWitnesses(clusterId, SETTINGS);
+      SystemRuntime.deleteSyncMarkers(clusterId, SETTINGS);
       Directories.deleteRecursively(directory);
     }
   }

@@ -23,7 +23,7 @@ public final class Interceptor implements Cancellable {
     return List.copyOf(captured);
   }
 
-  /** Stops capturing. Messages that were withheld stay undelivered. */
+  /** Stops capturing. Messages that were deferred stay undelivered. */
   @Override
   public void cancel() {
     network.removeInterceptor(this);
@@ -40,7 +40,7 @@ public final class Interceptor implements Cancellable {
     replay();
   }
 
-  /** Returns whether {@code envelope} is withheld. */
+  /** Returns whether {@code envelope} is deferred. */
   boolean intercept(Envelope envelope) {
     if (!filter.test(envelope)) {
       return false;

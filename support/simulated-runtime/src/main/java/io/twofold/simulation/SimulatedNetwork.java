@@ -120,7 +120,7 @@ public final class SimulatedNetwork {
     isolatedNodeIds.clear();
   }
 
-  /** Withholds matching messages. Release the result to delay them, or cancel it to drop them. */
+  /** Defers matching messages. Release the result to delay them, or cancel it to drop them. */
   public Interceptor hold(Predicate<Envelope> filter) {
     return addInterceptor(new Interceptor(this, filter, true));
   }
@@ -162,7 +162,7 @@ public final class SimulatedNetwork {
   void send(List<Envelope> envelopes) {
     List<List<Envelope>> frames = new ArrayList<>(4);
     for (Envelope envelope : envelopes) {
-      if (!isWithheld(envelope) && !isBlocked(envelope) && !injectFaults(envelope)) {
+      if (!isDeferred(envelope) && !isBlocked(envelope) && !injectFaults(envelope)) {
         addToFrame(frames, envelope);
       }
     }
@@ -206,12 +206,12 @@ public final class SimulatedNetwork {
     frames.add(frame);
   }
 
-  private boolean isWithheld(Envelope envelope) {
-    boolean withheld = false;
+  private boolean isDeferred(Envelope envelope) {
+    boolean deferred = false;
     for (Interceptor interceptor : interceptors) {
-      withheld |= interceptor.intercept(envelope);
+      deferred |= interceptor.intercept(envelope);
     }
-    return withheld;
+    return deferred;
   }
 
   private boolean isBlocked(Envelope envelope) {

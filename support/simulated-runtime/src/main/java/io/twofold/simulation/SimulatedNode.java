@@ -4,14 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.NodeRuntime;
-import io.twofold.runtime.Witness;
+import io.twofold.runtime.SyncMarker;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A machine: a disk, a witness, a wall clock and at most one running process. */
+/** A machine: a disk, a sync marker, a wall clock and at most one running process. */
 public final class SimulatedNode {
   private final SimulatedWorld world;
   private final int id;
@@ -22,7 +22,7 @@ public final class SimulatedNode {
 
   private final Map<String, Long> stoppedProcessCounters = new TreeMap<>();
   private int hostCount = 1;
-  private SimulatedWitness witness = new SimulatedWitness(hostCount);
+  private SimulatedSyncMarker syncMarker = new SimulatedSyncMarker(hostCount);
   private @Nullable SimulatedProcess process;
   private long wallClockOffsetMs;
   private long maxWorkerDelayUs = 1_000;
@@ -88,7 +88,7 @@ public final class SimulatedNode {
     disk.cancelScheduledCrash();
     if (mode == CrashMode.POWER_LOSS) {
       disk.losePower();
-      witness.clear();
+      syncMarker.clear();
     }
   }
 
@@ -97,14 +97,14 @@ public final class SimulatedNode {
    * that kills it again and gives it back this host's. The caller copies the disk.
    */
   public Runnable moveToNewHost() {
-    SimulatedWitness formerWitness = witness;
-    replaceWitness(new SimulatedWitness(++hostCount));
-    return () -> replaceWitness(formerWitness);
+    SimulatedSyncMarker formerSyncMarker = syncMarker;
+    replaceSyncMarker(new SimulatedSyncMarker(++hostCount));
+    return () -> replaceSyncMarker(formerSyncMarker);
   }
 
-  private void replaceWitness(SimulatedWitness newWitness) {
+  private void replaceSyncMarker(SimulatedSyncMarker newSyncMarker) {
     crash(CrashMode.PROCESS_KILL);
-    witness = newWitness;
+    syncMarker = newSyncMarker;
   }
 
   public void restart(CrashMode mode) {
@@ -151,8 +151,8 @@ public final class SimulatedNode {
     return SimulatedWorld.START_WALL_CLOCK_MS + world.nowMs() + wallClockOffsetMs;
   }
 
-  Witness witness() {
-    return witness;
+  SyncMarker syncMarker() {
+    return syncMarker;
   }
 
   void receive(Envelope envelope) {

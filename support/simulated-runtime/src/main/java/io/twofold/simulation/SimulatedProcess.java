@@ -13,7 +13,7 @@ import io.twofold.runtime.MessageGroup;
 import io.twofold.runtime.MessageHandler;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.PeerIdentity;
-import io.twofold.runtime.Witness;
+import io.twofold.runtime.SyncMarker;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -83,8 +83,8 @@ final class SimulatedProcess implements NodeRuntime {
   }
 
   @Override
-  public Witness witness() {
-    return node.witness();
+  public SyncMarker syncMarker() {
+    return node.syncMarker();
   }
 
   @Override

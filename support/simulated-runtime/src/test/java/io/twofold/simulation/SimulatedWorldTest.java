@@ -99,12 +99,12 @@ class SimulatedWorldTest {
   }
 
   @Test
-  void witnessSurvivesOnlyAProcessKill() {
-    sender.runtime().witness().write(new byte[] {1});
+  void syncMarkerSurvivesOnlyAProcessKill() {
+    sender.runtime().syncMarker().write(new byte[] {1});
     sender.restart(CrashMode.PROCESS_KILL);
-    assertThat(sender.runtime().witness().read()).containsExactly(1);
+    assertThat(sender.runtime().syncMarker().read()).containsExactly(1);
     sender.restart(CrashMode.POWER_LOSS);
-    assertThat(sender.runtime().witness().read()).isNull();
+    assertThat(sender.runtime().syncMarker().read()).isNull();
   }
 
   @Test

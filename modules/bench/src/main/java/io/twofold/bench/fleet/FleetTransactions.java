@@ -235,7 +235,7 @@ public final class FleetTransactions {
   /**
    * Awaits a check-in's reply. It copies what it needs, which saves a cache miss for each object.
    */
-  private final class TimedCheckIn implements Consumer<Reply>, Ledger.Settlement {
+  private final class TimedCheckIn implements Consumer<Reply>, Ledger.InDoubtResolution {
     private final Measurement measurement;
     private final long scheduledNanos;
     private final int vehicle;

@@ -25,11 +25,11 @@ public final class Ledger {
   private final AtomicLong violationCount = new AtomicLong();
 
   /** Learns, exactly once, whether a transaction applied. */
-  public interface Settlement {
+  public interface InDoubtResolution {
     void settle(boolean isApplied);
   }
 
-  private record Unresolved(String id, Settlement settlement) {}
+  private record Unresolved(String id, InDoubtResolution inDoubtResolution) {}
 
   public Ledger(Fleet fleet) {
     vehicles = new VehicleRecords(fleet.getVehicleCount());
@@ -49,16 +49,16 @@ public final class Ledger {
   }
 
   /** Settles a transaction by its last reply, or in {@link #resolveUnknown} if that is UNKNOWN. */
-  public void recordReply(String id, Reply reply, Settlement settlement) {
+  public void recordReply(String id, Reply reply, InDoubtResolution inDoubtResolution) {
     switch (reply.status()) {
-      case UNKNOWN -> unresolved.add(new Unresolved(id, settlement));
-      case COMMITTED -> settlement.settle(true);
-      case RETRY -> settlement.settle(false);
+      case UNKNOWN -> unresolved.add(new Unresolved(id, inDoubtResolution));
+      case COMMITTED -> inDoubtResolution.settle(true);
+      case RETRY -> inDoubtResolution.settle(false);
       default -> {
         if (Outcome.of(reply) != Outcome.REJECTED) {
           addViolation(id + " was answered " + reply.status() + ": " + reply.error());
         }
-        settlement.settle(false);
+        inDoubtResolution.settle(false);
       }
     }
   }
@@ -80,7 +80,7 @@ public final class Ledger {
       if (!reply.isCommitted() && reply.status() != Status.ABORTED) {
         reply = BulkRunner.submitUntilFinal(service, new Request.Resolve(transaction.id));
       }
-      transaction.settlement.settle(reply.isCommitted());
+      transaction.inDoubtResolution.settle(reply.isCommitted());
     }
   }
 

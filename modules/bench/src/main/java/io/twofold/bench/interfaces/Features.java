@@ -333,10 +333,11 @@ final class Features {
     return reply;
   }
 
-  private Reply write(Caller caller, List<Operation> writes, Ledger.Settlement settlement) {
+  private Reply write(
+      Caller caller, List<Operation> writes, Ledger.InDoubtResolution inDoubtResolution) {
     String id = createId();
     Reply reply = caller.call(new Request.OneShot(id, writes));
-    run.getLedger().recordReply(id, reply, settlement);
+    run.getLedger().recordReply(id, reply, inDoubtResolution);
     return reply;
   }
 

@@ -36,7 +36,7 @@ final class ProcFiles {
     return 1024 * sumLines(Path.of("/proc/vmstat"), "pgpgout");
   }
 
-  /** Returns the time for which the host has withheld this machine's cores, summed over them. */
+  /** Returns the time for which the host has deferred this machine's cores, summed over them. */
   static double readStealSeconds() {
     try (Stream<String> lines = Files.lines(Path.of("/proc/stat"))) {
       return Long.parseLong(lines.findFirst().orElseThrow().split(" +", -1)[STEAL_FIELD_INDEX])

@@ -120,7 +120,7 @@ public final class InitCommand implements Callable<Integer> {
     CredentialDirectory.locateBeside(configFile).create(config);
     DatabaseUrls urls = databases.getUrls();
     urls.writeBeside(configFile);
-    DataDirectory.locateFirst(configFile, config).requestFoundingInPlace();
+    DataDirectory.locateFirst(configFile, config).requestBootstrapInPlace();
     ConfigFile.write(configFile, config);
     spec.commandLine()
         .getErr()

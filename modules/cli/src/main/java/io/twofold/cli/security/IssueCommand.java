@@ -3,7 +3,7 @@ package io.twofold.cli.security;
 import io.twofold.cli.ConfigOption;
 import io.twofold.configuration.ConfigFile;
 import io.twofold.configuration.credentials.CredentialDirectory;
-import io.twofold.server.access.Right;
+import io.twofold.server.access.Permission;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -59,7 +59,7 @@ public final class IssueCommand {
               required = true,
               paramLabel = "RIGHT",
               description = "read, write or admin.")
-          Right right)
+          Permission right)
       throws IOException {
     Path file = CredentialDirectory.locateBeside(config.getFile()).issueToken(name, right);
     report("Wrote " + file + ". Copy token-hashes to every node, and restart them one at a time.");

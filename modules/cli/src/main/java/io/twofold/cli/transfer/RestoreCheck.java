@@ -104,11 +104,11 @@ final class RestoreCheck {
         (table, row) ->
             row.forEach(
                 (column, value) -> {
-                  String defect = database.findDefect(value);
-                  if (defect != null) {
+                  String validationError = database.findValidationError(value);
+                  if (validationError != null) {
                     throw new CommandException(
                         "cannot restore column %s of table %s: %s"
-                            .formatted(column, table, defect));
+                            .formatted(column, table, validationError));
                   }
                 }));
   }

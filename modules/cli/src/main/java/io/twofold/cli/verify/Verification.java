@@ -38,7 +38,7 @@ public record Verification(
   private static final long FINISH_TIMEOUT_SECONDS = 120;
 
   /**
-   * The findings.
+   * The foreign write log.
    *
    * @param violations descriptions; of the audit's, only the first few
    */

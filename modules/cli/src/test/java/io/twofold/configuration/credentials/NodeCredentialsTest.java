@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.cli.TestClusters;
-import io.twofold.server.access.Right;
+import io.twofold.server.access.Permission;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,7 +49,7 @@ class NodeCredentialsTest {
     Files.writeString(directory.getTokenHashFile(), "read 12");
 
     assertThat(pollTwice()).singleElement().asString().contains("line 1 of");
-    assertThat(credentials.getAuthenticator().authenticate(header)).isEqualTo(Right.READ);
+    assertThat(credentials.getAuthenticator().authenticate(header)).isEqualTo(Permission.READ);
   }
 
   @Test

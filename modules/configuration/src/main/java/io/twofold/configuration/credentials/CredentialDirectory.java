@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.configuration.CommandException;
 import io.twofold.runtime.process.Waiting;
 import io.twofold.runtime.system.NodeCertificate;
-import io.twofold.server.access.Right;
+import io.twofold.server.access.Permission;
 import io.twofold.server.access.TokenAuthenticator;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
@@ -83,7 +83,7 @@ public record CredentialDirectory(Path directory) {
     for (NodeConfig node : config.nodes()) {
       issueNodeCertificate(node.name(), List.of(node.host()));
     }
-    for (Right right : Right.values()) {
+    for (Permission right : Permission.values()) {
       issueToken(formatRight(right), right);
     }
   }
@@ -101,7 +101,7 @@ public record CredentialDirectory(Path directory) {
   }
 
   /** Creates a token, records its hash, and returns its file. */
-  public Path issueToken(String name, Right right) throws IOException {
+  public Path issueToken(String name, Permission right) throws IOException {
     if (!TOKEN_NAME.matcher(name).matches()) {
       throw new CommandException(
           "a token's name must match " + TOKEN_NAME + ", got '" + name + "'");
@@ -130,7 +130,7 @@ public record CredentialDirectory(Path directory) {
     }
   }
 
-  private Path writeToken(String name, Right right) throws IOException {
+  private Path writeToken(String name, Permission right) throws IOException {
     Path file = getTokenFile(name);
     if (Files.exists(file)) {
       throw new CommandException(file + " already exists");
@@ -152,23 +152,23 @@ public record CredentialDirectory(Path directory) {
     return new NodeCertificate(caFile, nodeFile, new NodeFileValidator(nodeFile, nodeName));
   }
 
-  Map<String, Right> readRightsByTokenHash() throws IOException {
-    Map<String, Right> rightsByTokenHash = new HashMap<>();
+  Map<String, Permission> readRightsByTokenHash() throws IOException {
+    Map<String, Permission> permissionsByTokenHash = new HashMap<>();
     List<String> lines = Files.readAllLines(SecretFiles.requirePrivate(getTokenHashFile()));
     for (int index = 0; index < lines.size(); index++) {
       Matcher matcher = TOKEN_LINE.matcher(lines.get(index));
       if (matcher.matches()) {
-        rightsByTokenHash.put(
-            matcher.group(2), Right.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)));
+        permissionsByTokenHash.put(
+            matcher.group(2), Permission.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)));
       } else if (!lines.get(index).isBlank()) {
         throw new CommandException(
             "line %d of %s is not 'RIGHT SHA256 NAME'".formatted(index + 1, getTokenHashFile()));
       }
     }
-    return rightsByTokenHash;
+    return permissionsByTokenHash;
   }
 
-  private static String formatRight(Right right) {
+  private static String formatRight(Permission right) {
     return right.name().toLowerCase(Locale.ROOT);
   }
 }

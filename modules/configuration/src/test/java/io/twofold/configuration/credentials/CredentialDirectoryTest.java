@@ -2,7 +2,7 @@ package io.twofold.configuration.credentials;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twofold.server.access.Right;
+import io.twofold.server.access.Permission;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -20,7 +20,8 @@ class CredentialDirectoryTest {
     SecretFiles.write(directory.getTokenHashFile(), "", SecretFiles.OWNER_ONLY);
     List<Callable<Path>> tasks =
         IntStream.range(0, 16)
-            .<Callable<Path>>mapToObj(index -> () -> directory.issueToken("t" + index, Right.WRITE))
+            .<Callable<Path>>mapToObj(
+                index -> () -> directory.issueToken("t" + index, Permission.WRITE))
             .toList();
 
     try (ExecutorService executor = Executors.newFixedThreadPool(tasks.size())) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A probe is a Confirm for an attempt that does not exist, which a participant of any release
  * refuses at once. Its attempt sequence is the unsigned send sequence, which is below every one
- * that {@link TransactionTable} issues.
+ * that {@code TransactionTable} issues.
  */
 public final class CongestionControl {
   private final ParticipantLinks links;

@@ -54,7 +54,7 @@ final class CallRunner {
   private final RequestBinder binder;
   private final CallResponder responder;
   private final ResultWorker resultWorker;
-  private final ImportFence importFence = new ImportFence();
+  private final ImportLockCheck importLockCheck = new ImportLockCheck();
 
   /** Starts at a random value, so that nodes and their restarts use different ids. */
   private final AtomicInteger nextCallId;
@@ -140,7 +140,7 @@ final class CallRunner {
     call.operationCount = request.getOperationCount();
     call.setRequest(bound);
     String importRefusal =
-        importFence.findRefusal(request, bound, call.catalog, call.isFromClient());
+        importLockCheck.findRefusal(request, bound, call.catalog, call.isFromClient());
     if (importRefusal != null && isUnloggedId) {
       CoordinatorRequest check = RequestBinder.createIdCheck(request, call);
       checkId(

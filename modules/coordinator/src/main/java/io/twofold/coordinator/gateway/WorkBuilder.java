@@ -29,10 +29,10 @@ final class WorkBuilder {
       ThreadLocal.withInitial(WorkBuilder::new);
 
   private BoundOperation operation = new BoundOperation();
-  private final ByteWriter meanings = new ByteWriter(1024);
+  private final ByteWriter fingerprintInputs = new ByteWriter(1024);
 
   /** Has consumed the bytes that precede {@link #meanings}, or is null if there are none. */
-  private @Nullable HashStream128 meaningHash;
+  private @Nullable HashStream128 fingerprintInputHash;
 
   private final ByteWriter commands = new ByteWriter(1024);
   private final ByteWriter parts = new ByteWriter(1024);
@@ -51,8 +51,8 @@ final class WorkBuilder {
   /** Returns an empty builder, the thread's own for a small request, until {@link #release}. */
   static WorkBuilder acquire(int requestBytes) {
     WorkBuilder builder = requestBytes <= MAX_REUSED_BYTES ? BUILDERS.get() : new WorkBuilder();
-    builder.meanings.truncate(0);
-    builder.meaningHash = null;
+    builder.fingerprintInputs.truncate(0);
+    builder.fingerprintInputHash = null;
     builder.commands.truncate(0);
     builder.commands.reserve(requestBytes);
     builder.parts.truncate(0);
@@ -94,24 +94,24 @@ final class WorkBuilder {
       routes.add((long) operation.getShardCode(index) << Integer.SIZE | indexAndFlag);
     }
     commandOffsets.add(commands.writeRaw(operation.commandWriter()).size());
-    addMeaning(isRowOperation, operation.meaningWriter());
+    addFingerprintInput(isRowOperation, operation.fingerprintInputWriter());
     writes |= isWrite;
   }
 
   /** Hashes a large meaning without copying it. */
-  private void addMeaning(boolean isRowOperation, ByteWriter meaning) {
-    meanings.writeBoolean(isRowOperation).writeVarint(meaning.size());
-    if (meanings.size() + meaning.size() <= MAX_REUSED_BYTES) {
-      meanings.writeRaw(meaning);
+  private void addFingerprintInput(boolean isRowOperation, ByteWriter fingerprintInput) {
+    fingerprintInputs.writeBoolean(isRowOperation).writeVarint(fingerprintInput.size());
+    if (fingerprintInputs.size() + fingerprintInput.size() <= MAX_REUSED_BYTES) {
+      fingerprintInputs.writeRaw(fingerprintInput);
       return;
     }
-    if (meaningHash == null) {
-      meaningHash = Hashing.xxh3_128().hashStream();
+    if (fingerprintInputHash == null) {
+      fingerprintInputHash = Hashing.xxh3_128().hashStream();
     }
-    meaningHash
-        .putBytes(meanings.array(), 0, meanings.size())
-        .putBytes(meaning.array(), 0, meaning.size());
-    meanings.truncate(0);
+    fingerprintInputHash
+        .putBytes(fingerprintInputs.array(), 0, fingerprintInputs.size())
+        .putBytes(fingerprintInput.array(), 0, fingerprintInput.size());
+    fingerprintInputs.truncate(0);
   }
 
   /** Returns the approximate size of the {@link Work#parts} that {@link #build} will allocate. */
@@ -148,9 +148,12 @@ final class WorkBuilder {
     }
     commands.clear(2 * MAX_REUSED_BYTES);
     byte[] fingerprint =
-        meaningHash == null
-            ? computeFingerprint(meanings.array(), meanings.size())
-            : meaningHash.putBytes(meanings.array(), 0, meanings.size()).get().toByteArray();
+        fingerprintInputHash == null
+            ? computeFingerprint(fingerprintInputs.array(), fingerprintInputs.size())
+            : fingerprintInputHash
+                .putBytes(fingerprintInputs.array(), 0, fingerprintInputs.size())
+                .get()
+                .toByteArray();
     return new Work(
         catalogVersion, fingerprint, writes, parts.toByteArray(), List.of(), groupKey, feedWrites);
   }

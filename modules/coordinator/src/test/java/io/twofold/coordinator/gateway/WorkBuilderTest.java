@@ -12,19 +12,20 @@ final class WorkBuilderTest {
   /** Fingerprints are stored, so hashing in parts must not change them (R15). */
   @ParameterizedTest
   @ValueSource(ints = {200_000, 20_000, 100})
-  void fingerprintIsTheHashOfAllMeanings(int maxMeaningBytes) {
+  void fingerprintIsTheHashOfAllFingerprintInputs(int maxFingerprintInputBytes) {
     Random random = new Random(1);
-    ByteWriter meanings = new ByteWriter();
+    ByteWriter fingerprintInputs = new ByteWriter();
     WorkBuilder builder = WorkBuilder.acquire(0);
     for (int index = 0; index < 20; index++) {
-      byte[] meaning = new byte[random.nextInt(maxMeaningBytes)];
-      random.nextBytes(meaning);
-      builder.beginOperation().meaningWriter().writeRaw(meaning);
+      byte[] fingerprintInput = new byte[random.nextInt(maxFingerprintInputBytes)];
+      random.nextBytes(fingerprintInput);
+      builder.beginOperation().fingerprintInputWriter().writeRaw(fingerprintInput);
       builder.endOperation(index % 2 == 0, true);
-      meanings.writeBoolean(index % 2 == 0).writeBytes(meaning);
+      fingerprintInputs.writeBoolean(index % 2 == 0).writeBytes(fingerprintInput);
     }
 
     assertThat(builder.build(1, Work.NO_GROUP, Work.NO_FEED_WRITES).fingerprint())
-        .isEqualTo(WorkBuilder.computeFingerprint(meanings.array(), meanings.size()));
+        .isEqualTo(
+            WorkBuilder.computeFingerprint(fingerprintInputs.array(), fingerprintInputs.size()));
   }
 }

@@ -34,7 +34,7 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
       new InternalLimit("document_scan_page_bytes", 15 << 20, 64);
 
   /** Starts every meaning, so that none equals the meaning of a row operation. */
-  private static final int MEANING_TAG = 0xD0;
+  private static final int FINGERPRINT_INPUT_TAG = 0xD0;
 
   private final ShardCounts shardCounts;
 
@@ -85,7 +85,7 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
     ByteWriter key = bound.takeScratch();
     DocumentKeys.encode(collectionId, name.array(), name.offset(), name.length(), key);
     bound.addShard(DocumentKeys.locate(key, shardCounts));
-    bound.meaningWriter().writeByte(MEANING_TAG);
+    bound.fingerprintInputWriter().writeByte(FINGERPRINT_INPUT_TAG);
     switch (operation.kind()) {
       case GET -> bindGet(operation, key, bound);
       case CHECK -> bindCheck(operation, key, bound);
@@ -128,7 +128,7 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
     if (slice != null) {
       command.writeSignedVarint(slice.start()).writeVarint(slice.count());
     }
-    bound.meaningWriter().writeRaw(command);
+    bound.fingerprintInputWriter().writeRaw(command);
   }
 
   private static void bindCheck(DocumentOperationView check, ByteWriter key, BoundOperation bound) {
@@ -145,11 +145,11 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
         .writeBytes(check.path().utf8())
         .writeOptional(check.exists(), (flag, output) -> output.writeBoolean(flag))
         .writeBoolean(check.json().isPresent());
-    bound.meaningWriter().writeRaw(command);
+    bound.fingerprintInputWriter().writeRaw(command);
     if (check.json().isPresent()) {
       bindValue(check.json(), 0, bound);
     }
-    for (ByteWriter writer : List.of(command, bound.meaningWriter())) {
+    for (ByteWriter writer : List.of(command, bound.fingerprintInputWriter())) {
       writer.writeOptional(length, (count, output) -> output.writeVarint(count));
     }
   }
@@ -173,7 +173,7 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
     } else {
       command.writeEnum(kind == Kind.DELETE ? Edit.Type.DELETE : Edit.Type.REPLACE);
     }
-    bound.meaningWriter().writeRaw(command);
+    bound.fingerprintInputWriter().writeRaw(command);
     if (kind != Kind.UNSET && kind != Kind.DELETE) {
       bindValue(write.json(), kind == Kind.APPEND ? depth + 1 : depth, bound);
     }
@@ -198,7 +198,7 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
     int compactLength =
         JsonValidator.validate(
             json.array(), json.offset(), json.length(), parentDepth, canonicalForm);
-    bound.meaningWriter().writeBytes(canonicalForm);
+    bound.fingerprintInputWriter().writeBytes(canonicalForm);
     ByteWriter command = bound.commandWriter().writeVarint(compactLength);
     JsonScanner.writeCompact(json.array(), json.offset(), json.length(), compactLength, command);
   }

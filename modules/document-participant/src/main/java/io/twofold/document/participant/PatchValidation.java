@@ -55,13 +55,13 @@ final class PatchValidation {
       return;
     }
     Patch patch = hold.getDraft().getPatch();
-    Consumer<PatchValidator.@Nullable Obstacle> callback =
-        obstacle -> {
-          if (obstacle != null) {
+    Consumer<PatchValidator.@Nullable Violation> callback =
+        violation -> {
+          if (violation != null) {
             // Both lists end with the same writes. A draft omits those before a replacement.
-            int laterCount = patch.editCount() - 1 - obstacle.editIndex();
+            int laterCount = patch.editCount() - 1 - violation.editIndex();
             int index = indexes.get(Math.max(0, indexes.size() - 1 - laterCount));
-            recordRejection(hold.key, obstacle.cause(), index);
+            recordRejection(hold.key, violation.cause(), index);
           }
           onValidated.run();
         };

@@ -47,7 +47,8 @@ final class ScanBinder {
     int shardLimit = ScanPage.estimateShardEntryCount(limit, shardCount);
     new DocumentCommand.Scan(fromKey, toKey, scan.path(), shardLimit, maxPageBytes / shardCount)
         .encode(bound.commandWriter());
-    new DocumentCommand.Scan(fromKey, toKey, scan.path(), limit, 0).encode(bound.meaningWriter());
+    new DocumentCommand.Scan(fromKey, toKey, scan.path(), limit, 0)
+        .encode(bound.fingerprintInputWriter());
   }
 
   static Result mergePages(Operation.DocumentScan scan, List<byte[]> shardResults) {

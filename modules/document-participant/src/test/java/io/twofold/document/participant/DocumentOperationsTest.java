@@ -173,16 +173,20 @@ final class DocumentOperationsTest extends ParticipantFixture {
   }
 
   @Test
-  void meaningIgnoresSpellingAndNothingElse() {
-    byte[] meaning = binder.bind(put("a", "{\"x\":10,\"y\":\"A\"}"), catalog).meaning();
-    assertThat(binder.bind(put("a", "{ \"y\": \"\\u0041\", \"x\": 1e1 }"), catalog).meaning())
-        .isEqualTo(meaning);
+  void fingerprintInputIgnoresSpellingAndNothingElse() {
+    byte[] fingerprintInput =
+        binder.bind(put("a", "{\"x\":10,\"y\":\"A\"}"), catalog).fingerprintInput();
+    assertThat(
+            binder.bind(put("a", "{ \"y\": \"\\u0041\", \"x\": 1e1 }"), catalog).fingerprintInput())
+        .isEqualTo(fingerprintInput);
     assertThat(
             List.of(
                 put("b", "{\"x\":10,\"y\":\"A\"}"),
                 put("a", "{\"x\":11,\"y\":\"A\"}"),
                 new DocumentInsert(TRIPS, "a", "{\"x\":10,\"y\":\"A\"}")))
-        .noneMatch(other -> Arrays.equals(binder.bind(other, catalog).meaning(), meaning));
+        .noneMatch(
+            other ->
+                Arrays.equals(binder.bind(other, catalog).fingerprintInput(), fingerprintInput));
   }
 
   @Test

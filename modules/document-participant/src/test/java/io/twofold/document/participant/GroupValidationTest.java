@@ -34,13 +34,13 @@ final class GroupValidationTest extends ParticipantFixture {
         long version,
         Patch patch,
         BooleanSupplier isNeeded,
-        Consumer<Obstacle> callback) {
+        Consumer<Violation> callback) {
       JsonTree tree = new JsonTree(null);
       patch.decodeEdits().forEach(tree::apply);
       byte[] body = tree.read("");
       callback.accept(
           body != null && new String(body, UTF_8).contains(UNSTORABLE_JSON)
-              ? new Obstacle(
+              ? new Violation(
                   new EditException(ErrorCode.TYPE_MISMATCH, "the body is unstorable"),
                   patch.editCount() - 1)
               : null);
@@ -52,8 +52,8 @@ final class GroupValidationTest extends ParticipantFixture {
         long version,
         Patch patch,
         BooleanSupplier isNeeded,
-        Consumer<Obstacle> callback) {
-      List<Obstacle> results = new ArrayList<>();
+        Consumer<Violation> callback) {
+      List<Violation> results = new ArrayList<>();
       for (int editCount = 1; editCount <= patch.editCount(); editCount++) {
         Patch prefix = Patch.of(patch.decodeEdits().subList(0, editCount));
         validatePatch(key, version, prefix, isNeeded, results::add);

@@ -84,7 +84,7 @@ final class DatabaseSession {
   private final DataProblems problems;
   private final Consumer<byte[]> attachmentValidator;
   private final Predicate<Integer> isDrained;
-  private final Fence fence;
+  private final FencingToken fence;
   private final RecordCache cache;
   private final Map<ByteKey, List<QueuedRead>> reads = new LinkedHashMap<>();
   private final Deque<QueuedWrite> writes = new ArrayDeque<>();
@@ -132,7 +132,7 @@ final class DatabaseSession {
     this.collections = collections;
     this.health = health;
     this.maxWriteCount = loop.getLimit(MAX_BATCH_COUNT);
-    this.fence = new Fence(log);
+    this.fence = new FencingToken(log);
     this.lastVersion = Versions.getFirstVersion(log.term());
     this.cache = new RecordCache(log.getCache(), lastVersion);
   }
@@ -336,11 +336,12 @@ final class DatabaseSession {
     }
     for (ByteKey key : keys) {
       StoredDocument document = result.documents().get(key);
-      String defect = document == null ? result.defects().get(key) : findDefect(document);
-      if (defect != null) {
-        problems.recordReadFailure(key, defect);
+      String validationError =
+          document == null ? result.validationErrors().get(key) : findValidationError(document);
+      if (validationError != null) {
+        problems.recordReadFailure(key, validationError);
       }
-      if (defect != null || problems.hasForeignWrite(key)) {
+      if (validationError != null || problems.hasForeignWrite(key)) {
         requireNonNull(reads.remove(key))
             .forEach(read -> rereadLater(key, read.needsBody, read.isNeeded, read.callback));
       } else if (document != null) {
@@ -360,7 +361,7 @@ final class DatabaseSession {
   }
 
   /** Returns why no leader can have written {@code document}, or null. */
-  private @Nullable String findDefect(StoredDocument document) {
+  private @Nullable String findValidationError(StoredDocument document) {
     try {
       if (document.attachment().length > 0) {
         attachmentValidator.accept(document.attachment());

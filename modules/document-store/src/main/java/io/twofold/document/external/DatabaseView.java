@@ -177,10 +177,10 @@ record DatabaseView(
       if (Arrays.compareUnsigned(recordKey, query.toKey()) >= 0) {
         return null;
       }
-      if (result.defects().containsKey(key)) {
+      if (result.validationErrors().containsKey(key)) {
         throw TwofoldException.unavailable(
             "cannot read document '%s': %s"
-                .formatted(DocumentKeys.getName(key), result.defects().get(key)));
+                .formatted(DocumentKeys.getName(key), result.validationErrors().get(key)));
       }
       if (document == null || byteCount > query.maxBytes()) {
         return key;

@@ -51,14 +51,15 @@ public interface DocumentDatabase {
    *
    * @param fence of the same moment as the documents
    * @param documents of the first key, and of as many others as fit in one reply
-   * @param defects says why each of the keys that it has, in place of a document, is unreadable
+   * @param validationErrors says why each of the keys that it has, in place of a document, is
+   *     unreadable
    * @param foreignWrites as from {@link #findForeignWrites}, with every write that the documents or
    *     the keys of their snapshot can show
    */
   record ReadResult(
       long fence,
       Map<ByteKey, StoredDocument> documents,
-      Map<ByteKey, String> defects,
+      Map<ByteKey, String> validationErrors,
       Map<Integer, String> foreignWrites) {}
 
   /**

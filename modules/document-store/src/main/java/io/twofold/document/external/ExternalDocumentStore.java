@@ -237,8 +237,8 @@ public final class ExternalDocumentStore
       long version,
       Patch patch,
       BooleanSupplier isNeeded,
-      Consumer<@Nullable Obstacle> callback) {
-    findObstacle(key, version, patch, PlanPurpose.VOTE, isNeeded, callback);
+      Consumer<@Nullable Violation> callback) {
+    findViolation(key, version, patch, PlanPurpose.VOTE, isNeeded, callback);
   }
 
   @Override
@@ -247,18 +247,18 @@ public final class ExternalDocumentStore
       long version,
       Patch patch,
       BooleanSupplier isNeeded,
-      Consumer<@Nullable Obstacle> callback) {
+      Consumer<@Nullable Violation> callback) {
     PlanPurpose purpose = patch.editCount() > 1 ? PlanPurpose.GROUP_VOTE : PlanPurpose.VOTE;
-    findObstacle(key, version, patch, purpose, isNeeded, callback);
+    findViolation(key, version, patch, purpose, isNeeded, callback);
   }
 
-  private void findObstacle(
+  private void findViolation(
       ByteKey key,
       long version,
       Patch patch,
       PlanPurpose purpose,
       BooleanSupplier isNeeded,
-      Consumer<@Nullable Obstacle> callback) {
+      Consumer<@Nullable Violation> callback) {
     planPatch(
         key,
         version,
@@ -269,7 +269,7 @@ public final class ExternalDocumentStore
         (_, plan) ->
             callback.accept(
                 plan instanceof PatchPlan.Invalid(var cause, int validCount)
-                    ? new Obstacle(cause, Math.min(validCount, patch.editCount() - 1))
+                    ? new Violation(cause, Math.min(validCount, patch.editCount() - 1))
                     : null),
         () -> callback.accept(null));
   }

@@ -114,7 +114,7 @@ final class RestoreLoader {
                 version,
                 Patch.of(patch),
                 () -> true,
-                obstacle -> reportFailure(key, obstacle == null ? null : obstacle.cause()));
+                violation -> reportFailure(key, violation == null ? null : violation.cause()));
           } else if (result == DocumentStore.CONFLICT && !store.isDropped(key)) {
             writeIfAbsent(key, patch, onWritten);
           } else {
@@ -123,10 +123,10 @@ final class RestoreLoader {
         });
   }
 
-  private void reportFailure(ByteKey key, @Nullable EditException obstacle) {
+  private void reportFailure(ByteKey key, @Nullable EditException violation) {
     String problem =
         "it cannot store the restored document '%s': %s"
-            .formatted(DocumentKeys.getName(key), obstacle == null ? "" : obstacle.getMessage());
+            .formatted(DocumentKeys.getName(key), violation == null ? "" : violation.getMessage());
     LOG.error("shard {} cannot use its database: {}", log.shard(), problem);
     onFailure.accept(problem);
   }

@@ -14,24 +14,25 @@ public interface PatchValidator {
    *
    * @param editIndex the edit at fault, which is the last one if only the result is invalid
    */
-  record Obstacle(EditException cause, int editIndex) {}
+  record Violation(EditException cause, int editIndex) {}
 
   /**
    * Checks that the store can attach {@code patch} to a version, and then apply it (R9).
    *
    * @param isNeeded once it returns false, the check may end without a callback
-   * @param callback receives the obstacle; null if there is none, or if {@code version} is outdated
+   * @param callback receives the violation; null if there is none, or if {@code version} is
+   *     outdated
    */
   void validatePatch(
       ByteKey key,
       long version,
       Patch patch,
       BooleanSupplier isNeeded,
-      Consumer<@Nullable Obstacle> callback);
+      Consumer<@Nullable Violation> callback);
 
   /**
    * Is {@link #validatePatch} for a write group, whose members commit separately, so that the store
-   * must be able to hold the body after each edit. An obstacle may also name an edit whose result
+   * must be able to hold the body after each edit. A violation may also name an edit whose result
    * is merely unverified, since that edit's member then runs again alone.
    */
   void validateGroupPatch(
@@ -39,5 +40,5 @@ public interface PatchValidator {
       long version,
       Patch patch,
       BooleanSupplier isNeeded,
-      Consumer<@Nullable Obstacle> callback);
+      Consumer<@Nullable Violation> callback);
 }

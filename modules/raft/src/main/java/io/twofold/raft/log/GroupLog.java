@@ -84,13 +84,13 @@ public interface GroupLog {
   boolean tryExtendRetention();
 
   /**
-   * Returns whether this replica had called {@link #markRecovered}, and the witness has proved at
-   * every start since then that the log lost nothing. False for a new group.
+   * Returns whether this replica had called {@link #markRecovered}, and the sync marker has proved
+   * at every start since then that the log lost nothing. False for a new group.
    */
   boolean isProvenIntact();
 
-  /** Returns {@link io.twofold.runtime.Witness#getLocationId} of this start. */
-  long getWitnessLocationId();
+  /** Returns {@link io.twofold.runtime.SyncMarker#getLocationId} of this start. */
+  long getSyncMarkerLocationId();
 
   /** Records that the replica has regained all that its disk may have lost (R18). Idempotent. */
   void markRecovered();

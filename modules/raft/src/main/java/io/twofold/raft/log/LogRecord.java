@@ -73,7 +73,9 @@ sealed interface LogRecord {
   /** Discards a group. */
   record Remove(int groupId) implements LogRecord {}
 
-  /** Begins a process run. Without the witness's proof, no group counts as recovered any more. */
+  /**
+   * Begins a process run. Without the sync marker's proof, no group counts as recovered any more.
+   */
   record Start(boolean provenIntact) implements LogRecord {}
 
   /** Returns about how many bytes {@link #encode} writes. */

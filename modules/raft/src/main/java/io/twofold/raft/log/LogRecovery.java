@@ -4,7 +4,7 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Disk;
 import io.twofold.runtime.DiskFile;
 import io.twofold.runtime.NodeRuntime;
-import io.twofold.runtime.Witness;
+import io.twofold.runtime.SyncMarker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -65,7 +65,7 @@ final class LogRecovery {
       }
       recovery.replaySegments(segments);
       recovery.checkNothingSyncedIsMissing();
-      recovery.checkDroppedFrameIsUnsynced(runtime.witness(), redundancy);
+      recovery.checkDroppedFrameIsUnsynced(runtime.syncMarker(), redundancy);
       if (redundancy == Redundancy.ONLY_COPY) {
         recovery.checkSealFile(disk);
       }
@@ -78,12 +78,12 @@ final class LogRecovery {
       }
       throw e;
     }
-    return recovery.finish(runtime.witness(), redundancy);
+    return recovery.finish(runtime.syncMarker(), redundancy);
   }
 
   /** Implements {@link SharedLog#isSupersededLegacyLog}. */
   static boolean isSupersededLegacyLog(NodeRuntime runtime) throws IOException {
-    OptionalLong runId = SyncedState.findLegacyRunId(runtime.witness());
+    OptionalLong runId = SyncedState.findLegacyRunId(runtime.syncMarker());
     return runId.isPresent()
         && LogIdentity.isLegacy(runtime.disk(), runtime.nodeId())
         && !Segment.listSequences(runtime.disk()).isEmpty()
@@ -94,12 +94,12 @@ final class LogRecovery {
    * Implements {@link SharedLog#isProvenIntact}. A run in which no group recovered proves nothing.
    */
   static boolean isProvenIntact(NodeRuntime runtime) throws IOException {
-    return runtime.witness().read() != null
+    return runtime.syncMarker().read() != null
         && !Segment.listSequences(runtime.disk()).isEmpty()
         && inspectLog(
             runtime,
             log ->
-                log.isProvenBy(runtime.witness())
+                log.isProvenBy(runtime.syncMarker())
                     && log.groups.values().stream().anyMatch(group -> group.recovered));
   }
 
@@ -228,19 +228,19 @@ final class LogRecovery {
   }
 
   /**
-   * Without a seal, only the witness tells damage from a torn write. A log that ends early with no
-   * such frame may be an older copy, which peers bring up to date if there are any.
+   * Without a seal, only the sync marker tells damage from a torn write. A log that ends early with
+   * no such frame may be an older copy, which peers bring up to date if there are any.
    */
-  private void checkDroppedFrameIsUnsynced(Witness witness, Redundancy redundancy)
+  private void checkDroppedFrameIsUnsynced(SyncMarker syncMarker, Redundancy redundancy)
       throws IOException {
     Segment segment = chain.getActive();
     FrameHeader header =
         FrameHeader.parse(segment.read(chain.getActiveOffset(), FrameHeader.SIZE), 0, logId);
     boolean isSynced =
         (header != null && header.bodyLength() > 0 && header.number() == nextFrameNumber)
-            ? SyncedState.isSynced(header.runId(), nextFrameNumber, witness)
+            ? SyncedState.isSynced(header.runId(), nextFrameNumber, syncMarker)
             : (redundancy == Redundancy.ONLY_COPY
-                && SyncedState.isSynced(lastRunId, nextFrameNumber, witness));
+                && SyncedState.isSynced(lastRunId, nextFrameNumber, syncMarker));
     if (isSynced) {
       throw new LogDamagedException(
           "frame %d of %s is unreadable, but the witness shows that it was synced"
@@ -279,13 +279,13 @@ final class LogRecovery {
     }
   }
 
-  private boolean isProvenBy(Witness witness) {
+  private boolean isProvenBy(SyncMarker syncMarker) {
     return new SyncedState(lastRunId, nextFrameNumber - 1, chain.getOldest().sequence())
-        .isProvenBy(witness);
+        .isProvenBy(syncMarker);
   }
 
-  private Result finish(Witness witness, Redundancy redundancy) {
-    boolean provenIntact = isProvenBy(witness);
+  private Result finish(SyncMarker syncMarker, Redundancy redundancy) {
+    boolean provenIntact = isProvenBy(syncMarker);
     applyProof(provenIntact);
     return new Result(logId, redundancy, chain, spares, groups, nextFrameNumber, provenIntact);
   }

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes all waiting batches as one frame and syncs it, on one thread.
  *
- * <p>The order is: write, sync, update the witness, and only then notify the loops. A write that
- * fails for lack of space is retried. Any other failure, and any failed sync, halts the node.
+ * <p>The order is: write, sync, update the sync marker, and only then notify the loops. A write
+ * that fails for lack of space is retried. Any other failure, and any failed sync, halts the node.
  */
 final class LogWriter {
   private static final int FRAME_SIZE_TARGET = 4 << 20;
@@ -170,7 +170,7 @@ final class LogWriter {
       sealed = tryWriteSeal(sealFile, 0);
       sealFile.sync();
     }
-    updateWitness();
+    updateSyncMarker();
     reportSynced();
     manageSegments();
     if (!queue.isEmpty()) {
@@ -257,9 +257,9 @@ final class LogWriter {
     return tryWrite(file, offset, ByteBuffer.wrap(seal));
   }
 
-  private void updateWitness() {
+  private void updateSyncMarker() {
     SyncedState state = new SyncedState(runId, nextFrameNumber - 1, chain.getOldest().sequence());
-    runtime.witness().write(state.toBytes());
+    runtime.syncMarker().write(state.toBytes());
   }
 
   private void reportSynced() {
@@ -280,7 +280,7 @@ final class LogWriter {
 
   private void manageSegments() {
     for (Segment old = space.pollReclaimable(); old != null; old = space.pollReclaimable()) {
-      updateWitness();
+      updateSyncMarker();
       allocator.recycle(old);
     }
     space.updateThresholds();

@@ -222,8 +222,8 @@ final class SharedGroupLog implements GroupLog {
   }
 
   @Override
-  public long getWitnessLocationId() {
-    return log.witnessLocationId;
+  public long getSyncMarkerLocationId() {
+    return log.syncMarkerLocationId;
   }
 
   @Override

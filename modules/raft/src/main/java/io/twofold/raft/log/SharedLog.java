@@ -34,7 +34,7 @@ public final class SharedLog implements AutoCloseable {
   private final EntryReader reader;
   private final Counter relocationCounter;
   private final long cacheSize;
-  final long witnessLocationId;
+  final long syncMarkerLocationId;
   private volatile long cacheSizePerGroup;
 
   private SharedLog(
@@ -44,7 +44,7 @@ public final class SharedLog implements AutoCloseable {
       long runId,
       LongSupplier workspaceBytes)
       throws IOException {
-    this.witnessLocationId = runtime.witness().getLocationId();
+    this.syncMarkerLocationId = runtime.syncMarker().getLocationId();
     this.unopenedGroups = log.groups();
     this.space =
         new SpaceManager(runtime.disk(), settings, log, workspaceBytes, this::requestReclaim);

@@ -3,11 +3,11 @@ package io.twofold.raft.log;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
-import io.twofold.runtime.Witness;
+import io.twofold.runtime.SyncMarker;
 import java.util.OptionalLong;
 
 /**
- * What the witness holds: the last frame that the log reported as synced (R18).
+ * What the sync marker holds: the last frame that the log reported as synced (R18).
  *
  * <p>Each process run has a random id and writes a frame before it serves. A disk that is empty,
  * older, another node's or from an abandoned history therefore ends in a different run or at a
@@ -18,16 +18,16 @@ record SyncedState(long runId, long frameNumber, long oldestSequence) implements
   private static final int FORMAT_VERSION = 2;
 
   /** Returns the id of the host's last run of this node, if that was one of release 0.1.0. */
-  static OptionalLong findLegacyRunId(Witness witness) {
-    byte[] value = witness.read();
+  static OptionalLong findLegacyRunId(SyncMarker syncMarker) {
+    byte[] value = syncMarker.read();
     return value == null || value[0] != 1
         ? OptionalLong.empty()
         : OptionalLong.of(new ByteReader(value, 1, Long.BYTES).readLong());
   }
 
-  /** Returns whether a log in this state holds everything that {@code witness} saw synced. */
-  boolean isProvenBy(Witness witness) {
-    byte[] value = witness.read();
+  /** Returns whether a log in this state holds everything that {@code sync marker} saw synced. */
+  boolean isProvenBy(SyncMarker syncMarker) {
+    byte[] value = syncMarker.read();
     if (value == null) {
       return false;
     }
@@ -38,9 +38,11 @@ record SyncedState(long runId, long frameNumber, long oldestSequence) implements
         && oldestSequence <= reader.readLong();
   }
 
-  /** Returns whether {@code witness} saw the run {@code runId} sync frame {@code frameNumber}. */
-  static boolean isSynced(long runId, long frameNumber, Witness witness) {
-    byte[] value = witness.read();
+  /**
+   * Returns whether {@code sync marker} saw the run {@code runId} sync frame {@code frameNumber}.
+   */
+  static boolean isSynced(long runId, long frameNumber, SyncMarker syncMarker) {
+    byte[] value = syncMarker.read();
     if (value == null) {
       return false;
     }

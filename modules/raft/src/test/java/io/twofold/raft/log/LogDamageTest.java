@@ -95,7 +95,7 @@ class LogDamageTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 1_000})
-  void onlyCopyReportsAZeroedEndWithoutAWitness(int earlierByteCount) throws IOException {
+  void onlyCopyReportsAZeroedEndWithoutASyncMarker(int earlierByteCount) throws IOException {
     LogFixture single = new LogFixture(1, Redundancy.ONLY_COPY);
     Frame frame = crashWhileBusy(single, CrashMode.POWER_LOSS);
 
@@ -107,7 +107,7 @@ class LogDamageTest {
   }
 
   @Test
-  void onlyCopyReportsMissingLastSegmentsWithoutAWitness() throws IOException {
+  void onlyCopyReportsMissingLastSegmentsWithoutASyncMarker() throws IOException {
     LogFixture single = new LogFixture(1, Redundancy.ONLY_COPY);
     single.appendAndSync(1, 30, PAYLOAD_SIZE);
     single.node.crash(CrashMode.POWER_LOSS);
@@ -181,16 +181,16 @@ class LogDamageTest {
     fixture.appendAndSync(1, 1, PAYLOAD_SIZE);
     NodeRuntime runtime = node.runtime();
     writeIdentity(1, LogIdentity.loadOrCreate(node.disk(), node.id(), 0));
-    byte[] witness = runtime.witness().read().clone();
+    byte[] syncMarker = runtime.syncMarker().read().clone();
 
-    witness[0] = 1;
-    runtime.witness().write(witness.clone());
+    syncMarker[0] = 1;
+    runtime.syncMarker().write(syncMarker.clone());
     assertThat(SharedLog.isSupersededLegacyLog(runtime)).as("the same run").isFalse();
-    witness[1]++;
-    runtime.witness().write(witness.clone());
+    syncMarker[1]++;
+    runtime.syncMarker().write(syncMarker.clone());
     assertThat(SharedLog.isSupersededLegacyLog(runtime)).as("another run of 0.1.0").isTrue();
-    witness[0] = 2;
-    runtime.witness().write(witness.clone());
+    syncMarker[0] = 2;
+    runtime.syncMarker().write(syncMarker.clone());
     assertThat(SharedLog.isSupersededLegacyLog(runtime)).as("a run of a later release").isFalse();
   }
 

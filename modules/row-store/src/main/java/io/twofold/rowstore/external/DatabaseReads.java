@@ -338,7 +338,7 @@ final class DatabaseReads {
             inspection.catalogVersion(),
             inspection.pendingTableIds(),
             Set.copyOf(inspection.problems().keySet()));
-    if (!state.equals(schemaState) || inspection.hasFenceRequest()) {
+    if (!state.equals(schemaState) || inspection.hasFlushBarrier()) {
       schemaState = state;
       flusher.requestFenceAdvance();
     }
@@ -430,8 +430,8 @@ final class DatabaseReads {
       fenceCheck.requireIntact(fence);
       onCatalogMismatch(failure.getMessage());
       loop.schedule(RETRY_DELAY_MS, retry);
-    } catch (DatabaseException fenceDefect) {
-      onFailure(fenceDefect, fenceCheck, retry);
+    } catch (DatabaseException fenceValidationError) {
+      onFailure(fenceValidationError, fenceCheck, retry);
     }
   }
 

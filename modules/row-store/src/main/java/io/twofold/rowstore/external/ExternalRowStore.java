@@ -248,12 +248,13 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   }
 
   @Override
-  public @Nullable String findDefect(TableLayout layout, byte[] key, byte[] row) {
+  public @Nullable String findValidationError(TableLayout layout, byte[] key, byte[] row) {
     for (Map.Entry<String, Value> column :
         layout.viewColumns(key, row, layout.getColumnCount()).entrySet()) {
-      String defect = link.getDatabase().findDefect(column.getValue());
-      if (defect != null) {
-        return "column %s of %s: %s".formatted(column.getKey(), layout.describeKey(key), defect);
+      String validationError = link.getDatabase().findValidationError(column.getValue());
+      if (validationError != null) {
+        return "column %s of %s: %s"
+            .formatted(column.getKey(), layout.describeKey(key), validationError);
       }
     }
     return null;

@@ -95,11 +95,11 @@ final class ExternalView implements ShardView {
           resumeFlusher();
           snapshot = opened;
           catalogConfirmation.complete(true);
-          String defect =
+          String validationError =
               isClosed
                   ? CLOSED_CAUSE
-                  : FlushState.findFenceDefect(opened.getFence(), minFence, maxFence);
-          if (defect == null) {
+                  : FlushState.findFenceValidationError(opened.getFence(), minFence, maxFence);
+          if (validationError == null) {
             localView.scan(
                 DirtySet.FIRST_KEY,
                 DirtySet.END_KEY,
@@ -107,7 +107,7 @@ final class ExternalView implements ShardView {
                 this::onDirtyRows,
                 this::fail);
           } else {
-            fail(defect);
+            fail(validationError);
           }
         },
         failure -> {

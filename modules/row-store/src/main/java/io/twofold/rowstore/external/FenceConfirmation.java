@@ -26,7 +26,7 @@ record FenceConfirmation(
         .execute(
             () -> {
               try {
-                pollFences(server.database().openFenceRequest(foundingId), Map.of(), 0, result);
+                pollFences(server.database().openFlushBarrier(foundingId), Map.of(), 0, result);
               } catch (DatabaseException e) {
                 result.completeExceptionally(createError(String.valueOf(e.getMessage())));
               }
@@ -36,7 +36,7 @@ record FenceConfirmation(
 
   /** Runs on a worker. The first poll reads the fences that all later ones compare with. */
   private void pollFences(
-      RowDatabase.FenceRequest request,
+      RowDatabase.FlushBarrier request,
       Map<Integer, Long> initialFences,
       int pollCount,
       CompletableFuture<Map<Integer, Long>> result) {

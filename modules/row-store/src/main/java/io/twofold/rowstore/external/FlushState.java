@@ -44,7 +44,7 @@ record FlushState(long clearedNumber, long issuedNumber, long catalogVersion) im
   }
 
   /** Returns why what was read at {@code fence} must not be served, or null. */
-  static @Nullable String findFenceDefect(long fence, long minFence, long maxFence) {
+  static @Nullable String findFenceValidationError(long fence, long minFence, long maxFence) {
     if (fence < minFence) {
       return "it has lost committed rows: it is at batch %d, but had confirmed batch %d"
           .formatted(fence, minFence);

@@ -64,9 +64,9 @@ final class Flusher {
   RowDatabase.FenceCheck createFenceCheck() {
     long minFence = getMinFence();
     return fence -> {
-      String defect = FlushState.findFenceDefect(fence, minFence, durableNumber);
-      if (defect != null) {
-        throw new DatabaseException(defect, null);
+      String validationError = FlushState.findFenceValidationError(fence, minFence, durableNumber);
+      if (validationError != null) {
+        throw new DatabaseException(validationError, null);
       }
     };
   }

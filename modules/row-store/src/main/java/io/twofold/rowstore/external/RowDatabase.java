@@ -47,14 +47,14 @@ public interface RowDatabase extends AutoCloseable {
    * @param problems by table id, for the other tables
    * @param hasCurrentFormat false until {@link #applyCatalog} completes a migration or a repair,
    *     during which the tables are usable
-   * @param hasFenceRequest whether a {@link FenceRequest} is open
+   * @param hasFlushBarrier whether a {@link FlushBarrier} is open
    */
   record Inspection(
       long catalogVersion,
       Set<Integer> pendingTableIds,
       Map<Integer, TableProblem> problems,
       boolean hasCurrentFormat,
-      boolean hasFenceRequest) {
+      boolean hasFlushBarrier) {
     boolean hasApplied(Catalog catalog) {
       return catalogVersion == catalog.version() && pendingTableIds.isEmpty() && hasCurrentFormat;
     }
@@ -78,7 +78,7 @@ public interface RowDatabase extends AutoCloseable {
    * does only in an intact database. Stores nothing, and expires if unused. For one thread at a
    * time.
    */
-  interface FenceRequest extends AutoCloseable {
+  interface FlushBarrier extends AutoCloseable {
     /** Returns the fences by shard index. Those that are 0 may be absent. */
     Map<Integer, Long> readFences() throws DatabaseException;
 
@@ -111,7 +111,7 @@ public interface RowDatabase extends AutoCloseable {
   String getName();
 
   /** Returns why the server cannot store {@code value} exactly, or null. */
-  @Nullable String findDefect(Value value);
+  @Nullable String findValidationError(Value value);
 
   Rows read(Caller caller, List<byte[]> keys) throws DatabaseException;
 
@@ -151,7 +151,7 @@ public interface RowDatabase extends AutoCloseable {
   /** Returns the last version that {@link #applyCatalog} was called with, or -1. */
   long readCatalogVersion(String foundingId) throws DatabaseException;
 
-  FenceRequest openFenceRequest(String foundingId) throws DatabaseException;
+  FlushBarrier openFlushBarrier(String foundingId) throws DatabaseException;
 
   /**
    * Closes an existing table to other writers and returns its schema, or throws INVALID.

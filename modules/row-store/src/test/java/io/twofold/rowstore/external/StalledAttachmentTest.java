@@ -68,9 +68,9 @@ final class StalledAttachmentTest {
         RowDatabase.class,
         (name, _) ->
             switch (name) {
-              case "openFenceRequest" ->
+              case "openFlushBarrier" ->
                   createStub(
-                      RowDatabase.FenceRequest.class, (_, _) -> Map.of(0, fence.incrementAndGet()));
+                      RowDatabase.FlushBarrier.class, (_, _) -> Map.of(0, fence.incrementAndGet()));
               case "attachTable" -> {
                 scanStart.complete(true);
                 yield scanResult.join();

@@ -40,7 +40,7 @@ public final class RuntimeSettings {
           "auto",
           "Frames that a node sends to all peers together, or auto for 600 for each core, and 32000 on loopback. Beyond this rate, frames grow instead. Must be at least 100.",
           RuntimeSettings::parseFrameRate);
-  public static final Setting<Path> WITNESS_DIRECTORY =
+  public static final Setting<Path> SYNC_MARKER_DIRECTORY =
       new Setting<>(
           "witness_directory",
           "/dev/shm",
@@ -61,7 +61,7 @@ public final class RuntimeSettings {
           BATCH_INTERVAL_US,
           NETWORK_INTERVAL_US,
           FRAMES_PER_SECOND,
-          WITNESS_DIRECTORY,
+          SYNC_MARKER_DIRECTORY,
           BUFFER_BUDGET);
 
   /** The largest request or result must fit the half that large buffers may use. */

@@ -10,7 +10,7 @@ import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.PeerIdentity;
 import io.twofold.runtime.Setting;
 import io.twofold.runtime.Settings;
-import io.twofold.runtime.Witness;
+import io.twofold.runtime.SyncMarker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -95,7 +95,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
 
   private final Options options;
   private final Consumer<Throwable> haltHandler;
-  private final Witness witness;
+  private final SyncMarker syncMarker;
   private final SystemDisk disk;
   private final PeerTransport transport;
   private final LoopScheduler scheduler;
@@ -109,7 +109,8 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   private SystemRuntime(Options options, Consumer<Throwable> haltHandler) throws IOException {
     this.options = options;
     this.haltHandler = haltHandler;
-    this.witness = SharedMemoryWitness.open(options.clusterId, options.nodeId, options.settings);
+    this.syncMarker =
+        SharedMemorySyncMarker.open(options.clusterId, options.nodeId, options.settings);
     this.disk = new SystemDisk(options.dataDirectory);
     disk.lock();
     Counter dropCounter = options.meters.counter("twofold.network.drops");
@@ -159,9 +160,9 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     return runtime;
   }
 
-  /** Deletes this machine's witnesses of a cluster whose nodes are stopped. */
-  public static void deleteWitnesses(String clusterId, Settings settings) throws IOException {
-    SharedMemoryWitness.deleteAll(clusterId, settings);
+  /** Deletes this machine's sync markers of a cluster whose nodes are stopped. */
+  public static void deleteSyncMarkers(String clusterId, Settings settings) throws IOException {
+    SharedMemorySyncMarker.deleteAll(clusterId, settings);
   }
 
   /** Drops all that this node sends to {@code nodeIds}, so that a test can partition a cluster. */
@@ -201,8 +202,8 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   }
 
   @Override
-  public Witness witness() {
-    return witness;
+  public SyncMarker syncMarker() {
+    return syncMarker;
   }
 
   @Override

@@ -1,5 +1,5 @@
 /**
- * The production runtime: event loop threads, files and the shared-memory witness.
+ * The production runtime: event loop threads, files and the shared-memory sync marker.
  *
  * <p>{@link io.twofold.runtime.system.SystemRuntime} assembles them with the peer transport. The
  * thread that owns the sockets also runs the loops, until the {@code LoopScheduler} needs more. A

@@ -103,7 +103,7 @@ class SystemRuntimeTest {
                 2,
                 new SimpleMeterRegistry(),
                 Settings.DEFAULTS.with(
-                    RuntimeSettings.WITNESS_DIRECTORY.key(),
+                    RuntimeSettings.SYNC_MARKER_DIRECTORY.key(),
                     Files.createDirectory(directory.resolve("other-host")).toString())));
     connect(copy, 1, member);
 
@@ -582,7 +582,8 @@ class SystemRuntimeTest {
   }
 
   private Settings createSettings() {
-    return Settings.DEFAULTS.with(RuntimeSettings.WITNESS_DIRECTORY.key(), directory.toString());
+    return Settings.DEFAULTS.with(
+        RuntimeSettings.SYNC_MARKER_DIRECTORY.key(), directory.toString());
   }
 
   private static void connect(SystemRuntime sender, int nodeId, SystemRuntime receiver) {

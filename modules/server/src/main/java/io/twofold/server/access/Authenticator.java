@@ -2,16 +2,16 @@ package io.twofold.server.access;
 
 import org.jspecify.annotations.Nullable;
 
-/** Maps a caller's credentials to its right. */
+/** Maps a caller's credentials to its permission. */
 public interface Authenticator {
-  Authenticator TRUST_ALL = authorization -> Right.ADMIN;
+  Authenticator TRUST_ALL = authorization -> Permission.ADMIN;
 
   /**
    * Takes the {@code authorization} header of an HTTP request or gRPC call.
    *
    * @throws TwofoldException INVALID with the code UNAUTHENTICATED
    */
-  Right authenticate(@Nullable String authorization);
+  Permission authenticate(@Nullable String authorization);
 
   /** Returns a number that changes whenever an answer of {@link #authenticate} may have changed. */
   default int getVersion() {

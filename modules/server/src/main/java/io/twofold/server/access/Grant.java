@@ -2,11 +2,13 @@ package io.twofold.server.access;
 
 import org.jspecify.annotations.Nullable;
 
-/** A caller's right, which follows changes of the tokens for as long as its stream stays open. */
+/**
+ * A caller's permission, which follows changes of the tokens for as long as its stream stays open.
+ */
 final class Grant {
   private final Authenticator authenticator;
   private final @Nullable String authorization;
-  private Right right;
+  private Permission permission;
   private volatile int version;
 
   /** Throws as {@link Authenticator#authenticate} does. */
@@ -14,16 +16,16 @@ final class Grant {
     this.authenticator = authenticator;
     this.authorization = authorization;
     this.version = authenticator.getVersion();
-    this.right = authenticator.authenticate(authorization);
+    this.permission = authenticator.authenticate(authorization);
   }
 
-  /** Returns the present right, or throws if the token has been revoked. */
-  Right getRight() {
+  /** Returns the present permission, or throws if the token has been revoked. */
+  Permission getPermission() {
     int currentVersion = authenticator.getVersion();
     if (version != currentVersion) {
-      right = authenticator.authenticate(authorization);
+      permission = authenticator.authenticate(authorization);
       version = currentVersion;
     }
-    return right;
+    return permission;
   }
 }

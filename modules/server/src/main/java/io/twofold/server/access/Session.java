@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The node's services, restricted to one caller's {@link Right}. */
+/** The node's services, restricted to one caller's {@link Permission}. */
 public final class Session {
   private static final Logger logger = LoggerFactory.getLogger(Session.class);
 
@@ -84,12 +84,12 @@ public final class Session {
   void start(SessionCall call) {
     String id = null;
     try {
-      boolean isReader = grant.getRight() == Right.READ;
-      // Any other request needs at most the right WRITE.
+      boolean isReader = grant.getPermission() == Permission.READ;
+      // Any other request needs at most the permission WRITE.
       if (isReader || RequestWire.mayBeFeedRequest(call.getEncodedRequest())) {
         Request request = call.decodeRequest();
         id = Requests.getId(request);
-        requireRight(Right.findRequired(request));
+        requirePermission(Permission.findRequired(request));
         if (request instanceof Request.DisableFeed disable) {
           requireChangeToken(disable.token());
         }
@@ -142,12 +142,12 @@ public final class Session {
   }
 
   public CompletableFuture<ChangeToken> issueChangeToken() {
-    requireRight(Right.ADMIN);
+    requirePermission(Permission.ADMIN);
     return services.cluster().issueChangeToken();
   }
 
   public CompletableFuture<Catalog> changeSchema(SchemaChange change, @Nullable ChangeToken token) {
-    requireRight(Right.ADMIN);
+    requirePermission(Permission.ADMIN);
     if (!change.isAdditive()) {
       requireChangeToken(token);
     }
@@ -155,13 +155,13 @@ public final class Session {
   }
 
   public CompletableFuture<byte[]> exchangeBackupMessage(byte[] message) {
-    requireRight(Right.ADMIN);
+    requirePermission(Permission.ADMIN);
     return services.cluster().exchangeBackupMessage(message);
   }
 
   public CompletableFuture<ClusterStatus> changeCluster(
       ClusterChange change, @Nullable ChangeToken token) {
-    requireRight(Right.ADMIN);
+    requirePermission(Permission.ADMIN);
     requireChangeToken(token);
     return services.cluster().changeCluster(change, token);
   }
@@ -196,17 +196,15 @@ public final class Session {
   }
 
   /** Throws an INVALID {@link TwofoldException} unless the caller has {@code required}. */
-  public void requireRight(Right required) {
-    if (grant.getRight().compareTo(required) < 0) {
+  public void requirePermission(Permission required) {
+    if (grant.getPermission().compareTo(required) < 0) {
       throw TwofoldException.invalid(
           ErrorCode.PERMISSION_DENIED,
-          "the call needs the right " + required + ", and the token has " + grant.getRight());
+          "the call needs the right " + required + ", and the token has " + grant.getPermission());
     }
   }
 
-  /**
-   * Returns what to tell a caller about a failure. A defect is logged, and its effect is UNKNOWN.
-   */
+  /** Returns what to tell a caller about a failure. A bug is logged, and its effect is UNKNOWN. */
   public static TwofoldException toTwofoldException(Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     if (cause instanceof TwofoldException expected) {

@@ -18,7 +18,7 @@ public abstract class SessionCall extends ClientCall {
   /** Passes the reply on to the client. Runs on any thread. */
   protected abstract void sendReply(Reply reply);
 
-  /** Runs the call, if the session has the right to. Whatever fails, the call gets a reply. */
+  /** Runs the call, if the session has the permission to. Whatever fails, the call gets a reply. */
   public final void start() {
     session.start(this);
   }

@@ -19,14 +19,14 @@ public final class TokenAuthenticator implements Authenticator {
   private static final String SCHEME = "Bearer ";
 
   private final AtomicInteger version = new AtomicInteger();
-  private volatile Map<String, Right> rightsByTokenHash;
+  private volatile Map<String, Permission> permissionsByTokenHash;
 
-  public TokenAuthenticator(Map<String, Right> rightsByTokenHash) {
-    this.rightsByTokenHash = Map.copyOf(rightsByTokenHash);
+  public TokenAuthenticator(Map<String, Permission> permissionsByTokenHash) {
+    this.permissionsByTokenHash = Map.copyOf(permissionsByTokenHash);
   }
 
-  public void replaceTokens(Map<String, Right> newRightsByTokenHash) {
-    rightsByTokenHash = Map.copyOf(newRightsByTokenHash);
+  public void replaceTokens(Map<String, Permission> newPermissionsByTokenHash) {
+    permissionsByTokenHash = Map.copyOf(newPermissionsByTokenHash);
     version.incrementAndGet();
   }
 
@@ -46,17 +46,17 @@ public final class TokenAuthenticator implements Authenticator {
   }
 
   @Override
-  public Right authenticate(@Nullable String authorization) {
+  public Permission authenticate(@Nullable String authorization) {
     if (authorization == null
         || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       throw TwofoldException.invalid(
           ErrorCode.UNAUTHENTICATED, "the call needs the header 'Authorization: Bearer TOKEN'");
     }
-    Right right =
-        rightsByTokenHash.get(hashToken(authorization.substring(SCHEME.length()).strip()));
-    if (right == null) {
+    Permission permission =
+        permissionsByTokenHash.get(hashToken(authorization.substring(SCHEME.length()).strip()));
+    if (permission == null) {
       throw TwofoldException.invalid(ErrorCode.UNAUTHENTICATED, "the token is not valid");
     }
-    return right;
+    return permission;
   }
 }

@@ -19,7 +19,7 @@ import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
 import io.twofold.server.access.ClientBuffer;
 import io.twofold.server.access.GuardedServices;
-import io.twofold.server.access.Right;
+import io.twofold.server.access.Permission;
 import io.twofold.server.access.Session;
 import io.twofold.server.json.FeedJson;
 import io.twofold.server.json.JsonInput;
@@ -149,7 +149,7 @@ final class Routes {
         .forEach((path, file) -> add("GET", path, _ -> CompletableFuture.completedFuture(file)));
   }
 
-  /** Throws {@link TwofoldException} unless the headers show a caller with some right. */
+  /** Throws {@link TwofoldException} unless the headers show a caller with some permission. */
   void authenticate(HttpRequest request) {
     guard.check(request.headers());
     services.authenticator().authenticate(request.headers().get(HttpHeaderNames.AUTHORIZATION));
@@ -337,7 +337,7 @@ final class Routes {
 
   private static CompletableFuture<Response> scrapeMetrics(
       HttpCall call, PrometheusMeterRegistry meters) {
-    call.openSession().requireRight(Right.READ);
+    call.openSession().requirePermission(Permission.READ);
     return CompletableFuture.completedFuture(
         new Response(
             200,

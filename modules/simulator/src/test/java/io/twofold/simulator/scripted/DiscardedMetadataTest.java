@@ -149,7 +149,7 @@ final class DiscardedMetadataTest extends ScriptedCluster {
   }
 
   @Test
-  void catalogFenceOfADiscardedChangeRefusesNoLaterWrite() {
+  void minCatalogVersionOfADiscardedChangeRefusesNoLaterWrite() {
     assertDiscardedFenceRefusesNoWrite();
   }
 
@@ -157,7 +157,7 @@ final class DiscardedMetadataTest extends ScriptedCluster {
   @ExpectedToFail(
       value = "an epoch skips no catalog version in a cluster with an external database",
       withExceptions = MultipleFailuresError.class)
-  void catalogFenceOfADiscardedChangeRefusesNoLaterWriteToAnExternalDatabase() {
+  void minCatalogVersionOfADiscardedChangeRefusesNoLaterWriteToAnExternalDatabase() {
     assertDiscardedFenceRefusesNoWrite(TopologySettings.ROW_STORE_SERVERS.key() + "=1");
   }
 

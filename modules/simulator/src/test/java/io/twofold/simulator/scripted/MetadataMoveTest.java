@@ -59,7 +59,7 @@ class MetadataMoveTest {
   }
 
   @Test
-  void learnerThatCouldNotStoreItsPlacementFoundsNoRivalOfAShardThatItOnceHeld() {
+  void learnerThatCouldNotStoreItsPlacementBootstrapsNoSecondCopyOfAShardThatItOnceHeld() {
     ShardId shard = new ShardId(Role.ROW, 0);
     cluster.waitUntilSettled();
     assertThat(cluster.findLeader(founder, shard)).contains(founder);
@@ -81,7 +81,7 @@ class MetadataMoveTest {
   }
 
   @Test
-  void founderThatRestartsEmptyAfterAMoveFoundsNoRivalMetadataShard() {
+  void founderThatRestartsEmptyAfterAMoveBootstrapsNoSecondMetadataShard() {
     drainFounderWhileItsDiskFills();
     disk.clearFaults();
     world.network().isolate(founder.id());
@@ -93,7 +93,7 @@ class MetadataMoveTest {
   }
 
   @Test
-  void nodeThatCouldNotStoreAMoveFoundsNoRivalMetadataShard() {
+  void nodeThatCouldNotStoreAMoveBootstrapsNoSecondMetadataShard() {
     drainFounderWhileItsDiskFills();
     disk.clearFaults();
     world.network().isolate(founder.id());

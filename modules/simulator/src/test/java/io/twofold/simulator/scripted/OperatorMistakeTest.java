@@ -19,8 +19,8 @@ import io.twofold.simulator.Host;
 import io.twofold.simulator.SimulatedCluster;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.ProductVersions;
-import io.twofold.topology.identity.FoundingRequest;
-import io.twofold.topology.identity.LineageFile;
+import io.twofold.topology.identity.BootstrapRequest;
+import io.twofold.topology.identity.ClusterIdentityFile;
 import io.twofold.topology.metadata.ClusterMetadata;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -177,20 +177,20 @@ class OperatorMistakeTest extends ScriptedCluster {
   @Test
   void clusterOfEmptyDirectoriesIsFoundedOnlyOnRequest() throws IOException {
     restartAfter(Host::eraseDisk, IntStream.range(0, 9).toArray());
-    new FoundingRequest(getHost(0).machine().disk()).write(getWallClockMs() - 1);
+    new BootstrapRequest(getHost(0).machine().disk()).write(getWallClockMs() - 1);
     world.runFor(3_000);
 
     assertThat(getStatus(0).shards()).allMatch(shard -> shard.leader() == null);
     assertThat(getWarnings(0, 0)).contains("twofold cluster found");
 
-    getHost(0).requestFounding();
+    getHost(0).requestBootstrap();
     cluster.waitUntilHealthy();
     assertThat(getHost(0).machine().disk().list("")).doesNotContain("founding-request");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void evacuatedFoundersThatRestartEmptyFoundNoRival(boolean areRemoved) {
+  void evacuatedFoundersThatRestartEmptyCauseNoSplitBrain(boolean areRemoved) {
     List<String> founders = cluster.hosts().stream().map(Host::toString).toList();
     List<Role> roles = List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT);
     changeCluster(
@@ -203,7 +203,7 @@ class OperatorMistakeTest extends ScriptedCluster {
             ? new ClusterChange.RemoveNodes(founders)
             : new ClusterChange.DrainNodes(founders));
     cluster.waitUntilSettled();
-    // The founders hear from the cluster just long enough to learn its lineage.
+    // The founders hear from the cluster just long enough to learn its cluster identity.
     network.partition(IntStream.range(0, 9).boxed().toList(), List.of(9, 10, 11));
     restartAfter(Host::eraseDisk, IntStream.range(0, 9).toArray());
     network.heal();
@@ -269,7 +269,7 @@ class OperatorMistakeTest extends ScriptedCluster {
   void newClusterTakesTheRetentionOfMostFiles() {
     setInFile(getHost(0), RETENTION, "35m");
     restartAfter(Host::eraseDisk, IntStream.range(0, 9).toArray());
-    getHost(0).requestFounding();
+    getHost(0).requestBootstrap();
     cluster.waitUntilHealthy();
 
     assertThat(getStatus(0).settings()).containsEntry(RETENTION, "35d");
@@ -351,7 +351,8 @@ class OperatorMistakeTest extends ScriptedCluster {
           }
         }
       }
-      new LineageFile(host.machine().disk(), cluster.config(), Node.SHARED_SETTINGS, host.id())
+      new ClusterIdentityFile(
+              host.machine().disk(), cluster.config(), Node.SHARED_SETTINGS, host.id())
           .recordRestore(backupId);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -326,7 +326,7 @@ final class OutdatedDirectoryTest extends ScriptedCluster {
   }
 
   @Test
-  void onlyReplicaThatRanOnAnotherHostWaitsDespiteItsWitness() {
+  void onlyReplicaThatRanOnAnotherHostWaitsDespiteItsSyncMarker() {
     Tally document = startUnreplicatedCluster();
     Host rowHost = getLeader(first.shard());
     rowHost.machine().crash(CrashMode.PROCESS_KILL);

@@ -8,7 +8,7 @@ import io.twofold.model.ShardId;
 import io.twofold.node.Node;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulator.Host;
-import io.twofold.topology.identity.LineageFile;
+import io.twofold.topology.identity.ClusterIdentityFile;
 import io.twofold.topology.metadata.ClusterMetadata;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -43,7 +43,8 @@ abstract class RestorableCluster extends ScriptedCluster {
       if (!nodeIdsWithoutCheckpoints.contains(host.id())) {
         NodeRestorer.restoreNode(backup, cluster.config(), host.id(), host.engine());
       }
-      new LineageFile(host.machine().disk(), cluster.config(), Node.SHARED_SETTINGS, host.id())
+      new ClusterIdentityFile(
+              host.machine().disk(), cluster.config(), Node.SHARED_SETTINGS, host.id())
           .recordRestore(backup.getManifest().computeId());
     }
   }

@@ -12,7 +12,7 @@ import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulator.Host;
-import io.twofold.topology.identity.FoundingRequest;
+import io.twofold.topology.identity.BootstrapRequest;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,7 +70,7 @@ class RestoreTest extends RestorableCluster {
     for (Host host : founders) {
       host.setClusterConfig(cluster.config());
       if (isOriginal) {
-        new FoundingRequest(host.machine().disk()).extendTo(deadlineMs);
+        new BootstrapRequest(host.machine().disk()).extendTo(deadlineMs);
       }
       host.machine().start();
     }

@@ -95,7 +95,8 @@ final class CutDriver {
         .thenCompose(_ -> runStep(_ -> true, Kind.PROBE, _ -> isForBackup, (_, _) -> {}))
         .thenCompose(_ -> openViews())
         .thenCompose(_ -> checkCatalogVersions())
-        .thenCompose(_ -> runStep(_ -> true, Kind.SETTLE, this::encodeSettlement, (_, _) -> {}))
+        .thenCompose(
+            _ -> runStep(_ -> true, Kind.SETTLE, this::encodeInDoubtResolution, (_, _) -> {}))
         .thenApply(
             _ ->
                 leases.stream()
@@ -170,8 +171,8 @@ final class CutDriver {
     }
   }
 
-  private byte[] encodeSettlement(ShardId shard) {
-    return new ShardRequest.Settlement(committedVotes.getOrDefault(shard, List.of()), leases)
+  private byte[] encodeInDoubtResolution(ShardId shard) {
+    return new ShardRequest.InDoubtResolution(committedVotes.getOrDefault(shard, List.of()), leases)
         .toBytes();
   }
 

@@ -32,7 +32,7 @@ public record ShardRequest(Kind kind, long cutId, long token, byte[] body) imple
      * if the shard has decided no commit since.
      */
     RELEASE,
-    /** Makes the view readable. The body is a {@link Settlement}. */
+    /** Makes the view readable. The body is a {@link InDoubtResolution}. */
     SETTLE,
     /** Closes the view of a cut that has failed. */
     CANCEL,
@@ -50,9 +50,9 @@ public record ShardRequest(Kind kind, long cutId, long token, byte[] body) imple
   public record Vote(AttemptId attempt, byte[] token) {}
 
   /** The shard's votes in the commit records of the cut, and those who will read it. */
-  public record Settlement(List<Vote> votes, List<Lease> leases) implements Message {
-    public static Settlement decode(ByteReader reader) {
-      return new Settlement(
+  public record InDoubtResolution(List<Vote> votes, List<Lease> leases) implements Message {
+    public static InDoubtResolution decode(ByteReader reader) {
+      return new InDoubtResolution(
           reader.readList(input -> new Vote(AttemptId.decode(input), input.readBytes())),
           reader.readList(Lease::decode));
     }

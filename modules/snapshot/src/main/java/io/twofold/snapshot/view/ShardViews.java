@@ -154,7 +154,8 @@ public final class ShardViews implements LeaderService {
             });
         yield released.thenCompose(_ -> requireNonNull(session.reader).readCommitRecords());
       }
-      case SETTLE -> settleView(getOpenedSession(request), ShardRequest.Settlement.decode(body));
+      case SETTLE ->
+          settleView(getOpenedSession(request), ShardRequest.InDoubtResolution.decode(body));
       case CANCEL -> {
         Session session = sessions.get(request.cutId());
         if (session != null) {
@@ -187,17 +188,17 @@ public final class ShardViews implements LeaderService {
     if (store == null || (shard.role() == Role.COORDINATOR && coordinators.apply(shard) == null)) {
       throw ShardResponse.createError(ErrorCode.UNAVAILABLE, shard, "its leader is changing");
     }
-    String obstacle = null;
+    String violation = null;
     if (sessions.size() >= maxViewCount + (isForBackup ? BACKUP_VIEW_COUNT : 0)) {
-      obstacle = sessions.size() + " snapshots and backups are already open";
+      violation = sessions.size() + " snapshots and backups are already open";
     } else if (!isForBackup
         && resources.pinnedBytes().get() > context.settings().get(BackupSettings.SNAPSHOT_MEMORY)) {
-      obstacle = "open snapshots fill its node's snapshot_memory";
+      violation = "open snapshots fill its node's snapshot_memory";
     } else if (!isForBackup && resources.isShortOfSpace().getAsBoolean()) {
-      obstacle = "its node is short of disk space";
+      violation = "its node is short of disk space";
     }
-    if (obstacle != null) {
-      throw ShardResponse.createError(ErrorCode.OVERLOADED, shard, obstacle);
+    if (violation != null) {
+      throw ShardResponse.createError(ErrorCode.OVERLOADED, shard, violation);
     }
     return store;
   }
@@ -281,16 +282,18 @@ public final class ShardViews implements LeaderService {
   }
 
   private CompletableFuture<Message> settleView(
-      Session session, ShardRequest.Settlement settlement) {
+      Session session, ShardRequest.InDoubtResolution inDoubtResolution) {
     if (session.settled == null) {
       session.settled =
           session
               .confirmed
-              .thenCompose(_ -> requireNonNull(session.reader).settle(settlement.votes()))
+              .thenCompose(_ -> requireNonNull(session.reader).settle(inDoubtResolution.votes()))
               .thenCompose(_ -> requireNonNull(session.reader).confirmCatalog())
               .thenApplyAsync(
                   _ -> {
-                    settlement.leases().forEach(lease -> session.leases.add(lease, loop.nowMs()));
+                    inDoubtResolution
+                        .leases()
+                        .forEach(lease -> session.leases.add(lease, loop.nowMs()));
                     return NO_BODY;
                   },
                   loop);

@@ -70,7 +70,7 @@ final class ViewReader {
   private final Set<Runnable> pendingReservations = new LinkedHashSet<>();
 
   /** Null on a coordinator shard, which has no prepared attempts. */
-  private final @Nullable ShardSettlement settlement;
+  private final @Nullable ShardInDoubtResolution inDoubtResolution;
 
   /** The pages that are being read, by the two keys of their range. */
   private final Map<List<ByteKey>, CompletableFuture<Message>> runningPages = new HashMap<>();
@@ -95,10 +95,10 @@ final class ViewReader {
     this.worker = resources.worker();
     this.readShare = resources.readWindow().openShare(loop, ViewResources.READ_WINDOW_BYTES / 2);
     this.memory = budget.openAccount();
-    this.settlement =
+    this.inDoubtResolution =
         switch (shard.role()) {
-          case ROW -> new RowSettlement(catalog);
-          case DOCUMENT -> new DocumentSettlement(catalog, ValueMapping.of(view));
+          case ROW -> new RowInDoubtResolution(catalog);
+          case DOCUMENT -> new DocumentInDoubtResolution(catalog, ValueMapping.of(view));
           case COORDINATOR, METADATA -> null;
         };
   }
@@ -134,7 +134,7 @@ final class ViewReader {
   }
 
   CompletableFuture<?> settle(List<ShardRequest.Vote> committedVotes) {
-    ShardSettlement target = settlement;
+    ShardInDoubtResolution target = inDoubtResolution;
     if (target == null || committedVotes.isEmpty()) {
       return CompletableFuture.allOf();
     }
@@ -200,9 +200,9 @@ final class ViewReader {
         query,
         NO_DEADLINE,
         page ->
-            settlement == null
-                ? new ScanPage(page.entries(), ShardSettlement.findResumeKey(query, page))
-                : settlement.settlePage(query, page));
+            inDoubtResolution == null
+                ? new ScanPage(page.entries(), ShardInDoubtResolution.findResumeKey(query, page))
+                : inDoubtResolution.settlePage(query, page));
   }
 
   /** Returns the {@link ReadResults}. */
@@ -291,7 +291,7 @@ final class ViewReader {
   }
 
   private CompletableFuture<byte[]> runCommand(Command command, long deadlineMs) {
-    ShardSettlement store = requireNonNull(settlement);
+    ShardInDoubtResolution store = requireNonNull(inDoubtResolution);
     SnapshotRead read = store.decodeRead(command.bytes());
     return processPage(
         read.query(),

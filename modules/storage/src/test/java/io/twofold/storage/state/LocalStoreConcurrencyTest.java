@@ -63,7 +63,7 @@ class LocalStoreConcurrencyTest {
       loop.execute(replica::runIteration);
       completion.get(5, TimeUnit.MINUTES);
     } finally {
-      SystemRuntime.deleteWitnesses(clusterId, SETTINGS);
+      SystemRuntime.deleteSyncMarkers(clusterId, SETTINGS);
     }
   }
 

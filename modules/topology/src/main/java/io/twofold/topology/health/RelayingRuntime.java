@@ -5,7 +5,7 @@ import io.twofold.runtime.Disk;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.PeerIdentity;
-import io.twofold.runtime.Witness;
+import io.twofold.runtime.SyncMarker;
 import io.twofold.topology.Topology;
 import java.util.List;
 import java.util.Map;
@@ -68,8 +68,8 @@ public final class RelayingRuntime implements NodeRuntime {
   }
 
   @Override
-  public Witness witness() {
-    return runtime.witness();
+  public SyncMarker syncMarker() {
+    return runtime.syncMarker();
   }
 
   @Override

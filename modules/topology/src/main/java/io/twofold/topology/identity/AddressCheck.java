@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record AddressCheck(ClusterConfig config, int nodeId) {
   /** Throws unless the node may start with {@code storedMetadata}. */
   public void requireSameAddresses(@Nullable ClusterMetadata storedMetadata)
-      throws LineageException {
+      throws ClusterIdentityException {
     if (storedMetadata != null) {
       for (NodeConfig node : config.nodes()) {
         requireSameAddress(node, storedMetadata);
@@ -37,7 +37,7 @@ public record AddressCheck(ClusterConfig config, int nodeId) {
         }
       }
       return false;
-    } catch (LineageException e) {
+    } catch (ClusterIdentityException e) {
       // In a task of its own, because the caller may be a future, which swallows exceptions.
       loop.execute(
           () -> {
@@ -48,12 +48,12 @@ public record AddressCheck(ClusterConfig config, int nodeId) {
   }
 
   private static void requireSameAddress(NodeConfig node, ClusterMetadata metadata)
-      throws LineageException {
+      throws ClusterIdentityException {
     for (Member member : metadata.members()) {
       if (member.id() == node.id()
           && member.state() != NodeState.REMOVED
           && !formatAddress(member.node()).equalsIgnoreCase(formatAddress(node))) {
-        throw new LineageException(
+        throw new ClusterIdentityException(
             ("host and peer_port of %s are %s in the cluster's metadata but %s in the configuration."
                     + " They cannot change: to move a node, add a new one and remove the old one;"
                     + " to copy or move a cluster, use backup and restore")

@@ -32,12 +32,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives a node its lineage and presents it to the peers (R20, R21). Runs on the first loop; its
- * getters are thread-safe.
+ * Gives a node its cluster identity and presents it to the peers (R20, R21). Runs on the first
+ * loop; its getters are thread-safe.
  *
- * <p>The first node founds the cluster if it holds a {@link FoundingRequest} and every founder is
- * as empty as itself, or restored from the same backup. Every other directory takes its lineage
- * from the peers. A lineage is presented only once it is durable.
+ * <p>The first node founds the cluster if it holds a {@link BootstrapRequest} and every founder is
+ * as empty as itself, or restored from the same backup. Every other directory takes its cluster
+ * identity from the peers. A cluster identity is presented only once it is durable.
  */
 public final class NodeIdentity {
   private static final Logger logger = LoggerFactory.getLogger(NodeIdentity.class);
@@ -47,7 +47,7 @@ public final class NodeIdentity {
   /** A handshake is all that reaches a removed node whose certificate is revoked. */
   private static final String REMOVED_NODES_KEY = "removed_nodes";
 
-  /** The {@link Heartbeat#incarnation} of a node that started without a lineage. */
+  /** The {@code Heartbeat#incarnation} of a node that started without a cluster identity. */
   private static final String INCARNATION_KEY = "incarnation";
 
   /** Followed by a node id. The value is that node's incarnation for which an operator vouched. */
@@ -58,7 +58,7 @@ public final class NodeIdentity {
   private final ClusterConfig config;
   private final SharedSettings sharedSettings;
   private final PeerDirectory peers;
-  private final LineageFile file;
+  private final ClusterIdentityFile file;
   private final Executor worker;
   private final Map<String, String> attributes;
   private final LegacyConfirmation legacyConfirmation;
@@ -71,8 +71,8 @@ public final class NodeIdentity {
   private boolean isWorkerBusy;
   private boolean isVouchedFor;
   private volatile boolean isRemoved;
-  private volatile Lineage lineage;
-  private volatile boolean hasFoundingRequest;
+  private volatile ClusterIdentity clusterIdentity;
+  private volatile boolean hasBootstrapRequest;
   private volatile @Nullable String diskFailure;
 
   private interface DiskTask {
@@ -91,14 +91,14 @@ public final class NodeIdentity {
     this.sharedSettings = sharedSettings;
     this.peers = peers;
     loop = runtime.loops().getFirst();
-    file = new LineageFile(runtime.disk(), config, sharedSettings, runtime.nodeId());
+    file = new ClusterIdentityFile(runtime.disk(), config, sharedSettings, runtime.nodeId());
     worker = runtime.createWorker("lineage", 1);
     attributes = new ConcurrentSkipListMap<>(sharedSettings.getFileValues(config.settings()));
     attributes.put(RELEASE_KEY, ProductVersions.RELEASE);
     attributes.put(MAX_CLUSTER_VERSION_KEY, Integer.toString(ProductVersions.MAX_CLUSTER));
     drawnFoundingId = new UUID(loop.random().nextLong(), loop.random().nextLong()).toString();
-    lineage = file.open(storedMetadata);
-    isOriginalDirectory = new FoundingRequest(runtime.disk()).isOriginalAt(loop.wallClockMs());
+    clusterIdentity = file.open(storedMetadata);
+    isOriginalDirectory = new BootstrapRequest(runtime.disk()).isOriginalAt(loop.wallClockMs());
     legacyConfirmation =
         new LegacyConfirmation(
             runtime.nodeId(),
@@ -106,18 +106,18 @@ public final class NodeIdentity {
                 ? config.nodes().stream().map(NodeConfig::id).toList()
                 : storedMetadata.listCurrentMemberIds(),
             config.replicationFactor());
-    if (lineage.clusterVersion() == ProductVersions.LEGACY_CLUSTER) {
+    if (clusterIdentity.clusterVersion() == ProductVersions.LEGACY_CLUSTER) {
       attributes.put(
           LegacyConfirmation.HISTORY_KEY,
           LegacyHistory.create(SharedLog.readSamples(runtime), storedMetadata).toText());
       attributes.put(
-          LegacyConfirmation.WITNESS_KEY, Boolean.toString(SharedLog.isProvenIntact(runtime)));
+          LegacyConfirmation.SYNC_MARKER_KEY, Boolean.toString(SharedLog.isProvenIntact(runtime)));
     }
-    runtime.setIdentity(lineage.toIdentity(attributes));
+    runtime.setIdentity(clusterIdentity.toIdentity(attributes));
   }
 
-  public Lineage getLineage() {
-    return lineage;
+  public ClusterIdentity getClusterIdentity() {
+    return clusterIdentity;
   }
 
   /**
@@ -130,19 +130,19 @@ public final class NodeIdentity {
 
   /** Lets a vouch name this start of a node that exchanges no heartbeats yet. */
   public void presentIncarnation(long incarnation) {
-    if (!lineage.isFounded()) {
+    if (!clusterIdentity.isFounded()) {
       presentAttribute(INCARNATION_KEY, Long.toString(incarnation));
     }
   }
 
   /**
-   * Lets the peer {@code nodeId} take this node's lineage without a second opinion. Returns the
-   * peer's incarnation, or null unless it waits for a lineage.
+   * Lets the peer {@code nodeId} take this node's cluster identity without a second opinion.
+   * Returns the peer's incarnation, or null unless it waits for a cluster identity.
    */
   public @Nullable Long presentVouch(int nodeId) {
     PeerIdentity peer = runtime.getPeerIdentities().get(nodeId);
     String incarnation =
-        peer != null && lineage.isFounded() && lineage.isJoining(peer)
+        peer != null && clusterIdentity.isFounded() && clusterIdentity.isJoining(peer)
             ? peer.attributes().get(INCARNATION_KEY)
             : null;
     if (incarnation == null) {
@@ -175,15 +175,17 @@ public final class NodeIdentity {
             (peerId, peer) -> {
               if (isRemovedBy(peer)
                   && !removedIds.contains(peerId)
-                  && (lineage.toIdentity(Map.of()).matches(peer)
-                      || (!lineage.hasFoundingId() && lineage.findAdoptable(peer).isPresent()))) {
+                  && (clusterIdentity.toIdentity(Map.of()).matches(peer)
+                      || (!clusterIdentity.hasFoundingId()
+                          && clusterIdentity.findAdoptable(peer).isPresent()))) {
                 isRemoved = true;
               }
             });
   }
 
   /**
-   * Returns whether a peer of the same or an adoptable lineage has presented this node as removed.
+   * Returns whether a peer of the same or an adoptable cluster identity has presented this node as
+   * removed.
    */
   public boolean isRemoved() {
     return isRemoved;
@@ -197,34 +199,38 @@ public final class NodeIdentity {
 
   private void presentAttribute(String key, String value) {
     if (!value.equals(attributes.put(key, value))) {
-      runtime.setIdentity(lineage.toIdentity(attributes));
+      runtime.setIdentity(clusterIdentity.toIdentity(attributes));
     }
   }
 
-  /** Takes the next step toward the lineage of the cluster, if there is one to take. */
-  public void advanceLineage(ClusterState state) {
-    if (lineage.isUnconfirmed()) {
+  /** Takes the next step toward the cluster identity of the cluster, if there is one to take. */
+  public void advanceClusterIdentity(ClusterState state) {
+    if (clusterIdentity.isUnconfirmed()) {
       confirmLegacyHistory();
     } else if (state.hasFoundingId()) {
-      Lineage recorded = lineage.withFounding(state.foundingId(), state.clusterVersion());
+      ClusterIdentity recorded =
+          clusterIdentity.withFounding(state.foundingId(), state.clusterVersion());
       Invariants.check(
-          !lineage.hasFoundingId() || lineage.foundingId().equals(state.foundingId()),
+          !clusterIdentity.hasFoundingId()
+              || clusterIdentity.foundingId().equals(state.foundingId()),
           "the metadata has this node's founding id");
-      if (!recorded.equals(lineage)) {
+      if (!recorded.equals(clusterIdentity)) {
         runOnWorker(() -> store(recorded));
       }
-    } else if (!lineage.hasFoundingId()) {
-      List<Lineage> offers =
+    } else if (!clusterIdentity.hasFoundingId()) {
+      List<ClusterIdentity> offers =
           runtime.getPeerIdentities().values().stream()
-              .flatMap(peer -> lineage.findAdoptable(peer).stream())
+              .flatMap(peer -> clusterIdentity.findAdoptable(peer).stream())
               .toList();
       if (!offers.isEmpty()) {
-        // A removed node neither rejoins nor founds a rival.
+        // A removed node neither rejoins nor bootstraps a second cluster.
         if (runtime.getPeerIdentities().values().stream()
-            .noneMatch(peer -> isRemovedBy(peer) && lineage.findAdoptable(peer).isPresent())) {
-          chooseLineage(offers).ifPresent(chosen -> runOnWorker(() -> store(chosen)));
+            .noneMatch(
+                peer -> isRemovedBy(peer) && clusterIdentity.findAdoptable(peer).isPresent())) {
+          chooseClusterIdentity(offers).ifPresent(chosen -> runOnWorker(() -> store(chosen)));
         }
-      } else if (!lineage.isFounded() && runtime.nodeId() == config.nodes().getFirst().id()) {
+      } else if (!clusterIdentity.isFounded()
+          && runtime.nodeId() == config.nodes().getFirst().id()) {
         foundIfRequested();
       }
     }
@@ -235,16 +241,16 @@ public final class NodeIdentity {
    */
   public ClusterState computeNextState(ClusterMetadata metadata) {
     ClusterState state = metadata.state();
-    if (lineage.isUnconfirmed()) {
+    if (clusterIdentity.isUnconfirmed()) {
       return state;
     }
     if (!state.hasFoundingId()) {
       state =
-          lineage.hasFoundingId()
-              ? state.withFounding(lineage.foundingId(), ProductVersions.MAX_CLUSTER)
+          clusterIdentity.hasFoundingId()
+              ? state.withFounding(clusterIdentity.foundingId(), ProductVersions.MAX_CLUSTER)
               : state.withFounding(drawnFoundingId, ProductVersions.LEGACY_CLUSTER);
     }
-    PeerIdentity own = lineage.toIdentity(attributes);
+    PeerIdentity own = clusterIdentity.toIdentity(attributes);
     List<Integer> memberIds = metadata.listCurrentMemberIds();
     List<Map<String, String>> memberAttributes =
         memberIds.stream()
@@ -252,7 +258,7 @@ public final class NodeIdentity {
             .filter(own::matches)
             .map(PeerIdentity::attributes)
             .toList();
-    if (lineage.hasFoundingId() && memberAttributes.size() == memberIds.size()) {
+    if (clusterIdentity.hasFoundingId() && memberAttributes.size() == memberIds.size()) {
       int supportedVersion =
           memberAttributes.stream()
               .mapToInt(member -> Integer.parseInt(member.get(MAX_CLUSTER_VERSION_KEY)))
@@ -271,34 +277,34 @@ public final class NodeIdentity {
     return findIdentity(nodeId).map(peer -> peer.attributes().get(RELEASE_KEY)).orElse(null);
   }
 
-  /** Returns why this node has no lineage, or why it refuses the peer {@code nodeId}. */
+  /** Returns why this node has no cluster identity, or why it refuses the peer {@code nodeId}. */
   public Optional<String> findProblem(int nodeId) {
     boolean isSelf = nodeId == runtime.nodeId();
-    if (isSelf && (diskFailure != null || !lineage.isFounded())) {
+    if (isSelf && (diskFailure != null || !clusterIdentity.isFounded())) {
       return Optional.of(requireNonNullElseGet(diskFailure, this::describeWait));
     }
-    return isSelf && lineage.isUnconfirmed()
+    return isSelf && clusterIdentity.isUnconfirmed()
         ? findUpgradeWaitReason()
         : findIdentity(nodeId).map(this::describeRefusal);
   }
 
   private @Nullable String describeRefusal(PeerIdentity peer) {
-    if (lineage.matchesExceptFoundingId(peer)) {
-      if (lineage.isUnconfirmed()) {
+    if (clusterIdentity.matchesExceptFoundingId(peer)) {
+      if (clusterIdentity.isUnconfirmed()) {
         return null;
       }
-      if (lineage.parsePeerLineage(peer).isUnconfirmed()) {
+      if (clusterIdentity.parsePeerClusterIdentity(peer).isUnconfirmed()) {
         return "waiting for a peer whose data of release 0.1.0 has the same history. If all peers"
             + " run, this data directory is another cluster's or far behind: see docs/upgrading.md";
       }
     }
-    PeerIdentity own = lineage.toIdentity(attributes);
-    return peer.matches(own) || lineage.isJoining(peer)
+    PeerIdentity own = clusterIdentity.toIdentity(attributes);
+    return peer.matches(own) || clusterIdentity.isJoining(peer)
         ? null
         : "refused (release %s): %s"
             .formatted(
                 peer.attributes().get(RELEASE_KEY),
-                Lineage.describeDifferences(
+                ClusterIdentity.describeDifferences(
                     peer.requirements(),
                     "there",
                     own.requirements(),
@@ -309,7 +315,7 @@ public final class NodeIdentity {
     if (isRemoved) {
       return "stopped: this node was removed from the cluster. Its data directory belongs to none, and cannot rejoin";
     }
-    return hasFoundingRequest
+    return hasBootstrapRequest
         ? "waiting for nodes %s to found the cluster".formatted(listMissingFounderIds())
         : ("waiting to hear from the cluster, because the data directory belongs to none. If it should hold data,"
             + " check that its volume is mounted. If the disk was replaced and other nodes are lost, vouch for it."
@@ -319,19 +325,19 @@ public final class NodeIdentity {
 
   private Optional<PeerIdentity> findIdentity(int nodeId) {
     return nodeId == runtime.nodeId()
-        ? Optional.of(lineage.toIdentity(attributes))
+        ? Optional.of(clusterIdentity.toIdentity(attributes))
         : Optional.ofNullable(runtime.getPeerIdentities().get(nodeId));
   }
 
   /**
-   * Chooses the lineage of most peers. One peer may run on a foreign directory, so an empty
-   * directory follows a single peer only once it has heard every founder, or after a vouch.
+   * Chooses the cluster identity of most peers. One peer may run on a foreign directory, so an
+   * empty directory follows a single peer only once it has heard every founder, or after a vouch.
    */
-  private Optional<Lineage> chooseLineage(List<Lineage> offers) {
+  private Optional<ClusterIdentity> chooseClusterIdentity(List<ClusterIdentity> offers) {
     boolean hasHeardAll =
         config.getFoundingNodes().stream().allMatch(node -> findIdentity(node.id()).isPresent());
     boolean trustsOnePeer =
-        hasHeardAll || lineage.isFounded() || isVouchedFor || isVouchPresented();
+        hasHeardAll || clusterIdentity.isFounded() || isVouchedFor || isVouchPresented();
     int minCount =
         Math.max(
             offers.size() / 2 + 1, trustsOnePeer ? 1 : Math.min(2, config.replicationFactor()));
@@ -342,7 +348,7 @@ public final class NodeIdentity {
                         .filter(other -> other.foundingId().equals(offer.foundingId()))
                         .count()
                     >= minCount)
-        .max(Comparator.comparingInt(Lineage::clusterVersion));
+        .max(Comparator.comparingInt(ClusterIdentity::clusterVersion));
   }
 
   private boolean isVouchPresented() {
@@ -355,13 +361,14 @@ public final class NodeIdentity {
 
   private Optional<String> findUpgradeWaitReason() {
     Map<Integer, PeerIdentity> identities = new TreeMap<>(runtime.getPeerIdentities());
-    identities.put(runtime.nodeId(), lineage.toIdentity(attributes));
-    return legacyConfirmation.findWaitReason(lineage, identities);
+    identities.put(runtime.nodeId(), clusterIdentity.toIdentity(attributes));
+    return legacyConfirmation.findWaitReason(clusterIdentity, identities);
   }
 
   private void confirmLegacyHistory() {
     if (findUpgradeWaitReason().isEmpty()) {
-      Lineage confirmed = lineage.withFounding(Lineage.LEGACY, ProductVersions.LEGACY_CLUSTER);
+      ClusterIdentity confirmed =
+          clusterIdentity.withFounding(ClusterIdentity.LEGACY, ProductVersions.LEGACY_CLUSTER);
       runOnWorker(() -> store(confirmed));
     }
   }
@@ -371,14 +378,14 @@ public final class NodeIdentity {
     long wallClockMs = loop.wallClockMs();
     runOnWorker(
         () -> {
-          hasFoundingRequest = new FoundingRequest(runtime.disk()).isValidAt(wallClockMs);
-          if (hasFoundingRequest && areFoundersReady) {
-            store(lineage.withFounding(drawnFoundingId, ProductVersions.NO_CLUSTER));
+          hasBootstrapRequest = new BootstrapRequest(runtime.disk()).isValidAt(wallClockMs);
+          if (hasBootstrapRequest && areFoundersReady) {
+            store(clusterIdentity.withFounding(drawnFoundingId, ProductVersions.NO_CLUSTER));
           }
         });
   }
 
-  /** Only a peer with the same lineage is reachable. */
+  /** Only a peer with the same cluster identity is reachable. */
   private List<Integer> listMissingFounderIds() {
     return config.getFoundingNodes().stream()
         .map(NodeConfig::id)
@@ -404,7 +411,7 @@ public final class NodeIdentity {
         });
   }
 
-  private void store(Lineage next) throws IOException {
+  private void store(ClusterIdentity next) throws IOException {
     file.write(next);
     loop.execute(
         () -> {
@@ -412,7 +419,7 @@ public final class NodeIdentity {
               "the data directory has founding id {} and cluster version {}",
               next.foundingId(),
               next.clusterVersion());
-          lineage = next;
+          clusterIdentity = next;
           runtime.setIdentity(next.toIdentity(attributes));
         });
   }

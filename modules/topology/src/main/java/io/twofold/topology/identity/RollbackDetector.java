@@ -109,7 +109,7 @@ public final class RollbackDetector {
 
   /**
    * Awaits the nodes that may have higher watermarks. Metadata that is not current may be as old as
-   * the disk, and so excludes none. With a witness only a run on another host can be newer, so
+   * the disk, and so excludes none. With a sync marker only a run on another host can be newer, so
    * silent nodes merely delay.
    */
   private @Nullable String findSilenceReason(

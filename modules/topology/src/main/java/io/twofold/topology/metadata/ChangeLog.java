@@ -18,11 +18,11 @@ public record ChangeLog(long forgottenVersion, List<Entry> entries) implements M
   public static final ChangeLog EMPTY = new ChangeLog(0, List.of());
   static final int MAX_ENTRIES = 256;
 
-  /** Fences have their own limit, and do not count against {@link #MAX_ENTRIES}. */
+  /** FencingTokens have their own limit, and do not count against {@link #MAX_ENTRIES}. */
   static final int MAX_FENCES = 4_096;
 
   /** The request id of an entry for requests that altered nothing. */
-  private static final long FENCE_REQUEST_ID = 0;
+  private static final long FLUSH_BARRIER_ID = 0;
 
   /** The subject of a receipt, which records that a request has written its fence. */
   private static final String RECEIPT_SUBJECT = "";
@@ -30,7 +30,7 @@ public record ChangeLog(long forgottenVersion, List<Entry> entries) implements M
   /** A change, with the metadata version that it created and the name of what it changed. */
   public record Entry(long requestId, long version, String subject) {
     private boolean isFence() {
-      return requestId == FENCE_REQUEST_ID;
+      return requestId == FLUSH_BARRIER_ID;
     }
 
     private boolean isReceipt() {
@@ -67,12 +67,13 @@ public record ChangeLog(long forgottenVersion, List<Entry> entries) implements M
   }
 
   /**
-   * Fences tokens older than {@code version}. It replaces the previous fences of {@code subjects}.
+   * FencingTokens tokens older than {@code version}. It replaces the previous fences of {@code
+   * subjects}.
    */
   ChangeLog appendFences(long version, Set<String> subjects) {
     List<Entry> appended = new ArrayList<>(entries);
     appended.removeIf(entry -> entry.isFence() && subjects.contains(entry.subject));
-    subjects.forEach(subject -> appended.add(new Entry(FENCE_REQUEST_ID, version, subject)));
+    subjects.forEach(subject -> appended.add(new Entry(FLUSH_BARRIER_ID, version, subject)));
     return evictOldest(appended);
   }
 

@@ -6,7 +6,7 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Setting;
 import io.twofold.runtime.Settings;
 import io.twofold.topology.ProductVersions;
-import io.twofold.topology.identity.Lineage;
+import io.twofold.topology.identity.ClusterIdentity;
 import java.util.Collections;
 import java.util.Set;
 import java.util.TreeSet;
@@ -14,7 +14,7 @@ import java.util.TreeSet;
 /**
  * The part of the metadata that describes the cluster as a whole.
  *
- * @param foundingId see {@link Lineage}
+ * @param foundingId see {@link ClusterIdentity}
  * @param clusterVersion see {@link ProductVersions}
  * @param settings the recorded values of {@link SharedSettings#replicated}
  * @param createdShards the shards that may have served, whose empty replicas are never new (R21)
@@ -22,7 +22,8 @@ import java.util.TreeSet;
 public record ClusterState(
     String foundingId, int clusterVersion, Settings settings, Set<ShardId> createdShards) {
   static final ClusterState INITIAL =
-      new ClusterState(Lineage.NONE, ProductVersions.NO_CLUSTER, Settings.DEFAULTS, Set.of());
+      new ClusterState(
+          ClusterIdentity.NONE, ProductVersions.NO_CLUSTER, Settings.DEFAULTS, Set.of());
 
   public ClusterState {
     createdShards = Collections.unmodifiableSet(new TreeSet<>(createdShards));
@@ -30,7 +31,7 @@ public record ClusterState(
 
   static ClusterState createLegacy(Set<ShardId> shards) {
     return new ClusterState(
-        Lineage.LEGACY, ProductVersions.LEGACY_CLUSTER, Settings.DEFAULTS, shards);
+        ClusterIdentity.LEGACY, ProductVersions.LEGACY_CLUSTER, Settings.DEFAULTS, shards);
   }
 
   public boolean hasSetting(Setting<?> setting) {
@@ -38,7 +39,7 @@ public record ClusterState(
   }
 
   public boolean hasFoundingId() {
-    return Lineage.isFoundingId(foundingId);
+    return ClusterIdentity.isFoundingId(foundingId);
   }
 
   public ClusterState withFounding(String newFoundingId, int newClusterVersion) {

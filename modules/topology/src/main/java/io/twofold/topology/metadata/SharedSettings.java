@@ -12,7 +12,7 @@ import java.util.TreeMap;
 /**
  * The settings that decide answers, and so must not depend on one node's file (R23).
  *
- * @param fixed part of the {@link Lineage}
+ * @param fixed part of the {@code ClusterIdentity}
  * @param replicated kept in the metadata, and changed by a command
  */
 public record SharedSettings(List<Setting<?>> fixed, List<Setting<?>> replicated) {

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.runtime.PeerIdentity;
 import io.twofold.topology.ProductVersions;
-import io.twofold.topology.identity.Lineage;
+import io.twofold.topology.identity.ClusterIdentity;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,18 +21,22 @@ public record LegacyConfirmation(int nodeId, List<Integer> memberIds, int replic
   /** The attribute of a {@link PeerIdentity} that holds its {@link LegacyHistory}. */
   public static final String HISTORY_KEY = "legacy_history";
 
-  /** The attribute that says whether the node's witness shows the directory to be its own. */
-  public static final String WITNESS_KEY = "legacy_witness";
+  /** The attribute that says whether the node's sync marker shows the directory to be its own. */
+  public static final String SYNC_MARKER_KEY = "legacy_witness";
 
   /**
-   * Returns why the unconfirmed {@code lineage} must wait, or nothing if it is confirmed.
+   * Returns why the unconfirmed {@code cluster identity} must wait, or nothing if it is confirmed.
    *
    * @param identities by node id, this node's included
    */
-  public Optional<String> findWaitReason(Lineage lineage, Map<Integer, PeerIdentity> identities) {
+  public Optional<String> findWaitReason(
+      ClusterIdentity clusterIdentity, Map<Integer, PeerIdentity> identities) {
     List<Integer> missingIds =
         memberIds.stream()
-            .filter(id -> !identities.containsKey(id) || !lineage.sharesUpgrade(identities.get(id)))
+            .filter(
+                id ->
+                    !identities.containsKey(id)
+                        || !clusterIdentity.sharesUpgrade(identities.get(id)))
             .toList();
     if (!missingIds.isEmpty()) {
       return describeWait(
@@ -58,10 +62,12 @@ public record LegacyConfirmation(int nodeId, List<Integer> memberIds, int replic
     if (!unconfirmedIds.isEmpty()) {
       return describeConflict(unconfirmedIds, "the other replicas");
     }
-    return lineage.hasUpgradeId() ? Optional.empty() : findUnrelatedNodes(histories, identities);
+    return clusterIdentity.hasUpgradeId()
+        ? Optional.empty()
+        : findUnrelatedNodes(histories, identities);
   }
 
-  /** Equal catalogs are no evidence of one cluster. Common shards are, and so are witnesses. */
+  /** Equal catalogs are no evidence of one cluster. Common shards are, and so are sync markers. */
   private static Optional<String> findUnrelatedNodes(
       Map<Integer, LegacyHistory> histories, Map<Integer, PeerIdentity> identities) {
     return histories.keySet().stream()
@@ -73,7 +79,9 @@ public record LegacyConfirmation(int nodeId, List<Integer> memberIds, int replic
                     .noneMatch(
                         id ->
                             Boolean.parseBoolean(
-                                requireNonNull(identities.get(id)).attributes().get(WITNESS_KEY))))
+                                requireNonNull(identities.get(id))
+                                    .attributes()
+                                    .get(SYNC_MARKER_KEY))))
         .findFirst()
         .flatMap(
             linkedIds ->

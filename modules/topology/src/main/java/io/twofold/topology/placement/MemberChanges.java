@@ -20,10 +20,10 @@ public final class MemberChanges {
   public static ClusterMetadata addNodes(ClusterMetadata metadata, List<NodeConfig> nodes) {
     List<Member> members = new ArrayList<>(metadata.members());
     for (NodeConfig node : nodes) {
-      node.findDefect()
+      node.findValidationError()
           .ifPresent(
-              defect -> {
-                throw createError("cannot add a node: " + defect);
+              validationError -> {
+                throw createError("cannot add a node: " + validationError);
               });
       Member existing =
           members.stream().filter(member -> conflicts(member, node)).findFirst().orElse(null);

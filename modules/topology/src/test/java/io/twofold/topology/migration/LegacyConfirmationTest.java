@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twofold.raft.log.LogSample;
 import io.twofold.runtime.PeerIdentity;
 import io.twofold.topology.ProductVersions;
-import io.twofold.topology.identity.Lineage;
+import io.twofold.topology.identity.ClusterIdentity;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,14 +19,15 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Nine nodes, of which each three hold the same two shards. */
 class LegacyConfirmationTest {
   private static final List<Integer> NODE_IDS = IntStream.range(0, 9).boxed().toList();
-  private static final Lineage EMPTY =
-      new Lineage(Map.of(), Lineage.NONE, Lineage.NONE, ProductVersions.NO_CLUSTER);
+  private static final ClusterIdentity EMPTY =
+      new ClusterIdentity(
+          Map.of(), ClusterIdentity.NONE, ClusterIdentity.NONE, ProductVersions.NO_CLUSTER);
   private static final LogSample OWN = createSample(8, 1);
   private static final LogSample FOREIGN = createSample(8, 2);
 
   private final Map<Integer, PeerIdentity> identities = new TreeMap<>();
   private final Set<Integer> rebootedIds = new TreeSet<>();
-  private Lineage lineage = EMPTY;
+  private ClusterIdentity clusterIdentity = EMPTY;
   private int replicaCount = 3;
   private List<Integer> memberIds = NODE_IDS;
 
@@ -93,7 +94,7 @@ class LegacyConfirmationTest {
   }
 
   @Test
-  void replicasOfAShardNeedOneWitnessAmongThem() {
+  void replicasOfAShardNeedOneSyncMarkerAmongThem() {
     rebootNodes(List.of(3, 4));
     assertThat(listWaitReasons()).hasSize(9).containsOnly("");
 
@@ -103,7 +104,7 @@ class LegacyConfirmationTest {
 
   @Test
   void upgradeIdConfirmsRebootedNodes() {
-    lineage = EMPTY.withUpgradeId("tuesday");
+    clusterIdentity = EMPTY.withUpgradeId("tuesday");
     rebootNodes(NODE_IDS);
 
     assertThat(listWaitReasons()).hasSize(9).containsOnly("");
@@ -118,7 +119,7 @@ class LegacyConfirmationTest {
     replicaCount = 1;
     memberIds = List.of(0, 3);
     identities.clear();
-    lineage = EMPTY.withUpgradeId("tuesday");
+    clusterIdentity = EMPTY.withUpgradeId("tuesday");
     rebootNodes(memberIds);
     mountDirectory(3, OWN, FOREIGN);
 
@@ -137,11 +138,11 @@ class LegacyConfirmationTest {
   /** Returns the reason of each node with data of release 0.1.0, or "" if it is confirmed. */
   private List<String> listWaitReasons() {
     return identities.keySet().stream()
-        .filter(nodeId -> EMPTY.parsePeerLineage(identities.get(nodeId)).isUnconfirmed())
+        .filter(nodeId -> EMPTY.parsePeerClusterIdentity(identities.get(nodeId)).isUnconfirmed())
         .map(
             nodeId ->
                 new LegacyConfirmation(nodeId, memberIds, replicaCount)
-                    .findWaitReason(lineage.withUnconfirmedLegacy(nodeId), identities)
+                    .findWaitReason(clusterIdentity.withUnconfirmedLegacy(nodeId), identities)
                     .orElse(""))
         .toList();
   }
@@ -154,13 +155,13 @@ class LegacyConfirmationTest {
     }
     identities.put(
         nodeId,
-        lineage
+        clusterIdentity
             .withUnconfirmedLegacy(nodeId)
             .toIdentity(
                 Map.of(
                     LegacyConfirmation.HISTORY_KEY,
                     new LegacyHistory(samples).toText(),
-                    LegacyConfirmation.WITNESS_KEY,
+                    LegacyConfirmation.SYNC_MARKER_KEY,
                     Boolean.toString(!rebootedIds.contains(nodeId)))));
   }
 

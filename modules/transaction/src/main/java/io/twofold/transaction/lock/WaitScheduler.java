@@ -86,11 +86,12 @@ final class WaitScheduler {
   void awaitUpgrade(Hold hold, Runnable onGranted) {
     Lock lock = hold.lock;
     WaitQueue queue = getOrCreateQueue(lock);
-    Waiter rival = queue.upgrader;
-    if (rival != null) {
+    Waiter otherUpgrader = queue.upgrader;
+    if (otherUpgrader != null) {
       // Two upgraders wait for each other, which needs no detector to see.
-      boolean isYounger = hold.owner.getContender().isYoungerThan(rival.owner.getContender());
-      refuse(isYounger ? hold.owner : rival.owner, queue.getError(Refusal.SECOND_UPGRADE));
+      boolean isYounger =
+          hold.owner.getContender().isYoungerThan(otherUpgrader.owner.getContender());
+      refuse(isYounger ? hold.owner : otherUpgrader.owner, queue.getError(Refusal.SECOND_UPGRADE));
       if (isYounger) {
         return;
       }

@@ -9,22 +9,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
-class SharedMemoryWitnessTest {
+class SharedMemorySyncMarkerTest {
   private static final String CLUSTER_ID = "witness-test-" + ProcessHandle.current().pid();
 
   @Test
   @EnabledOnOs(OS.LINUX)
   void valueInAMemoryFileSystemOutlivesItsWriterUntilItIsDeleted() throws IOException {
     assertThat(writeAndReopen(Settings.DEFAULTS)).containsExactly(7);
-    assertThat(SharedMemoryWitness.open(CLUSTER_ID, 1, Settings.DEFAULTS).read()).isNull();
-    SharedMemoryWitness.deleteAll(CLUSTER_ID, Settings.DEFAULTS);
+    assertThat(SharedMemorySyncMarker.open(CLUSTER_ID, 1, Settings.DEFAULTS).read()).isNull();
+    SharedMemorySyncMarker.deleteAll(CLUSTER_ID, Settings.DEFAULTS);
   }
 
   @Test
   void directoryOnADiskProvesNothing() throws IOException {
     Settings settings =
         Settings.DEFAULTS.with(
-            RuntimeSettings.WITNESS_DIRECTORY.key(), Path.of("target").toAbsolutePath().toString());
+            RuntimeSettings.SYNC_MARKER_DIRECTORY.key(),
+            Path.of("target").toAbsolutePath().toString());
     assertThat(writeAndReopen(settings)).isNull();
   }
 
@@ -36,17 +37,18 @@ class SharedMemoryWitnessTest {
   }
 
   private static long readLocationId(String directory) throws IOException {
-    Settings settings = Settings.DEFAULTS.with(RuntimeSettings.WITNESS_DIRECTORY.key(), directory);
-    return SharedMemoryWitness.open(CLUSTER_ID, 1, settings).getLocationId();
+    Settings settings =
+        Settings.DEFAULTS.with(RuntimeSettings.SYNC_MARKER_DIRECTORY.key(), directory);
+    return SharedMemorySyncMarker.open(CLUSTER_ID, 1, settings).getLocationId();
   }
 
   private static byte[] writeAndReopen(Settings settings) throws IOException {
     try {
-      SharedMemoryWitness.open(CLUSTER_ID, 1, settings).write(new byte[] {7});
-      assertThat(SharedMemoryWitness.open(CLUSTER_ID, 2, settings).read()).isNull();
-      return SharedMemoryWitness.open(CLUSTER_ID, 1, settings).read();
+      SharedMemorySyncMarker.open(CLUSTER_ID, 1, settings).write(new byte[] {7});
+      assertThat(SharedMemorySyncMarker.open(CLUSTER_ID, 2, settings).read()).isNull();
+      return SharedMemorySyncMarker.open(CLUSTER_ID, 1, settings).read();
     } finally {
-      SharedMemoryWitness.deleteAll(CLUSTER_ID, settings);
+      SharedMemorySyncMarker.deleteAll(CLUSTER_ID, settings);
     }
   }
 }

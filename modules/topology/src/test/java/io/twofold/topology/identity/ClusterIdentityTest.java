@@ -26,23 +26,26 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks of one data directory. {@code OperatorMistakeTest} covers whole clusters. */
-class LineageTest {
+class ClusterIdentityTest {
   private static final SharedSettings NO_SETTINGS = new SharedSettings(List.of(), List.of());
   private static final ClusterConfig CONFIG = createConfig("db", 2);
-  private static final Lineage EMPTY = Lineage.createEmpty(CONFIG, NO_SETTINGS);
-  private static final Lineage LEGACY = EMPTY.withFounding(Lineage.LEGACY, 1);
+  private static final ClusterIdentity EMPTY = ClusterIdentity.createEmpty(CONFIG, NO_SETTINGS);
+  private static final ClusterIdentity LEGACY = EMPTY.withFounding(ClusterIdentity.LEGACY, 1);
 
   @TempDir Path directory;
 
   @Test
-  void directoryWithALogAndNoLineageIsLegacyAndMatchesNoPeerUntilConfirmed() throws IOException {
-    Lineage lineage = openLegacyDirectoryOf(CONFIG);
+  void directoryWithALogAndNoClusterIdentityIsLegacyAndMatchesNoPeerUntilConfirmed()
+      throws IOException {
+    ClusterIdentity clusterIdentity = openLegacyDirectoryOf(CONFIG);
 
-    assertThat(lineage.isLegacy()).isTrue();
+    assertThat(clusterIdentity.isLegacy()).isTrue();
     assertThat(List.of(LEGACY, EMPTY.withUnconfirmedLegacy(1)))
-        .noneMatch(other -> other.toIdentity(Map.of()).matches(lineage.toIdentity(Map.of())));
-    assertThat(lineage.findAdoptable(EMPTY.withFounding("id", 1).toIdentity(Map.of()))).isEmpty();
-    assertThat(EMPTY.findAdoptable(lineage.toIdentity(Map.of()))).isEmpty();
+        .noneMatch(
+            other -> other.toIdentity(Map.of()).matches(clusterIdentity.toIdentity(Map.of())));
+    assertThat(clusterIdentity.findAdoptable(EMPTY.withFounding("id", 1).toIdentity(Map.of())))
+        .isEmpty();
+    assertThat(EMPTY.findAdoptable(clusterIdentity.toIdentity(Map.of()))).isEmpty();
   }
 
   @Test
@@ -55,7 +58,7 @@ class LineageTest {
 
   @Test
   void legacyDirectoryJoinsOnlyAnUnfinishedUpgrade() {
-    Lineage upgrading = EMPTY.withFounding("id", 1);
+    ClusterIdentity upgrading = EMPTY.withFounding("id", 1);
 
     assertThat(LEGACY.findAdoptable(upgrading.toIdentity(Map.of()))).contains(upgrading);
     assertThat(LEGACY.findAdoptable(EMPTY.withFounding("id", 2).toIdentity(Map.of()))).isEmpty();
@@ -65,15 +68,16 @@ class LineageTest {
   void supersededLegacyDirectoryMatchesOnlyOtherSupersededOnes() throws IOException {
     openLegacyDirectoryOf(CONFIG);
     try (SystemDisk disk = new SystemDisk(directory)) {
-      new LineageFile(disk, CONFIG, NO_SETTINGS, 0).recordSupersededLegacy();
+      new ClusterIdentityFile(disk, CONFIG, NO_SETTINGS, 0).recordSupersededLegacy();
     }
 
-    Lineage superseded = openLegacyDirectoryOf(CONFIG).withFounding(Lineage.LEGACY, 1);
+    ClusterIdentity superseded =
+        openLegacyDirectoryOf(CONFIG).withFounding(ClusterIdentity.LEGACY, 1);
 
     assertThat(superseded.toIdentity(Map.of()).matches(LEGACY.toIdentity(Map.of()))).isFalse();
     assertThat(superseded.findAdoptable(EMPTY.withFounding("id", 1).toIdentity(Map.of())))
         .isEmpty();
-    Lineage upgrading = superseded.withFounding("id", 1);
+    ClusterIdentity upgrading = superseded.withFounding("id", 1);
     assertThat(superseded.findAdoptable(upgrading.toIdentity(Map.of()))).contains(upgrading);
     assertThat(LEGACY.findAdoptable(upgrading.toIdentity(Map.of()))).isEmpty();
   }
@@ -82,11 +86,12 @@ class LineageTest {
   void upgradeIdAdmitsEmptyDirectoriesButNoOtherLegacyOne() throws IOException {
     Files.writeString(directory.resolve("upgrade-id"), "tuesday\n");
 
-    Lineage lineage = openLegacyDirectoryOf(CONFIG);
+    ClusterIdentity clusterIdentity = openLegacyDirectoryOf(CONFIG);
 
-    assertThat(lineage.sharesUpgrade(EMPTY.toIdentity(Map.of()))).isTrue();
-    assertThat(lineage.sharesUpgrade(LEGACY.toIdentity(Map.of()))).isFalse();
-    assertThat(LEGACY.findAdoptable(lineage.withFounding("id", 1).toIdentity(Map.of()))).isEmpty();
+    assertThat(clusterIdentity.sharesUpgrade(EMPTY.toIdentity(Map.of()))).isTrue();
+    assertThat(clusterIdentity.sharesUpgrade(LEGACY.toIdentity(Map.of()))).isFalse();
+    assertThat(LEGACY.findAdoptable(clusterIdentity.withFounding("id", 1).toIdentity(Map.of())))
+        .isEmpty();
   }
 
   @ParameterizedTest
@@ -101,7 +106,7 @@ class LineageTest {
   @Test
   void directoryOfALaterClusterVersionIsRefused() throws IOException {
     try (SystemDisk disk = new SystemDisk(directory)) {
-      LineageFile file = new LineageFile(disk, CONFIG, NO_SETTINGS, 0);
+      ClusterIdentityFile file = new ClusterIdentityFile(disk, CONFIG, NO_SETTINGS, 0);
       file.write(EMPTY.withFounding("id", ProductVersions.MAX_CLUSTER + 1));
 
       assertThatThrownBy(() -> file.open(null)).hasMessageContaining("a later release wrote");
@@ -120,8 +125,8 @@ class LineageTest {
                   .writeVarint(0)
                   .writeStringMap(EMPTY.parameters())
                   .writeString("id")
-                  .writeString(Lineage.NONE));
-      LineageFile file = new LineageFile(disk, CONFIG, NO_SETTINGS, 0);
+                  .writeString(ClusterIdentity.NONE));
+      ClusterIdentityFile file = new ClusterIdentityFile(disk, CONFIG, NO_SETTINGS, 0);
 
       assertThat(file.open(null)).isEqualTo(EMPTY.withFounding("id", 2));
 
@@ -137,9 +142,10 @@ class LineageTest {
   void subdirectoryOfAnotherClusterIsRefused(String name) throws IOException {
     try (SystemDisk own = new SystemDisk(directory.resolve("own"));
         SystemDisk foreign = new SystemDisk(directory.resolve("foreign"))) {
-      LineageFile file = new LineageFile(own, CONFIG, NO_SETTINGS, 0);
+      ClusterIdentityFile file = new ClusterIdentityFile(own, CONFIG, NO_SETTINGS, 0);
       file.write(EMPTY.withFounding("first", 2));
-      new LineageFile(foreign, CONFIG, NO_SETTINGS, 0).write(EMPTY.withFounding("second", 2));
+      new ClusterIdentityFile(foreign, CONFIG, NO_SETTINGS, 0)
+          .write(EMPTY.withFounding("second", 2));
 
       Files.move(directory.resolve("own", name), directory.resolve("unmounted"));
       Files.move(directory.resolve("foreign", name), directory.resolve("own", name));
@@ -148,10 +154,10 @@ class LineageTest {
     }
   }
 
-  private Lineage openLegacyDirectoryOf(ClusterConfig writer) throws IOException {
+  private ClusterIdentity openLegacyDirectoryOf(ClusterConfig writer) throws IOException {
     Files.writeString(Files.createDirectories(directory.resolve("log")).resolve("identity"), "");
     try (SystemDisk disk = new SystemDisk(directory)) {
-      return new LineageFile(disk, CONFIG, NO_SETTINGS, 0)
+      return new ClusterIdentityFile(disk, CONFIG, NO_SETTINGS, 0)
           .open(ClusterMetadata.createInitial(writer));
     }
   }

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * Transactions resume once no shard is pending and the change feed has an entry for it.
  * Thread-safe.
  */
-final class Findings {
+final class ForeignWriteLog {
   private static final String PREFIX = "changed/";
 
   private static final String PENDING_SHARDS = "pendingShards";
@@ -67,8 +67,10 @@ final class Findings {
     }
   }
 
-  /** The findings that a shard has been told of, and the collections that they stop, by id. */
-  record Report(List<Finding> findings, Map<Integer, String> stopped) {
+  /**
+   * The foreign writes that a shard has been told of, and the collections that they stop, by id.
+   */
+  record Report(List<Finding> foreignWriteLog, Map<Integer, String> stopped) {
     static final Report EMPTY = new Report(List.of(), Map.of());
 
     /**
@@ -77,7 +79,7 @@ final class Findings {
      */
     Map<Integer, String> describeResuming() {
       Map<Integer, String> problems = new HashMap<>();
-      for (Finding finding : findings) {
+      for (Finding finding : foreignWriteLog) {
         if (finding.isAccepted && !finding.pendingShards.isEmpty()) {
           problems.put(
               finding.collectionId,
@@ -104,7 +106,7 @@ final class Findings {
 
   private volatile List<Finding> latest = List.of();
 
-  Findings(Supplier<MongoCollection<BsonDocument>> metadata, List<Integer> shardIndexes) {
+  ForeignWriteLog(Supplier<MongoCollection<BsonDocument>> metadata, List<Integer> shardIndexes) {
     this.shardIndexes = shardIndexes;
     this.metadata = metadata;
   }
@@ -210,28 +212,28 @@ final class Findings {
     }
   }
 
-  /** Reads the findings of all nodes. Calls must not overlap. */
+  /** Reads the foreign write log of all nodes. Calls must not overlap. */
   void reload() {
     latest =
         metadata
             .get()
             .find(Filters.and(Filters.regex(RecordFormat.ID, "^" + PREFIX), Filters.exists("time")))
             .projection(Projections.exclude(ID_HASHES))
-            .map(Findings::decode)
+            .map(ForeignWriteLog::decode)
             .into(new ArrayList<>());
   }
 
-  /** Is {@link #describe}, after which the shard knows the findings. */
+  /** Is {@link #describe}, after which the shard knows the foreign write log. */
   Report report(int shardIndex) {
-    List<Finding> findings = latest;
-    Map<Integer, String> problems = describe(findings, shardIndex, DocumentDatabase.LATEST);
-    reportedByShard.put(shardIndex, findings);
-    return new Report(findings, problems);
+    List<Finding> foreignWriteLog = latest;
+    Map<Integer, String> problems = describe(foreignWriteLog, shardIndex, DocumentDatabase.LATEST);
+    reportedByShard.put(shardIndex, foreignWriteLog);
+    return new Report(foreignWriteLog, problems);
   }
 
   /** Removes a shard from the pending ones of each finding of {@code collectionIds} in a report. */
   void acknowledgeReport(Report report, int shardIndex, Set<Integer> collectionIds) {
-    for (Finding finding : report.findings) {
+    for (Finding finding : report.foreignWriteLog) {
       if (collectionIds.contains(finding.collectionId)
           && finding.pendingShards.contains(shardIndex)) {
         metadata.get().updateOne(finding.createFilter(), Updates.pull(PENDING_SHARDS, shardIndex));
@@ -262,7 +264,9 @@ final class Findings {
     }
   }
 
-  /** Follows the invalidation of a shard's cache, which accepted findings then cannot concern. */
+  /**
+   * Follows the invalidation of a shard's cache, which accepted foreign writes then cannot concern.
+   */
   void resetShard(int shardIndex) {
     reportedByShard.remove(shardIndex);
   }
@@ -272,10 +276,11 @@ final class Findings {
     return describe(latest, shardIndex, snapshotTime);
   }
 
-  private Map<Integer, String> describe(List<Finding> findings, int shardIndex, long snapshotTime) {
-    List<Finding> reported = reportedByShard.getOrDefault(shardIndex, findings);
+  private Map<Integer, String> describe(
+      List<Finding> foreignWriteLog, int shardIndex, long snapshotTime) {
+    List<Finding> reported = reportedByShard.getOrDefault(shardIndex, foreignWriteLog);
     Map<Integer, String> problems = new HashMap<>();
-    for (Finding finding : findings) {
+    for (Finding finding : foreignWriteLog) {
       boolean isMissed =
           snapshotTime == DocumentDatabase.LATEST
               ? reported.stream()

@@ -22,10 +22,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores a data directory's {@link Lineage}, and checks it against the configuration. Every method
- * blocks.
+ * Stores a data directory's {@link ClusterIdentity}, and checks it against the configuration. Every
+ * method blocks.
  */
-public final class LineageFile {
+public final class ClusterIdentityFile {
   /**
    * Every version starts with the cluster version that a reader must support. Version 1 has no
    * other; in version 2 the cluster's own follows, which is lower during an upgrade.
@@ -47,9 +47,10 @@ public final class LineageFile {
 
   private final ClusterConfig config;
   private final int nodeId;
-  private final Lineage emptyLineage;
+  private final ClusterIdentity emptyClusterIdentity;
 
-  public LineageFile(Disk disk, ClusterConfig config, SharedSettings sharedSettings, int nodeId) {
+  public ClusterIdentityFile(
+      Disk disk, ClusterConfig config, SharedSettings sharedSettings, int nodeId) {
     this.disk = disk;
     this.file = new ChecksummedFile(disk, "", FILE_NAME);
     this.stamps =
@@ -58,14 +59,14 @@ public final class LineageFile {
             .toList();
     this.config = config;
     this.nodeId = nodeId;
-    this.emptyLineage = Lineage.createEmpty(config, sharedSettings);
+    this.emptyClusterIdentity = ClusterIdentity.createEmpty(config, sharedSettings);
   }
 
   /** Marks the directory as filled from a backup. A restore also asks the first node to found. */
   public void recordRestore(String backupId) throws IOException {
-    write(emptyLineage.withBackup(backupId));
+    write(emptyClusterIdentity.withBackup(backupId));
     if (nodeId == config.nodes().getFirst().id()) {
-      new FoundingRequest(disk).write(FoundingRequest.NO_DEADLINE);
+      new BootstrapRequest(disk).write(BootstrapRequest.NO_DEADLINE);
     }
   }
 
@@ -74,9 +75,9 @@ public final class LineageFile {
    * another cluster's, so it matches only directories with the same mark.
    */
   public void recordSupersededLegacy() throws IOException {
-    Lineage lineage = open(MetadataFile.load(disk));
-    if (lineage.isLegacy()) {
-      write(lineage.withBackup("an outdated or foreign directory of 0.1.0"));
+    ClusterIdentity clusterIdentity = open(MetadataFile.load(disk));
+    if (clusterIdentity.isLegacy()) {
+      write(clusterIdentity.withBackup("an outdated or foreign directory of 0.1.0"));
     }
   }
 
@@ -91,72 +92,73 @@ public final class LineageFile {
   }
 
   /**
-   * Returns the lineage with which a node starts, before it writes anything else.
+   * Returns the cluster identity with which a node starts, before it writes anything else.
    *
    * @param metadata the directory's copy, if it has one
-   * @throws LineageException if the node must not start
+   * @throws ClusterIdentityException if the node must not start
    */
-  Lineage open(@Nullable ClusterMetadata metadata) throws IOException {
-    Lineage lineage = read();
+  ClusterIdentity open(@Nullable ClusterMetadata metadata) throws IOException {
+    ClusterIdentity clusterIdentity = read();
     if (metadata != null) {
-      checkMetadata(lineage, metadata);
+      checkMetadata(clusterIdentity, metadata);
     }
-    if (lineage.hasFoundingId()) {
-      checkStamps(lineage);
+    if (clusterIdentity.hasFoundingId()) {
+      checkStamps(clusterIdentity);
     }
-    if (file.exists() ? isWrittenByEarlierRelease() : !lineage.isFounded()) {
-      write(lineage);
-    } else if (lineage.isFounded()) {
-      new FoundingRequest(disk).delete();
+    if (file.exists() ? isWrittenByEarlierRelease() : !clusterIdentity.isFounded()) {
+      write(clusterIdentity);
+    } else if (clusterIdentity.isFounded()) {
+      new BootstrapRequest(disk).delete();
     }
-    return lineage;
+    return clusterIdentity;
   }
 
-  void write(Lineage lineage) throws IOException {
-    if (lineage.hasFoundingId()) {
+  void write(ClusterIdentity clusterIdentity) throws IOException {
+    if (clusterIdentity.hasFoundingId()) {
       for (ChecksummedFile stamp : stamps) {
-        stamp.write(writer -> writer.writeString(lineage.foundingId()));
+        stamp.write(writer -> writer.writeString(clusterIdentity.foundingId()));
       }
     }
     file.write(
         writer ->
             writer
                 .writeByte(FORMAT_VERSION)
-                .writeVarint(Math.max(lineage.clusterVersion(), ProductVersions.MAX_CLUSTER))
-                .writeVarint(lineage.clusterVersion())
+                .writeVarint(
+                    Math.max(clusterIdentity.clusterVersion(), ProductVersions.MAX_CLUSTER))
+                .writeVarint(clusterIdentity.clusterVersion())
                 .writeVarint(nodeId)
-                .writeStringMap(lineage.parameters())
-                .writeString(lineage.foundingId())
-                .writeString(lineage.backupId()));
-    if (lineage.isFounded()) {
-      new FoundingRequest(disk).delete();
+                .writeStringMap(clusterIdentity.parameters())
+                .writeString(clusterIdentity.foundingId())
+                .writeString(clusterIdentity.backupId()));
+    if (clusterIdentity.isFounded()) {
+      new BootstrapRequest(disk).delete();
     }
   }
 
-  private Lineage read() throws IOException {
+  private ClusterIdentity read() throws IOException {
     if (!file.exists()) {
-      return inferLineage();
+      return inferClusterIdentity();
     }
     ByteReader reader = readContents();
     int formatVersion = reader.readByte();
     int requiredVersion = reader.readVarintAsInt();
     if (formatVersion > FORMAT_VERSION || requiredVersion > ProductVersions.MAX_CLUSTER) {
-      throw new LineageException(
+      throw new ClusterIdentityException(
           "a later release wrote the data directory: it has cluster version %d, and release %s supports %d"
               .formatted(requiredVersion, ProductVersions.RELEASE, ProductVersions.MAX_CLUSTER));
     }
     int clusterVersion = formatVersion == 1 ? requiredVersion : reader.readVarintAsInt();
     requireEqual("the node's id", reader.readVarintAsInt(), nodeId);
-    Lineage stored =
-        new Lineage(
+    ClusterIdentity stored =
+        new ClusterIdentity(
             reader.readStringMap(), reader.readString(), reader.readString(), clusterVersion);
-    if (!stored.isFounded() && stored.backupId().equals(Lineage.NONE)) {
+    if (!stored.isFounded() && stored.backupId().equals(ClusterIdentity.NONE)) {
       // The directory holds no data yet, so a corrected configuration may differ from the first.
-      return emptyLineage;
+      return emptyClusterIdentity;
     }
-    requireEqual(stored.parameters(), emptyLineage.parameters());
+    requireEqual(stored.parameters(), emptyClusterIdentity.parameters());
 
-    return emptyLineage
+    return emptyClusterIdentity
         .withBackup(stored.backupId())
         .withFounding(stored.foundingId(), clusterVersion);
   }
@@ -170,23 +172,26 @@ public final class LineageFile {
   private ByteReader readContents() throws IOException {
     ByteReader reader = file.read();
     if (reader == null) {
-      throw new LineageException("the data directory's file 'lineage' fails its checksum");
+      throw new ClusterIdentityException("the data directory's file 'lineage' fails its checksum");
     }
     return reader;
   }
 
-  /** Release 0.1.0 wrote no lineage. Its nodes left a log, and its restores only checkpoints. */
-  private Lineage inferLineage() throws IOException {
+  /**
+   * Release 0.1.0 wrote no cluster identity. Its nodes left a log, and its restores only
+   * checkpoints.
+   */
+  private ClusterIdentity inferClusterIdentity() throws IOException {
     if (!disk.list("log").isEmpty() || !disk.list("metadata").isEmpty()) {
-      return applyUpgradeId(emptyLineage.withUnconfirmedLegacy(nodeId));
+      return applyUpgradeId(emptyClusterIdentity.withUnconfirmedLegacy(nodeId));
     }
     return disk.list("checkpoints").isEmpty()
-        ? emptyLineage
-        : emptyLineage.withBackup(Lineage.LEGACY);
+        ? emptyClusterIdentity
+        : emptyClusterIdentity.withBackup(ClusterIdentity.LEGACY);
   }
 
   /** Directories match only if the operator gave them the same upgrade id, or all of them none. */
-  private Lineage applyUpgradeId(Lineage legacy) throws IOException {
+  private ClusterIdentity applyUpgradeId(ClusterIdentity legacy) throws IOException {
     if (!disk.list("").contains(UPGRADE_ID_PATH)) {
       return legacy;
     }
@@ -196,16 +201,17 @@ public final class LineageFile {
     }
     String upgradeId = US_ASCII.decode(contents.flip()).toString().strip();
     if (!upgradeId.matches("[\\w.-]{1," + MAX_UPGRADE_ID_LENGTH + "}")) {
-      throw new LineageException(
+      throw new ClusterIdentityException(
           "the data directory's file '%s' must hold 1 to %d letters, digits, '.', '_' or '-'"
               .formatted(UPGRADE_ID_PATH, MAX_UPGRADE_ID_LENGTH));
     }
     return legacy.withUpgradeId(upgradeId);
   }
 
-  /** Checks what needs no peer. {@link LegacyHistory} tells similar legacy clusters apart. */
-  private void checkMetadata(Lineage lineage, ClusterMetadata metadata) throws LineageException {
-    if (lineage.isLegacy()) {
+  /** Checks what needs no peer. {@code LegacyHistory} tells similar legacy clusters apart. */
+  private void checkMetadata(ClusterIdentity clusterIdentity, ClusterMetadata metadata)
+      throws ClusterIdentityException {
+    if (clusterIdentity.isLegacy()) {
       requireEqual("replicas", metadata.getReplicationFactor(), config.replicationFactor());
       for (Role role : Role.values()) {
         long shardCount =
@@ -214,28 +220,28 @@ public final class LineageFile {
       }
       requireEqual(describePeers(metadata.listNodes()), describePeers(config.nodes()));
     } else if (metadata.state().hasFoundingId()) {
-      requireSameFounding(lineage, metadata.state().foundingId());
+      requireSameFounding(clusterIdentity, metadata.state().foundingId());
     }
   }
 
   /** A subdirectory without a stamp was emptied, which its replicas detect by themselves (R18). */
-  private void checkStamps(Lineage lineage) throws IOException {
+  private void checkStamps(ClusterIdentity clusterIdentity) throws IOException {
     for (ChecksummedFile stamp : stamps) {
       ByteReader contents = stamp.read();
       if (contents == null) {
-        stamp.write(writer -> writer.writeString(lineage.foundingId()));
+        stamp.write(writer -> writer.writeString(clusterIdentity.foundingId()));
       } else {
-        requireSameFounding(lineage, contents.readString());
+        requireSameFounding(clusterIdentity, contents.readString());
       }
     }
   }
 
-  private static void requireSameFounding(Lineage lineage, String foundingId)
-      throws LineageException {
-    if (!foundingId.equals(lineage.foundingId())) {
-      throw new LineageException(
+  private static void requireSameFounding(ClusterIdentity clusterIdentity, String foundingId)
+      throws ClusterIdentityException {
+    if (!foundingId.equals(clusterIdentity.foundingId())) {
+      throw new ClusterIdentityException(
           "the data directory mixes files of two clusters, with founding ids %s and %s"
-              .formatted(lineage.foundingId(), foundingId));
+              .formatted(clusterIdentity.foundingId(), foundingId));
     }
   }
 
@@ -251,17 +257,17 @@ public final class LineageFile {
   }
 
   private static void requireEqual(String key, long stored, long configured)
-      throws LineageException {
+      throws ClusterIdentityException {
     requireEqual(Map.of(key, Long.toString(stored)), Map.of(key, Long.toString(configured)));
   }
 
   private static void requireEqual(Map<String, String> stored, Map<String, String> configured)
-      throws LineageException {
+      throws ClusterIdentityException {
     String differences =
-        Lineage.describeDifferences(
+        ClusterIdentity.describeDifferences(
             stored, "in the data directory", configured, "in the configuration");
     if (!differences.isEmpty()) {
-      throw new LineageException(
+      throw new ClusterIdentityException(
           "the data directory does not match the configuration: " + differences);
     }
   }

@@ -16,8 +16,8 @@ import java.util.stream.Collectors;
  * <p>A schema change completes only when every shard has raised it. From then on no attempt that
  * was bound to a table before that table was dropped or altered can commit.
  */
-final class CatalogFence {
-  private static final byte[] KEY = {CoordinatorKeys.CATALOG_FENCE};
+final class MinCatalogVersion {
+  private static final byte[] KEY = {CoordinatorKeys.MIN_CATALOG_VERSION};
   private static final int CATALOG_POLL_INTERVAL_MS = 2;
   private static final int CATALOG_TIMEOUT_MS = 250;
 
@@ -27,7 +27,7 @@ final class CatalogFence {
   private long indexedVersion = -1;
   private Map<Integer, TableSchema> schemasById = Map.of();
 
-  CatalogFence(ReplicatedStore store, Supplier<Catalog> localCatalog) {
+  MinCatalogVersion(ReplicatedStore store, Supplier<Catalog> localCatalog) {
     this.store = store;
     this.localCatalog = localCatalog;
   }

@@ -7,7 +7,7 @@ import java.sql.SQLException;
  * The tables whose drop was rehearsed in this history of the database. A promoted standby that
  * lacks a table's release also lacks this later record, so it keeps the table.
  */
-record RehearsedDrops(SqlSession session, String foundingId) {
+record DryRunDrops(SqlSession session, String foundingId) {
   /** Commits a record for each table of {@code current} that {@code next} lacks. */
   void recordDrops(Catalog current, Catalog next) throws SQLException {
     for (Catalog.Table table : current.tables().values()) {

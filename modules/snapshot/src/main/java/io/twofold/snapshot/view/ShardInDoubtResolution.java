@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Turns the stored records of one store shard's view into committed values, by applying those of
  * its prepared attempts that the cut's commit records name. Thread-safe after {@link #addPrepared}.
  */
-interface ShardSettlement {
+interface ShardInDoubtResolution {
   byte getPreparedKeyspace();
 
   /** Takes all records of {@link #getPreparedKeyspace}. */

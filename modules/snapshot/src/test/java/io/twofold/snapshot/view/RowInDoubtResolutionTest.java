@@ -12,7 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class RowSettlementTest {
+class RowInDoubtResolutionTest {
   @Test
   void pageOfADroppedTableIsEmptyAndResumesAfterItsLastRow() {
     byte[] key = new ByteWriter().writeRaw(RowKeys.encodeTablePrefix(1)).writeByte(7).toByteArray();
@@ -20,7 +20,7 @@ class RowSettlementTest {
     ShardView.Page stored =
         new ShardView.Page(List.of(new ReplicatedStore.Entry(key, new byte[] {0})), true);
 
-    ScanPage page = new RowSettlement(Catalog.EMPTY).settlePage(query, stored);
+    ScanPage page = new RowInDoubtResolution(Catalog.EMPTY).settlePage(query, stored);
 
     assertThat(page.entries()).isEmpty();
     assertThat(page.resumeKey()).isEqualTo(Arrays.copyOf(key, key.length + 1));

@@ -23,13 +23,13 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Settles a row shard. Each row is under its stored key, in its stored encoding. */
-final class RowSettlement implements ShardSettlement {
+final class RowInDoubtResolution implements ShardInDoubtResolution {
   private final Catalog catalog;
 
   private final TableLayouts layouts = new TableLayouts();
   private final NavigableMap<ByteKey, List<PreparedWrite>> writesByKey = new TreeMap<>();
 
-  RowSettlement(Catalog catalog) {
+  RowInDoubtResolution(Catalog catalog) {
     this.catalog = catalog;
   }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param changedTable one of the caller's tables whose rows someone else may have changed
  * @param pendingTable one of the caller's tables that is not recorded with its id and its columns
  */
-record ShardFence(
+record FencingToken(
     long batchNumber,
     long catalogVersion,
     @Nullable String changedTable,
@@ -63,15 +63,15 @@ record ShardFence(
     return List.of(caller.foundingId(), caller.shardIndex(), tableNames, tableIds, columnLists);
   }
 
-  static ShardFence readFrom(ResultSet row) throws SQLException {
-    return new ShardFence(row.getLong(1), row.getLong(2), row.getString(3), row.getString(4));
+  static FencingToken readFrom(ResultSet row) throws SQLException {
+    return new FencingToken(row.getLong(1), row.getLong(2), row.getString(3), row.getString(4));
   }
 
-  static ShardFence query(
+  static FencingToken query(
       SqlSession session, RowDatabase.Caller caller, Collection<SqlTable> tables)
       throws SQLException {
     return session
-        .query(QUERY, ShardFence::readFrom, listParameters(caller, tables).toArray())
+        .query(QUERY, FencingToken::readFrom, listParameters(caller, tables).toArray())
         .getFirst();
   }
 

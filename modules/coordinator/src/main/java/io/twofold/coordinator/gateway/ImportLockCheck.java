@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * stores that it no longer holds. One-shot reads pass until the import begins to write.
  * Thread-safe.
  */
-final class ImportFence {
+final class ImportLockCheck {
   /** The last catalog in which no store was locked. It spares most requests the lookups. */
   private volatile Catalog unlockedCatalog = Catalog.EMPTY;
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The documents {@code {_id: "FOUNDING_ID/SHARD", fence, minCatalogVersion, session,
  * earlierSessions}} in the collection {@link Registration#COLLECTION}.
  */
-record Fences(Supplier<MongoCollection<BsonDocument>> collection) {
+record FencingTokens(Supplier<MongoCollection<BsonDocument>> collection) {
   static final String FENCE = "fence";
   private static final String MIN_CATALOG_VERSION = "minCatalogVersion";
 

@@ -10,7 +10,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Checksums;
 import io.twofold.runtime.Settings;
-import io.twofold.runtime.Witness;
+import io.twofold.runtime.SyncMarker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -25,13 +25,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A witness in a memory-mapped file: length (4 bytes), CRC32C (4 bytes), value.
+ * A sync marker in a memory-mapped file: length (4 bytes), CRC32C (4 bytes), value.
  *
  * <p>The file is named after the cluster and the node, not after the data directory, so that a node
  * which ran from a copy of its directory cannot return to the original unnoticed.
  */
-final class SharedMemoryWitness implements Witness {
-  private static final Logger LOG = LoggerFactory.getLogger(SharedMemoryWitness.class);
+final class SharedMemorySyncMarker implements SyncMarker {
+  private static final Logger LOG = LoggerFactory.getLogger(SharedMemorySyncMarker.class);
   private static final int HEADER_SIZE = 8;
   private static final int MAX_VALUE_SIZE = 1024;
   private static final int FILE_SIZE = HEADER_SIZE + MAX_VALUE_SIZE;
@@ -43,31 +43,31 @@ final class SharedMemoryWitness implements Witness {
   private final ByteBuffer memory;
   private final long locationId;
 
-  private SharedMemoryWitness(ByteBuffer memory, Path directory) throws IOException {
+  private SharedMemorySyncMarker(ByteBuffer memory, Path directory) throws IOException {
     this.memory = memory;
     this.locationId = computeLocationId(directory);
   }
 
-  static Witness open(String clusterId, int nodeId, Settings settings) throws IOException {
-    Path directory = settings.get(RuntimeSettings.WITNESS_DIRECTORY);
+  static SyncMarker open(String clusterId, int nodeId, Settings settings) throws IOException {
+    Path directory = settings.get(RuntimeSettings.SYNC_MARKER_DIRECTORY);
     if (!isInMemory(directory)) {
       LOG.info(
           "{} is not a directory in memory, so after a restart this node must hear from all replicas",
           directory);
-      return new SharedMemoryWitness(ByteBuffer.allocate(FILE_SIZE), directory);
+      return new SharedMemorySyncMarker(ByteBuffer.allocate(FILE_SIZE), directory);
     }
     try (FileChannel channel =
         FileChannel.open(
             directory.resolve(formatPrefix(clusterId) + nodeId),
             Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS),
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
-      return new SharedMemoryWitness(
+      return new SharedMemorySyncMarker(
           channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_SIZE), directory);
     }
   }
 
   static void deleteAll(String clusterId, Settings settings) throws IOException {
-    Path directory = settings.get(RuntimeSettings.WITNESS_DIRECTORY);
+    Path directory = settings.get(RuntimeSettings.SYNC_MARKER_DIRECTORY);
     if (Files.isDirectory(directory)) {
       try (var files = Files.newDirectoryStream(directory, formatPrefix(clusterId) + "*")) {
         for (Path file : files) {

@@ -3,7 +3,7 @@ package io.twofold.runtime;
 import org.jspecify.annotations.Nullable;
 
 /** A few bytes that outlive the process but not the machine's uptime. Thread-safe. */
-public interface Witness {
+public interface SyncMarker {
   /** Returns the last value written, or null if there is none or it is incomplete. */
   byte @Nullable [] read();
 
@@ -11,7 +11,8 @@ public interface Witness {
   void write(byte[] value);
 
   /**
-   * Returns a number for the host and directory of this witness, which a reboot does not change.
+   * Returns a number for the host and directory of this sync marker, which a reboot does not
+   * change.
    */
   long getLocationId();
 }

@@ -10,14 +10,14 @@ import java.io.IOException;
  * the first node, so that a directory which is wiped or not mounted holds none. Every method
  * blocks.
  */
-public final class FoundingRequest {
+public final class BootstrapRequest {
 
   public static final long NO_DEADLINE = Long.MAX_VALUE;
   public static final String FILE_NAME = "founding-request";
 
   private final ChecksummedFile file;
 
-  public FoundingRequest(Disk disk) {
+  public BootstrapRequest(Disk disk) {
     file = new ChecksummedFile(disk, "", FILE_NAME);
   }
 

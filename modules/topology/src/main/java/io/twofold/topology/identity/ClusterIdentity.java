@@ -23,10 +23,10 @@ import java.util.stream.Collectors;
  * @param parameters the values of the configuration file that never change, by key
  * @param foundingId drawn once at each founding; {@link #NONE} or {@link #LEGACY} before that
  * @param backupId the backup from which the cluster was restored, or {@link #NONE}. Data of release
- *     0.1.0 may have a mark here instead, which {@link LineageFile} sets.
+ *     0.1.0 may have a mark here instead, which {@link ClusterIdentityFile} sets.
  * @param clusterVersion the highest that the directory's node has heard of
  */
-public record Lineage(
+public record ClusterIdentity(
     Map<String, String> parameters, String foundingId, String backupId, int clusterVersion) {
   public static final String NONE = "none";
 
@@ -34,7 +34,7 @@ public record Lineage(
   public static final String LEGACY = "legacy";
 
   /**
-   * Starts the founding id of legacy data until its peers confirm its {@link LegacyHistory}. The
+   * Starts the founding id of legacy data until its peers confirm its {@code LegacyHistory}. The
    * node's id follows, so that it matches no peer.
    */
   private static final String UNCONFIRMED_PREFIX = "unconfirmed-";
@@ -47,7 +47,7 @@ public record Lineage(
   private static final String NO_UPGRADE_ID = "not set";
   private static final String CLUSTER_VERSION_KEY = "cluster_version";
 
-  static Lineage createEmpty(ClusterConfig config, SharedSettings sharedSettings) {
+  static ClusterIdentity createEmpty(ClusterConfig config, SharedSettings sharedSettings) {
     Map<String, String> parameters = new TreeMap<>();
     parameters.put("cluster_id", config.clusterId());
     parameters.put("replicas", Integer.toString(config.replicationFactor()));
@@ -59,7 +59,7 @@ public record Lineage(
     for (Setting<?> setting : sharedSettings.fixed()) {
       parameters.put(setting.key(), config.settings().getText(setting));
     }
-    return new Lineage(parameters, NONE, NONE, ProductVersions.NO_CLUSTER);
+    return new ClusterIdentity(parameters, NONE, NONE, ProductVersions.NO_CLUSTER);
   }
 
   /** Summarizes what the first placement is derived from. */
@@ -82,7 +82,7 @@ public record Lineage(
     return !text.equals(NONE) && !text.equals(LEGACY) && !text.startsWith(UNCONFIRMED_PREFIX);
   }
 
-  public Lineage withUnconfirmedLegacy(int nodeId) {
+  public ClusterIdentity withUnconfirmedLegacy(int nodeId) {
     return withFounding(UNCONFIRMED_PREFIX + nodeId, ProductVersions.LEGACY_CLUSTER);
   }
 
@@ -97,14 +97,14 @@ public record Lineage(
 
   /** Returns whether {@code peer} differs from this directory in its founding id at most. */
   boolean matchesExceptFoundingId(PeerIdentity peer) {
-    return withFounding(parsePeerLineage(peer).foundingId, clusterVersion)
+    return withFounding(parsePeerClusterIdentity(peer).foundingId, clusterVersion)
         .toIdentity(Map.of())
         .matches(peer);
   }
 
   /** Returns whether {@code peer} is empty, or in the same unfinished upgrade as this directory. */
   public boolean sharesUpgrade(PeerIdentity peer) {
-    return parsePeerLineage(peer).clusterVersion <= ProductVersions.LEGACY_CLUSTER
+    return parsePeerClusterIdentity(peer).clusterVersion <= ProductVersions.LEGACY_CLUSTER
         && (matchesExceptFoundingId(peer) || withFounding(LEGACY, clusterVersion).isJoining(peer));
   }
 
@@ -126,16 +126,16 @@ public record Lineage(
     return isFoundingId(foundingId);
   }
 
-  public Lineage withFounding(String newFoundingId, int newClusterVersion) {
-    return new Lineage(
+  public ClusterIdentity withFounding(String newFoundingId, int newClusterVersion) {
+    return new ClusterIdentity(
         parameters, newFoundingId, backupId, Math.max(clusterVersion, newClusterVersion));
   }
 
-  Lineage withBackup(String newBackupId) {
-    return new Lineage(parameters, foundingId, newBackupId, clusterVersion);
+  ClusterIdentity withBackup(String newBackupId) {
+    return new ClusterIdentity(parameters, foundingId, newBackupId, clusterVersion);
   }
 
-  public Lineage withUpgradeId(String upgradeId) {
+  public ClusterIdentity withUpgradeId(String upgradeId) {
     return withBackup(UPGRADE_ID_PREFIX + upgradeId);
   }
 
@@ -154,11 +154,12 @@ public record Lineage(
   }
 
   /**
-   * Returns a peer's lineage if a directory with this one may take it. An empty directory joins any
-   * cluster, a restored one a cluster from the same backup, and a legacy one an unfinished upgrade.
+   * Returns a peer's cluster identity if a directory with this one may take it. An empty directory
+   * joins any cluster, a restored one a cluster from the same backup, and a legacy one an
+   * unfinished upgrade.
    */
-  Optional<Lineage> findAdoptable(PeerIdentity peer) {
-    Lineage other = parsePeerLineage(peer);
+  Optional<ClusterIdentity> findAdoptable(PeerIdentity peer) {
+    ClusterIdentity other = parsePeerClusterIdentity(peer);
     boolean isAdoptable =
         switch (foundingId) {
           case NONE ->
@@ -176,18 +177,20 @@ public record Lineage(
         : Optional.empty();
   }
 
-  /** Returns whether one of this directory and {@code peer} will take the other's lineage. */
+  /**
+   * Returns whether one of this directory and {@code peer} will take the other's cluster identity.
+   */
   boolean isJoining(PeerIdentity peer) {
-    Lineage other = parsePeerLineage(peer);
+    ClusterIdentity other = parsePeerClusterIdentity(peer);
     return findAdoptable(peer).isPresent()
         || (other.toIdentity(Map.of()).matches(peer)
             && other.findAdoptable(toIdentity(Map.of())).isPresent());
   }
 
-  /** Returns the lineage that {@code peer} has if its parameters are this directory's. */
-  public Lineage parsePeerLineage(PeerIdentity peer) {
+  /** Returns the cluster identity that {@code peer} has if its parameters are this directory's. */
+  public ClusterIdentity parsePeerClusterIdentity(PeerIdentity peer) {
     String upgradeId = peer.requirements().getOrDefault(UPGRADE_ID_KEY, NO_UPGRADE_ID);
-    return new Lineage(
+    return new ClusterIdentity(
         parameters,
         peer.requirements().getOrDefault(FOUNDING_ID_KEY, NONE),
         upgradeId.equals(NO_UPGRADE_ID)

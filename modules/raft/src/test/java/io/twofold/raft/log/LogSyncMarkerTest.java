@@ -8,8 +8,8 @@ import io.twofold.simulation.SimulatedNode;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** R18: the witness proves a disk intact after a process restart, and in no other case. */
-class LogWitnessTest {
+/** R18: the sync marker proves a disk intact after a process restart, and in no other case. */
+class LogSyncMarkerTest {
   private final LogFixture fixture = new LogFixture(1);
   private final SimulatedNode node = fixture.node;
 

@@ -31,12 +31,12 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Settles a document shard. Each document's JSON text is under its body's key. */
-final class DocumentSettlement implements ShardSettlement {
+final class DocumentInDoubtResolution implements ShardInDoubtResolution {
   private final Map<Integer, String> collectionNames = new HashMap<>();
   private final NavigableMap<ByteKey, List<Edit>> patches = new TreeMap<>();
   private final ValueMapping mapping;
 
-  DocumentSettlement(Catalog catalog, ValueMapping mapping) {
+  DocumentInDoubtResolution(Catalog catalog, ValueMapping mapping) {
     this.mapping = mapping;
     catalog.collections().forEach((name, collection) -> collectionNames.put(collection.id(), name));
   }

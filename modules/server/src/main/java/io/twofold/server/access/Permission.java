@@ -6,8 +6,8 @@ import io.twofold.model.Request;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What a caller may do. Each right includes those before it. */
-public enum Right {
+/** What a caller may do. Each permission includes those before it. */
+public enum Permission {
   /** Reads data, outcomes, schemas and status. */
   READ,
   /** Writes data and decides outcomes. */
@@ -15,8 +15,8 @@ public enum Right {
   /** Changes schemas and operates the cluster. */
   ADMIN;
 
-  /** Returns the right that a request needs. Any use of an id can log an outcome under it. */
-  static Right findRequired(Request request) {
+  /** Returns the permission that a request needs. Any use of an id can log an outcome under it. */
+  static Permission findRequired(Request request) {
     return switch (request) {
       case Request.OneShot oneShot -> findRequired(oneShot.id(), oneShot.operations());
       case Request.Begin begin -> findRequired(begin.id(), List.of());
@@ -32,7 +32,7 @@ public enum Right {
     };
   }
 
-  private static Right findRequired(@Nullable String id, List<Operation> operations) {
+  private static Permission findRequired(@Nullable String id, List<Operation> operations) {
     return id == null && operations.stream().noneMatch(Operation::needsWriteLock) ? READ : WRITE;
   }
 }

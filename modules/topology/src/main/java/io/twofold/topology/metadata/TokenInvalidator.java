@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 
 /** Writes a node's fences to the {@link ChangeLog} in batches, one at a time. Runs on the loop. */
-public final class FenceWriter {
+public final class TokenInvalidator {
   private final EventLoop loop;
   private final Topology topology;
   private final Set<String> queuedSubjects = new LinkedHashSet<>();
@@ -18,7 +18,7 @@ public final class FenceWriter {
   private CompletableFuture<ClusterMetadata> lastBatch = new CompletableFuture<>();
   private CompletableFuture<?> lastBatchEnd = CompletableFuture.allOf();
 
-  public FenceWriter(EventLoop loop, Topology topology) {
+  public TokenInvalidator(EventLoop loop, Topology topology) {
     this.loop = loop;
     this.topology = topology;
   }

@@ -6,16 +6,16 @@ import java.sql.SQLException;
 import java.util.Map;
 
 /** A session that holds a cluster's advisory fence lock in shared mode. */
-record SqlFenceRequest(SqlSession session, String foundingId) implements RowDatabase.FenceRequest {
+record SqlFlushBarrier(SqlSession session, String foundingId) implements RowDatabase.FlushBarrier {
   private static final String LOCK_KEY = "hashtextextended('twofold fences ' || ?, 0)";
 
   /** Takes ownership of {@code session}, unless it throws. */
-  static SqlFenceRequest open(SqlSession session, String foundingId) throws SQLException {
+  static SqlFlushBarrier open(SqlSession session, String foundingId) throws SQLException {
     session.selectCluster(foundingId);
     // The timeout frees the lock of a paused node.
     session.execute("SET idle_session_timeout = '5s'");
     session.queryStrings("SELECT pg_advisory_lock_shared(" + LOCK_KEY + ")", foundingId);
-    return new SqlFenceRequest(session, foundingId);
+    return new SqlFlushBarrier(session, foundingId);
   }
 
   /** May also return true during another such call. {@code session} must be in no transaction. */
@@ -27,7 +27,7 @@ record SqlFenceRequest(SqlSession session, String foundingId) implements RowData
   @Override
   public Map<Integer, Long> readFences() throws DatabaseException {
     try {
-      return ShardFence.queryBatchNumbers(session, foundingId);
+      return FencingToken.queryBatchNumbers(session, foundingId);
     } catch (SQLException e) {
       throw PostgresDatabase.convertFailure(e);
     }

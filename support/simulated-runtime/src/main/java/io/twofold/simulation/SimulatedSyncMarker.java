@@ -1,15 +1,15 @@
 package io.twofold.simulation;
 
 import io.twofold.runtime.Invariants;
-import io.twofold.runtime.Witness;
+import io.twofold.runtime.SyncMarker;
 import org.jspecify.annotations.Nullable;
 
 /** Shared memory, which a power loss clears. */
-final class SimulatedWitness implements Witness {
+final class SimulatedSyncMarker implements SyncMarker {
   private final long locationId;
   private byte @Nullable [] value;
 
-  SimulatedWitness(long locationId) {
+  SimulatedSyncMarker(long locationId) {
     this.locationId = locationId;
   }
 

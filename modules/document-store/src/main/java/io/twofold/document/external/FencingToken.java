@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * counter. A lower one means that the database has lost writes, and a higher one that the log has,
  * or that a later leader exists.
  */
-final class Fence {
+final class FencingToken {
   private static final byte[] KEY = {DocumentFormat.FENCE_KEYSPACE};
   private static final int FORMAT_VERSION = 1;
 
@@ -27,7 +27,7 @@ final class Fence {
   private long durableMax;
   private long lastIssued;
 
-  Fence(ReplicatedStore log) {
+  FencingToken(ReplicatedStore log) {
     this.log = log;
     this.lastIssued = Versions.getFirstVersion(log.term());
   }

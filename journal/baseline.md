@@ -18,5 +18,5 @@ An early version, `09e3463`, did alternate with it three times, at 120,000/s off
 `batch_interval_us=500`. The baseline committed 34,885, 98,825 and 103,699 a second at a p99 of 4.7 to 10 s, and that version 74,067,
 120,089 and 111,667 at 0.5 to 9.3 s. All audits passed. The first run of each had a contended host.
 
-Commit `8d58ef4` later ran three times against the baseline at 200,000/s offered; [the figures](../docs/performance.md) are in the manual. The baseline's
+Commit `8d58ef4` later ran three times against the baseline at 200,000/s offered; [the figures](../docs/reference/performance.md) are in the manual. The baseline's
 highest rate within the latency limit is still not measured, so those ratios compare a saturated system with one that keeps up.

@@ -1,7 +1,7 @@
 # Contention
 
 Hot keys turn lock queues into convoys, and cycles run through both stores. This entry has what each
-countermeasure gains by itself. [docs/locking.md](../docs/locking.md) describes the result.
+countermeasure gains by itself. [docs/internals/locking.md](../docs/internals/locking.md) describes the result.
 
 ## Method
 

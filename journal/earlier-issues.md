@@ -51,5 +51,5 @@ Entries 4, 5, 7, 16, 17, 22 and 23 were rerun later, as their rows and linked fi
 | 42 | A feed cursor expires within its retention | Open | A shard [keeps 1,024 leaderships](bugs/feed-cursor-expires-after-many-leader-changes.md). |
 | 43 | Cut refusals; an import ignores a store's limits | Fixed | [Refusals](bugs/grpc-errors-were-cut-silently.md), [import](bugs/import-ignored-the-limits-of-external-stores.md). |
 | 44 | A restore omits database definitions | Missing feature | A backup holds data and Twofold's schemas, and `restore` lists what it omits. Not rerun. |
-| 45 | Security limits | Missing features | [Database TLS is fixed](bugs/databases-were-reached-without-verified-tls.md). The non-cryptographic fingerprint and [the other limits](../docs/security.md#limits) remain. Not rerun. |
+| 45 | Security limits | Missing features | [Database TLS is fixed](bugs/databases-were-reached-without-verified-tls.md). The non-cryptographic fingerprint and [the other limits](../docs/operations/security.md#limits) remain. Not rerun. |
 | 46 | Release and documentation leftovers | [Fixed](bugs/java-example-failed-on-java-17.md) | Also, `bin/test-release` checks the archive's links, the README names its figures' stores, and the help of `--loops` names follower loops. |

@@ -1,7 +1,7 @@
 # Flat state in the participant's server and lock table
 
 `modules/transaction` cost a check-in about 9 us and 3,300 B: for each of its four branches a request, a list of commands, a copy of each command, three
-lambdas, an execution, a vote, a reply, an attempt id, a key wrapper and a list of holds. [docs/data-path.md](../docs/data-path.md) describes what replaced them.
+lambdas, an execution, a vote, a reply, an attempt id, a key wrapper and a list of holds. [docs/internals/data-path.md](../docs/internals/data-path.md) describes what replaced them.
 
 ## Method
 

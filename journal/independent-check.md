@@ -1,7 +1,7 @@
 # Independent check
 
 The simulator, the history checker and `verify` share their authors' assumptions with the code. This check took its promises from the
-requirements, the README, [the guarantees](../docs/guarantees.md) and [the API](../docs/api.md), and tested them from outside: over HTTP,
+requirements, the README, [the guarantees](../docs/guide/guarantees.md) and [the API](../docs/reference/api.md), and tested them from outside: over HTTP,
 with a Python client and checker that share no code with Twofold and are not in the repository. For 0.1.0 it ran twice: first on nine processes of
 `local start`, then on the final code, also on separate machines. The checks of [0.2.0](#release-020) and [0.3.0](#release-030) are at the end.
 
@@ -79,7 +79,7 @@ Each run had a virtual machine of 8 cores, with nine nodes and the load on it.
 | 9201 | `26b7a97` | Defaults | 18 | 470,452 | 65,765 | 0 |
 | 9501 | `35ac674` | Defaults | 15 | 401,318 | 53,454 | 0 |
 
-A first run of seed 9201 stalled in the script. A node refused its log after a flipped bit, as [documented](../docs/operations.md#damaged-data),
+A first run of seed 9201 stalled in the script. A node refused its log after a flipped bit, as [documented](../docs/operations/cluster.md#damaged-data),
 and the script waited for it. The script now requires that message, empties the directory and restarts the node.
 
 | `verify --duration 400` seed | Code | Rate | Transactions | Faults | Violations |
@@ -336,7 +336,7 @@ All runs are of `a43394cc`, on one machine of 32 cores, by someone who wrote non
 | `verify --duration 180`, seed 626930310, beside the simulator | No violation in 910,228 transactions under 25 faults |
 | `verify --duration 120`, seed 1944941461: small, coordinator placement | No violation in 670,426 transactions under 24 faults |
 
-Both `verify` runs had all ten kinds of node fault. They cover the seven [guarantees](../docs/guarantees.md), except that only the simulator has power loss and wrong clocks.
+Both `verify` runs had all ten kinds of node fault. They cover the seven [guarantees](../docs/guide/guarantees.md), except that only the simulator has power loss and wrong clocks.
 The HTTP client, which times a resolve, and `verify --databases` were not run again.
 
 The changed tests were checked by mutation of the code under test:

@@ -1,7 +1,7 @@
 # Partial partitions, slow nodes and backlogs
 
 All figures are single runs on nine shared 4-core virtual machines with TLS, whose tunnelled network takes 1 to 1.9 cores of each. Other code changed between
-most runs, so few rows isolate one change. [The current figures](../docs/scaling.md#faults) are from the last section's runs.
+most runs, so few rows isolate one change. [The current figures](../docs/operations/scaling.md#faults) are from the last section's runs.
 
 ## Leaders that Raft finds healthy
 
@@ -62,7 +62,7 @@ After a power loss the compiler takes one to two of the four cores for 15 s, and
 
 ## Earlier figures
 
-Nine machines of 4 cores with TLS, default settings and [`bin/train`](../docs/operations.md#deploy), under `bench failover --fault external`. They
+Nine machines of 4 cores with TLS, default settings and [`bin/train`](../docs/operations/cluster.md#deploy), under `bench failover --fault external`. They
 saturate between 115,000 and 125,000 check-ins a second. Each figure is one fault in one run: the number of seconds whose p99 exceeded 250 ms, including the
 node's return. None of these faults failed a check-in. The run at 40,000 passed its audit; the one at 100,000 was not audited.
 

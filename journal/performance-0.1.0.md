@@ -1,7 +1,7 @@
 # The measured performance of release 0.1.0
 
 On one 32-core machine, with three replicas and fsync, Twofold commits 200,000 check-ins a second. Its p99 is 47 to 191 ms over one minute and 354 ms over ten, so it misses the target of 50 ms.
-[Benchmarks](../docs/benchmarks.md) gives the method, and [scaling](scale-out.md) the figures for separate machines.
+[Benchmarks](../docs/reference/benchmarks.md) gives the method, and [scaling](scale-out.md) the figures for separate machines.
 
 Both machines below are virtual, with 32 AMD EPYC cores, 125 GiB of memory and one virtual disk. Each runs the load generator and all 9 nodes, with
 16 row and 32 document shards and default settings. Their hosts have other tenants, which change the CPU cost of the same code by up to 40%.

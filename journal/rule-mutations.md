@@ -3,7 +3,7 @@
 ## Problem
 
 A passing fault test proves little if it would also pass on a wrong system. Most clauses of
-[R1 to R19](../docs/protocol.md) matter only in one order of events, which a test can miss without showing it.
+[R1 to R19](../docs/internals/protocol.md) matter only in one order of events, which a test can miss without showing it.
 
 ## Method
 

@@ -1,7 +1,7 @@
 # Scale-out
 
 The goal: 40,000 check-ins a second on 9 machines of 4 cores at p99 ≤ 75 ms; 1.7 times the rate for each doubling from 12 to 48
-machines of 8 cores at p99 ≤ 100 ms; and 1,000,000 a second on 96. [docs/scaling.md](../docs/scaling.md) describes the machines and has
+machines of 8 cores at p99 ≤ 100 ms; and 1,000,000 a second on 96. [docs/operations/scaling.md](../docs/operations/scaling.md) describes the machines and has
 the final figures. Each line here is a single run, and other parts of the code changed between runs, so differences under about 15%
 mean little. Every audit passed.
 
@@ -119,7 +119,7 @@ that memory was not determined.
 
 ## Release 0.1.0
 
-The [check-in](../docs/benchmarks.md), with TLS, three replicas and fsync. No transaction failed, and every audit passed. Each row is one run.
+The [check-in](../docs/reference/benchmarks.md), with TLS, three replicas and fsync. No transaction failed, and every audit passed. Each row is one run.
 
 | Machines (coordinator + row + document) | Cores each | Vehicles | Check-ins a second | p50 | p99 | Measured for |
 |---|--:|--:|--:|--:|--:|--:|
@@ -160,7 +160,7 @@ examined, so the next step is to spread the peer sockets and TLS over several th
 
 ## The flat data path on 24 and 96 machines
 
-The targets were 1,000,000 check-ins a second on 24 machines of 8 cores and 3,000,000 on 96, at a p99 of 100 ms. Both are missed. [docs/scaling.md](../docs/scaling.md#measured)
+The targets were 1,000,000 check-ins a second on 24 machines of 8 cores and 3,000,000 on 96, at a p99 of 100 ms. Both are missed. [docs/operations/scaling.md](../docs/operations/scaling.md#measured)
 has the method. These are all the runs, in order, and every audit passed. Runs 1 to 7 are of `9bf92115`, the rest of `a43394cc`. A run marked * began on a new cluster
 with cold JVMs; the others kept the previous run's processes and data. Runs 1, 5, 8 and 9 had 60 s of warm-up, the others 45 s.
 

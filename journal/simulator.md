@@ -1,6 +1,6 @@
 # The simulator and the history checker
 
-[Testing](../docs/testing.md) describes both as they are. This entry says why, what they found, and what they miss.
+[Testing](../docs/internals/testing.md) describes both as they are. This entry says why, what they found, and what they miss.
 
 ## Choosing a checker
 

@@ -2,7 +2,7 @@
 
 The goal was 200,000 check-ins a second at p99 ≤ 50 ms on 32 cores, which allows 160 µs of CPU for each. The figures here are
 single exploratory runs of 8 to 70 s, most of them on a machine with other load. They show directions, not
-ratios. The measured results are in `docs/performance.md`.
+ratios. The measured results are in `docs/reference/performance.md`.
 
 ## The budget, and the wrong guess
 

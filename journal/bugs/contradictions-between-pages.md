@@ -19,5 +19,5 @@ Entries: X1 to X15, and the missing 30 s of known bug 4. Found by the reader who
 
 X2 to X6 narrow a summary to what the detail page already said.
 
-**Test.** `InDoubtTest.idsResolveWithinThirtySecondsOfTheCoordinatorsRestartWithoutAnyStore` checks the bound that docs/guarantees.md now states.
+**Test.** `InDoubtTest.idsResolveWithinThirtySecondsOfTheCoordinatorsRestartWithoutAnyStore` checks the bound that docs/guide/guarantees.md now states.
 It passed without a fix, and has no load.

@@ -218,7 +218,7 @@ class DocumentModelTest {
     return records;
   }
 
-  /** Returns a body's fields as docs/mongodb.md describes them. */
+  /** Returns a body's fields as docs/operations/mongodb.md describes them. */
   private static BsonDocument toFields(BsonValue body) {
     if (!(body instanceof BsonDocument object)) {
       return new BsonDocument("_twofold_value", body);

@@ -154,7 +154,7 @@ public record ExportDirectory(Path path) {
     List<String> storeKeys = catalog.listUnfinishedImports();
     if (!storeKeys.isEmpty()) {
       System.err.println(
-          "At the time of the backup, an import had not finished in %s, which may hold half of a transaction. A restored or imported copy of them stays locked; see 'Other clients' in docs/backup.md."
+          "At the time of the backup, an import had not finished in %s, which may hold half of a transaction. A restored or imported copy of them stays locked; see 'Other clients' in docs/operations/backup.md."
               .formatted(String.join(", ", storeKeys)));
     }
   }

@@ -444,7 +444,7 @@ public record ExportImport(
   private static void reportLock(ImportLock lock) {
     if (lock.mayBeLocked()) {
       System.err.println(
-          "The export's tables and collections may refuse readers and writers until their import has been run to its end. To unlock them and keep their data, see 'Other clients' in docs/backup.md.");
+          "The export's tables and collections may refuse readers and writers until their import has been run to its end. To unlock them and keep their data, see 'Other clients' in docs/operations/backup.md.");
     }
   }
 

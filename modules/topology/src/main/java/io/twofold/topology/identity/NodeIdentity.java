@@ -295,7 +295,7 @@ public final class NodeIdentity {
       }
       if (clusterIdentity.parsePeerClusterIdentity(peer).isUnconfirmed()) {
         return "waiting for a peer whose data of release 0.1.0 has the same history. If all peers"
-            + " run, this data directory is another cluster's or far behind: see docs/upgrading.md";
+            + " run, this data directory is another cluster's or far behind: see docs/operations/upgrading.md";
       }
     }
     PeerIdentity own = clusterIdentity.toIdentity(attributes);

@@ -105,6 +105,7 @@ public record LegacyConfirmation(int nodeId, List<Integer> memberIds, int replic
   }
 
   private static Optional<String> describeWait(String reason) {
-    return Optional.of("the upgrade waits: %s (see docs/upgrading.md)".formatted(reason));
+    return Optional.of(
+        "the upgrade waits: %s (see docs/operations/upgrading.md)".formatted(reason));
   }
 }

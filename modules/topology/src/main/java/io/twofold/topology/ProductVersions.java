@@ -2,10 +2,10 @@ package io.twofold.topology;
 
 /** What this build is and can work with. */
 public final class ProductVersions {
-  public static final String RELEASE = "0.4.0";
+  public static final String RELEASE = "0.5.0";
 
   /** Nodes with different values refuse each other. */
-  public static final int PEER_PROTOCOL = 4;
+  public static final int PEER_PROTOCOL = 5;
 
   /** The cluster version until the metadata shard has recorded the founding. */
   public static final int NO_CLUSTER = 0;
@@ -17,7 +17,7 @@ public final class ProductVersions {
    * The highest cluster version of this build. A cluster moves to a version once all its members
    * support it. A data directory requires it from the moment that this build opens it.
    */
-  public static final int MAX_CLUSTER = 4;
+  public static final int MAX_CLUSTER = 5;
 
   private ProductVersions() {}
 }

@@ -31,7 +31,9 @@ final class WorkBuilder {
   private BoundOperation operation = new BoundOperation();
   private final ByteWriter fingerprintInputs = new ByteWriter(1024);
 
-  /** Has consumed the bytes that precede {@link #meanings}, or is null if there are none. */
+  /**
+   * Has consumed the bytes that precede {@link #fingerprintInputs}, or is null if there are none.
+   */
   private @Nullable HashStream128 fingerprintInputHash;
 
   private final ByteWriter commands = new ByteWriter(1024);

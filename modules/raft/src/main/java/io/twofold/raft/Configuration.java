@@ -53,7 +53,7 @@ record Configuration(
    * lower generation than a committed one lacks that entry, whatever its terms are.
    */
   long getGeneration() {
-    return incarnations.numbersByNode().values().stream().reduce(Incarnations.NONE, Math::max);
+    return incarnations.getHighest();
   }
 
   Configuration withIncarnations(Incarnations newIncarnations) {

@@ -4,7 +4,6 @@ import io.twofold.raft.RaftMessage.Probe;
 import io.twofold.raft.RaftMessage.ProbeReply;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -12,12 +11,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a replica whose disk may be old or empty from undoing what it promised earlier (R18).
  *
- * <p>While <em>probing</em>, the replica neither votes, campaigns nor acknowledges. Once every
- * other voter has answered, it forfeits its vote in the highest term heard and takes the highest
+ * <p>While <em>probing</em>, the replica neither votes, campaigns nor acknowledges. Once enough
+ * voters have answered (R36), it forfeits its vote in the highest term heard and takes the highest
  * log position heard as its <em>floor</em>: it then acknowledges, but votes only for logs that
  * reach the floor. It has recovered once its own log does.
- *
- * <p>A learner needs only its leader's answer. Otherwise a dead voter could never be replaced.
  *
  * <p>A sync marker waives the probe, but proves only that this host wrote nothing newer. So each
  * probe has the voters accept a higher incarnation, and a replica whose incarnation they refuse
@@ -48,13 +45,10 @@ final class DiskRecovery {
 
   private final ReplicaState state;
   private final Runnable resetRole;
-
-  /** The latest answer of each peer. All were given after this start, so any mix is valid. */
-  private final TreeMap<Integer, ProbeReply> answers = new TreeMap<>();
-
+  private final ProbeAnswers answers;
   private final Set<Integer> contactNodeIds = new TreeSet<>();
   private Phase phase;
-  private Probe probe;
+  private long nonce;
   private LogPosition floor = LogPosition.ORIGIN;
   private long tickCount;
   private boolean isAwaitingRollbackCheck;
@@ -68,16 +62,19 @@ final class DiskRecovery {
   DiskRecovery(ReplicaState state, Runnable resetRole) {
     this.state = state;
     this.resetRole = resetRole;
-    this.probe = createProbe();
-    state.reportOpened(findOtherVoters().isEmpty());
+    this.answers = new ProbeAnswers(state);
+    state.reportOpened(answers.findOtherVoters().isEmpty());
     this.phase = isProbeWaived() ? Phase.RECOVERED : Phase.PROBING;
+    if (isProbing()) {
+      proposeIncarnation();
+    }
   }
 
   /** Only a voter's incarnation is known to all voters, who can refuse it if it is superseded. */
   private boolean isProbeWaived() {
     return state.log.isProvenIntact()
         && !state.isCheckpointLost()
-        && state.getIncarnation() != Incarnations.NONE
+        && state.isIncarnationRecovered()
         && state.isCommittedVoter()
         && findRollbackWaitReason() == null;
   }
@@ -107,23 +104,13 @@ final class DiskRecovery {
    * log.
    */
   boolean isGenerationObsolete(long generation) {
-    return generation < state.getCommittedGeneration()
-        || (!answers.isEmpty()
-            && answers.values().stream()
-                .anyMatch(answer -> generation < answer.committedGeneration()));
+    return answers.isGenerationObsolete(generation);
   }
 
   /** Notes the sender of a message, which may know voters that an old disk does not name. */
   void onContact(int nodeId) {
     if (phase != Phase.RECOVERED) {
       contactNodeIds.add(nodeId);
-    }
-  }
-
-  /** Probes a peer that has just shown itself to be up, without waiting for the next tick. */
-  void onPeerProbe(int nodeId) {
-    if (isProbing() && !answers.containsKey(nodeId)) {
-      state.send(nodeId, probe);
     }
   }
 
@@ -143,31 +130,23 @@ final class DiskRecovery {
     }
   }
 
-  void onProbeReply(int senderNodeId, ProbeReply reply) {
-    if (phase == Phase.RECOVERED || reply.nonce() != probe.nonce()) {
-      return;
-    }
-    state.acceptIncarnations(reply.incarnations());
-    if (reply.incarnations().get(state.nodeId) != probe.incarnation()) {
-      resumeProbing();
-      return;
-    }
-    answers.put(senderNodeId, reply);
-    if (reply.admitsLearner() && findJoinWaitReason() == null) {
-      setFloor(reply.last());
-    } else {
+  /** Counts an answer only if its sender's incarnations, {@code reported}, equal the known ones. */
+  void onProbeReply(int senderNodeId, ProbeReply reply, Incarnations reported) {
+    if (phase != Phase.RECOVERED
+        && reply.nonce() == nonce
+        && reported.equals(state.getIncarnations())) {
+      answers.put(senderNodeId, reply);
       evaluateAnswers();
     }
   }
 
-  /** Probes again if a peer knows a later incarnation of this replica than the running one. */
-  void onSuperseded(long incarnation) {
-    if (!isProbing() && incarnation > state.getIncarnation()) {
-      state.logWarning("this node has run on another copy of its data; recovering from peers");
-      state.counters.supersededStarts().increment();
-      state.acceptIncarnation(state.nodeId, incarnation);
+  /** Discards all answers (R37), and probes again if this node has had a later incarnation. */
+  void onIncarnationsRaised(List<Integer> nodeIds) {
+    answers.clear();
+    if (nodeIds.contains(state.nodeId)) {
       resumeProbing();
     }
+    sendProbes(false);
   }
 
   /** Ends the recovery if the log has reached the floor. */
@@ -205,24 +184,24 @@ final class DiskRecovery {
   }
 
   /** Describes this replica to a peer that sent {@code peerProbe}. */
-  ProbeReply createReply(Probe peerProbe, boolean admitsLearner) {
+  ProbeReply createReply(Probe peerProbe) {
     return new ProbeReply(
         peerProbe.nonce(),
-        state.getIncarnations(),
         state.getTerm(),
         state.getLastPosition(),
         state.getCommitIndex(),
         state.configurations.getLatestGeneration(),
         state.getCommittedGeneration(),
         state.getVotersToProbe(),
-        phase == Phase.RECOVERED ? List.of() : findNewestVoters(),
+        phase == Phase.RECOVERED ? List.of() : answers.findNewestVoters(),
         state.isEmpty(),
-        admitsLearner);
+        state.listVoterSets());
   }
 
   @Nullable String getStallReason() {
-    if (phase != Phase.RECOVERED && !isLossAccepted() && isGroupLost()) {
-      return "the shard is lost: the replicas on nodes %s are empty".formatted(findEmptyVoters());
+    if (phase != Phase.RECOVERED && !isLossAccepted() && answers.isGroupLost()) {
+      return "the shard is lost: the replicas on nodes %s are empty"
+          .formatted(answers.findEmptyVoters());
     }
     return switch (phase) {
       case PROBING -> describeProbing();
@@ -236,15 +215,16 @@ final class DiskRecovery {
     if (hasNoSource()) {
       return "unable to start: the checkpoint is lost and the shard has no other replica";
     }
-    String rollbackWaitReason = findSilentVoters().isEmpty() ? findRollbackWaitReason() : null;
+    String rollbackWaitReason =
+        answers.findSilentVoters().isEmpty() ? findRollbackWaitReason() : null;
     return rollbackWaitReason != null
         ? rollbackWaitReason
         : "waiting for nodes %s to confirm that this disk has lost nothing"
-            .formatted(findSilentVoters());
+            .formatted(answers.findSilentVoters());
   }
 
   private @Nullable String findRollbackWaitReason() {
-    String reason = state.findRollbackWaitReason(findOtherVoters().isEmpty());
+    String reason = state.findRollbackWaitReason(answers.findOtherVoters().isEmpty());
     return reason != null || state.isCommittedVoter() ? reason : findJoinWaitReason();
   }
 
@@ -256,63 +236,54 @@ final class DiskRecovery {
    * Proposes a number above all known ones. The random step keeps two starts from proposing the
    * same. The clock only makes it likely that the first proposal of an old disk is accepted.
    */
-  private Probe createProbe() {
+  private void proposeIncarnation() {
     long lowerBound =
         Math.max(
             state.getIncarnations().get(state.nodeId),
             state.loop.wallClockMs() << INCARNATIONS_PER_MS_LOG2);
     RandomGenerator random = state.loop.random();
-    return new Probe(random.nextLong(), lowerBound + random.nextLong(1, MAX_INCARNATION_STEP));
+    nonce = random.nextLong();
+    long proposal = lowerBound + random.nextLong(1, MAX_INCARNATION_STEP);
+    state.acceptIncarnations(Incarnations.EMPTY.raise(state.nodeId, proposal));
   }
 
   private void resumeProbing() {
+    if (!isProbing()) {
+      state.logWarning(
+          "a peer knows a later start of this replica, as on a copy of its data; recovering from peers");
+      state.counters.supersededStarts().increment();
+    }
     phase = Phase.PROBING;
-    probe = createProbe();
-    answers.clear();
+    proposeIncarnation();
     if (lossAcceptedTick != NEVER) {
       scheduleLossAcceptance();
     }
     resetRole.run();
-    sendProbes(false);
   }
 
   private void sendProbes(boolean repeatAnswered) {
     if (phase == Phase.RECOVERED) {
       return;
     }
-    Set<Integer> targets = findOtherVoters();
+    Set<Integer> targets = answers.findOtherVoters();
     targets.addAll(contactNodeIds);
     for (int nodeId : targets) {
-      if (repeatAnswered || !answers.containsKey(nodeId)) {
-        state.send(nodeId, probe);
+      if (repeatAnswered || !answers.hasAnswerFrom(nodeId)) {
+        state.send(nodeId, new Probe(nonce));
       }
     }
   }
 
   private void evaluateAnswers() {
     isAwaitingRollbackCheck = false;
-    if (!isLossAccepted() && (hasNoSource() || !findSilentVoters().isEmpty() || isGroupLost())) {
+    if (!isLossAccepted() && (hasNoSource() || !answers.areSufficient() || answers.isGroupLost())) {
       return;
     }
     if (isProbing() && findRollbackWaitReason() != null) {
       isAwaitingRollbackCheck = true;
       return;
     }
-    LogPosition highest = LogPosition.ORIGIN;
-    boolean allRecovered = true;
-    for (int nodeId : findOtherVoters()) {
-      ProbeReply answer = answers.get(nodeId);
-      if (answer != null) {
-        if (!isGenerationObsolete(answer.generation())) {
-          highest = LogPosition.max(highest, answer.last());
-        }
-        allRecovered &= answer.probedVoters().isEmpty();
-      }
-    }
-    // If peers are damaged too, only the discarded log shows what the shard once held. Otherwise it
-    // must not count: it may end in uncommitted entries, which one remaining voter never passes.
-    boolean peersIntact = allRecovered && highest.index() > 0;
-    setFloor(peersIntact ? highest : LogPosition.max(highest, state.getDiscardedPosition()));
+    setFloor(answers.findFloor());
   }
 
   private void setFloor(LogPosition position) {
@@ -328,15 +299,13 @@ final class DiskRecovery {
   /** Forfeits the vote in all terms up to {@code termStep} above the highest one heard. */
   private void endProbing(long termStep) {
     state.saveVote(findHighestTerm() + termStep, HardState.VOTE_FORFEITED);
-    state.setIncarnation(probe.incarnation());
+
     phase = Phase.BELOW_FLOOR;
     isAwaitingRollbackCheck = false;
   }
 
   private long findHighestTerm() {
-    return answers.values().stream()
-        .mapToLong(ProbeReply::term)
-        .reduce(Math.max(state.getTerm(), vouchedTerm), Math::max);
+    return Math.max(answers.findHighestTerm(), vouchedTerm);
   }
 
   /** The step is random, so that two vouches from the same term continue in different terms. */
@@ -363,68 +332,7 @@ final class DiskRecovery {
     return tickCount >= lossAcceptedTick;
   }
 
-  private boolean isGroupLost() {
-    return state.isEmpty()
-        && !state.mayGroupBeNew()
-        && 2 * findEmptyVoters().size() > findNewestVoters().size();
-  }
-
-  private List<Integer> findEmptyVoters() {
-    return findNewestVoters().stream().filter(this::isKnownToBeEmpty).toList();
-  }
-
-  private boolean isKnownToBeEmpty(int nodeId) {
-    ProbeReply answer = answers.get(nodeId);
-    return nodeId == state.nodeId ? state.isEmpty() : answer != null && answer.isEmpty();
-  }
-
   private boolean hasNoSource() {
-    return state.isCheckpointLost() && findOtherVoters().isEmpty();
-  }
-
-  private List<Integer> findSilentVoters() {
-    return findOtherVoters().stream().filter(nodeId -> !answers.containsKey(nodeId)).toList();
-  }
-
-  /**
-   * Returns the nodes that must answer. A voter of an old configuration may have been removed and
-   * be rejoining with an empty log; the voters that it is probing lead to the current ones.
-   */
-  private Set<Integer> findOtherVoters() {
-    List<Integer> newestVoters = findNewestVoters();
-    Set<Integer> nodeIds = new TreeSet<>(newestVoters);
-    answers.forEach(
-        (nodeId, answer) -> {
-          if (newestVoters.contains(nodeId)) {
-            nodeIds.addAll(answer.probedVoters());
-          }
-        });
-    nodeIds.remove(state.nodeId);
-    return nodeIds;
-  }
-
-  /**
-   * Returns the voters according to the most up-to-date log known, which may be this one. A learner
-   * adds the voters that it was created for, unless that log belongs to a recovered replica.
-   */
-  private List<Integer> findNewestVoters() {
-    LogPosition last = state.getLastPosition();
-    long commitIndex = state.getCommitIndex();
-    Set<Integer> voters = new TreeSet<>(state.getVotersToProbe());
-    boolean recovered = false;
-    for (ProbeReply answer : answers.values()) {
-      int order = answer.last().compareTo(last);
-      if ((order > 0 || (order == 0 && answer.commitIndex() > commitIndex))
-          && !isGenerationObsolete(answer.generation())) {
-        last = answer.last();
-        commitIndex = answer.commitIndex();
-        voters = new TreeSet<>(answer.voters());
-        recovered = answer.probedVoters().isEmpty();
-      }
-    }
-    if (!recovered) {
-      voters.addAll(state.getVotersToJoin());
-    }
-    return List.copyOf(voters);
+    return state.isCheckpointLost() && answers.findOtherVoters().isEmpty();
   }
 }

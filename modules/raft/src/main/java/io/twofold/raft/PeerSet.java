@@ -60,6 +60,7 @@ final class PeerSet implements Iterable<Replicator> {
         replicators.add(factory.apply(nodeId));
       }
     }
+    replicators.forEach(Replicator::onConfigurationChange);
   }
 
   /** Forgets all that a peer has acknowledged. */

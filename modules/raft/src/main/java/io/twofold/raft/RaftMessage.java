@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A request that asks for a vote or an acknowledgement carries a random {@code session}, which
  * the reply repeats. The requester draws a new one when it learns that the peer has restarted, and
  * so discards the replies that are still in flight from before the restart (R18). Every message is
- * followed by the incarnation of its sender (R22).
+ * followed by the incarnations that its sender knows (R37).
  */
 sealed interface RaftMessage extends Message {
   /** The first byte of a message. New kinds go last. */
@@ -29,9 +29,9 @@ sealed interface RaftMessage extends Message {
     TIMEOUT_NOW(reader -> new TimeoutNow(reader.readVarint())),
     SNAPSHOT_CHUNK(SnapshotChunk::decode),
     SNAPSHOT_REPLY(SnapshotReply::decode),
-    PROBE(reader -> new Probe(reader.readLong(), reader.readLong())),
+    PROBE(reader -> new Probe(reader.readLong())),
     PROBE_REPLY(ProbeReply::decode),
-    SUPERSEDED(reader -> new Superseded(reader.readLong()));
+    SUPERSEDED(_ -> new Superseded());
 
     private static final Kind[] VALUES = values();
 
@@ -245,38 +245,36 @@ sealed interface RaftMessage extends Message {
     }
   }
 
-  /** Refuses a message because the sender's node has since had the higher {@code incarnation}. */
-  record Superseded(long incarnation) implements RaftMessage {
+  /** Refuses a message because the sender's node has since had a higher incarnation. */
+  record Superseded() implements RaftMessage {
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeEnum(Kind.SUPERSEDED).writeLong(incarnation);
+      writer.writeEnum(Kind.SUPERSEDED);
     }
   }
 
-  /** Announces a start and proposes its incarnation. {@code nonce} proves a reply to be fresh. */
-  record Probe(long nonce, long incarnation) implements RaftMessage {
+  /** Announces a start with a new incarnation. {@code nonce} proves a reply to be fresh. */
+  record Probe(long nonce) implements RaftMessage {
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeEnum(Kind.PROBE).writeLong(nonce).writeLong(incarnation);
+      writer.writeEnum(Kind.PROBE).writeLong(nonce);
     }
   }
 
   /**
-   * A replica's state after it has discarded the prober's earlier votes and acknowledgements.
+   * A replica's state after it has discarded the prober's earlier votes and acknowledgements. The
+   * incarnations that follow it are durable.
    *
-   * @param incarnations the prober's is durable, and is the proposed one unless that was too low
    * @param generation that of the last configuration
    * @param committedGeneration that of the last committed configuration
    * @param voters the voters of the last committed configuration and of all later ones
    * @param probedVoters while the sender is itself recovering, the newest voters that it has heard
    *     of
    * @param isEmpty whether the sender's disk has never reached a floor
-   * @param admitsLearner whether the sender is a leader, confirmed by a quorum since the probe
-   *     arrived, and the prober is not among {@code voters}
+   * @param voterSets see {@link ReplicaState#listVoterSets}
    */
   record ProbeReply(
       long nonce,
-      Incarnations incarnations,
       long term,
       LogPosition last,
       long commitIndex,
@@ -285,12 +283,11 @@ sealed interface RaftMessage extends Message {
       List<Integer> voters,
       List<Integer> probedVoters,
       boolean isEmpty,
-      boolean admitsLearner)
+      List<List<Integer>> voterSets)
       implements RaftMessage {
     static ProbeReply decode(ByteReader reader) {
       return new ProbeReply(
           reader.readLong(),
-          Incarnations.decode(reader),
           reader.readVarint(),
           LogPosition.decode(reader),
           reader.readVarint(),
@@ -299,17 +296,20 @@ sealed interface RaftMessage extends Message {
           Configuration.decodeNodeIds(reader),
           Configuration.decodeNodeIds(reader),
           reader.readBoolean(),
-          reader.readBoolean());
+          reader.readList(Configuration::decodeNodeIds));
+    }
+
+    boolean isRecovered() {
+      return probedVoters.isEmpty();
     }
 
     @Override
     public void encode(ByteWriter writer) {
-      incarnations.encode(writer.writeEnum(Kind.PROBE_REPLY).writeLong(nonce));
-      last.encode(writer.writeVarint(term));
+      last.encode(writer.writeEnum(Kind.PROBE_REPLY).writeLong(nonce).writeVarint(term));
       writer.writeVarint(commitIndex).writeVarint(generation).writeVarint(committedGeneration);
       Configuration.encodeNodeIds(voters, writer);
       Configuration.encodeNodeIds(probedVoters, writer);
-      writer.writeBoolean(isEmpty).writeBoolean(admitsLearner);
+      writer.writeBoolean(isEmpty).writeList(voterSets, Configuration::encodeNodeIds);
     }
   }
 }

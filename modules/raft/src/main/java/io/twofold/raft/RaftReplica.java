@@ -70,7 +70,7 @@ public final class RaftReplica implements RaftGroup {
     this.checkpointer = new Checkpointer(state, stateMachine, applier);
     this.snapshotReceiver = new SnapshotReceiver(state, stateMachine, applier, checkpointer);
     this.recovery = new DiskRecovery(state, this::becomeFollower);
-    this.probeResponder = new ProbeResponder(state, recovery, this::confirmLeadership);
+    this.probeResponder = new ProbeResponder(state, recovery);
     int timeoutMultiplier = state.getTerm() == 0 ? BOOTSTRAP_TIMEOUT_MULTIPLIER : 1;
     this.role = new Follower(state, applier, timeoutMultiplier, this::onElectionTimeout);
   }
@@ -232,11 +232,17 @@ public final class RaftReplica implements RaftGroup {
   private void onMessage(int senderNodeId, ByteReader reader) {
     recovery.onContact(senderNodeId);
     RaftMessage received = RaftMessage.decode(reader);
-    long senderIncarnation = reader.readLong();
+    Incarnations reported = Incarnations.decode(reader, state.getIncarnations());
+    boolean isSenderCurrent =
+        reported.equals(state.getIncarnations()) || mergeIncarnations(senderNodeId, reported);
     switch (received) {
-      case Probe probe -> onProbe(senderNodeId, probe);
-      case ProbeReply reply -> onProbeReply(senderNodeId, reply);
-      case Superseded(long incarnation) -> recovery.onSuperseded(incarnation);
+      case Probe probe -> probeResponder.answerProbe(senderNodeId, probe);
+      case ProbeReply reply -> onProbeReply(senderNodeId, reply, reported);
+      case Superseded _ -> {}
+      case TermMessage _ when !isSenderCurrent -> {
+        state.counters.discardedReplies().increment();
+        state.send(senderNodeId, new Superseded());
+      }
       case TermMessage message -> {
         boolean isDiscarded =
             message.carriesGeneration()
@@ -245,7 +251,6 @@ public final class RaftReplica implements RaftGroup {
         // would compete for terms.
         if (divergenceReason == null
             && (!isDiscarded || state.getConfiguration().isVoter(senderNodeId))
-            && checkIncarnation(senderNodeId, senderIncarnation)
             && !recovery.isProbing()
             && checkTerm(senderNodeId, message)
             && !isDiscarded) {
@@ -256,16 +261,17 @@ public final class RaftReplica implements RaftGroup {
   }
 
   /**
-   * Refuses an earlier incarnation (R22). A later one is accepted: it has completed its probe,
-   * which a learner or a removed voter may have missed.
+   * Discards the votes, acknowledgements and read confirmations of each node whose number rises
+   * (R37). Returns false if the sender's node has since had a later incarnation (R22).
    */
-  private boolean checkIncarnation(int senderNodeId, long incarnation) {
-    boolean current = state.acceptIncarnation(senderNodeId, incarnation);
-    if (!current) {
-      state.counters.discardedReplies().increment();
-      state.send(senderNodeId, new Superseded(state.getIncarnations().get(senderNodeId)));
+  private boolean mergeIncarnations(int senderNodeId, Incarnations reported) {
+    List<Integer> raisedNodeIds = reported.listNodesAbove(state.getIncarnations());
+    if (!raisedNodeIds.isEmpty()) {
+      state.acceptIncarnations(reported);
+      raisedNodeIds.forEach(role::onPeerRestart);
+      recovery.onIncarnationsRaised(raisedNodeIds);
     }
-    return current;
+    return reported.get(senderNodeId) == state.getIncarnations().get(senderNodeId);
   }
 
   /** Adopts a higher term, and returns whether the message belongs to the current one. */
@@ -339,17 +345,9 @@ public final class RaftReplica implements RaftGroup {
     becomeFollower();
   }
 
-  private void onProbe(int senderNodeId, Probe probe) {
-    if (probeResponder.recordProbe(senderNodeId, probe)) {
-      role.onPeerRestart(senderNodeId);
-      recovery.onPeerProbe(senderNodeId);
-    }
-    probeResponder.answerProbe(senderNodeId, probe);
-  }
-
-  private void onProbeReply(int senderNodeId, ProbeReply reply) {
+  private void onProbeReply(int senderNodeId, ProbeReply reply, Incarnations reported) {
     boolean wasProbing = recovery.isProbing();
-    recovery.onProbeReply(senderNodeId, reply);
+    recovery.onProbeReply(senderNodeId, reply, reported);
     if (wasProbing) {
       campaignIfUncontested();
     }

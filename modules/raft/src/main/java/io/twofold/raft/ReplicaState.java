@@ -2,16 +2,17 @@ package io.twofold.raft;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.raft.HardState.Provenance;
+import io.twofold.raft.OutgoingMessage.Delivery;
 import io.twofold.raft.RaftMessage.DataMessage;
 import io.twofold.raft.log.GroupLog;
 import io.twofold.raft.log.LogEntry;
-import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Invariants;
 import io.twofold.runtime.Message;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,9 +39,6 @@ final class ReplicaState {
   private final HardState hardState;
   private KnownPlacement placement;
 
-  /** The number that this replica's messages carry (R22). */
-  private long incarnation;
-
   private long commitIndex;
   private long appendedByteCount;
   private long recordedConfigurationIndex;
@@ -62,7 +60,6 @@ final class ReplicaState {
     this.counters = RaftCounters.register(meters);
     this.configurations = new ConfigurationHistory(Configuration.of(options.initialVoters()));
     this.hardState = HardState.fromBytes(log.getHardState());
-    this.incarnation = hardState.recoveredIncarnation;
   }
 
   /**
@@ -123,6 +120,15 @@ final class ReplicaState {
       nodeIds.addAll(placement.findVotersToProbe(configuration));
     }
     return List.copyOf(nodeIds);
+  }
+
+  /** Returns each set whose majority the last committed configuration or a later one requires. */
+  List<List<Integer>> listVoterSets() {
+    return configurations.listSince(commitIndex).stream()
+        .flatMap(configuration -> Stream.of(configuration.voters(), configuration.outgoingVoters()))
+        .filter(voters -> !voters.isEmpty())
+        .distinct()
+        .toList();
   }
 
   /** Returns the voters that could succeed a leader, the most preferred first. */
@@ -215,7 +221,7 @@ final class ReplicaState {
   void markRecovered() {
     hardState.provenance = Provenance.RECOVERED;
     hardState.discardedPosition = LogPosition.ORIGIN;
-    hardState.recoveredIncarnation = incarnation;
+    hardState.recoveredIncarnation = getIncarnations().get(nodeId);
     hardState.syncMarkerLocationId = log.getSyncMarkerLocationId();
     saveHardState();
     log.markRecovered();
@@ -238,27 +244,16 @@ final class ReplicaState {
         && hardState.syncMarkerLocationId != log.getSyncMarkerLocationId();
   }
 
-  long getIncarnation() {
-    return incarnation;
-  }
-
-  void setIncarnation(long number) {
-    Invariants.check(number >= incarnation, "the incarnation never decreases");
-    incarnation = number;
-    acceptIncarnation(nodeId, number);
+  /**
+   * Returns whether this replica's highest known incarnation has reached its floor on this disk.
+   */
+  boolean isIncarnationRecovered() {
+    return hardState.recoveredIncarnation != Incarnations.NONE
+        && hardState.recoveredIncarnation == getIncarnations().get(nodeId);
   }
 
   Incarnations getIncarnations() {
     return hardState.acceptedIncarnations;
-  }
-
-  /** Records a node's incarnation, unless a higher one is known. Returns whether it is current. */
-  boolean acceptIncarnation(int replicaNodeId, long number) {
-    long knownNumber = getIncarnations().get(replicaNodeId);
-    if (number > knownNumber) {
-      acceptIncarnations(Incarnations.EMPTY.raise(replicaNodeId, number));
-    }
-    return number >= knownNumber;
   }
 
   void acceptIncarnations(Incarnations reported) {
@@ -416,24 +411,23 @@ final class ReplicaState {
     return ticksSinceSync;
   }
 
-  /** Sends a message, followed by this replica's incarnation. Only data waits for earlier data. */
+  /** Sends a message. Only data waits for earlier data. */
   void send(int targetNodeId, RaftMessage message) {
-    loop.send(
-        targetNodeId,
-        options.address(),
-        new SentMessage(
-            message,
-            incarnation,
-            configurations.getLatestGeneration(),
-            !(message instanceof DataMessage)));
+    send(
+        targetNodeId, message, message instanceof DataMessage ? Delivery.ORDERED : Delivery.URGENT);
   }
 
-  /** Like {@link #send}, for an empty append that overtakes the queued data. */
-  void sendUrgent(int targetNodeId, RaftMessage.Append heartbeat) {
+  private void send(int targetNodeId, RaftMessage message, Delivery delivery) {
     loop.send(
         targetNodeId,
         options.address(),
-        new SentMessage(heartbeat, incarnation, configurations.getLatestGeneration(), true));
+        new OutgoingMessage(
+            message, getIncarnations(), configurations.getLatestGeneration(), delivery));
+  }
+
+  /** Sends an empty append that overtakes the queued data. */
+  void sendUrgent(int targetNodeId, RaftMessage.Append heartbeat) {
+    send(targetNodeId, heartbeat, Delivery.URGENT);
   }
 
   /** Returns whether a message with {@code payloadBytes} needs {@link #sendFragmented}. */
@@ -441,44 +435,9 @@ final class ReplicaState {
     return payloadBytes > loop.getLimit(Message.MAX_ORDERED_BYTES) / 2;
   }
 
-  /** Like {@link #send}, for a message of any size. Messages from that method overtake it. */
+  /** Sends a message of any size, which unfragmented messages overtake. */
   void sendFragmented(int targetNodeId, DataMessage message) {
-    loop.send(
-        targetNodeId,
-        options.address(),
-        new FragmentedMessage(message, incarnation, configurations.getLatestGeneration()));
-  }
-
-  private record FragmentedMessage(DataMessage message, long incarnation, long generation)
-      implements Message {
-    @Override
-    public void encode(ByteWriter writer) {
-      message.encode(writer, ByteWriter::writeShared);
-      writer.writeLong(incarnation).writeVarint(generation);
-    }
-
-    @Override
-    public boolean isAlwaysFragmented() {
-      return true;
-    }
-  }
-
-  private record SentMessage(
-      RaftMessage message, long incarnation, long generation, boolean isUrgent) implements Message {
-    @Override
-    public void encode(ByteWriter writer) {
-      message.encode(writer);
-      writer.writeLong(incarnation);
-      if (message.carriesGeneration()) {
-        writer.writeVarint(generation);
-      }
-    }
-
-    /** A follower rejects every append that overtakes an earlier one. */
-    @Override
-    public boolean keepsOrder() {
-      return true;
-    }
+    send(targetNodeId, message, Delivery.FRAGMENTED);
   }
 
   boolean isClosed() {

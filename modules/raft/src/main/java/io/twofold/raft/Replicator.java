@@ -96,6 +96,8 @@ final class Replicator {
   /** The ticks since the last reply, up to {@link Timing#unreachableTicks}. */
   private int silentTicks;
 
+  private boolean isLearner;
+  private long commitIndexAtLastTick;
   private boolean spaceCritical;
 
   /** Whether entries are deferred for lack of space on the peer. See {@link #updateSuspension}. */
@@ -120,6 +122,12 @@ final class Replicator {
     this.session = state.loop.random().nextLong();
     this.throttle = new Throttle(state);
     this.nextIndex = state.log.getLastIndex() + 1;
+    this.commitIndexAtLastTick = state.getCommitIndex();
+    onConfigurationChange();
+  }
+
+  void onConfigurationChange() {
+    isLearner = !state.getConfiguration().isVoter(nodeId);
   }
 
   int getNodeId() {
@@ -225,6 +233,7 @@ final class Replicator {
       sendFragmentedAppend(List.of());
     }
     sendEntries();
+    commitIndexAtLastTick = state.getCommitIndex();
     sendHeartbeat();
     if (silentTicks > 1) {
       // The heartbeats may be queued behind data. Every log contains the origin, so one that names
@@ -306,7 +315,7 @@ final class Replicator {
       enterMode(Mode.PIPELINING);
     }
     nextIndex = Math.max(nextIndex, matchIndex + 1);
-    if (mode == Mode.PIPELINING && nextIndex > state.log.getLastIndex()) {
+    if (mode == Mode.PIPELINING && nextIndex > getLastSendableIndex()) {
       catchUp = null;
     }
   }
@@ -370,7 +379,7 @@ final class Replicator {
     while (isPipelining()
         && !readingLog
         && positionBeforeFragments == null
-        && nextIndex <= state.log.getLastIndex()
+        && nextIndex <= getLastSendableIndex()
         && inFlightBytes < state.loop.getLimit(MAX_IN_FLIGHT_BYTES)) {
       if (nextIndex <= state.log.getBaseIndex()) {
         search(nextIndex);
@@ -396,14 +405,22 @@ final class Replicator {
     }
   }
 
-  /** Returns whether the next entry was committed without this peer, so that no client waits. */
+  /**
+   * A learner gets only committed entries (R38). No leader would overwrite an abandoned joint
+   * configuration in its log, and every replica that heard of that would await its voters.
+   */
+  private long getLastSendableIndex() {
+    return isLearner ? state.getCommitIndex() : state.log.getLastIndex();
+  }
+
+  /** Returns whether the next entry belongs to a backlog, for which no client waits. */
   private boolean isLagging() {
-    return nextIndex <= state.getCommitIndex();
+    return nextIndex <= (isLearner ? commitIndexAtLastTick : state.getCommitIndex());
   }
 
   private List<LogEntry> collectCachedEntries(int maxBytes) {
     List<LogEntry> entries = new ArrayList<>(2);
-    long lastIndex = state.log.getLastIndex();
+    long lastIndex = getLastSendableIndex();
     int byteCount = 0;
     for (long index = nextIndex; index <= lastIndex && byteCount < maxBytes; index++) {
       LogEntry entry = state.log.getCachedEntry(index);
@@ -460,7 +477,7 @@ final class Replicator {
             return;
           }
           if (entries.getFirst().index() == nextIndex && nextIndex > state.log.getBaseIndex()) {
-            sendBatch(entries);
+            sendBatch(entries.stream().limit(getLastSendableIndex() - nextIndex + 1).toList());
           }
           releaseUnusedBytes();
           sendEntries();

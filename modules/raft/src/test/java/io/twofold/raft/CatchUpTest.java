@@ -9,6 +9,8 @@ import io.twofold.simulation.Envelope;
 import io.twofold.simulation.Interceptor;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 3 needs a snapshot while node 1 keeps writing. The log's retention size is 32 KiB. */
 class CatchUpTest {
@@ -96,18 +98,23 @@ class CatchUpTest {
     assertThat(cluster.catchUpBandwidth.getShare(12)).isEqualTo(4);
   }
 
-  @Test
-  void snapshotTransferContinuesAfterThePeerWasSilent() {
-    startWithLaggingFollower(RaftCluster.SETTINGS);
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void snapshotTransferContinuesAfterThePeerWasSilent(long seed) {
+    startWithLaggingFollower(seed, RaftCluster.SETTINGS);
     cluster.getNode(3).setMaxWorkerDelayMs(200);
+    cluster.network.heal();
+    writeFor(300);
+    assertThat(cluster.getStatus(1).isTransferring()).isTrue();
+    assertThat(cluster.getCounter("snapshots.installed")).isZero();
 
-    for (int i = 0; i < 30 && cluster.getCounter("snapshots.installed") == 0; i++) {
-      cluster.network.heal();
-      writeFor(1_000);
+    // Each silence outlasts the retention, so one after the catch-up would need a new snapshot.
+    for (int i = 0; i < 30 && cluster.getStatus(1).isTransferring(); i++) {
       cluster.network.isolate(3);
       writeFor(700);
+      cluster.network.heal();
+      writeFor(1_000);
     }
-    cluster.network.heal();
     cluster.getNode(3).setMaxWorkerDelayMs(1);
     assertThat(cluster.getCounter("snapshots.installed")).isEqualTo(1);
 
@@ -175,7 +182,11 @@ class CatchUpTest {
   }
 
   private void startWithLaggingFollower(Settings settings) {
-    cluster = new RaftCluster(1, 3, settings);
+    startWithLaggingFollower(1, settings);
+  }
+
+  private void startWithLaggingFollower(long seed, Settings settings) {
+    cluster = new RaftCluster(seed, 3, settings);
     cluster.commit(5);
     cluster.network.isolate(3);
     writeFor(2_000);

@@ -81,9 +81,13 @@ final class RaftCluster {
     bootstrapVoters.forEach(this::startNode);
   }
 
-  /** Starts a group of three, and waits until node 1 leads and all have applied some commands. */
   static RaftCluster startWithLeader(long seed) {
-    RaftCluster cluster = new RaftCluster(seed, 3);
+    return startWithLeader(seed, 3);
+  }
+
+  /** Starts a group, and waits until node 1 leads and all have applied five commands. */
+  static RaftCluster startWithLeader(long seed, int voterCount) {
+    RaftCluster cluster = new RaftCluster(seed, voterCount);
     cluster.commit(5);
     cluster.awaitConvergence();
     assertThat(cluster.awaitLeader()).isEqualTo(1);

@@ -21,18 +21,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Proposes and reads under random faults. Each round damages at most one node's disk, and ends by
- * healing the faults and demanding convergence. {@code -Draft.seeds=N} runs more seeds.
+ * Proposes and reads under random faults. Each round damages one node's disk, or two if there are
+ * always five voters, and ends by healing the faults and demanding convergence. {@code
+ * -Draft.seeds=N} runs more seeds.
  */
 class RandomFaultTest {
-  private static final List<Integer> NODE_IDS = List.of(1, 2, 3, 4, 5, 6);
+  private static final List<Integer> NODE_IDS = List.of(1, 2, 3, 4, 5, 6, 7);
   private static final int ROUND_COUNT = 4;
   private static final int FAULTS_PER_ROUND = 12;
 
   private final Map<Integer, List<DiskImage>> imagesByNode = new HashMap<>();
   private final Map<Integer, List<FormerHost>> formerHostsByNode = new HashMap<>();
-  private final Set<Integer> members = new TreeSet<>(List.of(1, 2, 3));
-  private List<Integer> targetVoters = List.of(1, 2, 3);
+  private final Set<Integer> members = new TreeSet<>();
+  private List<Integer> targetVoters;
+  private boolean hasFiveVoters;
   private RaftCluster cluster;
   private RandomGenerator random;
   private boolean loadEnabled;
@@ -45,15 +47,29 @@ class RandomFaultTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
   void noCommittedCommandIsLostAndNoReadIsStale(long seed) {
-    cluster = RaftCluster.startWithLeader(seed);
+    runRounds(seed);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void fiveVotersTolerateTwoDamagedDisks(long seed) {
+    hasFiveVoters = true;
+    runRounds(seed);
+  }
+
+  private void runRounds(long seed) {
+    targetVoters = NODE_IDS.subList(0, hasFiveVoters ? 5 : 3);
+    members.addAll(targetVoters);
+    cluster = RaftCluster.startWithLeader(seed, targetVoters.size());
     random = cluster.world.random();
     issueRequests();
     for (int round = 0; round < ROUND_COUNT; round++) {
       loadEnabled = true;
       cluster.network.setFaults(NetworkFaults.UNRELIABLE);
       int victimNodeId = pickMember();
+      int secondVictimNodeId = hasFiveVoters ? pickMember() : victimNodeId;
       for (int i = 0; i < FAULTS_PER_ROUND; i++) {
-        injectFault(victimNodeId);
+        injectFault(i % 2 == 0 ? victimNodeId : secondVictimNodeId);
         cluster.world.runFor(1 + random.nextInt(1 << random.nextInt(4, 12)));
       }
       healAndConverge();
@@ -132,9 +148,9 @@ class RandomFaultTest {
   }
 
   private void changeTargetVoters() {
-    List<Integer> shuffled = new ArrayList<>(NODE_IDS);
+    List<Integer> shuffled = new ArrayList<>(NODE_IDS.subList(0, hasFiveVoters ? 7 : 6));
     Collections.shuffle(shuffled, random);
-    targetVoters = List.copyOf(shuffled.subList(0, random.nextInt(2, 6)));
+    targetVoters = List.copyOf(shuffled.subList(0, hasFiveVoters ? 5 : random.nextInt(2, 6)));
     cluster.setTargetVoters(targetVoters);
     members.addAll(targetVoters);
     targetVoters.forEach(cluster::startNode);

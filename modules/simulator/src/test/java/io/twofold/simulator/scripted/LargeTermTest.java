@@ -78,12 +78,15 @@ final class LargeTermTest extends ScriptedCluster {
     waitUntilCaptured(replies);
     Envelope reply = replies.messages().getFirst();
     byte[] payload = reply.payload();
-    byte[] incarnation = Arrays.copyOfRange(payload, payload.length - Long.BYTES, payload.length);
+    // A message ends with a count, and with the id and incarnation of each voter.
+    int trailerLength = 1 + replicationFactor * (1 + Long.BYTES);
+    byte[] incarnations =
+        Arrays.copyOfRange(payload, payload.length - trailerLength, payload.length);
     byte[] notice =
         new ByteWriter()
             .writeByte(TERM_NOTICE_KIND)
             .writeVarint(term)
-            .writeRaw(incarnation)
+            .writeRaw(incarnations)
             .toByteArray();
     network.deliver(
         new Envelope(reply.senderNodeId(), reply.receiverNodeId(), reply.address(), notice));

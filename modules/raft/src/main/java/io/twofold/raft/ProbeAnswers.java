@@ -1,0 +1,150 @@
+package io.twofold.raft;
+
+import io.twofold.raft.RaftMessage.ProbeReply;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest answer of each peer to a replica's probe, and what follows from them (R36). All were
+ * given under the incarnations that the replica now knows (R37).
+ */
+final class ProbeAnswers {
+  private final ReplicaState state;
+  private final TreeMap<Integer, ProbeReply> answers = new TreeMap<>();
+
+  ProbeAnswers(ReplicaState state) {
+    this.state = state;
+  }
+
+  void put(int nodeId, ProbeReply answer) {
+    answers.put(nodeId, answer);
+  }
+
+  boolean hasAnswerFrom(int nodeId) {
+    return answers.containsKey(nodeId);
+  }
+
+  void clear() {
+    answers.clear();
+  }
+
+  /**
+   * Returns whether the probe may end: every other voter has answered, or each majority of each
+   * voter set includes a node that has answered as recovered.
+   */
+  boolean areSufficient() {
+    ProbeReply newest = findNewestAnswer();
+    List<List<Integer>> voterSets = newest == null ? state.listVoterSets() : newest.voterSets();
+    return findSilentVoters().isEmpty() || voterSets.stream().noneMatch(this::hasUnprovenMajority);
+  }
+
+  private boolean hasUnprovenMajority(List<Integer> voters) {
+    return 2 * voters.stream().filter(nodeId -> !isKnownToBeRecovered(nodeId)).count()
+        > voters.size();
+  }
+
+  private boolean isKnownToBeRecovered(int nodeId) {
+    ProbeReply answer = answers.get(nodeId);
+    return answer != null && answer.isRecovered();
+  }
+
+  /** Returns the position that the replica's log must reach before it has recovered. */
+  LogPosition findFloor() {
+    List<ProbeReply> voterAnswers =
+        findOtherVoters().stream().map(answers::get).filter(Objects::nonNull).toList();
+    LogPosition highest =
+        voterAnswers.stream()
+            .filter(answer -> !isGenerationObsolete(answer.generation()))
+            .map(ProbeReply::last)
+            .reduce(LogPosition.ORIGIN, LogPosition::max);
+    // If peers are damaged too, only the discarded log shows what the shard once held. Otherwise it
+    // must not count: it may end in uncommitted entries, which one remaining voter never passes.
+    boolean arePeersIntact =
+        highest.index() > 0 && voterAnswers.stream().allMatch(ProbeReply::isRecovered);
+    return arePeersIntact ? highest : LogPosition.max(highest, state.getDiscardedPosition());
+  }
+
+  long findHighestTerm() {
+    return answers.values().stream().mapToLong(ProbeReply::term).reduce(state.getTerm(), Math::max);
+  }
+
+  /** See {@link DiskRecovery#isGenerationObsolete}. */
+  boolean isGenerationObsolete(long generation) {
+    return generation < state.getCommittedGeneration()
+        || (!answers.isEmpty()
+            && answers.values().stream()
+                .anyMatch(answer -> generation < answer.committedGeneration()));
+  }
+
+  /** Returns whether this replica is one of a majority of empty ones in an existing group (R21). */
+  boolean isGroupLost() {
+    return state.isEmpty()
+        && !state.mayGroupBeNew()
+        && 2 * findEmptyVoters().size() > findNewestVoters().size();
+  }
+
+  List<Integer> findEmptyVoters() {
+    return findNewestVoters().stream().filter(this::isKnownToBeEmpty).toList();
+  }
+
+  private boolean isKnownToBeEmpty(int nodeId) {
+    ProbeReply answer = answers.get(nodeId);
+    return nodeId == state.nodeId ? state.isEmpty() : answer != null && answer.isEmpty();
+  }
+
+  List<Integer> findSilentVoters() {
+    return findOtherVoters().stream().filter(nodeId -> !hasAnswerFrom(nodeId)).toList();
+  }
+
+  /**
+   * Returns the nodes to probe. A voter of an old configuration may have been removed and be
+   * rejoining with an empty log; the voters that it is probing lead to the current ones.
+   */
+  Set<Integer> findOtherVoters() {
+    List<Integer> newestVoters = findNewestVoters();
+    Set<Integer> nodeIds = new TreeSet<>(newestVoters);
+    answers.forEach(
+        (nodeId, answer) -> {
+          if (newestVoters.contains(nodeId)) {
+            nodeIds.addAll(answer.probedVoters());
+          }
+        });
+    nodeIds.remove(state.nodeId);
+    return nodeIds;
+  }
+
+  /**
+   * Returns the voters according to the most up-to-date log known, which may be this one. A learner
+   * adds the voters that it was created for, unless that log belongs to a recovered replica.
+   */
+  List<Integer> findNewestVoters() {
+    ProbeReply newest = findNewestAnswer();
+    Set<Integer> voters =
+        new TreeSet<>(newest == null ? state.getVotersToProbe() : newest.voters());
+    if (newest == null || !newest.isRecovered()) {
+      voters.addAll(state.getVotersToJoin());
+    }
+    return List.copyOf(voters);
+  }
+
+  /** Returns the answer with the most up-to-date log, or null if none exceeds the local log. */
+  private @Nullable ProbeReply findNewestAnswer() {
+    ProbeReply newest = null;
+    LogPosition last = state.getLastPosition();
+    long commitIndex = state.getCommitIndex();
+    for (ProbeReply answer : answers.values()) {
+      int order = answer.last().compareTo(last);
+      if ((order > 0 || (order == 0 && answer.commitIndex() > commitIndex))
+          && !isGenerationObsolete(answer.generation())) {
+        newest = answer;
+        last = answer.last();
+        commitIndex = answer.commitIndex();
+      }
+    }
+    return newest;
+  }
+}

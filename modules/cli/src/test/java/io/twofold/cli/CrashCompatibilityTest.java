@@ -65,13 +65,13 @@ class CrashCompatibilityTest {
   }
 
   /** Its terms and its metadata and catalog versions were raised by large steps. */
-@Test
-void clusterThatHasHadAVouchOpensWhole() throws IOException {
-extractArchive(Path.of("src/test/fixtures/0.4.0/vouched-cluster.zip"));
-assertClusterRecovers();
-}
+  @Test
+  void clusterThatHasHadAVouchOpensWhole() throws IOException {
+    extractArchive(Path.of("src/test/fixtures/0.4.0/vouched-cluster.zip"));
+    assertClusterRecovers();
+  }
 
-/** With {@code direct}, the database has intents. With {@code deferred}, it lacks commits. */
+  /** With {@code direct}, the database has intents. With {@code deferred}, it lacks commits. */
   @ParameterizedTest
   @CsvSource({"0.2.0, direct", "0.2.0, deferred", "0.3.0, deferred", "0.4.0, deferred"})
   @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")

@@ -548,6 +548,7 @@ public final class Coordinator {
   }
 
   private void onResponse(int senderNodeId, ParticipantResponse response) {
+    response.recordDependencies(store.getDependencies());
     if (response instanceof ParticipantResponse.Committed committed) {
       commitDelivery.onAcknowledged(committed);
       return;
@@ -566,7 +567,7 @@ public final class Coordinator {
       if (decision == null) {
         // R3: an attempt that has ended without a commit record is aborted.
         presumedAbortCounter.increment();
-        decision = new ParticipantRequest.Abort(inquiry.attempt());
+        decision = new ParticipantRequest.Abort(inquiry.attempt(), term);
       }
       loop.send(senderNodeId, Endpoint.PARTICIPANT.getAddress(inquiry.participant()), decision);
     } else {

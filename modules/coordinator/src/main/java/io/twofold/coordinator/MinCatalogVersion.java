@@ -100,6 +100,7 @@ final class MinCatalogVersion {
 
   private void storeFence(long version, Runnable onDurable) {
     minVersion = Math.max(minVersion, version);
+    store.getDependencies().recordCatalogVersion(minVersion);
     store.put(KEY, new ByteWriter().writeVarint(minVersion).toByteArray());
     store.whenDurable(onDurable);
   }

@@ -44,6 +44,7 @@ final class LeaderStore implements ReplicatedStore {
   private final BooleanSupplier isLogCongested;
   private final Consumer<String> onRepairRequested;
   private final LeaderState state;
+  private final DependencyWriter dependencyWriter;
   private final Runnable batchProposer = this::proposeBatch;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private final ArrayDeque<Runnable> batchEndWriters = new ArrayDeque<>();
@@ -77,6 +78,8 @@ final class LeaderStore implements ReplicatedStore {
     this.isLogCongested = isLogCongested;
     this.onRepairRequested = onRepairRequested;
     this.state = localStore.beginLeadership();
+    this.dependencyWriter = new DependencyWriter(state, this.loop);
+    dependencyWriter.dependencies.tryRaisePosition(shard.code(), term, 0);
   }
 
   @Override
@@ -87,6 +90,11 @@ final class LeaderStore implements ReplicatedStore {
   @Override
   public long term() {
     return term;
+  }
+
+  @Override
+  public Dependencies getDependencies() {
+    return dependencyWriter.dependencies;
   }
 
   @Override
@@ -372,8 +380,11 @@ final class LeaderStore implements ReplicatedStore {
     return unappliedBytes + state.getOpenBatchBytes() > loop.getLimit(MAX_UNAPPLIED_BYTES) / 2;
   }
 
-  /** Signals that the local store has applied this term's next batch. */
-  void onBatchApplied(int byteCount) {
+  /**
+   * Signals that the local store has applied this term's next batch, the entry at {@code index}.
+   */
+  void onBatchApplied(long index, int byteCount) {
+    getDependencies().tryRaisePosition(shard.code(), term, index);
     unappliedBytes -= byteCount;
     Invariants.check(unappliedBytes >= 0, "a leader applies only the batches that it proposed");
     appliedBatchNumber++;
@@ -405,6 +416,7 @@ final class LeaderStore implements ReplicatedStore {
     while (!batchEndWriters.isEmpty()) {
       batchEndWriters.remove().run();
     }
+    dependencyWriter.writeChanges();
     isBatchOpen = false;
     unappliedBytes += state.getOpenBatchBytes();
     raft.propose(state.closeBatch());

@@ -30,6 +30,12 @@ public interface ReplicatedStore {
   long term();
 
   /**
+   * Returns what this shard's later writes rest on, and under its own code the position that it has
+   * committed. What the caller records there is durable no later than any following write (R39).
+   */
+  Dependencies getDependencies();
+
+  /**
    * Returns the shard's loop, with timers, tasks and registrations that end with the leadership.
    */
   EventLoop loop();

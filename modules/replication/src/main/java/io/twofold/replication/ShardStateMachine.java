@@ -61,7 +61,7 @@ final class ShardStateMachine implements StateMachine {
   public void apply(long index, byte[] command) {
     int byteCount = localStore.apply(command);
     if (leaderStore != null) {
-      leaderStore.onBatchApplied(byteCount);
+      leaderStore.onBatchApplied(index, byteCount);
     }
   }
 

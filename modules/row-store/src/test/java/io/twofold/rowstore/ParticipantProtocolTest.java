@@ -88,7 +88,8 @@ class ParticipantProtocolTest {
     applied.commit();
     Transaction matching = shard.begin().prepare(addStock(1, -2));
     Transaction mismatched = shard.begin().prepare(addStock(1, -4));
-    ByteWriter writer = Commit.encodePrefix(applied.id, 7, new ByteWriter());
+    ByteWriter writer =
+        Commit.encodePrefix(applied.id, 7, Commit.encodePosition(1, 1, new ByteWriter()));
     // Every entry has the lock token of one attempt, which is only a hint.
     long lockToken = matching.getReply().lockToken();
     ByteSlice appliedToken = ByteSlice.of(applied.getReply().voteToken());

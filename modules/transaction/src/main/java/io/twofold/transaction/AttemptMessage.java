@@ -1,5 +1,6 @@
 package io.twofold.transaction;
 
+import io.twofold.replication.Dependencies;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
@@ -66,4 +67,7 @@ public interface AttemptMessage extends Message, AttemptRef {
   default ByteWriter encodeHeader(int type, ByteWriter writer) {
     return encodeAttempt(writer.writeByte(type));
   }
+
+  /** Records what the receiver's writes rest on once it has handled this message (R39). */
+  default void recordDependencies(Dependencies dependencies) {}
 }

@@ -1,6 +1,7 @@
 package io.twofold.transaction;
 
 import io.twofold.model.ShardId;
+import io.twofold.replication.Dependencies;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.EventLoop;
 import java.util.ArrayList;
@@ -33,12 +34,18 @@ public final class CommitAcknowledger {
   private final EventLoop loop;
   private final ShardId shard;
   private final Participant<?> participant;
+  private final Dependencies dependencies;
   private final @Nullable Range[] lastRangesByCoordinator;
   private List<Range> ranges = new ArrayList<>();
   private boolean isBatchScheduled;
 
   CommitAcknowledger(
-      EventLoop loop, ShardId shard, int coordinatorShardCount, Participant<?> participant) {
+      EventLoop loop,
+      ShardId shard,
+      int coordinatorShardCount,
+      Participant<?> participant,
+      Dependencies dependencies) {
+    this.dependencies = dependencies;
     this.loop = loop;
     this.shard = shard;
     this.participant = participant;
@@ -79,6 +86,11 @@ public final class CommitAcknowledger {
         range.nodeId,
         Endpoint.COORDINATOR.getAddress(range.firstAttempt.getCoordinator()),
         new ParticipantResponse.Committed(
-            range.firstAttempt, shard, range.firstNumber, range.count));
+            range.firstAttempt,
+            shard,
+            range.firstNumber,
+            range.count,
+            dependencies.getTerm(shard.code()),
+            dependencies.getIndex(shard.code())));
   }
 }

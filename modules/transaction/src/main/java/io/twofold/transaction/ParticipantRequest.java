@@ -1,5 +1,6 @@
 package io.twofold.transaction;
 
+import io.twofold.replication.Dependencies;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
@@ -141,6 +142,13 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       return commands;
     }
 
+    /** A prepare names its attempt by the coordinator's term, and its tables by their ids. */
+    @Override
+    public void recordDependencies(Dependencies dependencies) {
+      dependencies.recordPosition(getCoordinator().code(), term(), 0);
+      dependencies.recordCatalogVersion(catalogVersion);
+    }
+
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(TYPE).writeShared(commands.array(), commands.offset(), commands.length());
@@ -217,15 +225,29 @@ public sealed interface ParticipantRequest extends AttemptMessage {
     private long lockToken;
     private long deliveryNumber;
     private long stamp;
+    private long logTerm;
+    private long logIndex;
 
     /**
-     * Starts a message, which needs at least one {@link #encodeEntry}.
+     * Starts a message with the position that the coordinator shard has committed (R39). {@link
+     * #encodePrefix} follows.
+     */
+    public static ByteWriter encodePosition(long logTerm, long logIndex, ByteWriter writer) {
+      return writer.writeByte(TYPE).writeVarint(logTerm).writeVarint(logIndex);
+    }
+
+    /** Decodes, in place, a message that lacks its {@link #encodePosition}. */
+    public static Commit decodeWithoutPosition(ByteReader reader) {
+      return new Commit().decode(reader);
+    }
+
+    /**
+     * Continues a message, which needs at least one {@link #encodeEntry}.
      *
      * @param firstNumber counts the commits that one coordinator leader sends to the participant
      */
     public static ByteWriter encodePrefix(AttemptRef attempt, long firstNumber, ByteWriter writer) {
       return writer
-          .writeByte(TYPE)
           .writeVarint(attempt.coordinatorShard())
           .writeVarint(attempt.term())
           .writeLong(firstNumber);
@@ -257,6 +279,18 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       return commit;
     }
 
+    /** See {@link #encodePosition}. */
+    public Commit setPosition(long logTerm, long logIndex) {
+      this.logTerm = logTerm;
+      this.logIndex = logIndex;
+      return this;
+    }
+
+    @Override
+    public void recordDependencies(Dependencies dependencies) {
+      dependencies.recordPosition(getCoordinator().code(), logTerm, logIndex);
+    }
+
     /** Moves to the message's next commit, and returns whether there is one. */
     public boolean advance() {
       if (!laterCommits.hasRemaining()) {
@@ -285,7 +319,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
 
     @Override
     public void encode(ByteWriter writer) {
-      encodePrefix(this, deliveryNumber, writer);
+      encodePrefix(this, deliveryNumber, encodePosition(logTerm, logIndex, writer));
       encodeEntry(sequence(), lockToken, voteToken, stamp, writer);
       writer.writeRaw(laterCommits.array(), laterCommits.position(), laterCommits.remaining());
     }
@@ -310,13 +344,25 @@ public sealed interface ParticipantRequest extends AttemptMessage {
   /**
    * Discards the attempt's writes and releases its locks. It is not answered; a participant that
    * misses it inquires.
+   *
+   * @param logTerm the sender's term. No log that reaches it can commit the attempt (R3, R39).
    */
-  record Abort(AttemptId attempt) implements ParticipantRequest, Immutable {
+  record Abort(AttemptId attempt, long logTerm) implements ParticipantRequest, Immutable {
     private static final int TYPE = 3;
+
+    /** Creates the abort of the leader that has started {@code attempt}. */
+    public Abort(AttemptId attempt) {
+      this(attempt, attempt.term());
+    }
+
+    @Override
+    public void recordDependencies(Dependencies dependencies) {
+      dependencies.recordPosition(getCoordinator().code(), logTerm, 0);
+    }
 
     @Override
     public void encode(ByteWriter writer) {
-      encodeHeader(TYPE, writer);
+      encodeHeader(TYPE, writer).writeVarint(logTerm);
     }
   }
 
@@ -339,14 +385,15 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       int type = reader.readByte();
       return switch (type) {
         case Execute.TYPE -> execute.decode(reader);
-        case Commit.TYPE -> commit.decode(reader);
+        case Commit.TYPE ->
+            commit.setPosition(reader.readVarint(), reader.readVarint()).decode(reader);
         case Confirm.TYPE ->
             new Confirm(
                 AttemptId.decode(reader),
                 reader.readVarintAsInt(),
                 LockToken.decode(reader),
                 reader.readBoolean());
-        case Abort.TYPE -> new Abort(AttemptId.decode(reader));
+        case Abort.TYPE -> new Abort(AttemptId.decode(reader), reader.readVarint());
         case Release.TYPE -> new Release(AttemptId.decode(reader), LockToken.decode(reader));
         default -> throw new DecodingException("unknown participant request type " + type);
       };

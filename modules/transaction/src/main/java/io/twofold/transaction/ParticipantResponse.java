@@ -2,6 +2,7 @@ package io.twofold.transaction;
 
 import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
+import io.twofold.replication.Dependencies;
 import io.twofold.replication.ErrorCodec;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
@@ -11,7 +12,12 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A message from a participant to an attempt's coordinator shard. */
+/**
+ * A message from a participant to an attempt's coordinator shard.
+ *
+ * <p>{@code logTerm} and {@code logIndex} are the position that the participant's shard has
+ * committed (R39).
+ */
 public sealed interface ParticipantResponse extends AttemptMessage {
   ShardId participant();
 
@@ -36,6 +42,8 @@ public sealed interface ParticipantResponse extends AttemptMessage {
     @Nullable BitSet rejectedMembers;
     long deferredBytes;
     long stamp;
+    long logTerm;
+    long logIndex;
 
     @Override
     public ShardId participant() {
@@ -105,6 +113,11 @@ public sealed interface ParticipantResponse extends AttemptMessage {
     }
 
     @Override
+    public void recordDependencies(Dependencies dependencies) {
+      dependencies.recordPosition(participantCode, logTerm, logIndex);
+    }
+
+    @Override
     public void encode(ByteWriter writer) {
       boolean hasContent =
           rejection != null || deferredBytes > 0 || CommandResults.countBytes(results) > 0;
@@ -114,6 +127,8 @@ public sealed interface ParticipantResponse extends AttemptMessage {
           .writeLong(lockToken)
           .writeBytes(voteToken)
           .writeVarint(stamp)
+          .writeVarint(logTerm)
+          .writeVarint(logIndex)
           .writeByte((needsConfirmation ? NEEDS_CONFIRMATION : 0) | (hasContent ? HAS_CONTENT : 0));
       if (hasContent) {
         CommandResults.encode(results, writer)
@@ -133,6 +148,8 @@ public sealed interface ParticipantResponse extends AttemptMessage {
       lockToken = reader.readLong();
       reader.readBytes(voteToken);
       stamp = reader.readVarint();
+      logTerm = reader.readVarint();
+      logIndex = reader.readVarint();
       int flags = reader.readByte();
       needsConfirmation = (flags & NEEDS_CONFIRMATION) != 0;
       boolean hasContent = (flags & HAS_CONTENT) != 0;
@@ -149,13 +166,26 @@ public sealed interface ParticipantResponse extends AttemptMessage {
   }
 
   /** The reads still hold. {@code results} is empty unless the request fetched them. */
-  record Confirmed(AttemptId attempt, ShardId participant, int requestNumber, List<byte[]> results)
+  record Confirmed(
+      AttemptId attempt,
+      ShardId participant,
+      int requestNumber,
+      List<byte[]> results,
+      long logTerm,
+      long logIndex)
       implements ParticipantResponse, Immutable {
     private static final int TYPE = 1;
 
     @Override
+    public void recordDependencies(Dependencies dependencies) {
+      dependencies.recordPosition(participant.code(), logTerm, logIndex);
+    }
+
+    @Override
     public void encode(ByteWriter writer) {
-      CommandResults.encode(results, encodeHeader(TYPE, writer).writeVarint(requestNumber));
+      CommandResults.encode(results, encodeHeader(TYPE, writer).writeVarint(requestNumber))
+          .writeVarint(logTerm)
+          .writeVarint(logIndex);
     }
   }
 
@@ -175,13 +205,28 @@ public sealed interface ParticipantResponse extends AttemptMessage {
    * their prepares are gone (R4). {@code attempt} and {@code deliveryNumber} are those of the
    * first.
    */
-  record Committed(AttemptId attempt, ShardId participant, long deliveryNumber, int count)
+  record Committed(
+      AttemptId attempt,
+      ShardId participant,
+      long deliveryNumber,
+      int count,
+      long logTerm,
+      long logIndex)
       implements ParticipantResponse, Immutable {
     private static final int TYPE = 3;
 
     @Override
+    public void recordDependencies(Dependencies dependencies) {
+      dependencies.recordPosition(participant.code(), logTerm, logIndex);
+    }
+
+    @Override
     public void encode(ByteWriter writer) {
-      encodeHeader(TYPE, writer).writeLong(deliveryNumber).writeVarint(count);
+      encodeHeader(TYPE, writer)
+          .writeLong(deliveryNumber)
+          .writeVarint(count)
+          .writeVarint(logTerm)
+          .writeVarint(logIndex);
     }
   }
 
@@ -234,11 +279,22 @@ public sealed interface ParticipantResponse extends AttemptMessage {
       return switch (type) {
         case Confirmed.TYPE ->
             new Confirmed(
-                attempt, participant, reader.readVarintAsInt(), CommandResults.decode(reader));
+                attempt,
+                participant,
+                reader.readVarintAsInt(),
+                CommandResults.decode(reader),
+                reader.readVarint(),
+                reader.readVarint());
         case Refused.TYPE ->
             new Refused(attempt, participant, reader.readVarintAsInt(), ErrorCodec.decode(reader));
         case Committed.TYPE ->
-            new Committed(attempt, participant, reader.readLong(), reader.readVarintAsInt());
+            new Committed(
+                attempt,
+                participant,
+                reader.readLong(),
+                reader.readVarintAsInt(),
+                reader.readVarint(),
+                reader.readVarint());
         case Inquire.TYPE -> new Inquire(attempt, participant);
         case Wound.TYPE -> new Wound(attempt, participant, reader.readString());
         case Preempt.TYPE -> new Preempt(attempt, participant, ErrorCodec.decode(reader));

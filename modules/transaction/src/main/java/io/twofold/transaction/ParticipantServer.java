@@ -4,6 +4,7 @@ import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ClusterContext;
+import io.twofold.replication.Dependencies;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteReader;
@@ -33,6 +34,7 @@ public final class ParticipantServer<A extends Branch> {
   private final ShardId shard;
   private final Participant<A> participant;
   private final ParticipantStamp stamp;
+  private final Dependencies dependencies;
   private final LockTable lockTable;
   private final BranchTable<A> branches;
   private final AdmissionCheck admission;
@@ -59,6 +61,7 @@ public final class ParticipantServer<A extends Branch> {
     this.shard = shard;
     this.participant = participant;
     this.stamp = stamp;
+    this.dependencies = stamp.getHostDependencies();
     this.lockTable =
         new LockTable(
             loop,
@@ -172,6 +175,7 @@ public final class ParticipantServer<A extends Branch> {
   }
 
   private void onRequest(int senderNodeId, ParticipantRequest request) {
+    request.recordDependencies(dependencies);
     if (request instanceof Execute execute) {
       onExecute(senderNodeId, execute);
     } else if (request instanceof Commit commit) {

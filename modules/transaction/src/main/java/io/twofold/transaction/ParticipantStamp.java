@@ -1,6 +1,7 @@
 package io.twofold.transaction;
 
 import io.twofold.model.ShardId;
+import io.twofold.replication.Dependencies;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
@@ -36,6 +37,11 @@ public final class ParticipantStamp {
           value = stored == null ? 0 : new ByteReader(stored).readLong();
           onLoaded.run();
         });
+  }
+
+  /** Returns the dependencies of the shard whose leader runs the participant. */
+  Dependencies getHostDependencies() {
+    return host.getDependencies();
   }
 
   long getValue() {

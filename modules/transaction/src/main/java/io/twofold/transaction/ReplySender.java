@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
+import io.twofold.replication.Dependencies;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteWriter;
@@ -21,6 +22,7 @@ final class ReplySender<A extends Branch> {
   private final ShardId shard;
   private final Participant<A> participant;
   private final ParticipantStamp stamp;
+  private final Dependencies dependencies;
   private Executed executed = new Executed();
   private ByteWriter voteToken = new ByteWriter();
 
@@ -29,6 +31,7 @@ final class ReplySender<A extends Branch> {
     this.shard = shard;
     this.participant = participant;
     this.stamp = stamp;
+    this.dependencies = stamp.getHostDependencies();
   }
 
   /** Sends the branch's reply, if it has one. */
@@ -56,7 +59,15 @@ final class ReplySender<A extends Branch> {
   }
 
   private void sendConfirmed(int nodeId, A branch, List<byte[]> results) {
-    send(nodeId, new Confirmed(branch.attempt(), shard, branch.requestNumber, results));
+    send(
+        nodeId,
+        new Confirmed(
+            branch.attempt(),
+            shard,
+            branch.requestNumber,
+            results,
+            dependencies.getTerm(shard.code()),
+            dependencies.getIndex(shard.code())));
   }
 
   private void sendExecuted(int nodeId, A branch) {
@@ -76,6 +87,8 @@ final class ReplySender<A extends Branch> {
     executed.deferredBytes = content == null ? 0 : content.deferredBytes;
     executed.results = executed.deferredBytes > 0 ? List.of() : branch.getResults();
     executed.stamp = stamp.getValue();
+    executed.logTerm = dependencies.getTerm(executed.participantCode);
+    executed.logIndex = dependencies.getIndex(executed.participantCode);
     send(nodeId, executed);
     if (voteToken.size() + branch.getResultBytes() > ByteBudget.SMALL_BUFFER_BYTES) {
       executed = new Executed();

@@ -67,7 +67,12 @@ final class RequestRunner<A extends Branch> {
     this.clockOffsets = new ClockOffsets(loop);
     this.memory = new BranchMemory(loop, shard, context.budgets().participants());
     this.acknowledger =
-        new CommitAcknowledger(loop, shard, context.shardCounts().coordinator(), participant);
+        new CommitAcknowledger(
+            loop,
+            shard,
+            context.shardCounts().coordinator(),
+            participant,
+            stamp.getHostDependencies());
     this.replies = new ReplySender<>(loop, shard, participant, stamp);
     this.inspector = new ParticipantInspector(loop, shard, participant, lockTable);
     this.preparedGauge = new PreparedAttemptGauge(context.meters(), shard);

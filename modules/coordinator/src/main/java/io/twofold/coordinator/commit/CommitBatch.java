@@ -5,7 +5,6 @@ import io.twofold.coordinator.ParticipantLinks;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.InternalLimit;
-import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantRequest.Commit;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -130,6 +129,8 @@ final class CommitBatch {
   private long minSequence = Long.MAX_VALUE;
   private long maxSequence;
   private long sentAtMs;
+  private long logTerm;
+  private long logIndex;
 
   private CommitBatch(List<CommitRecord> commits, List<Delivery> deliveries, byte[] bytes) {
     this.recordHandles = new long[commits.size()];
@@ -145,13 +146,20 @@ final class CommitBatch {
     }
   }
 
-  /** Sends the messages for the first time. The commits must be durable. */
-  void send(ParticipantLinks links) {
+  /**
+   * Sends the messages for the first time. The commits must be durable at {@code logIndex} of
+   * {@code logTerm}.
+   */
+  void send(ParticipantLinks links, long logTerm, long logIndex) {
+    this.logTerm = logTerm;
+    this.logIndex = logIndex;
     sentAtMs = links.nowMs();
     for (Delivery delivery : deliveries) {
       links.send(
           delivery.stream.shardCode,
-          writer -> writer.writeRaw(bytes, delivery.offset, delivery.length));
+          writer ->
+              Commit.encodePosition(logTerm, logIndex, writer)
+                  .writeRaw(bytes, delivery.offset, delivery.length));
     }
   }
 
@@ -191,12 +199,12 @@ final class CommitBatch {
     for (Delivery delivery : deliveries) {
       if (delivery.stream.equals(stream)) {
         ByteReader message = new ByteReader(bytes, delivery.offset, delivery.length);
-        Commit commit = (Commit) new ParticipantRequest.Decoder().decode(message);
+        Commit commit = Commit.decodeWithoutPosition(message);
         do {
           if (filter.test(commit) && !stream.areAcknowledged(commit.deliveryNumber(), 1)) {
             byte[] voteToken = commit.voteToken().toByteArray();
             Commit copy = Commit.create(commit, voteToken, commit.deliveryNumber(), commit.stamp());
-            commits.add(new PendingCommit(copy, sentAtMs));
+            commits.add(new PendingCommit(copy.setPosition(logTerm, logIndex), sentAtMs));
           }
         } while (commit.advance());
       }

@@ -175,7 +175,7 @@ public final class CommitDelivery {
     CommitBatch batch = unsentBatches.remove();
     preparedGauge.add(batch.recordHandles.length);
     sentBatches.add(batch);
-    batch.send(links);
+    batch.send(links, store.term(), store.getDependencies().getIndex(store.shard().code()));
   }
 
   private void forgetBatch(CommitBatch batch) {

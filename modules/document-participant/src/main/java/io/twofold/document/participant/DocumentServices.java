@@ -112,7 +112,10 @@ public final class DocumentServices {
         ShardId shard = new ShardId(Role.DOCUMENT, index);
         if (getHostShard(shard, shardCounts).equals(host.shard())) {
           startParticipant(
-              host, shard, new RemoteDocumentStore(host.loop(), context.router(), shard), true);
+              host,
+              shard,
+              new RemoteDocumentStore(host.loop(), context.router(), shard, host.getDependencies()),
+              true);
         }
       }
     };
@@ -121,7 +124,8 @@ public final class DocumentServices {
   private void serveStore(ReplicatedStore host, DocumentStore store) {
     switch (placement) {
       case STORE -> startParticipant(host, host.shard(), store, false);
-      case COORDINATOR -> DocumentStoreServer.register(host.loop(), host.shard(), store);
+      case COORDINATOR ->
+          DocumentStoreServer.register(host.loop(), host.shard(), host.getDependencies(), store);
     }
   }
 

@@ -10,6 +10,7 @@ import io.twofold.document.json.Patch;
 import io.twofold.document.participant.DocumentBranch.InheritedIntent;
 import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.DocumentStore;
+import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Countdown;
@@ -93,7 +94,8 @@ final class IntentProtocol {
   }
 
   private void attachIntent(DocumentHold hold, byte[] intent) {
-    store.compareAndSet(hold.key, hold.version, Patch.EMPTY, intent, hold);
+    store.compareAndSetFor(
+        hold.branch.getCoordinator(), hold.key, hold.version, Patch.EMPTY, intent, hold);
   }
 
   void onIntentWritten(DocumentHold hold, long version) {
@@ -168,7 +170,7 @@ final class IntentProtocol {
       List<IntentToken> tokens = IntentToken.decodeVoteToken(voteToken.toByteArray());
       Countdown.runAll(
           tokens,
-          this::readAndApplyIntent,
+          (token, onDurable) -> readAndApplyIntent(branch.getCoordinator(), token, onDurable),
           () -> {
             branch.acknowledgeCommit();
             removeIntentsAndEnd(branch, Set.copyOf(tokens));
@@ -202,8 +204,13 @@ final class IntentProtocol {
               if (hold.isPrepared) {
                 branch.pendingWriteCount++;
                 hold.isCommitting = true;
-                store.compareAndSet(
-                    hold.key, hold.intentVersion, hold.intentPatch, NO_ATTACHMENT, hold);
+                store.compareAndSetFor(
+                    branch.getCoordinator(),
+                    hold.key,
+                    hold.intentVersion,
+                    hold.intentPatch,
+                    NO_ATTACHMENT,
+                    hold);
               }
             });
     if (next != null) {
@@ -223,7 +230,9 @@ final class IntentProtocol {
       onWriteDurable(hold.branch);
     } else {
       readAndApplyIntent(
-          new IntentToken(hold.key, hold.intentVersion), () -> onWriteDurable(hold.branch));
+          hold.branch.getCoordinator(),
+          new IntentToken(hold.key, hold.intentVersion),
+          () -> onWriteDurable(hold.branch));
     }
   }
 
@@ -254,7 +263,7 @@ final class IntentProtocol {
    * Applies the intent that a committed token names. A later version means that it was applied,
    * because no one aborts an intent that an unacknowledged commit lists (R3, R4).
    */
-  private void readAndApplyIntent(IntentToken token, Runnable onDurable) {
+  private void readAndApplyIntent(ShardId coordinator, IntentToken token, Runnable onDurable) {
     store.get(
         token.key(),
         null,
@@ -264,7 +273,8 @@ final class IntentProtocol {
             onDurable.run();
             return;
           }
-          store.compareAndSet(
+          store.compareAndSetFor(
+              coordinator,
               token.key(),
               token.version(),
               Intent.decode(document.attachment()).patch(),
@@ -273,7 +283,7 @@ final class IntentProtocol {
                 if (isApplied(version)) {
                   onDurable.run();
                 } else {
-                  readAndApplyIntent(token, onDurable);
+                  readAndApplyIntent(coordinator, token, onDurable);
                 }
               });
         });
@@ -312,8 +322,13 @@ final class IntentProtocol {
     Countdown.runAll(
         intents,
         (intent, onSettled) ->
-            store.compareAndSet(
-                intent.key(), intent.version(), Patch.EMPTY, NO_ATTACHMENT, _ -> onSettled.run()),
+            store.compareAndSetFor(
+                branch.getCoordinator(),
+                intent.key(),
+                intent.version(),
+                Patch.EMPTY,
+                NO_ATTACHMENT,
+                _ -> onSettled.run()),
         branch::endAndNotify);
   }
 }

@@ -2,6 +2,7 @@ package io.twofold.document.store;
 
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.Patch;
+import io.twofold.model.ShardId;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteSlice;
@@ -92,6 +93,20 @@ public interface DocumentStore {
    */
   void compareAndSet(
       ByteKey key, long expectedVersion, Patch patch, byte[] attachment, LongConsumer callback);
+
+  /**
+   * A {@link #compareAndSet} that rests on a message from {@code coordinator}. A store outside the
+   * caller's log records that shard's position with the write (R39).
+   */
+  default void compareAndSetFor(
+      ShardId coordinator,
+      ByteKey key,
+      long expectedVersion,
+      Patch patch,
+      byte[] attachment,
+      LongConsumer callback) {
+    compareAndSet(key, expectedVersion, patch, attachment, callback);
+  }
 
   /** Encodes {@code edits} as the patch of a compare-and-set. */
   default void compareAndSet(

@@ -1,6 +1,7 @@
 package io.twofold.document.store;
 
 import io.twofold.model.ShardId;
+import io.twofold.replication.Dependencies;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
@@ -19,12 +20,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * request  = call number (8 bytes), {@link StoreRequest}
- * response = call number (8 bytes), congested?, result
+ * response = call number (8 bytes), committed position (R39), congested?, result
  * </pre>
  */
 public final class DocumentStoreServer implements MessageHandler {
   private final EventLoop loop;
   private final DocumentStore store;
+  private final Dependencies dependencies;
+  private final int shardCode;
   private final int responseAddress;
 
   /** The calls that are neither answered nor cancelled. Their resends are ignored. */
@@ -70,7 +73,9 @@ public final class DocumentStoreServer implements MessageHandler {
 
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeLong(id.callNumber).writeBoolean(checkCongestion());
+      dependencies
+          .writePosition(shardCode, writer.writeLong(id.callNumber))
+          .writeBoolean(checkCongestion());
       if (result == null) {
         writer.writeSignedVarint(version);
       } else {
@@ -79,15 +84,20 @@ public final class DocumentStoreServer implements MessageHandler {
     }
   }
 
-  private DocumentStoreServer(EventLoop loop, ShardId shard, DocumentStore store) {
+  private DocumentStoreServer(
+      EventLoop loop, ShardId shard, Dependencies dependencies, DocumentStore store) {
     this.loop = loop;
     this.store = store;
+    this.dependencies = dependencies;
+    this.shardCode = shard.code();
     this.responseAddress = Endpoint.DOCUMENT_STORE_RESPONSES.getAddress(shard);
   }
 
-  public static void register(EventLoop loop, ShardId shard, DocumentStore store) {
+  public static void register(
+      EventLoop loop, ShardId shard, Dependencies dependencies, DocumentStore store) {
     loop.register(
-        Endpoint.DOCUMENT_STORE.getAddress(shard), new DocumentStoreServer(loop, shard, store));
+        Endpoint.DOCUMENT_STORE.getAddress(shard),
+        new DocumentStoreServer(loop, shard, dependencies, store));
   }
 
   @Override
@@ -116,13 +126,11 @@ public final class DocumentStoreServer implements MessageHandler {
       case StoreRequest.CancelGet _ -> pendingCalls.remove(response.id);
       case StoreRequest.Get get ->
           store.get(get.key(), get.projection(), get.consistency(), response::send);
-      case StoreRequest.CompareAndSet update ->
-          store.compareAndSet(
-              update.key(),
-              update.expectedVersion(),
-              update.patch(),
-              update.attachment(),
-              response);
+      case StoreRequest.CompareAndSet update -> {
+        dependencies.recordPosition(update.shardCode(), update.logTerm(), update.logIndex());
+        store.compareAndSet(
+            update.key(), update.expectedVersion(), update.patch(), update.attachment(), response);
+      }
       case StoreRequest.ListRange range ->
           ((RangeLister) store)
               .listRange(

@@ -5,6 +5,7 @@ import io.twofold.document.json.EditCursor;
 import io.twofold.document.json.Patch;
 import io.twofold.document.json.PathCache;
 import io.twofold.model.ShardId;
+import io.twofold.replication.Dependencies;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.ByteKey;
@@ -46,6 +47,7 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister {
   private final EventLoop loop;
   private final ShardRouter router;
   private final ShardId shard;
+  private final Dependencies dependencies;
   private final int requestAddress;
   private final PathCache paths = new PathCache();
   private final EditCursor cursor = new EditCursor();
@@ -105,6 +107,7 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister {
     public void onMessage(int senderNodeId, ByteReader response) {
       Call call = pendingCalls.remove(response.readLong());
       if (call != null) {
+        dependencies.readPosition(shard.code(), response);
         if (response.readBoolean()) {
           congestedUntilMs = loop.nowMs() + CONGESTION_REPORT_LIFETIME_MS;
         }
@@ -114,7 +117,10 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister {
     }
   }
 
-  public RemoteDocumentStore(EventLoop loop, ShardRouter router, ShardId shard) {
+  /** {@code dependencies} are those of the shard whose leader makes the calls. */
+  public RemoteDocumentStore(
+      EventLoop loop, ShardRouter router, ShardId shard, Dependencies dependencies) {
+    this.dependencies = dependencies;
     this.loop = loop;
     this.router = router;
     this.shard = shard;
@@ -159,11 +165,31 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister {
   @Override
   public void compareAndSet(
       ByteKey key, long expectedVersion, Patch patch, byte[] attachment, LongConsumer onWritten) {
+    compareAndSetFor(shard, key, expectedVersion, patch, attachment, onWritten);
+  }
+
+  @Override
+  public void compareAndSetFor(
+      ShardId coordinator,
+      ByteKey key,
+      long expectedVersion,
+      Patch patch,
+      byte[] attachment,
+      LongConsumer onWritten) {
+    int code = coordinator.code();
     int slowCount = isQuick(patch) ? 0 : 1;
     slowUpdateCount += slowCount;
     Call call =
         new Call(
-            new StoreRequest.CompareAndSet(key, expectedVersion, attachment, patch), onWritten) {
+            new StoreRequest.CompareAndSet(
+                key,
+                expectedVersion,
+                code,
+                dependencies.getTerm(code),
+                dependencies.getIndex(code),
+                attachment,
+                patch),
+            onWritten) {
           @Override
           void complete(ByteReader result) {
             slowUpdateCount -= slowCount;

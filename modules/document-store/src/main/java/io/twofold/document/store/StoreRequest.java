@@ -25,11 +25,23 @@ sealed interface StoreRequest extends Message {
     }
   }
 
-  record CompareAndSet(ByteKey key, long expectedVersion, byte[] attachment, Patch patch)
+  /**
+   * The write rests on {@code logIndex} of {@code logTerm} in the shard with {@code shardCode}
+   * (R39).
+   */
+  record CompareAndSet(
+      ByteKey key,
+      long expectedVersion,
+      int shardCode,
+      long logTerm,
+      long logIndex,
+      byte[] attachment,
+      Patch patch)
       implements StoreRequest {
     @Override
     public void encode(ByteWriter writer) {
       Versions.encode(expectedVersion, writer.writeByte(1).writeBytes(key.bytes()));
+      writer.writeVarint(shardCode).writeVarint(logTerm).writeVarint(logIndex);
       patch.encode(writer.writeBytes(attachment));
     }
   }
@@ -75,7 +87,13 @@ sealed interface StoreRequest extends Message {
               reader.readEnum(DocumentStore.Consistency.values()));
       case 1 ->
           new CompareAndSet(
-              key, Versions.decode(reader), reader.readBytes(), Patch.wrapRest(reader).copy());
+              key,
+              Versions.decode(reader),
+              reader.readVarintAsInt(),
+              reader.readVarint(),
+              reader.readVarint(),
+              reader.readBytes(),
+              Patch.wrapRest(reader).copy());
       case 2 ->
           new ScanKeys(
               key, reader.readEnum(DocumentStore.KeyFilter.values()), reader.readVarintAsInt());

@@ -3,6 +3,7 @@ package io.twofold.document.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.ShardId;
+import io.twofold.replication.Dependencies;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.Cancellable;
@@ -34,14 +35,15 @@ final class RemoteDocumentStoreTest extends DocumentStoreContract {
       };
 
   private final DocumentStore remote =
-      new RemoteDocumentStore(world.addNode(2, _ -> {}).loop(), ROUTER, SHARD);
+      new RemoteDocumentStore(world.addNode(2, _ -> {}).loop(), ROUTER, SHARD, new Dependencies());
 
   private final List<Runnable> stalledCalls = new ArrayList<>();
   private boolean isStalled;
 
   @Override
   protected DocumentStore openStore(BodyWorker worker) {
-    DocumentStoreServer.register(storeLoop, SHARD, createStallableStore(super.openStore(worker)));
+    DocumentStoreServer.register(
+        storeLoop, SHARD, new Dependencies(), createStallableStore(super.openStore(worker)));
     return remote;
   }
 

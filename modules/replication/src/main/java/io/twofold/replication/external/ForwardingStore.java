@@ -1,6 +1,7 @@
 package io.twofold.replication.external;
 
 import io.twofold.model.ShardId;
+import io.twofold.replication.Dependencies;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.ValueCache;
@@ -31,6 +32,11 @@ public abstract class ForwardingStore implements ReplicatedStore {
   @Override
   public long term() {
     return delegate.term();
+  }
+
+  @Override
+  public Dependencies getDependencies() {
+    return delegate.getDependencies();
   }
 
   @Override

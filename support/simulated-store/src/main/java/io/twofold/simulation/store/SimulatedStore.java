@@ -1,6 +1,7 @@
 package io.twofold.simulation.store;
 
 import io.twofold.model.ShardId;
+import io.twofold.replication.Dependencies;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.ValueCache;
@@ -37,6 +38,7 @@ public final class SimulatedStore implements ReplicatedStore {
   private final Map<ByteKey, byte[]> cachedValues = new HashMap<>();
   private final ArrayDeque<Runnable> log = new ArrayDeque<>();
   private final long[] readCountsByKeyspace = new long[256];
+  private final Dependencies dependencies = new Dependencies();
   private boolean hasQuorum = true;
   private boolean isCongested;
   private boolean isFlushScheduled;
@@ -86,6 +88,11 @@ public final class SimulatedStore implements ReplicatedStore {
   @Override
   public long term() {
     return term;
+  }
+
+  @Override
+  public Dependencies getDependencies() {
+    return dependencies;
   }
 
   @Override

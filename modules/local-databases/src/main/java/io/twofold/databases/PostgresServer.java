@@ -48,6 +48,38 @@ public final class PostgresServer extends ServerProcess {
     }
   }
 
+  /** Starts an asynchronous streaming standby of this running server. */
+  public PostgresServer startStandby(int standbyPort) {
+    PostgresServer standby = new PostgresServer(directory.resolve("standby"), standbyPort);
+    try {
+      runCommand(
+          "sh",
+          "-c",
+          "PGPASSWORD=$(cat password) pg_basebackup --write-recovery-conf --checkpoint=fast --no-sync --username=twofold \"$@\"",
+          "pg_basebackup",
+          "--host=" + Ports.LOOPBACK,
+          "--port=" + port,
+          "--pgdata=" + standby.getDataDirectory());
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot create a standby of " + this, e);
+    }
+    standby.start();
+    return standby;
+  }
+
+  /** Kills this server, deletes its data, and promotes {@code standby} on this server's port. */
+  public void promoteStandby(PostgresServer standby) {
+    kill();
+    standby.stop();
+    runScript("rm -rf data && mv standby/data data");
+    start();
+    try {
+      runCommand("pg_ctl", "promote", "--pgdata=" + getDataDirectory());
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot promote the standby of " + this, e);
+    }
+  }
+
   @Override
   List<String> prepareCommand() throws IOException {
     if (!Files.exists(getDataDirectory())) {

@@ -158,7 +158,7 @@ public abstract class ServerProcess implements AutoCloseable {
         .anyMatch(entry -> Files.isExecutable(Path.of(entry, program)));
   }
 
-  private void runScript(String script) {
+  void runScript(String script) {
     try {
       runCommand(List.of("sh", "-c", script));
     } catch (IOException e) {

@@ -26,6 +26,7 @@ import io.twofold.replication.ReplicationSettings;
 import io.twofold.replication.external.ExternalStore;
 import io.twofold.rowstore.RowBinder;
 import io.twofold.rowstore.RowStore;
+import io.twofold.rowstore.external.ExternalRowSettings;
 import io.twofold.rowstore.external.ExternalRows;
 import io.twofold.runtime.BufferBudgets;
 import io.twofold.runtime.EventLoop;
@@ -76,6 +77,7 @@ public final class Node implements AutoCloseable {
               CoordinatorSettings.ALL,
               TransactionSettings.ALL,
               DocumentSettings.ALL,
+              ExternalRowSettings.ALL,
               BackupSettings.ALL,
               ReplicationSettings.ALL)
           .flatMap(List::stream)

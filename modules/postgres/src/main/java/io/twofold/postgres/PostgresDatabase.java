@@ -207,6 +207,10 @@ public final class PostgresDatabase implements RowDatabase {
         (session, tables) -> {
           session.begin();
           FencingToken.advance(session, caller, batch);
+          if (caller.minCatalogVersion() > 0) {
+            caller.requireMinCatalogVersion(
+                RecordedCatalog.queryVersion(session, caller.foundingId()));
+          }
           Map<SqlTable, List<Entry>> groups = groupByTable(tables, batch.rows(), Entry::key);
           for (Map.Entry<SqlTable, List<Entry>> group : groups.entrySet()) {
             group.getKey().writeRows(session, group.getValue());
@@ -257,6 +261,8 @@ public final class PostgresDatabase implements RowDatabase {
           session.selectCluster(caller.foundingId());
           InternalSchema.lockWithoutWaiting(session);
           fenceCheck.requireIntact(FencingToken.queryBatchNumber(session, caller));
+          caller.requireMinCatalogVersion(
+              RecordedCatalog.queryVersion(session, caller.foundingId()));
           Map<Integer, String> failures =
               ClusterTables.open(session, clusterId, caller.foundingId())
                   .applyCatalog(caller.catalog());

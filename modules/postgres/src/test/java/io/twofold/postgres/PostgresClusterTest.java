@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import io.twofold.databases.PostgresServer;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
@@ -30,7 +31,9 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -38,6 +41,7 @@ import org.opentest4j.MultipleFailuresError;
 
 /** What is particular to a cluster on PostgreSQL: other clients, its limits and its failures. */
 class PostgresClusterTest extends TestServer {
+  private static final String WITHOUT_REPLAY = "without-replay";
   private static final TableSchema DEPOTS =
       new TableSchema(
           "depots",
@@ -55,9 +59,12 @@ class PostgresClusterTest extends TestServer {
   private RowCluster cluster;
 
   @BeforeEach
-  void startCluster() {
+  void startCluster(TestInfo test) {
     url = createDatabase();
-    cluster = RowCluster.createOnPostgres(1, url);
+    cluster =
+        test.getTags().contains(WITHOUT_REPLAY)
+            ? RowCluster.createWithoutReplay(url)
+            : RowCluster.createOnPostgres(1, url);
     cluster.changeSchema(new SchemaChange.CreateTable(DEPOTS));
     cluster.changeSchema(new SchemaChange.CreateCollection("trips"));
     cluster.commit(new Operation.RowPut("depots", KEY, Map.of()));
@@ -207,12 +214,14 @@ class PostgresClusterTest extends TestServer {
   }
 
   @Test
+  @Tag(WITHOUT_REPLAY)
   void olderDatabaseIsNeitherServedNorWritten() {
     AtomicReference<String> olderUrl = new AtomicReference<>();
     cluster.restartNodes(() -> olderUrl.set(copyDatabase(url)));
     cluster.cluster.waitUntilHealthy();
     cluster.commit(ADD_ONE);
     cluster.waitUntilFlushed();
+    cluster.world.runFor(2_000);
 
     for (String wrongUrl : List.of(olderUrl.get(), createDatabase())) {
       cluster.restartNodes(() -> swapDatabases(url, wrongUrl));
@@ -285,11 +294,13 @@ class PostgresClusterTest extends TestServer {
   }
 
   @Test
+  @Tag(WITHOUT_REPLAY)
   void dropIsNotRepeatedOnAnOlderDatabase() {
     AtomicReference<String> olderUrl = new AtomicReference<>();
     cluster.restartNodes(() -> olderUrl.set(copyDatabase(url)));
     cluster.changeSchema(new SchemaChange.DropTable("depots"));
     cluster.waitUntilFlushed();
+    cluster.world.runFor(2_000);
 
     cluster.restartNodes(() -> swapDatabases(url, olderUrl.get()));
     cluster.world.runFor(5_000);
@@ -298,6 +309,7 @@ class PostgresClusterTest extends TestServer {
   }
 
   @Test
+  @Tag(WITHOUT_REPLAY)
   void databaseThatLacksAReleaseIsDetected() {
     releaseTableAcrossAFailover(2_000);
 
@@ -503,6 +515,27 @@ class PostgresClusterTest extends TestServer {
       assertThat(readFlushedStock()).isEqualTo("1");
       assertThatThrownBy(paused::commit).isInstanceOf(SQLException.class);
     }
+  }
+
+  @Test
+  void promotedStandbyGetsTheFlushesAndTheDdlThatItLacks() {
+    try (PostgresServer standby = server.startStandby(server.getPort() + 1)) {
+      assertThat(runSql(url, "SELECT count(*) FROM depots")).containsExactly("1");
+      standby.stop();
+      cluster.commit(ADD_ONE);
+      cluster.changeSchema(new SchemaChange.RenameColumn("depots", "checked", "counted"));
+      cluster.changeSchema(defineTable("invoices", 1));
+      cluster.commit(
+          ADD_ONE, new Operation.RowPut("invoices", Map.of("c0", Value.of("new")), Map.of()));
+      cluster.waitUntilFlushed();
+      server.promoteStandby(standby);
+    }
+    assertThat(runSql(url, "SELECT stock FROM depots WHERE checked ISNULL")).containsExactly("0");
+    cluster.world.runFor(3_000);
+    assertThat(runSql(url, "SELECT stock FROM depots WHERE counted ISNULL")).containsExactly("2");
+    assertThat(runSql(url, "TABLE invoices")).containsExactly("new");
+    cluster.commit(ADD_ONE);
+    assertThat(readFlushedStock()).isEqualTo("3");
   }
 
   private List<Host.Image> takeImages() {

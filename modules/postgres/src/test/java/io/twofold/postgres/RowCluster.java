@@ -69,7 +69,7 @@ final class RowCluster implements AutoCloseable {
 
   int deferredReadCount;
 
-  private RowCluster(long seed, int serverCount, List<String> urls) {
+  private RowCluster(long seed, int serverCount, List<String> urls, Settings settings) {
     world = new SimulatedWorld(seed);
     databases = urls.stream().map(this::openDatabase).toList();
     ClusterConfig config =
@@ -77,7 +77,7 @@ final class RowCluster implements AutoCloseable {
             Collections.nCopies(3, List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT)),
             new ShardCounts(1, 3, 1),
             3,
-            Settings.DEFAULTS
+            settings
                 .with("log_retention_size", "4MiB")
                 .with("disk_reserve", "16KiB")
                 .with("row_store_servers", String.valueOf(serverCount)));
@@ -118,12 +118,18 @@ final class RowCluster implements AutoCloseable {
 
   /** Creates a cluster on PostgreSQL databases. It runs once its world does. */
   static RowCluster createOnPostgres(long seed, String... urls) {
-    return new RowCluster(seed, urls.length, List.of(urls));
+    return new RowCluster(seed, urls.length, List.of(urls), Settings.DEFAULTS);
+  }
+
+  /** Creates a cluster whose flushed rows expire within two seconds. */
+  static RowCluster createWithoutReplay(String url) {
+    return new RowCluster(
+        1, 1, List.of(url), Settings.DEFAULTS.with("database_replay_window", "0s"));
   }
 
   /** Creates a cluster on simulated databases, or on the built-in store if there is none. */
   static RowCluster createSimulated(long seed, int serverCount) {
-    return new RowCluster(seed, serverCount, List.of());
+    return new RowCluster(seed, serverCount, List.of(), Settings.DEFAULTS);
   }
 
   ClusterService getService() {

@@ -142,6 +142,10 @@ final class FaultInjector {
       case BIT_ROT -> disks.corrupt(host);
       case FAILING_ROW_DATABASE ->
           disturbRowDatabase(database -> database.failCalls(choices.pick(5, 30, 100)));
+      case PROMOTED_STANDBY ->
+          disturbRowDatabase(
+              database ->
+                  runOnce(() -> database.promoteStandby(random.nextInt(MAX_FAULT_DURATION_MS))));
       case OLD_ROW_DATABASE -> disturbRowDatabase(SimulatedRowDatabase::rollBack);
       case FOREIGN_DIRECTORY -> mistakes.useForeignDirectory(host);
       case COPIED_DIRECTORY -> mistakes.useCopiedDirectory(host, choices.pick(cluster.hosts()));

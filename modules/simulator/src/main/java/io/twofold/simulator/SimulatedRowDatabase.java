@@ -12,6 +12,7 @@ import io.twofold.rowstore.external.DatabaseException;
 import io.twofold.rowstore.external.RowDatabase;
 import io.twofold.rowstore.external.RowRange;
 import io.twofold.rowstore.format.RowCodec;
+import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.rowstore.format.TableLayouts;
 import io.twofold.runtime.ByteKey;
@@ -31,16 +32,18 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link RowDatabase} in memory, whose calls fail in every way that its contract allows. */
 public final class SimulatedRowDatabase implements RowDatabase {
-  private static final int HISTORY_LENGTH = 8;
+
   private static final int MAX_LATE_WRITE_DELAY_MS = 2_000;
   private static final long FLUSH_BARRIER_TIMEOUT_US = 5_000_000;
 
   private final SimulatedWorld world;
 
-  /** Each shard's latest states, the current one last. */
-  private final Map<Integer, List<State>> histories = new TreeMap<>();
+  private final Map<Integer, StateHistory<State>> histories = new TreeMap<>();
+  private final StateHistory<Catalog> catalogs;
 
-  private Catalog catalog = Catalog.EMPTY;
+  /** A standby from before this time may lack something that no replay repairs. */
+  private long minStandbyTimeUs;
+
   private int failurePercent;
 
   private record State(long fence, NavigableMap<ByteKey, byte[]> rows) {}
@@ -49,10 +52,12 @@ public final class SimulatedRowDatabase implements RowDatabase {
   private int openSnapshotCount;
 
   private boolean areWritesBlocked;
+  private Runnable writeListener = () -> {};
   private long flushBarrierExpiryUs = Long.MIN_VALUE;
 
   public SimulatedRowDatabase(SimulatedWorld world) {
     this.world = world;
+    this.catalogs = new StateHistory<>(world, Catalog.EMPTY);
   }
 
   /** Makes a share of all calls fail, and returns what ends that. */
@@ -67,14 +72,35 @@ public final class SimulatedRowDatabase implements RowDatabase {
    */
   public Runnable rollBack() {
     List<Runnable> repairs = new ArrayList<>();
-    for (List<State> history : histories.values()) {
-      State newest = history.getLast();
-      history.add(history.get(world.random().nextInt(history.size())));
+    for (StateHistory<State> history : histories.values()) {
+      State newest = history.getValue();
+      history.setValue(new Choices(world.random()).pick(history.listValues()));
       repairs.add(
           () ->
-              history.add(newest.fence() > history.getLast().fence() ? newest : history.getLast()));
+              history.setValue(
+                  newest.fence() > history.getValue().fence() ? newest : history.getValue()));
     }
-    return () -> repairs.forEach(Runnable::run);
+    minStandbyTimeUs = world.nowUs();
+    return () -> {
+      repairs.forEach(Runnable::run);
+      minStandbyTimeUs = world.nowUs();
+    };
+  }
+
+  /** Permanently discards the flushes and the DDL of up to the last {@code lagMs}. */
+  public void promoteStandby(long lagMs) {
+    List<StateHistory<?>> parts = new ArrayList<>(histories.values());
+    parts.add(catalogs);
+    long timeUs =
+        parts.stream()
+            .mapToLong(StateHistory::getOldestTimeUs)
+            .reduce(Math.max(minStandbyTimeUs, world.nowUs() - 1_000 * lagMs), Math::max);
+    parts.forEach(history -> history.revertTo(timeUs));
+  }
+
+  /** Runs {@code listener} after each write that takes effect. */
+  public void setWriteListener(Runnable listener) {
+    writeListener = listener;
   }
 
   /** Returns how many snapshots a shard has opened, which is one for each scan. */
@@ -118,7 +144,7 @@ public final class SimulatedRowDatabase implements RowDatabase {
   @Override
   public Inspection inspectTables(Caller caller) {
     return new Inspection(
-        catalog.version(),
+        catalogs.getValue().version(),
         listPendingTableIds(caller),
         Map.of(),
         true,
@@ -176,6 +202,11 @@ public final class SimulatedRowDatabase implements RowDatabase {
             world.schedule(
                 world.random().nextInt(MAX_LATE_WRITE_DELAY_MS), () -> tryWrite(caller, batch)));
     beginCall(caller);
+    caller.requireMinCatalogVersion(catalogs.getValue().version());
+    if (hasPendingTable(caller, batch)) {
+      throw DatabaseException.ofPendingChange(
+          "of the batch", getHistory(caller).getValue().fence());
+    }
     if (!tryWrite(caller, batch)) {
       throw new DatabaseException("the fence does not admit batch " + batch.number(), null);
     }
@@ -193,9 +224,11 @@ public final class SimulatedRowDatabase implements RowDatabase {
   public Map<Integer, String> applyCatalog(Caller caller, FenceCheck fenceCheck)
       throws DatabaseException {
     failAtRandom(() -> {});
-    fenceCheck.requireIntact(getHistory(caller).getLast().fence());
+    fenceCheck.requireIntact(getHistory(caller).getValue().fence());
+    Catalog catalog = catalogs.getValue();
+    caller.requireMinCatalogVersion(catalog.version());
     if (caller.catalog().version() > catalog.version()) {
-      catalog = caller.catalog();
+      catalogs.setValue(caller.catalog());
     }
     return Map.of();
   }
@@ -203,7 +236,7 @@ public final class SimulatedRowDatabase implements RowDatabase {
   @Override
   public long readCatalogVersion(String foundingId) throws DatabaseException {
     failAtRandom(() -> {});
-    return catalog.version();
+    return catalogs.getValue().version();
   }
 
   @Override
@@ -215,7 +248,7 @@ public final class SimulatedRowDatabase implements RowDatabase {
         failAtRandom(() -> {});
         flushBarrierExpiryUs = world.nowUs() + FLUSH_BARRIER_TIMEOUT_US;
         Map<Integer, Long> fences = new TreeMap<>();
-        histories.forEach((index, history) -> fences.put(index, history.getLast().fence()));
+        histories.forEach((index, history) -> fences.put(index, history.getValue().fence()));
         return fences;
       }
 
@@ -253,7 +286,8 @@ public final class SimulatedRowDatabase implements RowDatabase {
 
   private State beginCall(Caller caller) throws DatabaseException {
     failAtRandom(() -> {});
-    State state = getHistory(caller).getLast();
+    State state = getHistory(caller).getValue();
+    Catalog catalog = catalogs.getValue();
     if (catalog.version() > caller.catalog().version()) {
       throw DatabaseException.ofCatalogMismatch(
           catalog.version(), caller.catalog().version(), state.fence());
@@ -263,7 +297,7 @@ public final class SimulatedRowDatabase implements RowDatabase {
 
   private Set<Integer> listPendingTableIds(Caller caller) {
     return caller.catalog().tables().values().stream()
-        .filter(table -> !table.equals(catalog.tables().get(table.schema().name())))
+        .filter(table -> !table.equals(catalogs.getValue().tables().get(table.schema().name())))
         .map(Catalog.Table::id)
         .collect(Collectors.toSet());
   }
@@ -276,25 +310,37 @@ public final class SimulatedRowDatabase implements RowDatabase {
   }
 
   private boolean tryWrite(Caller caller, Batch batch) {
-    List<State> history = getHistory(caller);
-    long fence = history.getLast().fence();
+    StateHistory<State> history = getHistory(caller);
+    long fence = history.getValue().fence();
+    long catalogVersion = catalogs.getValue().version();
     if (fence < batch.minFence()
         || fence >= batch.number()
-        || catalog.version() > caller.catalog().version()) {
+        || catalogVersion > caller.catalog().version()
+        || catalogVersion < caller.minCatalogVersion()
+        || hasPendingTable(caller, batch)) {
       return false;
     }
-    NavigableMap<ByteKey, byte[]> rows = new TreeMap<>(history.getLast().rows());
+    NavigableMap<ByteKey, byte[]> rows = new TreeMap<>(history.getValue().rows());
     for (Entry row : batch.rows()) {
       rows.compute(new ByteKey(row.key()), (_, _) -> convertRow(caller, row.key(), row.value()));
     }
-    history.add(new State(batch.number(), rows));
-    history.subList(0, Math.max(0, history.size() - HISTORY_LENGTH)).clear();
+    history.setValue(new State(batch.number(), rows));
+    if (fence == 0) {
+      minStandbyTimeUs = world.nowUs();
+    }
+    writeListener.run();
     return true;
   }
 
-  private List<State> getHistory(Caller caller) {
+  private boolean hasPendingTable(Caller caller, Batch batch) {
+    Set<Integer> pendingIds = listPendingTableIds(caller);
+    return batch.rows().stream()
+        .anyMatch(row -> pendingIds.contains(RowKeys.decodeTableId(row.key())));
+  }
+
+  private StateHistory<State> getHistory(Caller caller) {
     return histories.computeIfAbsent(
-        caller.shardIndex(), _ -> new ArrayList<>(List.of(new State(0, new TreeMap<>()))));
+        caller.shardIndex(), _ -> new StateHistory<>(world, new State(0, new TreeMap<>())));
   }
 
   /** Gives a row exactly the columns that the caller knows, as a typed table does. */

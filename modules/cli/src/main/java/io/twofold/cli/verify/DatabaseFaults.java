@@ -3,6 +3,7 @@ package io.twofold.cli.verify;
 import io.twofold.client.TwofoldClient;
 import io.twofold.configuration.CommandException;
 import io.twofold.databases.LocalDatabases;
+import io.twofold.databases.PostgresServer;
 import io.twofold.databases.ServerProcess;
 import io.twofold.localcluster.LocalCluster;
 import io.twofold.model.ClusterStatus;
@@ -43,6 +44,9 @@ final class DatabaseFaults {
 
   /** Each kind of fault hits PostgreSQL and MongoDB's primary in turn. */
   Runnable begin(Fault fault) {
+    if (fault == Fault.PROMOTE_STANDBY) {
+      return createLaggingStandby();
+    }
     boolean hitsMongodb =
         fault == Fault.FAIL_OVER_MONGODB
             || lastHitMongodb.merge(fault, random.nextBoolean(), (last, _) -> !last);
@@ -74,6 +78,22 @@ final class DatabaseFaults {
     };
   }
 
+  /** Stops a new standby, which therefore lacks all flushes until the result promotes it. */
+  private Runnable createLaggingStandby() {
+    progress.println(">>> " + Fault.PROMOTE_STANDBY);
+    PostgresServer primary = databases.postgres();
+    PostgresServer standby = primary.startStandby(primary.getPort() - 1);
+    standby.stop();
+    return () -> {
+      primary.promoteStandby(standby);
+      awaitReplay();
+    };
+  }
+
+  private void awaitReplay() {
+    awaitShards(Set.of(Role.ROW), "replay the lost rows", state -> state.problem() == null);
+  }
+
   /** Copies a database, lets every shard write on, and then runs the database on the copy. */
   private Runnable rollBack(List<ServerProcess> members, Role role) {
     Runnable swapData =
@@ -88,6 +108,13 @@ final class DatabaseFaults {
     cluster.awaitReady();
     awaitShards(Set.of(Role.ROW, Role.DOCUMENT), "serve", state -> state.problem() == null);
     swapData.run();
+    if (role == Role.ROW) {
+      awaitReplay();
+      return () -> {
+        swapData.run();
+        awaitReplay();
+      };
+    }
     awaitShards(
         Set.of(role),
         "report the loss",

@@ -30,7 +30,12 @@ public enum Fault {
   PAUSE_DATABASE,
   /** MongoDB's primary is killed or paused until another member has taken over. */
   FAIL_OVER_MONGODB,
-  /** A database runs on an earlier copy of its data, until every shard reports that. */
+  /** PostgreSQL is lost, and a streaming standby that lacks its last flushes is promoted. */
+  PROMOTE_STANDBY,
+  /**
+   * A database runs on an earlier copy of its data, until every shard has repaired or reported
+   * that.
+   */
   OLD_DATABASE;
 
   public boolean hitsDatabase() {

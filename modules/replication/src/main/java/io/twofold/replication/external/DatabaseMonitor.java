@@ -11,6 +11,7 @@ public interface DatabaseMonitor {
 
   String LOADING_DOCUMENTS = "restored documents are being loaded";
 
+  String REPLAYING_ROWS = "it lacks flushed rows, which are being written again";
   String STARTING = "a new shard leader is starting";
 
   long SLOW_CALL_MS = 2_000;

@@ -10,6 +10,7 @@ public final class DatabaseException extends Exception {
     TRANSIENT,
     STALE_CATALOG,
     CHANGED_TABLE,
+    LOST_BATCHES,
     REJECTION
   }
 
@@ -54,12 +55,24 @@ public final class DatabaseException extends Exception {
     return new DatabaseException(message, null, Kind.CHANGED_TABLE, null);
   }
 
+  static DatabaseException ofLostBatches(String message, long fence) {
+    return new DatabaseException(message, null, Kind.LOST_BATCHES, fence);
+  }
+
+  /** Returns whether the fence is below a batch that the database had confirmed. */
+  boolean hasLostBatches() {
+    return kind == Kind.LOST_BATCHES;
+  }
+
   /** Returns whether one of the call's tables was changed outside Twofold. */
   boolean isTableChanged() {
     return kind == Kind.CHANGED_TABLE;
   }
 
-  /** Returns the caller's fence if {@link #isCatalogStale}, and otherwise null. */
+  /**
+   * Returns the caller's fence if {@link #isCatalogStale} or {@link #hasLostBatches}, and otherwise
+   * null.
+   */
   @Nullable Long findFence() {
     return fence;
   }

@@ -44,6 +44,7 @@ final class DatabaseReads {
   private final DatabaseLink link;
   private final EventLoop loop;
   private final Flusher flusher;
+  private final BatchReplayer replayer;
   private final DirtySet dirtySet;
   private final RowCache cache;
   private final PendingTables pendingTables;
@@ -94,6 +95,7 @@ final class DatabaseReads {
       ReplicatedStore store,
       DatabaseLink link,
       Flusher flusher,
+      BatchReplayer replayer,
       DirtySet dirtySet,
       RowCache cache,
       PendingTables pendingTables) {
@@ -104,6 +106,7 @@ final class DatabaseReads {
     this.link = link;
     this.loop = link.loop();
     this.flusher = flusher;
+    this.replayer = replayer;
     this.dirtySet = dirtySet;
     this.cache = cache;
     this.pendingTables = pendingTables;
@@ -419,8 +422,8 @@ final class DatabaseReads {
       return;
     }
     Long fence = failure.findFence();
-    if (fence == null) {
-      failReads(failure.getMessage());
+    if (fence == null || failure.hasLostBatches()) {
+      failReads(failure.hasLostBatches() ? replayer.requestReplay(failure) : failure.getMessage());
       if (failureHandler == null) {
         loop.schedule(RETRY_DELAY_MS, retry);
       }

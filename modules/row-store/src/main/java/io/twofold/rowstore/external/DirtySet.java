@@ -153,8 +153,9 @@ final class DirtySet {
     return entries;
   }
 
-  /** Removes the rows of the batch that the database has confirmed, unless they changed since. */
-  void clearBatch() {
+  /** Removes and returns the rows of the confirmed batch that have not changed since. */
+  List<Entry> clearBatch() {
+    List<Entry> clearedRows = new ArrayList<>(batch.size());
     for (Row row : batch) {
       if (row.isChangedSinceBatch) {
         row.dirtySinceMs = batchTimeMs;
@@ -163,11 +164,13 @@ final class DirtySet {
         rows.remove(row.key);
         byteCount -= row.getByteCount();
         account.release(row.estimateHeapBytes());
+        clearedRows.add(new Entry(row.key.bytes(), row.value));
         store.deleteTransient(row.recordKey);
       }
     }
     batch.clear();
     oldestWrite.setTimeMs(getOldestTimeMs());
+    return clearedRows;
   }
 
   void requeueBatch() {

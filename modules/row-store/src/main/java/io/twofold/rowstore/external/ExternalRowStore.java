@@ -39,6 +39,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   private final DirtySet dirtySet;
   private final PendingTables pendingTables;
   private final PinnedRows pinnedRows;
+  private final RetainedBatches retainedBatches;
   private final Flusher flusher;
   private final DatabaseReads reads;
   private BooleanSupplier outdatedAddCheck = () -> false;
@@ -53,6 +54,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
       DatabaseLink replicaLink,
       DatabaseMonitor monitor,
       FlushState state,
+      RetainedBatches retainedBatches,
       List<Entry> dirtyRecords,
       OldestWriteTime oldestWrite,
       DirtyMemory dirtyMemory) {
@@ -64,14 +66,24 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
     this.dirtySet = new DirtySet(store, dirtyRecords, oldestWrite, dirtyMemory);
     this.pendingTables = new PendingTables(link);
     this.pinnedRows = new PinnedRows(store);
-    this.flusher = new Flusher(store, link, dirtySet, pendingTables, state);
-    this.reads = new DatabaseReads(store, link, flusher, dirtySet, cache, pendingTables);
+    this.retainedBatches = retainedBatches;
+    this.flusher = new Flusher(store, link, dirtySet, retainedBatches, pendingTables, state);
+    this.reads =
+        new DatabaseReads(
+            store,
+            link,
+            flusher,
+            new BatchReplayer(store, link, flusher, retainedBatches),
+            dirtySet,
+            cache,
+            pendingTables);
   }
 
   /** Starts to flush, and runs {@code onReady} once the store may be used. */
   void start(Runnable onReady) {
     onClose(() -> monitor.report(shard(), null));
     onClose(reads::cancelScans);
+    retainedBatches.startExpiry(flusher::getMinFence, reads::isAvailable);
     loop().scheduleRepeating(FLUSH_INTERVAL_MS, this::onFlushInterval);
     onFlushInterval();
     RestoredRowLoader loader =

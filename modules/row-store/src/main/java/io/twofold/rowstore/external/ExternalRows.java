@@ -82,7 +82,8 @@ public final class ExternalRows implements ExternalStore {
               store.get(
                   FlushState.KEY,
                   stored ->
-                      startShard(store, loop, views, FlushState.decode(stored), oldestWrite)));
+                      startWithCatalog(
+                          store, loop, views, FlushState.decode(stored), oldestWrite)));
     };
   }
 
@@ -238,7 +239,8 @@ public final class ExternalRows implements ExternalStore {
     servers.forEach(server -> server.database().close());
   }
 
-  private void startShard(
+  /** Waits for a catalog that can decode the shard's rows. */
+  private void startWithCatalog(
       ReplicatedStore store,
       EventLoop loop,
       LeaderService views,
@@ -248,9 +250,30 @@ public final class ExternalRows implements ExternalStore {
       store
           .loop()
           .schedule(
-              CATALOG_POLL_INTERVAL_MS, () -> startShard(store, loop, views, state, oldestWrite));
+              CATALOG_POLL_INTERVAL_MS,
+              () -> startWithCatalog(store, loop, views, state, oldestWrite));
       return;
     }
+    long windowMs = context.settings().get(ExternalRowSettings.REPLAY_WINDOW);
+    store.get(
+        RetainedBatches.STATE_KEY,
+        stored ->
+            startShard(
+                store,
+                loop,
+                views,
+                state,
+                new RetainedBatches(store, windowMs, stored, state.clearedNumber()),
+                oldestWrite));
+  }
+
+  private void startShard(
+      ReplicatedStore store,
+      EventLoop loop,
+      LeaderService views,
+      FlushState state,
+      RetainedBatches retainedBatches,
+      OldestWriteTime oldestWrite) {
     DatabaseWorkers server = servers.get(store.shard().index() % servers.size());
     DatabaseLink link = new DatabaseLink(server, foundingId.get(), store.shard(), context, loop);
     store.scan(
@@ -260,7 +283,8 @@ public final class ExternalRows implements ExternalStore {
         Integer.MAX_VALUE,
         records -> {
           ExternalRowStore rows =
-              new ExternalRowStore(store, link, monitor, state, records, oldestWrite, dirtyMemory);
+              new ExternalRowStore(
+                  store, link, monitor, state, retainedBatches, records, oldestWrite, dirtyMemory);
           rows.start(
               () -> {
                 rowStore.start(rows, rows);

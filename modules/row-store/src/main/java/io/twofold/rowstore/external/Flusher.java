@@ -14,6 +14,7 @@ final class Flusher {
   private final ReplicatedStore store;
   private final DatabaseLink link;
   private final DirtySet dirtySet;
+  private final RetainedBatches retainedBatches;
   private final PendingTables pendingTables;
   private FlushState state;
 
@@ -40,11 +41,13 @@ final class Flusher {
       ReplicatedStore store,
       DatabaseLink link,
       DirtySet dirtySet,
+      RetainedBatches retainedBatches,
       PendingTables pendingTables,
       FlushState state) {
     this.store = store;
     this.link = link;
     this.dirtySet = dirtySet;
+    this.retainedBatches = retainedBatches;
     this.pendingTables = pendingTables;
     this.state = state;
     this.durableNumber = state.issuedNumber();
@@ -62,11 +65,16 @@ final class Flusher {
 
   /** Returns the check for a fence that is read after this call. */
   RowDatabase.FenceCheck createFenceCheck() {
-    long minFence = getMinFence();
+    return createFenceCheck(getMinFence());
+  }
+
+  RowDatabase.FenceCheck createFenceCheck(long minFence) {
     return fence -> {
-      String validationError = FlushState.findFenceValidationError(fence, minFence, durableNumber);
-      if (validationError != null) {
-        throw new DatabaseException(validationError, null);
+      String mismatch = FlushState.findFenceValidationError(fence, minFence, durableNumber);
+      if (mismatch != null) {
+        throw fence < minFence
+            ? DatabaseException.ofLostBatches(mismatch, fence)
+            : new DatabaseException(mismatch, null);
       }
     };
   }
@@ -160,7 +168,7 @@ final class Flusher {
     isFlushing = false;
     sendTimeMs = Long.MAX_VALUE;
     problem = null;
-    dirtySet.clearBatch();
+    retainedBatches.addBatch(state.issuedNumber(), dirtySet.clearBatch());
     logState(new FlushState(state.issuedNumber(), state.issuedNumber(), state.catalogVersion()));
     if (dirtySet.hasFullBatch()) {
       startFlush();

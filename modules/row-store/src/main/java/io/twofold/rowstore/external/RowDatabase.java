@@ -22,8 +22,27 @@ public interface RowDatabase extends AutoCloseable {
   /**
    * Who calls. A call fails if the server has a newer catalog, or if a table that the call uses has
    * a pending change. Keys of tables outside {@code catalog} are ignored.
+   *
+   * @param minCatalogVersion {@link #write} and {@link #applyCatalog} fail if the server's is lower
    */
-  record Caller(String foundingId, int shardIndex, Catalog catalog) {}
+  record Caller(String foundingId, int shardIndex, Catalog catalog, long minCatalogVersion) {
+    public Caller(String foundingId, int shardIndex, Catalog catalog) {
+      this(foundingId, shardIndex, catalog, -1);
+    }
+
+    Caller withMinCatalogVersion(long version) {
+      return new Caller(foundingId, shardIndex, catalog, version);
+    }
+
+    public void requireMinCatalogVersion(long storedVersion) throws DatabaseException {
+      if (storedVersion < minCatalogVersion) {
+        throw new DatabaseException(
+            "it has catalog version %d, and lacks an attachment or detachment of version %d, which cannot be repeated"
+                .formatted(storedVersion, minCatalogVersion),
+            null);
+      }
+    }
+  }
 
   /**
    * The rows that a read found, none of them older than {@code fence}.
@@ -69,7 +88,7 @@ public interface RowDatabase extends AutoCloseable {
   /**
    * Rows with distinct keys. An empty value deletes its row.
    *
-   * @param minFence the number of the last batch whose rows the shard no longer has
+   * @param minFence the number of the last batch that the database must already have
    */
   record Batch(long number, long minFence, List<Entry> rows) {}
 

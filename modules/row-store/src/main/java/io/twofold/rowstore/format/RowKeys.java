@@ -34,6 +34,9 @@ public final class RowKeys {
   /** With an external database: one transient record for each row that has prepared adds. */
   public static final byte PINNED_KEYSPACE = 10;
 
+  /** With an external database: one record for each recently flushed batch of rows. */
+  public static final byte RETAINED_KEYSPACE = 11;
+
   private RowKeys() {}
 
   public static boolean isRowKey(byte[] key) {

@@ -84,6 +84,7 @@ class ExternalRowStoreTest {
             new DatabaseLink(workers, "founding", SHARD, context, node.loop()),
             (_, _) -> {},
             FlushState.decode(null),
+            new RetainedBatches(replicated, 60_000, null, 0),
             List.of(),
             new OldestWriteTime(replicated, DirtySet.OLDEST_WRITE_KEY),
             new DirtyMemory(context));

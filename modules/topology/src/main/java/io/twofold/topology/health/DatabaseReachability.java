@@ -88,6 +88,7 @@ public final class DatabaseReachability {
     return !state.isServing()
         && !DatabaseMonitor.STARTING.equals(state.problem())
         && !DatabaseMonitor.LOADING_ROWS.equals(state.problem())
+        && !DatabaseMonitor.REPLAYING_ROWS.equals(state.problem())
         && !DatabaseMonitor.LOADING_DOCUMENTS.equals(state.problem());
   }
 

@@ -1,0 +1,102 @@
+package io.twofold.rowstore.external;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.model.Catalog;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.external.DatabaseMonitor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes {@link RetainedBatches} to a database that has lost them, such as a promoted standby
+ * (R50).
+ *
+ * <p>Batches keep their original numbers, so the fence always states what the database has. It is
+ * the replay's only progress record, and keeps reads and flushes out until the replay is complete.
+ */
+final class BatchReplayer {
+  private final ReplicatedStore store;
+  private final DatabaseLink link;
+  private final Flusher flusher;
+  private final RetainedBatches retainedBatches;
+  private boolean isRunning;
+  private @Nullable String failure;
+
+  BatchReplayer(
+      ReplicatedStore store, DatabaseLink link, Flusher flusher, RetainedBatches retainedBatches) {
+    this.store = store;
+    this.link = link;
+    this.flusher = flusher;
+    this.retainedBatches = retainedBatches;
+  }
+
+  /**
+   * Starts a replay from the fence of {@code loss}, unless one runs. Returns the shard's problem.
+   */
+  String requestReplay(DatabaseException loss) {
+    long fence = requireNonNull(loss.findFence());
+    if (fence < retainedBatches.getMinReplayableFence()) {
+      return "%s, and database_replay_window covers only a database at batch %d or later"
+          .formatted(loss.getMessage(), retainedBatches.getMinReplayableFence());
+    }
+    if (!isRunning) {
+      replayFrom(fence);
+    }
+    return failure == null
+        ? DatabaseMonitor.REPLAYING_ROWS
+        : loss.getMessage() + ", and their replay failed: " + failure;
+  }
+
+  private void replayFrom(long fence) {
+    long clearedNumber = flusher.getMinFence();
+    isRunning = fence < clearedNumber;
+    if (isRunning) {
+      store.whenDurable(
+          () -> retainedBatches.readMergedBatch(fence, clearedNumber, this::sendBatch));
+    }
+  }
+
+  private void sendBatch(RowDatabase.Batch batch) {
+    if (batch.minFence() < retainedBatches.getMinReplayableFence()) {
+      isRunning = false;
+      return;
+    }
+    RowDatabase.Caller caller = createCaller();
+    link.submit(
+        link.workers().writers(),
+        () -> {
+          link.getDatabase().write(caller, batch);
+          return batch;
+        },
+        _ -> {
+          failure = null;
+          replayFrom(batch.number());
+        },
+        this::onFailure);
+  }
+
+  /** The shard's next probe of the database requests the replay again. */
+  private void onFailure(DatabaseException cause) {
+    isRunning = false;
+    failure = cause.getMessage();
+    if (cause.isCatalogStale()) {
+      CatalogApplier applier = link.workers().applier();
+      failure =
+          applier.getTableFailures().values().stream().findFirst().orElse(applier.getCallFailure());
+      applier.requestApplication(
+          createCaller(),
+          flusher.createFenceCheck(retainedBatches.getMinReplayableFence()),
+          link.loop()::readClockMs);
+    }
+  }
+
+  /** An attachment accepts rows that no batch contains, so the database must have recorded it. */
+  private RowDatabase.Caller createCaller() {
+    RowDatabase.Caller caller = link.createCaller();
+    return caller.withMinCatalogVersion(
+        caller.catalog().tables().values().stream()
+            .mapToLong(Catalog.Table::attachedVersion)
+            .max()
+            .orElse(0));
+  }
+}

@@ -128,7 +128,7 @@ public final class Coordinator {
     term = store.term();
     table = new TransactionTable(loop, term);
     seenIds = new SeenIds(loop::getLimit);
-    decisionLog = new DecisionLog(store, retentionPolicy);
+    decisionLog = new DecisionLog(store, decisionGate, retentionPolicy);
     writeGroups = new WriteGroups(loop, context.meters());
     deadlockHistory = new DeadlockHistory(loop);
     minCatalogVersion = new MinCatalogVersion(store, context.catalog());
@@ -298,9 +298,9 @@ public final class Coordinator {
   private void repeatOutcome(Call call, CoordinatorReply reply) {
     long byteCount = reply.countResultBytes();
     if (byteCount <= MAX_UNRESERVED_RESULT_BYTES) {
-      store.whenDurable(() -> call.reply(reply));
+      decisionLog.whenReportable(() -> call.reply(reply));
     } else if (resultMemory.tryReserve(byteCount, ByteBudget.Priority.LOW)) {
-      store.whenDurable(
+      decisionLog.whenReportable(
           () -> {
             call.reply(reply);
             // A forwarded reply still waits in the queue of a loop.
@@ -543,7 +543,7 @@ public final class Coordinator {
       decisionLog.logOutcome(key, Outcome.ofAbort(null, new byte[0], error, List.of()), reply);
     } else {
       running.abort(error);
-      store.whenDurable(reply);
+      decisionLog.whenReportable(reply);
     }
   }
 

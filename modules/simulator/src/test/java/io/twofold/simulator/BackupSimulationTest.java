@@ -8,6 +8,11 @@ import io.twofold.backup.Backup;
 import io.twofold.backup.BackupException;
 import io.twofold.backup.BackupWriter;
 import io.twofold.backup.NodeRestorer;
+import io.twofold.checker.restore.Redelivery;
+import io.twofold.checker.restore.Transfer;
+import io.twofold.checker.restore.TransferData;
+import io.twofold.checker.restore.TransferWorkload;
+import io.twofold.coordinator.outcome.OutcomeImport;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
@@ -25,7 +30,6 @@ import io.twofold.runtime.Settings;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulation.SimulatedWorld;
-import io.twofold.simulator.TransferWorkload.Transfer;
 import io.twofold.snapshot.cut.DriverRequest;
 import io.twofold.snapshot.cut.ShardRequest.Kind;
 import io.twofold.topology.ClusterConfig;
@@ -35,7 +39,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -82,12 +88,13 @@ class BackupSimulationTest {
     FaultInjector faults = new FaultInjector(cluster, scenario, timeline);
 
     faults.start();
+    delayOpenRequests();
     for (long endMs = world.nowMs() + scenario.durationMs(); world.nowMs() < endMs; ) {
       world.runFor(world.random().nextInt(200));
       tryBackup(world.random().nextInt(8) == 0 ? world.random().nextInt(20) : Integer.MAX_VALUE);
     }
     faults.heal();
-    workload.finish();
+    finishWorkload();
 
     cluster.waitUntil("a backup succeeds", 90_000, () -> tryBackup(Integer.MAX_VALUE).isPresent());
   }
@@ -112,7 +119,7 @@ class BackupSimulationTest {
     world.runFor(150);
 
     assertThat(world.getCounter("twofold.backup.lapsed.holds")).isEqualTo(2);
-    workload.finish();
+    finishWorkload();
   }
 
   @Test
@@ -160,7 +167,7 @@ class BackupSimulationTest {
   void backupSurvivesLeaderChangesDuringItsCopy() throws IOException {
     startCluster(createConfig(3, new ShardCounts(3, 3, 3)));
     world.runFor(500);
-    long startUs = world.nowUs();
+    Transfer.Moment start = workload.advanceTime();
 
     BackupWriter.takeBackup(
         message -> exchange(message, MAX_TRY_COUNT),
@@ -173,7 +180,7 @@ class BackupSimulationTest {
           world.network().heal();
         });
 
-    assertThat(workload.checkBackup(Backup.open(directory), startUs)).isNotEmpty();
+    assertThat(checkBackup(Backup.open(directory), start)).isNotEmpty();
   }
 
   @ParameterizedTest
@@ -185,15 +192,16 @@ class BackupSimulationTest {
             new ShardCounts(1, 1, shardCount),
             Settings.DEFAULTS.with(TopologySettings.DOCUMENT_STORE_SERVERS.key(), "1")));
     world.runFor(500);
-    workload.finish();
+    finishWorkload();
     world.runFor(2000);
     cluster.getDocumentDatabase().setSnapshotReadDurationMs(readDurationMs);
-    long startUs = world.nowUs();
+    Transfer.Moment start = workload.advanceTime();
 
     takeBackupThrough(cluster.hosts().getFirst(), 2 * readDurationMs);
 
-    assertThat((world.nowUs() - startUs) / 1000 / readDurationMs).isEqualTo(shardCount);
-    assertThat(workload.checkBackup(Backup.open(directory), startUs)).isNotEmpty();
+    assertThat((workload.advanceTime().timeMs() - start.timeMs()) / readDurationMs)
+        .isEqualTo(shardCount);
+    assertThat(checkBackup(Backup.open(directory), start)).isNotEmpty();
   }
 
   @Test
@@ -239,10 +247,9 @@ class BackupSimulationTest {
     startCluster(createConfig(3, new ShardCounts(2, 3, 2)));
     world.runFor(1000);
     Backup backup = tryBackup(Integer.MAX_VALUE).orElseThrow();
-    Set<Integer> included = workload.checkBackup(backup, 0);
+    Set<Integer> included = checkBackup(backup, new Transfer.Moment(0, 0));
     world.runFor(300);
-    workload.finish();
-    assertThat(included).isNotEmpty().hasSizeLessThan(workload.getTransfers().size());
+    assertThat(included).isNotEmpty().hasSizeLessThan(finishWorkload());
 
     startRestoredCluster(backup, createConfig(4, new ShardCounts(3, 2, 5)));
     cluster.waitUntilHealthy();
@@ -253,16 +260,13 @@ class BackupSimulationTest {
       world.runFor(3000);
     }
 
-    for (Transfer transfer : workload.getTransfers()) {
-      Reply reply =
-          cluster.waitFor(
-              "the resend is answered",
-              cluster.hosts().getFirst().node().transactions().submit(transfer.toRequest()));
-      assertThat(reply.status()).isEqualTo(Status.COMMITTED);
-      assertThat(reply.duplicate()).isEqualTo(included.contains(transfer.number));
-    }
-    assertThat(workload.checkBackup(tryBackup(Integer.MAX_VALUE).orElseThrow(), 0))
-        .hasSameSizeAs(workload.getTransfers());
+    SimulatedClient client = new SimulatedClient(cluster, new Timeline(world, null));
+    Redelivery.Report report =
+        cluster.waitFor("the redelivery ends", Redelivery.checkCluster(workload, client, client));
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.restored().getNumbers()).isEqualTo(included);
+    assertThat(checkBackup(tryBackup(Integer.MAX_VALUE).orElseThrow(), workload.advanceTime()))
+        .hasSize(finishWorkload());
   }
 
   @Test
@@ -324,9 +328,38 @@ class BackupSimulationTest {
     cluster = new SimulatedCluster(world, config, 2);
     cluster.waitUntilHealthy();
     TransferWorkload.SCHEMA.forEach(cluster::changeSchema);
-    workload = new TransferWorkload(world, new SimulatedClient(cluster, timeline));
-    workload.start();
+    SimulatedClient client = new SimulatedClient(cluster, timeline);
+    workload = new TransferWorkload(client, client, world.random().nextLong(), 40);
+    cluster.waitFor("the accounts exist", workload.start());
     return timeline;
+  }
+
+  private int finishWorkload() {
+    return cluster.waitFor("every transfer has committed", workload.finish());
+  }
+
+  /** Checks a backup that began at {@code start}, and returns the numbers of its transfers. */
+  private Set<Integer> checkBackup(Backup backup, Transfer.Moment start) throws IOException {
+    TransferData data = new TransferData();
+    Map<String, Status> outcomes = new HashMap<>();
+    backup.readRows(data::addRow);
+    backup.readDocuments(data::addDocument);
+    backup.readOutcomes((id, outcome) -> outcomes.put(id, OutcomeImport.decodeStatus(outcome)));
+    assertThat(workload.findPrefixViolations(data)).isEmpty();
+    assertThat(workload.findOmissions(data, start)).isEmpty();
+    assertThat(workload.findOutcomeViolations(data, outcomes)).isEmpty();
+    return data.getNumbers();
+  }
+
+  /** Delays each OPEN of the first coordinator shard by up to 100 ms. */
+  private void delayOpenRequests() {
+    Interceptor requests = holdRequests(Kind.OPEN, new ShardId(Role.COORDINATOR, 0));
+    world.schedule(
+        world.random().nextInt(1, 100),
+        () -> {
+          requests.release();
+          delayOpenRequests();
+        });
   }
 
   private void startRestoredCluster(Backup backup, ClusterConfig config) throws IOException {
@@ -345,7 +378,7 @@ class BackupSimulationTest {
   /** Takes and checks a backup whose client vanishes after {@code messageLimit} messages. */
   private Optional<Backup> tryBackup(int messageLimit) {
     Path output = directory.resolve("backup-" + backupCount++);
-    long startUs = world.nowUs();
+    Transfer.Moment start = workload.advanceTime();
     AtomicInteger messageCount = new AtomicInteger();
     UnaryOperator<byte[]> transport =
         message ->
@@ -354,7 +387,7 @@ class BackupSimulationTest {
       BackupWriter.takeBackup(
           transport, output, Runnable::run, this::scheduleRenewals, (_, _) -> {});
       Backup backup = Backup.open(output);
-      workload.checkBackup(backup, startUs);
+      checkBackup(backup, start);
       return Optional.of(backup);
     } catch (TwofoldException | BackupException e) {
       assertThatThrownBy(() -> Backup.open(output)).hasMessageContaining("is incomplete");

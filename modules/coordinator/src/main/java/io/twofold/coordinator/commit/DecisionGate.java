@@ -3,8 +3,9 @@ package io.twofold.coordinator.commit;
 import java.util.ArrayDeque;
 
 /**
- * Lets a cut or a handover delay a coordinator shard's commit decisions. A delayed attempt has all
- * its votes but no commit record, so it keeps its locks and can still abort.
+ * Lets a cut or a handover delay a coordinator shard's commit decisions, and its reports of all
+ * other outcomes (B1). A delayed attempt has all its votes but no commit record, so it keeps its
+ * locks and can still abort.
  */
 public final class DecisionGate {
   private final ArrayDeque<Runnable> delayedDecisions = new ArrayDeque<>();
@@ -35,6 +36,10 @@ public final class DecisionGate {
   }
 
   public void runWhenReleased(Runnable decision) {
-    delayedDecisions.add(decision);
+    if (isHeld()) {
+      delayedDecisions.add(decision);
+    } else {
+      decision.run();
+    }
   }
 }

@@ -24,12 +24,14 @@ import org.jspecify.annotations.Nullable;
 public final class DecisionLog {
   private final ReplicatedStore store;
   private final Retention retention;
+  private final DecisionGate gate;
   private final TransientLog commitRecords;
   private final ByteWriter outcomeBytes = new ByteWriter();
   private final ByteSlice valueView = new ByteSlice();
 
-  public DecisionLog(ReplicatedStore store, Retention.Policy retentionPolicy) {
+  public DecisionLog(ReplicatedStore store, DecisionGate gate, Retention.Policy retentionPolicy) {
     this.store = store;
+    this.gate = gate;
     this.commitRecords = new TransientLog(store, CoordinatorKeys.COMMIT_RECORD);
     store.excludeFromCache(CoordinatorKeys.TIMED_OUTCOME);
     store.excludeFromCache(CoordinatorKeys.PERMANENT_OUTCOME);
@@ -49,11 +51,20 @@ public final class DecisionLog {
                 () -> onRecovered.accept(commits)));
   }
 
-  /** Looks up an outcome, which is a fact only after {@link ReplicatedStore#whenDurable}. */
+  /** Looks up an outcome, which is a fact only after {@link #whenReportable}. */
   public void findOutcome(byte[] key, Consumer<@Nullable Outcome> callback) {
     store.get(
         key,
         value -> callback.accept(value == null ? null : Outcome.decode(new ByteReader(value))));
+  }
+
+  /**
+   * Runs {@code report} once the outcomes that were found or logged are durable, and no cut holds
+   * the shard (B1). A client answers ABORTED with a derived id, which a shard whose hold has not
+   * begun yet would commit into a cut that lacks the abort.
+   */
+  public void whenReportable(Runnable report) {
+    store.whenDurable(() -> gate.runWhenReleased(report));
   }
 
   public boolean isExpired(byte[] key) {
@@ -70,9 +81,9 @@ public final class DecisionLog {
   }
 
   /** Makes the expiry of all ids with a time up to {@code idTimeMs} final. */
-  public void logExpiry(long idTimeMs, Runnable onDurable) {
+  public void logExpiry(long idTimeMs, Runnable report) {
     retention.expire(idTimeMs);
-    store.whenDurable(onDurable);
+    whenReportable(report);
   }
 
   /** Logs an outcome of commit. The commit point is when that is durable (R1). */
@@ -96,11 +107,11 @@ public final class DecisionLog {
     commit.handle = commitRecords.endRecord();
   }
 
-  public void logOutcome(byte[] key, Outcome outcome, Runnable onDurable) {
+  public void logOutcome(byte[] key, Outcome outcome, Runnable report) {
     outcomeBytes.truncate(0);
     outcome.encode(outcomeBytes);
     writeOutcome(key);
-    store.whenDurable(onDurable);
+    whenReportable(report);
   }
 
   private void writeOutcome(byte[] key) {

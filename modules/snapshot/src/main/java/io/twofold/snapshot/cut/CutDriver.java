@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Takes one cut. Each step is sent only once every shard has answered the one before:
  *
  * <ol>
- *   <li>Every coordinator shard holds its commit decisions back and opens a view.
+ *   <li>Every coordinator shard holds its commits and its reports of aborts back, and opens a view.
  *   <li>Every store shard opens a view.
  *   <li>Every coordinator shard ends its hold, and confirms that it lasted and that it still leads.
  *   <li>Every store shard confirms that it led then, and learns which of its prepared attempts the
@@ -45,7 +45,8 @@ import org.jspecify.annotations.Nullable;
  * durable before step 1, so each store view has them applied or still prepared. In the second case
  * the commit was not yet acknowledged, so the coordinator's view still has its commit record. No
  * other commit was decided before step 3, so no store view has applied one. And none of the others
- * precedes a transaction of the cut, because its reads are prepared or confirmed after step 3.
+ * precedes a transaction of the cut, because its reads are prepared or confirmed after step 3. An
+ * abort that the cut lacks was not reported before step 3 either (B1).
  *
  * <p>Step 3 also raises every feed watermark to the highest of step 1, so the cut is one stamp.
  */

@@ -58,17 +58,23 @@ final class ClusterCommand {
           "Change cluster-wide settings. Ids that a shorter outcome_retention expires stay expired.")
   void changeSettings(
       @Mixin ClusterOption cluster,
+      @Mixin WaitOption wait,
       @Parameters(
               arity = "1..*",
               paramLabel = "KEY=VALUE",
-              description = "Such as outcome_retention=7d.")
+              description = "Such as replicas=5 or outcome_retention=7d.")
           Map<String, String> settings) {
     try (TwofoldClient client = cluster.connect()) {
       settings.forEach(
           (key, value) -> {
-            client.await(client.changeCluster(new ClusterChange.SetSetting(key, value)));
-            getErr().printf("%s is now %s.%n", key, value);
+            ClusterChange change = new ClusterChange.SetSetting(key, value);
+            long movingCount = countMovingShards(client.await(client.changeCluster(change)));
+            getErr()
+                .printf(
+                    "%s is now %s.%s%n",
+                    key, value, movingCount == 0 ? "" : " " + movingCount + " shard(s) will move.");
           });
+      awaitMoves(wait, () -> fetchStatus(client), ClusterWaiter.requireServingShards());
     }
   }
 

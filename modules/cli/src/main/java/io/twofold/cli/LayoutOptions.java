@@ -26,19 +26,21 @@ import picocli.CommandLine.Option;
 
 /** The options that shape a local cluster. Each is null unless the user gave it. */
 public final class LayoutOptions {
+  private static final String NODE_COUNT_HELP = "Default: 3, or 5 with --replicas 5.";
+
   @Option(
       names = "--base-port",
       paramLabel = "P",
       description = "Use loopback ports from P to P+199. Default: a free range.")
   private @Nullable Integer basePort;
 
-  @Option(names = "--coordinator-nodes", paramLabel = "N", description = "Default: 3.")
+  @Option(names = "--coordinator-nodes", paramLabel = "N", description = NODE_COUNT_HELP)
   private @Nullable Integer coordinatorNodes;
 
-  @Option(names = "--row-nodes", paramLabel = "N", description = "Default: 3.")
+  @Option(names = "--row-nodes", paramLabel = "N", description = NODE_COUNT_HELP)
   private @Nullable Integer rowNodes;
 
-  @Option(names = "--document-nodes", paramLabel = "N", description = "Default: 3.")
+  @Option(names = "--document-nodes", paramLabel = "N", description = NODE_COUNT_HELP)
   private @Nullable Integer documentNodes;
 
   @Option(
@@ -56,8 +58,17 @@ public final class LayoutOptions {
   @Option(
       names = "--replicas",
       paramLabel = "N",
-      description = "3, or 1 for development. Default: 3, or 1 if a role has fewer than 3 nodes.")
+      description =
+          "5, 3, or 1 for development. Default: 3, or 1 if a role has fewer than 3 nodes.")
   private @Nullable Integer replicas;
+
+  @Option(
+      names = "--zones",
+      split = ",",
+      paramLabel = "ZONE",
+      description =
+          "The zones that each role's nodes take in turn. Default: one for each node, or a,b,c with --replicas 5.")
+  private @Nullable List<String> zones;
 
   @Option(
       names = "--set",
@@ -77,9 +88,11 @@ public final class LayoutOptions {
   }
 
   LocalLayout createLayout(IntSupplier findBasePort, DatabaseUrls urls) {
-    int coordinators = Objects.requireNonNullElse(coordinatorNodes, 3);
-    int rows = Objects.requireNonNullElse(rowNodes, 3);
-    int documents = Objects.requireNonNullElse(documentNodes, 3);
+    boolean hasFiveReplicas = replicas != null && replicas == 5;
+    int defaultNodeCount = hasFiveReplicas ? 5 : 3;
+    int coordinators = Objects.requireNonNullElse(coordinatorNodes, defaultNodeCount);
+    int rows = Objects.requireNonNullElse(rowNodes, defaultNodeCount);
+    int documents = Objects.requireNonNullElse(documentNodes, defaultNodeCount);
     boolean canReplicate = Math.min(coordinators, Math.min(rows, documents)) >= 3;
     ShardCounts shardCounts =
         new ShardCounts(
@@ -94,6 +107,7 @@ public final class LayoutOptions {
         documents,
         shardCounts,
         Objects.requireNonNullElse(replicas, canReplicate ? 3 : 1),
+        Objects.requireNonNullElse(zones, hasFiveReplicas ? List.of("a", "b", "c") : List.of()),
         urls.addServerCounts(new Settings(settings)));
   }
 
@@ -106,7 +120,12 @@ public final class LayoutOptions {
     requireUnchanged("--coordinator-shards", coordinatorShards, config.shardCounts().coordinator());
     requireUnchanged("--row-shards", rowShards, config.shardCounts().row());
     requireUnchanged("--document-shards", documentShards, config.shardCounts().document());
-    requireUnchanged("--replicas", replicas, config.replicationFactor());
+    if (replicas != null && replicas != config.replicationFactor()) {
+      throw new CommandException(
+          "--replicas is %d, but the existing cluster was created with %d; omit it, and run `twofold cluster set replicas=%1$d`"
+              .formatted(replicas, config.replicationFactor()));
+    }
+    requireUnchanged("--zones", zones, LocalLayout.listSharedZones(config));
     for (Setting<?> setting : Node.SHARED_SETTINGS.fixed()) {
       String existing = config.settings().getText(setting);
       if (!existing.equals(settings.getOrDefault(setting.key(), existing))) {
@@ -145,11 +164,12 @@ public final class LayoutOptions {
     ClusterConfig moved =
         new LocalLayout(
                 basePort,
-                (int) countNodes(config, Role.COORDINATOR),
-                (int) countNodes(config, Role.ROW),
-                (int) countNodes(config, Role.DOCUMENT),
+                countNodes(config, Role.COORDINATOR),
+                countNodes(config, Role.ROW),
+                countNodes(config, Role.DOCUMENT),
                 config.shardCounts(),
                 config.replicationFactor(),
+                LocalLayout.listSharedZones(config),
                 config.settings())
             .createConfig();
     return new ClusterConfig(
@@ -160,14 +180,14 @@ public final class LayoutOptions {
         config.settings());
   }
 
-  private static long countNodes(ClusterConfig config, Role role) {
-    return config.nodes().stream().filter(node -> node.canHold(role)).count();
+  private static int countNodes(ClusterConfig config, Role role) {
+    return (int) config.nodes().stream().filter(node -> node.canHold(role)).count();
   }
 
-  private static void requireUnchanged(String option, @Nullable Integer given, long existing) {
-    if (given != null && given != existing) {
+  private static <T> void requireUnchanged(String option, @Nullable T given, T existing) {
+    if (given != null && !given.equals(existing)) {
       throw new CommandException(
-          "%s is %d, but the existing cluster was created with %d"
+          "%s is %s, but the existing cluster was created with %s"
               .formatted(option, given, existing));
     }
   }

@@ -8,11 +8,12 @@ import io.twofold.configuration.ConfigFile;
 import io.twofold.configuration.credentials.DatabaseUrls;
 import io.twofold.localcluster.DatabaseSetup;
 import io.twofold.localcluster.LocalCluster;
-import io.twofold.model.ClusterChange;
+import io.twofold.model.ClusterStatus;
 import io.twofold.model.Role;
 import io.twofold.runtime.process.Ports;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
+import io.twofold.topology.placement.ReplicaCount;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -70,16 +71,17 @@ final class LocalCommand {
     }
     urls.writeBeside(cluster.getConfigFile());
     cluster.startAll();
-    for (ClusterChange change : layout.listClusterWideSettings()) {
-      try (TwofoldClient client = cluster.connect()) {
-        client.await(client.changeCluster(change));
-      }
+    ClusterStatus status;
+    try (TwofoldClient client = cluster.connect()) {
+      layout
+          .listClusterWideSettings()
+          .forEach(change -> client.await(client.changeCluster(change)));
+      status = client.await(client.getStatus());
     }
-    ClusterConfig config = cluster.getConfig();
     System.err.printf(
-        "%d nodes are serving, with %d replica(s) of each shard.%nHTTP: %s%ngRPC: %s%n",
+        "%d nodes are serving, with %s replica(s) of each shard.%nHTTP: %s%ngRPC: %s%n",
         cluster.listMembers().size(),
-        config.replicationFactor(),
+        status.settings().get(ReplicaCount.KEY),
         formatHttpUrl(
             cluster.listMembers().stream()
                 .filter(node -> node.canHold(Role.COORDINATOR))
@@ -148,6 +150,7 @@ final class LocalCommand {
       Map<String, @Nullable Object> fields = new LinkedHashMap<>();
       fields.put("name", node.name());
       fields.put("roles", node.roles().stream().map(Role::getLabel).toList());
+      fields.put("zone", node.zone());
       fields.put("pid", pid);
       fields.put("http_url", formatHttpUrl(node));
       fields.put("grpc_address", node.host() + ":" + node.grpcPort());

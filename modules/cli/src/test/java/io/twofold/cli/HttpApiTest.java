@@ -1,5 +1,6 @@
 package io.twofold.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
@@ -260,6 +261,23 @@ class HttpApiTest {
                 .read(Operations.getDocument("trips", "large", ""))
                 .equals(List.of(new Result.Document(json))))
         .isTrue();
+  }
+
+  @Test
+  void settingChangesOnlyToAValueThatTheClusterSupports() throws Exception {
+    assertThat(changeSetting("{'replicas':1}").json().at("/settings/replicas").asText())
+        .isEqualTo("1");
+    assertInvalid(changeSetting("{'replicas':3}"), "MALFORMED", "replicas is 3, but 1 nodes");
+    assertInvalid(changeSetting("{'replicas':'2'}"), "MALFORMED", "must be 1, 3 or 5");
+    assertInvalid(changeSetting("{}"), "MALFORMED", "expected one field");
+  }
+
+  private static HttpReply changeSetting(String body) throws Exception {
+    String token = cluster.post("/v1/change-tokens", "").json().get("change_token").asText();
+    return cluster.send(
+        "PATCH",
+        "/v1/cluster/settings?change_token=" + token,
+        body.replace('\'', '"').getBytes(UTF_8));
   }
 
   private static void assertInvalid(HttpReply reply, String code, String messagePart) {

@@ -17,7 +17,8 @@ public final class TestClusters {
   public static ClusterConfig createCombinedConfig() {
     ShardCounts shardCounts = new ShardCounts(3, 3, 3);
     ClusterConfig config =
-        new LocalLayout(Ports.findRandomFreeRange(), 3, 0, 0, shardCounts, 3, Settings.DEFAULTS)
+        new LocalLayout(
+                Ports.findRandomFreeRange(), 3, 0, 0, shardCounts, 3, List.of(), Settings.DEFAULTS)
             .createConfig();
     List<Role> roles = List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT);
     List<NodeConfig> nodes =

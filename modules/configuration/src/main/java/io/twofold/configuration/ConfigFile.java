@@ -32,7 +32,8 @@ public final class ConfigFile {
       # Nodes and data directories with another cluster_id are refused.
       cluster_id: %s
 
-      # The copies of each shard: 3, or 1 for development. Fixed once the cluster has started.
+      # The copies of each shard at the founding: 5, 3, or 1 for development. Afterwards only
+      # `twofold cluster set replicas=N` changes the count.
       replicas: %d
 
       # The number of shards of each role. Fixed once the cluster has started.

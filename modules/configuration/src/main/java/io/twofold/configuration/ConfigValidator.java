@@ -7,6 +7,7 @@ import io.twofold.node.Node;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
 import io.twofold.topology.TopologySettings;
+import io.twofold.topology.placement.ReplicaCount;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,12 +24,12 @@ final class ConfigValidator {
   /** Throws {@code IllegalArgumentException} for the first invalid value. */
   static void validate(ClusterConfig config) {
     requireMatch("cluster_id", config.clusterId(), NodeConfig.NAME);
-    int replicas = config.replicationFactor();
-    require(replicas == 1 || replicas == 3, "replicas must be 1 or 3, got " + replicas);
     ConfigValidator validator = new ConfigValidator();
     for (int index = 0; index < config.nodes().size(); index++) {
       validator.validateNode("nodes[" + index + "].", config.nodes().get(index));
     }
+    ReplicaCount.findSizeError(Integer.toString(config.replicationFactor()), config.nodes())
+        .ifPresent(error -> require(false, error));
     requireRange("founding_nodes", config.foundingNodeCount(), 1, config.nodes().size());
     for (Role role : NODE_ROLES) {
       requireRange(
@@ -36,12 +37,9 @@ final class ConfigValidator {
           config.shardCounts().getCount(role),
           1,
           ShardId.MAX_SHARDS_PER_ROLE);
-      long nodeCount =
-          config.getFoundingNodes().stream().filter(node -> node.canHold(role)).count();
       require(
-          nodeCount >= replicas,
-          "replicas is %d, but %d nodes have the role %s"
-              .formatted(replicas, nodeCount, role.getLabel()));
+          config.getFoundingNodes().stream().anyMatch(node -> node.canHold(role)),
+          "no founding node has the role " + role.getLabel());
     }
     config.settings().validate(Node.SETTINGS);
     int mongodbCount = config.settings().get(TopologySettings.DOCUMENT_STORE_SERVERS);

@@ -10,7 +10,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 
-/** The shape of a new local cluster, in which each node has one role and three ports. */
+/**
+ * The shape of a new local cluster, in which each node has one role and three ports.
+ *
+ * @param zones those that the nodes of each role take in turn, or empty to give each node its own
+ */
 public record LocalLayout(
     int basePort,
     int coordinatorNodes,
@@ -18,6 +22,7 @@ public record LocalLayout(
     int documentNodes,
     ShardCounts shardCounts,
     int replicas,
+    List<String> zones,
     Settings settings) {
   private static final int PORTS_PER_NODE = 3;
   private static final int MAX_NODES = Ports.RANGE_LENGTH / PORTS_PER_NODE;
@@ -38,9 +43,9 @@ public record LocalLayout(
 
   private ClusterConfig createConfig(String clusterId) {
     List<NodeConfig> nodes = new ArrayList<>();
-    addNodes(nodes, basePort, Role.COORDINATOR, coordinatorNodes);
-    addNodes(nodes, basePort, Role.ROW, rowNodes);
-    addNodes(nodes, basePort, Role.DOCUMENT, documentNodes);
+    addNodes(nodes, basePort, zones, Role.COORDINATOR, coordinatorNodes);
+    addNodes(nodes, basePort, zones, Role.ROW, rowNodes);
+    addNodes(nodes, basePort, zones, Role.DOCUMENT, documentNodes);
     return new ClusterConfig(clusterId, shardCounts, replicas, nodes, settings);
   }
 
@@ -50,10 +55,20 @@ public record LocalLayout(
     requireNodeCount((long) config.nodes().size() + coordinatorNodes + rowNodes + documentNodes);
     List<NodeConfig> nodes = new ArrayList<>(config.nodes());
     int basePort = nodes.getFirst().peerPort();
-    addNodes(nodes, basePort, Role.COORDINATOR, coordinatorNodes);
-    addNodes(nodes, basePort, Role.ROW, rowNodes);
-    addNodes(nodes, basePort, Role.DOCUMENT, documentNodes);
+    List<String> zones = listSharedZones(config);
+    addNodes(nodes, basePort, zones, Role.COORDINATOR, coordinatorNodes);
+    addNodes(nodes, basePort, zones, Role.ROW, rowNodes);
+    addNodes(nodes, basePort, zones, Role.DOCUMENT, documentNodes);
     return config.withAddedNodes(nodes.subList(config.nodes().size(), nodes.size()));
+  }
+
+  /** Returns the {@link #zones} of an existing cluster. */
+  public static List<String> listSharedZones(ClusterConfig config) {
+    return config.nodes().stream()
+        .filter(node -> !node.zone().equals(node.name()))
+        .map(NodeConfig::zone)
+        .distinct()
+        .toList();
   }
 
   private static void requireNodeCount(long nodeCount) {
@@ -62,14 +77,16 @@ public record LocalLayout(
     }
   }
 
-  private static void addNodes(List<NodeConfig> nodes, int basePort, Role role, int count) {
+  private static void addNodes(
+      List<NodeConfig> nodes, int basePort, List<String> zones, Role role, int count) {
     long firstIndex = nodes.stream().filter(node -> node.canHold(role)).count();
     for (long index = firstIndex; index < firstIndex + count; index++) {
       int id = nodes.size();
       int port = basePort + id * PORTS_PER_NODE;
       String name = role.getLabel() + "-node-" + index;
+      String zone = zones.isEmpty() ? name : zones.get((int) (index % zones.size()));
       nodes.add(
-          new NodeConfig(id, name, List.of(role), name, Ports.LOOPBACK, port, port + 1, port + 2));
+          new NodeConfig(id, name, List.of(role), zone, Ports.LOOPBACK, port, port + 1, port + 2));
     }
   }
 }

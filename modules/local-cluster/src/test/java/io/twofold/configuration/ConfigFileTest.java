@@ -28,6 +28,7 @@ class ConfigFileTest {
               3,
               new ShardCounts(3, 16, 32),
               3,
+              List.of(),
               new Settings(Map.of("outcome_retention", "60s")))
           .createConfig();
 
@@ -57,7 +58,7 @@ class ConfigFileTest {
       delimiter = '|',
       textBlock =
           """
-          replicas: 3       | replicas: 2              | replicas must be 1 or 3
+          replicas: 3       | replicas: 2              | replicas must be 1, 3 or 5
           replicas: 3       | replica: 3               | replica is unknown
           row: 16           | row: many                | shards.row must be an integer
           row: 16           | row: 0                   | shards.row must be from 1

@@ -123,21 +123,22 @@ final class LeadershipPolicy {
   /**
    * A replica lets a better candidate go first. It also tolerates a longer silence of a leader that
    * is likely overloaded, where an election would add to the load: one that has answered slowly,
-   * has inherited the shards of a failed voter, or is starting up together with this node.
+   * has inherited the shards of so many failed voters that the others are no quorum, or is starting
+   * up together with this node.
    */
   private CampaignDelay computeCampaignDelay(RaftStatus status) {
     int ownRating = rateCandidate(loop.nodeId());
     boolean hasBetterCandidate = false;
-    boolean hasFailedVoter = false;
+    int failedVoterCount = 0;
     for (int nodeId : status.voters()) {
       if (nodeId != lastLeaderNodeId) {
         int rating = rateCandidate(nodeId);
         hasBetterCandidate |= rating > ownRating;
-        hasFailedVoter |= rating == 0;
+        failedVoterCount += rating == 0 ? 1 : 0;
       }
     }
     long timeoutCount =
-        hasFailedVoter || isStartingUp()
+        failedVoterCount >= Math.max(1, status.voters().size() / 2) || isStartingUp()
             ? MAX_TOLERATED_TIMEOUTS
             : topology.getLinks().getPeakRoundTripMs(lastLeaderNodeId) / ROUND_TRIP_MS_PER_TIMEOUT;
     return new CampaignDelay(
@@ -153,18 +154,20 @@ final class LeadershipPolicy {
   }
 
   /**
-   * The first successor takes over, provided that the leader is the only voter with a fault. A new
-   * leader would restart the snapshot of a voter that is catching up (R29). The impairment must
-   * outlast the leader's longest recent stall, which by itself impairs its links briefly.
+   * The first healthy successor takes over, provided that those are a quorum. A new leader would
+   * restart the snapshot of a voter that is catching up (R29). The impairment must outlast the
+   * leader's longest recent stall, which by itself impairs its links briefly.
    */
   private void takeOverFromImpairedLeader(int leaderNodeId) {
     List<Integer> successors =
         topology.getLinks().isImpaired(leaderNodeId)
-            ? leaderOrder.stream().filter(nodeId -> nodeId != leaderNodeId).toList()
+            ? leaderOrder.stream()
+                .filter(nodeId -> nodeId != leaderNodeId && topology.canLead(nodeId))
+                .toList()
             : List.of();
-    boolean isOnlyFault = successors.size() > 1 && successors.stream().allMatch(topology::canLead);
-    leaderImpairedMs = isOnlyFault ? leaderImpairedMs + POLL_INTERVAL_MS : 0;
-    if (isOnlyFault
+    boolean hasHealthyQuorum = successors.size() > Math.max(1, leaderOrder.size() / 2);
+    leaderImpairedMs = hasHealthyQuorum ? leaderImpairedMs + POLL_INTERVAL_MS : 0;
+    if (hasHealthyQuorum
         && leaderImpairedMs > topology.getLinks().getPeakRoundTripMs(leaderNodeId)
         && loop.nowMs() >= nextTakeoverMs
         && successors.getFirst() == loop.nodeId()

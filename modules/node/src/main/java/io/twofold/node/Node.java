@@ -19,6 +19,7 @@ import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.raft.RaftSettings;
 import io.twofold.raft.log.LogSettings;
+import io.twofold.raft.log.Redundancy;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.LeaderService;
 import io.twofold.replication.ReplicaHost;
@@ -221,7 +222,7 @@ public final class Node implements AutoCloseable {
             rowBinder,
             documentBinder);
     documentServices = new DocumentServices(context, runtime.createWorker("document-parser", 2));
-    replicaHost = ReplicaHost.open(runtime, engine, config.settings(), config.replicationFactor());
+    replicaHost = ReplicaHost.open(runtime, engine, config.settings(), this::getRedundancy);
     viewResources =
         new ViewResources(snapshotWorker, replicaHost::isShortOfSpace, runtime.meters());
     replicas =
@@ -276,6 +277,12 @@ public final class Node implements AutoCloseable {
   public void close() {
     replicaHost.close();
     externalStores.close();
+  }
+
+  private Redundancy getRedundancy() {
+    return topology.getMetadata().hasUnreplicatedShard()
+        ? Redundancy.ONLY_COPY
+        : Redundancy.REPLICATED;
   }
 
   private boolean isMember(int nodeId) {

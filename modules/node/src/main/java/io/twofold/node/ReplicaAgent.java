@@ -138,7 +138,7 @@ final class ReplicaAgent {
     if (placement.move() == null) {
       warmUpPolls = 0;
     } else if (leads) {
-      advanceMove(placement.move(), status);
+      advanceMove(placement.move(), placement.replicas().size(), status);
     }
   }
 
@@ -151,7 +151,11 @@ final class ReplicaAgent {
             <= status.voters().size() / 2;
   }
 
-  private void advanceMove(ShardPlacement.Move move, RaftStatus status) {
+  private void advanceMove(ShardPlacement.Move move, int oldVoterCount, RaftStatus status) {
+    // A second old disk is tolerable only once the third of the old voters knows of the new ones.
+    boolean isGrowthUnconfirmed =
+        move.voters().size() > oldVoterCount
+            && !status.caughtUpNodeIds().containsAll(move.voters());
     if (status.membershipVersion() < move.version()) {
       if (warmUpPolls < MAX_WARM_UP_POLLS && shouldWaitForWarmUp(move, status)) {
         warmUpPolls++;
@@ -159,7 +163,7 @@ final class ReplicaAgent {
       } else {
         getRaft().changeMembership(move.version(), move.voters());
       }
-    } else if (!reportingMove) {
+    } else if (!reportingMove && !isGrowthUnconfirmed) {
       reportingMove = true;
       topology
           .updateMetadata(

@@ -116,10 +116,12 @@ final class PeerSet implements Iterable<Replicator> {
         && replicator.getAppliedIndex() >= required.appliedIndex;
   }
 
+  /** Returns the nodes that are caught up and have synced the committed configuration. */
   List<Integer> getCaughtUpNodeIds() {
+
     TreeSet<Integer> nodeIds = new TreeSet<>(List.of(state.nodeId));
     for (Replicator replicator : replicators) {
-      if (isCaughtUp(replicator)) {
+      if (isCaughtUp(replicator) && replicator.getMatchIndex() >= state.getCommittedChangeIndex()) {
         nodeIds.add(replicator.getNodeId());
       }
     }

@@ -202,8 +202,13 @@ final class ReplicaState {
         log.isProvenIntact());
   }
 
+  /**
+   * Includes the joint configuration that adds voters, so that no copy without it passes as
+   * current.
+   */
   void reportCommitIfOnlyVoter() {
-    if (getConfiguration().voters().size() == 1) {
+    Configuration configuration = getConfiguration();
+    if (configuration.voters().size() == 1 || configuration.outgoingVoters().size() == 1) {
       options.rollbackCheck().onUnreplicatedCommit(getPosition(commitIndex));
     }
   }
@@ -277,6 +282,11 @@ final class ReplicaState {
     if (configurations.getLatestIndex() > recordedConfigurationIndex) {
       recordCommittedConfiguration();
     }
+  }
+
+  /** Returns an index up to which the log includes the last committed membership change. */
+  long getCommittedChangeIndex() {
+    return recordedConfigurationIndex;
   }
 
   /** Returns the version of the last membership change that a restart knows to be complete. */

@@ -120,7 +120,8 @@ final class RaftCluster {
             catchUpBandwidth);
     try {
       GroupLog log =
-          SharedLog.open(runtime, settings, Redundancy.REPLICATED, () -> 0).openGroup(1, loop);
+          SharedLog.open(runtime, settings, () -> Redundancy.REPLICATED, () -> 0)
+              .openGroup(1, loop);
       RaftGroup group = RaftReplica.start(options, loop, log, stateMachine, runtime.meters());
       replicas.put(runtime.nodeId(), new Replica(group, log, stateMachine));
     } catch (IOException e) {

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +42,7 @@ final class HostedReplica {
   private final EventLoop loop;
   private final DatabaseWorker databases;
   private final StorageResources resources;
-  private final boolean hasPeers;
+  private final BooleanSupplier hasPeers;
   private final Executor afterLogSync;
   private final GroupFactory groupFactory;
   private @Nullable Running running;
@@ -55,7 +56,7 @@ final class HostedReplica {
       EventLoop loop,
       DatabaseWorker databases,
       StorageResources resources,
-      boolean hasPeers,
+      BooleanSupplier hasPeers,
       Executor afterLogSync,
       GroupFactory groupFactory) {
     this.afterLogSync = afterLogSync;
@@ -98,7 +99,7 @@ final class HostedReplica {
     }
     RaftStatus status = running.raft().getStatus();
     List<Integer> peerIds = status.voters().stream().filter(id -> id != loop.nodeId()).toList();
-    if (hasPeers && status.caughtUpNodeIds().containsAll(peerIds)) {
+    if (hasPeers.getAsBoolean() && status.caughtUpNodeIds().containsAll(peerIds)) {
       hasRepairedOnRequest = true;
       repair(new DamagedDataException(cause));
     }
@@ -135,7 +136,7 @@ final class HostedReplica {
     if (isStopped) {
       return;
     }
-    if (!hasPeers) {
+    if (!hasPeers.getAsBoolean()) {
       throw new UncheckedIOException(
           "the only replica of " + name + " is damaged: " + cause.getMessage(), cause);
     }

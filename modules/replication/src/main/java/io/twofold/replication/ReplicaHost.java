@@ -44,7 +44,7 @@ public final class ReplicaHost implements AutoCloseable {
   }
 
   private ReplicaHost(
-      NodeRuntime runtime, StorageEngine engine, Settings settings, int replicaCount)
+      NodeRuntime runtime, StorageEngine engine, Settings settings, Supplier<Redundancy> redundancy)
       throws IOException {
     this.runtime = runtime;
     this.engine = engine;
@@ -55,15 +55,15 @@ public final class ReplicaHost implements AutoCloseable {
         SharedLog.open(
             runtime,
             settings,
-            Redundancy.fromReplicaCount(replicaCount),
+            redundancy,
             () -> storage.getMemtableBytes() + engine.getCompactionWorkspaceBytes());
   }
 
   /** Recovers the node's log, blocking until it is ready. The caller still owns {@code engine}. */
   public static ReplicaHost open(
-      NodeRuntime runtime, StorageEngine engine, Settings settings, int replicaCount)
+      NodeRuntime runtime, StorageEngine engine, Settings settings, Supplier<Redundancy> redundancy)
       throws IOException {
-    return new ReplicaHost(runtime, engine, settings, replicaCount);
+    return new ReplicaHost(runtime, engine, settings, redundancy);
   }
 
   /**
@@ -96,7 +96,7 @@ public final class ReplicaHost implements AutoCloseable {
             loop,
             getWorker(loop),
             resources,
-            initialVoters.get().size() > 1,
+            () -> initialVoters.get().size() > 1,
             task -> log.openGroup(shard.code(), loop).whenSynced(task),
             store -> {
               RaftGroup raft =

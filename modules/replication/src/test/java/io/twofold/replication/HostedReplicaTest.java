@@ -37,7 +37,7 @@ class HostedReplicaTest {
             loop,
             new DatabaseWorker(runtime, engine, loop),
             new StorageResources(runtime, Settings.DEFAULTS),
-            false,
+            () -> false,
             Runnable::run,
             _ -> {
               throw new AssertionError("a group started over a damaged database");

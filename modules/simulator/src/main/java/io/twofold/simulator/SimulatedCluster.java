@@ -60,9 +60,18 @@ public final class SimulatedCluster {
       ShardCounts shardCounts,
       int replicationFactor,
       Settings settings) {
+    return createConfig(nodeRoles, NodeLayout.ONE_ZONE, shardCounts, replicationFactor, settings);
+  }
+
+  public static ClusterConfig createConfig(
+      List<List<Role>> nodeRoles,
+      NodeLayout layout,
+      ShardCounts shardCounts,
+      int replicationFactor,
+      Settings settings) {
     List<NodeConfig> nodes = new ArrayList<>();
     for (List<Role> roles : nodeRoles) {
-      nodes.add(createNodeConfig(nodes.size(), roles));
+      nodes.add(layout.createNode(nodes.size(), roles));
     }
     return new ClusterConfig("simulated", shardCounts, replicationFactor, nodes, settings);
   }
@@ -76,13 +85,10 @@ public final class SimulatedCluster {
         settings.get(TopologySettings.DOCUMENT_STORE_SERVERS) == 0 ? null : _ -> documents);
   }
 
-  private static NodeConfig createNodeConfig(int id, List<Role> roles) {
-    return new NodeConfig(id, "node-" + id, roles, "zone", "host-" + id, 1, 2, 3);
-  }
-
   /** Appends a node to the configuration and starts it. It is not a member until it is added. */
   public Host startJoiningHost(List<Role> roles) {
-    NodeConfig node = createNodeConfig(hosts.size(), roles);
+    NodeConfig node =
+        NodeLayout.inferFrom(config.nodes().getFirst()).createNode(hosts.size(), roles);
     config = config.withAddedNodes(List.of(node));
     hosts.add(new Host(world, config, node, loopCount, databases));
     return hosts.getLast();

@@ -18,6 +18,7 @@ import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.metadata.SharedSettings;
 import io.twofold.topology.metadata.TokenInvalidator;
 import io.twofold.topology.placement.MemberChanges;
+import io.twofold.topology.placement.ReplicaCount;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -233,6 +234,9 @@ public final class Administration {
               change,
               NODES,
               current -> MemberChanges.evacuateNodes(current, names, NodeState.LEAVING));
+      case ClusterChange.SetSetting(String key, String value) when key.equals(ReplicaCount.KEY) ->
+          applyOnce(
+              token, change, "setting " + key, current -> ReplicaCount.applyChange(current, value));
       case ClusterChange.SetSetting(String key, String value) ->
           applyOnce(
               token,

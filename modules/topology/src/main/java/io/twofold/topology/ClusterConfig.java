@@ -8,7 +8,8 @@ import java.util.stream.Stream;
 /**
  * The configuration that every node of a cluster starts from.
  *
- * @param replicationFactor 3, or 1 for development
+ * @param replicationFactor the replicas of each shard at the founding. The metadata has the present
+ *     count.
  * @param nodes the founding nodes, followed by those that joined later
  * @param foundingNodeCount the length of the prefix of {@code nodes} from which the first placement
  *     is derived. That prefix never changes.

@@ -17,6 +17,7 @@ import io.twofold.topology.identity.NodeIdentity;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.metadata.Member;
 import io.twofold.topology.metadata.MetadataEpochs;
+import io.twofold.topology.placement.ReplicaCount;
 import io.twofold.topology.placement.ShardPlacement;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -63,6 +64,7 @@ final class StatusBuilder {
 
   ClusterStatus describeCluster(ClusterConfig config) {
     Map<String, String> settings = new TreeMap<>(metadata.state().settings().overrides());
+    settings.put(ReplicaCount.KEY, Integer.toString(metadata.getReplicaCount()));
     // Tells a client which types and limits the stores have, even while their shards have no
     // leader.
     for (Setting<Integer> serverCount :
@@ -133,6 +135,11 @@ final class StatusBuilder {
         && !(metadata.state().hasFoundingId()
             && metadata.state().createdShards().contains(shard))) {
       warnings.add("waiting for the metadata shard");
+    }
+    if (placement.desired().size() < metadata.getReplicaCount()) {
+      warnings.add(
+          "the active nodes can hold only %d of %d replicas: add nodes, or lower the count"
+              .formatted(placement.desired().size(), metadata.getReplicaCount()));
     }
     for (Member member : metadata.members()) {
       // The planner leaves a replica on such a node while it finds no substitute.

@@ -591,7 +591,7 @@ public final class Topology {
 
   /** Removed nodes that return on old disk images could be all voters that a shard once had. */
   private boolean shouldContactRemovedNodes() {
-    return getMetadata().listRemovedNodeIds().size() >= config.replicationFactor()
+    return getMetadata().listRemovedNodeIds().size() >= getMetadata().getMinReplicaCount()
         && (getMetadata().getReplicas(ShardId.METADATA).contains(runtime.nodeId())
             || directory.getLiveLeaderNodeId(ShardId.METADATA) == ShardRouter.NO_LEADER);
   }

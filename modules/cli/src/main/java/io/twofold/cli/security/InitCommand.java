@@ -11,6 +11,7 @@ import io.twofold.runtime.Settings;
 import io.twofold.runtime.system.RuntimeSettings;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
+import io.twofold.topology.placement.ReplicaCount;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -101,8 +102,9 @@ public final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--replicas",
       paramLabel = "N",
-      description = "3, or 1 for development. Default: 3.")
-  private int replicas = 3;
+      description =
+          "5, 3, or 1 on a single host. Default: 5 if the hosts and zones of each role permit it, or else 3.")
+  private @Nullable Integer replicas;
 
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Override a setting.")
   private Map<String, String> overrides = new TreeMap<>();
@@ -156,9 +158,21 @@ public final class InitCommand implements Callable<Integer> {
     return new ClusterConfig(
         UUID.randomUUID().toString(),
         shardCounts,
-        replicas,
+        chooseReplicaCount(nodes),
         nodes,
         databases.getUrls().addServerCounts(new Settings(overrides)));
+  }
+
+  private int chooseReplicaCount(List<NodeConfig> nodes) {
+    int count =
+        Objects.requireNonNullElse(
+            replicas, ReplicaCount.findFoundingError(5, nodes).isEmpty() ? 5 : 3);
+    ReplicaCount.findFoundingError(count, nodes)
+        .ifPresent(
+            error -> {
+              throw new CommandException(error);
+            });
+    return count;
   }
 
   private static void addRoles(

@@ -30,7 +30,6 @@ final class LogRecovery {
    */
   record Result(
       long logId,
-      Redundancy redundancy,
       SegmentChain chain,
       List<Segment> spares,
       Map<Integer, StoredGroup> groups,
@@ -78,7 +77,7 @@ final class LogRecovery {
       }
       throw e;
     }
-    return recovery.finish(runtime.syncMarker(), redundancy);
+    return recovery.finish(runtime.syncMarker());
   }
 
   /** Implements {@link SharedLog#isSupersededLegacyLog}. */
@@ -284,10 +283,10 @@ final class LogRecovery {
         .isProvenBy(syncMarker);
   }
 
-  private Result finish(SyncMarker syncMarker, Redundancy redundancy) {
+  private Result finish(SyncMarker syncMarker) {
     boolean provenIntact = isProvenBy(syncMarker);
     applyProof(provenIntact);
-    return new Result(logId, redundancy, chain, spares, groups, nextFrameNumber, provenIntact);
+    return new Result(logId, chain, spares, groups, nextFrameNumber, provenIntact);
   }
 
   private void readContent(Segment segment) throws IOException {

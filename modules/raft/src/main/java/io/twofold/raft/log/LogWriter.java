@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +39,10 @@ final class LogWriter {
   private final Counter syncCounter;
   private final Counter byteCounter;
 
+  private final Supplier<Redundancy> redundancy;
+
   /** Null unless the log is the {@link Redundancy#ONLY_COPY}. */
-  private final @Nullable DiskFile sealFile;
+  private @Nullable DiskFile sealFile;
 
   private final long logId;
   private final long runId;
@@ -57,8 +60,12 @@ final class LogWriter {
   private boolean sealed;
   private boolean closed;
 
-  LogWriter(NodeRuntime runtime, LogRecovery.Result log, SpaceManager space, long runId)
-      throws IOException {
+  LogWriter(
+      NodeRuntime runtime,
+      LogRecovery.Result log,
+      SpaceManager space,
+      long runId,
+      Supplier<Redundancy> redundancy) {
     this.runtime = runtime;
     this.worker = runtime.createBatchWorker("log-writer");
     this.chain = log.chain();
@@ -67,21 +74,27 @@ final class LogWriter {
     this.space = space;
     this.syncCounter = runtime.meters().counter("twofold.log.syncs");
     this.byteCounter = runtime.meters().counter("twofold.log.written.bytes");
-    this.sealFile = log.redundancy() == Redundancy.ONLY_COPY ? openSealFile(runtime.disk()) : null;
+    this.redundancy = redundancy;
     this.logId = log.logId();
     this.runId = runId;
     this.nextFrameNumber = log.nextFrameNumber();
   }
 
-  private static DiskFile openSealFile(Disk disk) throws IOException {
-    DiskFile file = disk.openLog(Redundancy.SEAL_PATH);
-    disk.syncDirectory(Segment.DIRECTORY);
-    return file;
+  private void updateSealFile() throws IOException {
+    boolean isOnlyCopy = redundancy.get() == Redundancy.ONLY_COPY;
+    if (isOnlyCopy && sealFile == null) {
+      sealFile = runtime.disk().openLog(Redundancy.SEAL_PATH);
+      runtime.disk().syncDirectory(Segment.DIRECTORY);
+    } else if (!isOnlyCopy && sealFile != null) {
+      sealFile.close();
+      sealFile = null;
+    }
   }
 
   /** Writes the first frame of this run on the calling thread. */
   synchronized void start(boolean provenIntact) throws IOException {
     enqueue(WriteBatch.of(new LogRecord.Start(provenIntact)));
+    updateSealFile();
     space.poll();
     writeFrame();
   }
@@ -130,6 +143,7 @@ final class LogWriter {
     }
     try {
       if (polling) {
+        updateSealFile();
         space.poll();
         allocator.limitSpares(space.hasReached(DiskLevel.RECLAIMING));
         busy = framesSincePoll >= BUSY_FRAMES_PER_POLL;

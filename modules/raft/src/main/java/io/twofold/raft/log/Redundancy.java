@@ -13,8 +13,4 @@ public enum Redundancy {
   ONLY_COPY;
 
   static final String SEAL_PATH = Segment.DIRECTORY + "/seal";
-
-  public static Redundancy fromReplicaCount(int replicaCount) {
-    return replicaCount > 1 ? REPLICATED : ONLY_COPY;
-  }
 }

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * The write-ahead log of a node. Thread-safe.
@@ -42,13 +43,14 @@ public final class SharedLog implements AutoCloseable {
       Settings settings,
       LogRecovery.Result log,
       long runId,
+      Supplier<Redundancy> redundancy,
       LongSupplier workspaceBytes)
       throws IOException {
     this.syncMarkerLocationId = runtime.syncMarker().getLocationId();
     this.unopenedGroups = log.groups();
     this.space =
         new SpaceManager(runtime.disk(), settings, log, workspaceBytes, this::requestReclaim);
-    this.writer = new LogWriter(runtime, log, space, runId);
+    this.writer = new LogWriter(runtime, log, space, runId, redundancy);
     this.reader = new EntryReader(runtime, log.chain());
     this.relocationCounter = runtime.meters().counter("twofold.log.relocations");
     this.cacheSize =
@@ -59,17 +61,22 @@ public final class SharedLog implements AutoCloseable {
   /**
    * Recovers or creates the log in the node's data directory, blocking until it is ready.
    *
+   * @param redundancy polled, since the replica count can change; must not block
    * @param workspaceBytes the disk space that checkpoints and compactions need; must not block
    * @throws LogDamagedException if synced data is unreadable
    */
   public static SharedLog open(
-      NodeRuntime runtime, Settings settings, Redundancy redundancy, LongSupplier workspaceBytes)
+      NodeRuntime runtime,
+      Settings settings,
+      Supplier<Redundancy> redundancy,
+      LongSupplier workspaceBytes)
       throws IOException {
     EventLoop loop = runtime.loops().getFirst();
     LogRecovery.Result recovered =
-        LogRecovery.recover(runtime, loop.random().nextLong(), redundancy);
+        LogRecovery.recover(runtime, loop.random().nextLong(), redundancy.get());
     SharedLog log =
-        new SharedLog(runtime, settings, recovered, loop.random().nextLong(), workspaceBytes);
+        new SharedLog(
+            runtime, settings, recovered, loop.random().nextLong(), redundancy, workspaceBytes);
     log.writer.start(recovered.provenIntact());
     loop.execute(() -> loop.scheduleRepeating(SPACE_POLL_INTERVAL_MS, log.writer::schedulePoll));
     return log;

@@ -42,7 +42,7 @@ final class LogFixture {
   private void openLog(NodeRuntime runtime) {
     try {
       openFailure = null;
-      log = SharedLog.open(runtime, SETTINGS, redundancy, () -> 0);
+      log = SharedLog.open(runtime, SETTINGS, () -> redundancy, () -> 0);
       log.listGroups().forEach(groupId -> log.openGroup(groupId, selectLoop(runtime, groupId)));
     } catch (IOException e) {
       openFailure = e;

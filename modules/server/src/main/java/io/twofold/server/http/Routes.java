@@ -28,6 +28,7 @@ import io.twofold.server.json.RecordJson;
 import io.twofold.server.json.ReplyJson;
 import io.twofold.server.json.RequestJson;
 import io.twofold.server.json.SchemaJson;
+import io.twofold.server.json.SettingJson;
 import io.twofold.server.json.StatusJson;
 import java.util.HashMap;
 import java.util.List;
@@ -141,6 +142,7 @@ final class Routes {
         "GET",
         "/v1/status",
         call -> respond(call.openSession().getStatus(), StatusJson::encodeCluster));
+    add("PATCH", "/v1/cluster/settings", Routes::changeSetting);
     add("GET", "/v1/locate", call -> respond(locate(call), StatusJson::encodeShard));
     add("GET", "/v1/inspection", call -> respond(call.openSession().inspect(), RecordJson::encode));
     add("GET", "/health", Routes::getHealth);
@@ -302,6 +304,13 @@ final class Routes {
   private static CompletableFuture<Response> changeByName(
       HttpCall call, String name, Function<String, SchemaChange> constructor) {
     return respond(call.changeSchema(constructor.apply(name)), _ -> SchemaJson.encodeName(name));
+  }
+
+  private static CompletableFuture<Response> changeSetting(HttpCall call) {
+    return respond(
+        call.openSession()
+            .changeCluster(SettingJson.readChange(call.parseBody()), call.findChangeToken()),
+        StatusJson::encodeCluster);
   }
 
   private static CompletableFuture<ClusterStatus.ShardStatus> locate(HttpCall call) {

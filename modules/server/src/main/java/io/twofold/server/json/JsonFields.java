@@ -37,6 +37,10 @@ public final class JsonFields {
     return this;
   }
 
+  List<String> listNames() {
+    return List.copyOf(fields.keySet());
+  }
+
   public JsonInput get(String name) {
     JsonInput value = fields.get(name);
     if (value == null) {

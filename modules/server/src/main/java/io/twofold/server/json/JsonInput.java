@@ -235,6 +235,10 @@ public final class JsonInput {
     return end - start > MAX_EXPANDED_BYTES;
   }
 
+  boolean isInteger() {
+    return token == JsonToken.VALUE_NUMBER_INT;
+  }
+
   boolean isNull() {
     return token == JsonToken.VALUE_NULL;
   }

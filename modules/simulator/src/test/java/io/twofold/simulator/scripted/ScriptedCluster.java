@@ -24,6 +24,7 @@ import io.twofold.simulation.Interceptor;
 import io.twofold.simulation.SimulatedNetwork;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.simulator.Host;
+import io.twofold.simulator.NodeLayout;
 import io.twofold.simulator.SimulatedCluster;
 import io.twofold.transaction.PreparedAttemptGauge;
 import java.util.Collections;
@@ -51,6 +52,7 @@ abstract class ScriptedCluster {
   StoreKind store;
   int coordinatorShardCount = 1;
   int replicationFactor = 3;
+  NodeLayout nodeLayout = NodeLayout.ONE_ZONE;
   List<List<Role>> nodeRoles =
       Stream.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT)
           .flatMap(role -> Collections.nCopies(3, List.of(role)).stream())
@@ -84,6 +86,7 @@ abstract class ScriptedCluster {
             world,
             SimulatedCluster.createConfig(
                 nodeRoles,
+                nodeLayout,
                 new ShardCounts(coordinatorShardCount, 2, 2),
                 replicationFactor,
                 settings),

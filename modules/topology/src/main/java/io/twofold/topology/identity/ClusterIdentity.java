@@ -9,6 +9,7 @@ import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
 import io.twofold.topology.ProductVersions;
 import io.twofold.topology.metadata.SharedSettings;
+import io.twofold.topology.placement.ReplicaCount;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,7 +21,8 @@ import java.util.stream.Collectors;
 /**
  * Which cluster a data directory belongs to (R20).
  *
- * @param parameters the values of the configuration file that never change, by key
+ * @param parameters the values of the configuration file that never change, by key. The replica
+ *     count is among them only until the metadata records it (R38).
  * @param foundingId drawn once at each founding; {@link #NONE} or {@link #LEGACY} before that
  * @param backupId the backup from which the cluster was restored, or {@link #NONE}. Data of release
  *     0.1.0 may have a mark here instead, which {@link ClusterIdentityFile} sets.
@@ -50,7 +52,7 @@ public record ClusterIdentity(
   static ClusterIdentity createEmpty(ClusterConfig config, SharedSettings sharedSettings) {
     Map<String, String> parameters = new TreeMap<>();
     parameters.put("cluster_id", config.clusterId());
-    parameters.put("replicas", Integer.toString(config.replicationFactor()));
+    parameters.put(ReplicaCount.KEY, Integer.toString(config.replicationFactor()));
     for (Role role : List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT)) {
       parameters.put(
           "shards." + role.getLabel(), Integer.toString(config.shardCounts().getCount(role)));
@@ -141,6 +143,9 @@ public record ClusterIdentity(
 
   public PeerIdentity toIdentity(Map<String, String> nodeAttributes) {
     Map<String, String> requirements = new TreeMap<>(parameters);
+    if (isFounded()) {
+      requirements.remove(ReplicaCount.KEY);
+    }
     requirements.put(PEER_PROTOCOL_KEY, Integer.toString(ProductVersions.PEER_PROTOCOL));
     requirements.put(FOUNDING_ID_KEY, foundingId);
     boolean hasUpgradeId = hasUpgradeId();
@@ -190,8 +195,10 @@ public record ClusterIdentity(
   /** Returns the cluster identity that {@code peer} has if its parameters are this directory's. */
   public ClusterIdentity parsePeerClusterIdentity(PeerIdentity peer) {
     String upgradeId = peer.requirements().getOrDefault(UPGRADE_ID_KEY, NO_UPGRADE_ID);
+    Map<String, String> peerParameters = new TreeMap<>(parameters);
+    peerParameters.computeIfPresent(ReplicaCount.KEY, peer.requirements()::getOrDefault);
     return new ClusterIdentity(
-        parameters,
+        peerParameters,
         peer.requirements().getOrDefault(FOUNDING_ID_KEY, NONE),
         upgradeId.equals(NO_UPGRADE_ID)
             ? peer.requirements().getOrDefault(BACKUP_KEY, NONE)

@@ -13,6 +13,7 @@ import io.twofold.topology.ProductVersions;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.metadata.MetadataFile;
 import io.twofold.topology.metadata.SharedSettings;
+import io.twofold.topology.placement.ReplicaCount;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -156,7 +157,11 @@ public final class ClusterIdentityFile {
       // The directory holds no data yet, so a corrected configuration may differ from the first.
       return emptyClusterIdentity;
     }
-    requireEqual(stored.parameters(), emptyClusterIdentity.parameters());
+    Map<String, String> fixedParameters = new TreeMap<>(stored.parameters());
+    if (clusterVersion != ProductVersions.NO_CLUSTER) {
+      fixedParameters.remove(ReplicaCount.KEY);
+    }
+    requireEqual(fixedParameters, emptyClusterIdentity.parameters());
 
     return emptyClusterIdentity
         .withBackup(stored.backupId())
@@ -212,7 +217,7 @@ public final class ClusterIdentityFile {
   private void checkMetadata(ClusterIdentity clusterIdentity, ClusterMetadata metadata)
       throws ClusterIdentityException {
     if (clusterIdentity.isLegacy()) {
-      requireEqual("replicas", metadata.getReplicationFactor(), config.replicationFactor());
+      requireEqual("replicas", metadata.getReplicaCount(), config.replicationFactor());
       for (Role role : Role.values()) {
         long shardCount =
             metadata.placement().keySet().stream().filter(shard -> shard.role() == role).count();

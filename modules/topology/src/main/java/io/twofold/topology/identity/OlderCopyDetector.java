@@ -68,7 +68,8 @@ public final class OlderCopyDetector {
    */
   public @Nullable String findJoinWaitReason(
       ShardId shard, boolean isMetadataCurrent, ClusterMetadata metadata) {
-    if (metadata.getReplicationFactor() > 1 || metadata.getReplicas(shard).contains(nodeId)) {
+    if (metadata.getPlacement(shard).getEventualReplicas().size() > 1
+        || metadata.getReplicas(shard).contains(nodeId)) {
       return null;
     }
     if (stopReason != null || isDirectoryAccepted) {

@@ -100,9 +100,9 @@ public final class RollbackDetector {
             .filter(node -> node.canHold(shard.role()))
             .map(NodeConfig::id)
             // With one replica, the rollback of a single disk would hide such a node's return.
-            .filter(id -> metadata.getReplicationFactor() == 1 || !metadata.isEvacuated(id))
+            .filter(id -> metadata.hasUnreplicatedShard() || !metadata.isEvacuated(id))
             .toList();
-    return candidateIds.size() > metadata.getReplicationFactor() / 2
+    return candidateIds.size() > metadata.getMinReplicaCount() / 2
         ? MetadataSurvey.describeSilence(candidateIds)
         : null;
   }

@@ -13,6 +13,7 @@ import io.twofold.runtime.Message;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
 import io.twofold.topology.placement.Placement;
+import io.twofold.topology.placement.ReplicaCount;
 import io.twofold.topology.placement.ShardPlacement;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -48,7 +49,8 @@ public record ClusterMetadata(
         members,
         Placement.createInitial(config),
         ChangeLog.EMPTY,
-        ClusterState.INITIAL);
+        ClusterState.INITIAL.withSetting(
+            ReplicaCount.KEY, Integer.toString(config.replicationFactor())));
   }
 
   public ClusterMetadata withCatalog(Catalog newCatalog) {
@@ -76,13 +78,28 @@ public record ClusterMetadata(
     return newMembers.equals(members)
         ? this
         : new ClusterMetadata(
-            version, catalog, newMembers, Placement.plan(newMembers, placement), changeLog, state);
+            version,
+            catalog,
+            newMembers,
+            Placement.plan(newMembers, getReplicaCount(), placement),
+            changeLog,
+            state);
+  }
+
+  /** Records a setting that the placement depends on, and plans the placement for it. */
+  public ClusterMetadata withPlacementSetting(String key, String value) {
+    ClusterMetadata changed = withState(state.withSetting(key, value));
+    return changed.withPlacement(Placement.plan(members, changed.getReplicaCount(), placement));
+  }
+
+  private ClusterMetadata withPlacement(NavigableMap<ShardId, ShardPlacement> newPlacement) {
+    return new ClusterMetadata(version, catalog, members, newPlacement, changeLog, state);
   }
 
   public ClusterMetadata withPlacement(ShardId shard, UnaryOperator<ShardPlacement> change) {
     NavigableMap<ShardId, ShardPlacement> changed = new TreeMap<>(placement);
     changed.put(shard, change.apply(getPlacement(shard)));
-    return new ClusterMetadata(version, catalog, members, changed, changeLog, state);
+    return withPlacement(changed);
   }
 
   /** Returns the nodes of all members, removed ones included. */
@@ -183,8 +200,23 @@ public record ClusterMetadata(
         .anyMatch(entry -> entry.getValue().move() != null || entry.getValue().needsMove());
   }
 
-  public int getReplicationFactor() {
-    return getReplicas(ShardId.METADATA).size();
+  /** Returns the count that each shard has once its moves end. Releases before 0.5.0 set none. */
+  public int getReplicaCount() {
+    String value = state.settings().overrides().get(ReplicaCount.KEY);
+    return value == null ? getReplicas(ShardId.METADATA).size() : Integer.parseInt(value);
+  }
+
+  /** Returns the count to assume for a placement that may be older or newer than this one. */
+  public int getMinReplicaCount() {
+    return hasUnreplicatedShard() ? 1 : 3;
+  }
+
+  /** Returns whether some shard has, or is about to have, only one replica. */
+  public boolean hasUnreplicatedShard() {
+    return getReplicaCount() == 1
+        || placement.values().stream()
+            .anyMatch(
+                shard -> shard.replicas().size() == 1 || shard.getEventualReplicas().size() == 1);
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.Setting;
 import io.twofold.runtime.Settings;
+import io.twofold.topology.placement.ReplicaCount;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +46,8 @@ public record SharedSettings(List<Setting<?>> fixed, List<Setting<?>> replicated
     if (!keys.contains(key)) {
       throw TwofoldException.invalid(
           ErrorCode.MALFORMED,
-          "'%s' is not a cluster-wide setting; expected one of %s".formatted(key, keys));
+          "'%s' is not a cluster-wide setting; expected %s or one of %s"
+              .formatted(key, ReplicaCount.KEY, keys));
     }
     try {
       Settings.DEFAULTS.with(key, value).validate(replicated);

@@ -58,13 +58,26 @@ public final class MemberChanges {
     }
     for (Role role : affectedRoles) {
       int activeCount = Placement.listActiveNodes(members, role).size();
-      if (activeCount < metadata.getReplicationFactor()) {
+      if (activeCount < metadata.getReplicaCount()) {
         throw createError(
             "only %d active %s nodes would remain for %d replicas; add a node first"
-                .formatted(activeCount, role.getLabel(), metadata.getReplicationFactor()));
+                .formatted(activeCount, role.getLabel(), metadata.getReplicaCount()));
       }
+      requireZoneBalance(metadata, members, role);
     }
     return metadata.withMembers(members);
+  }
+
+  /** Dead nodes count, since they keep the replicas that no other zone may take. */
+  private static void requireZoneBalance(
+      ClusterMetadata metadata, List<Member> members, Role role) {
+    ZoneLimit before = Placement.getZoneLimit(metadata.members(), role, metadata.getReplicaCount());
+    ZoneLimit after = Placement.getZoneLimit(members, role, metadata.getReplicaCount());
+    if ((after.isUnbalanced() && !before.isUnbalanced())
+        || !after.isSatisfiableBy(
+            Placement.listNodes(members, role, NodeState.ACTIVE, NodeState.DEAD))) {
+      throw createError(after.describeImbalance(role.getLabel()) + " first");
+    }
   }
 
   /** Returns the member named {@code name}, unless it has been removed. */

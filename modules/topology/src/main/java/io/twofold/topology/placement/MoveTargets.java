@@ -38,7 +38,7 @@ final class MoveTargets {
     List<Integer> voters = new ArrayList<>(placement.desired());
     voters.removeIf(nodeId -> lacksSpace(nodeId, placement));
     while (voters.size() < placement.desired().size()) {
-      Optional<NodeConfig> substitute = findSubstitute(voters, activeNodes, placement, metadata);
+      Optional<NodeConfig> substitute = findSubstitute(voters, activeNodes, shard, metadata);
       if (substitute.isEmpty()) {
         return placement.desired();
       }
@@ -47,22 +47,21 @@ final class MoveTargets {
     return List.copyOf(voters);
   }
 
-  /** Prefers a new zone, then a node that has or is receiving the shard, then the lowest load. */
+  /**
+   * Prefers the emptiest zone, then a node that has or is receiving the shard, then the lowest
+   * load.
+   */
   private Optional<NodeConfig> findSubstitute(
-      List<Integer> voters,
-      List<NodeConfig> activeNodes,
-      ShardPlacement placement,
-      ClusterMetadata metadata) {
-    List<String> zones =
-        activeNodes.stream()
-            .filter(node -> voters.contains(node.id()))
-            .map(NodeConfig::zone)
-            .toList();
+      List<Integer> voters, List<NodeConfig> activeNodes, ShardId shard, ClusterMetadata metadata) {
+    ShardPlacement placement = metadata.getPlacement(shard);
+    ZoneLimit zoneLimit =
+        Placement.getZoneLimit(metadata.members(), shard.role(), metadata.getReplicaCount());
     return activeNodes.stream()
         .filter(node -> !voters.contains(node.id()) && !lacksSpace(node.id(), placement))
-        .filter(node -> peers.isReachable(node.id()))
+        .filter(
+            node -> peers.isReachable(node.id()) && zoneLimit.permitsAddition(voters, node.id()))
         .min(
-            Comparator.comparing((NodeConfig node) -> zones.contains(node.zone()))
+            Comparator.comparingInt((NodeConfig node) -> zoneLimit.countInZoneOf(node.id(), voters))
                 .thenComparing(node -> !placement.getEventualReplicas().contains(node.id()))
                 .thenComparingLong(node -> countReplicas(node.id(), metadata)));
   }

@@ -22,14 +22,13 @@ public final class Placement {
     for (Role role : Role.values()) {
       List<NodeConfig> nodes =
           config.getFoundingNodes().stream().filter(node -> node.canHold(role)).toList();
-      if (nodes.size() < replicaCount) {
-        throw new IllegalArgumentException(
-            "%d nodes can hold %s shards, but the replication factor is %d"
-                .formatted(nodes.size(), role.getLabel(), replicaCount));
-      }
       List<ShardId> shards = config.shardCounts().listShards(role);
       List<List<Integer>> planned =
-          new RolePlanner(nodes, replicaCount, Collections.nCopies(shards.size(), List.of()))
+          new RolePlanner(
+                  nodes,
+                  new ZoneLimit(nodes, replicaCount),
+                  replicaCount,
+                  Collections.nCopies(shards.size(), List.of()))
               .rebalance();
       for (int i = 0; i < shards.size(); i++) {
         placement.put(shards.get(i), ShardPlacement.of(planned.get(i)));
@@ -40,7 +39,7 @@ public final class Placement {
 
   /** Sets the desired replicas for the active ones among {@code members}. */
   public static NavigableMap<ShardId, ShardPlacement> plan(
-      List<Member> members, NavigableMap<ShardId, ShardPlacement> current) {
+      List<Member> members, int replicaCount, NavigableMap<ShardId, ShardPlacement> current) {
     NavigableMap<ShardId, ShardPlacement> placement = new TreeMap<>(current);
     for (Role role : Role.values()) {
       List<Map.Entry<ShardId, ShardPlacement>> shards =
@@ -48,7 +47,11 @@ public final class Placement {
       List<List<Integer>> replicas =
           shards.stream().map(entry -> entry.getValue().getEventualReplicas()).toList();
       RolePlanner planner =
-          new RolePlanner(listActiveNodes(members, role), replicas.getFirst().size(), replicas);
+          new RolePlanner(
+              listActiveNodes(members, role),
+              getZoneLimit(members, role, replicaCount),
+              replicaCount,
+              replicas);
       // The metadata shard has no load to balance.
       List<List<Integer>> planned = role == Role.METADATA ? planner.repair() : planner.rebalance();
       for (int i = 0; i < shards.size(); i++) {
@@ -58,9 +61,19 @@ public final class Placement {
     return placement;
   }
 
-  static List<NodeConfig> listActiveNodes(List<Member> members, Role role) {
+  public static List<NodeConfig> listActiveNodes(List<Member> members, Role role) {
+    return listNodes(members, role, NodeState.ACTIVE);
+  }
+
+  public static ZoneLimit getZoneLimit(List<Member> members, Role role, int replicaCount) {
+    return new ZoneLimit(
+        listNodes(members, role, NodeState.ACTIVE, NodeState.DEAD, NodeState.DRAINED),
+        replicaCount);
+  }
+
+  public static List<NodeConfig> listNodes(List<Member> members, Role role, NodeState... states) {
     return members.stream()
-        .filter(member -> member.state() == NodeState.ACTIVE && member.node().canHold(role))
+        .filter(member -> List.of(states).contains(member.state()) && member.node().canHold(role))
         .map(Member::node)
         .toList();
   }

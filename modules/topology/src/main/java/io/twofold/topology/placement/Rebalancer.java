@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -80,7 +81,7 @@ public final class Rebalancer {
     for (ShardId shard : candidates) {
       ShardPlacement placement = metadata.getPlacement(shard);
       List<Integer> voters = targets.selectVoters(shard, result);
-      if (placement.getEventualReplicas().containsAll(voters)
+      if (Set.copyOf(placement.getEventualReplicas()).equals(Set.copyOf(voters))
           || !isFeasible(shard, placement, voters)) {
         continue;
       }
@@ -105,11 +106,23 @@ public final class Rebalancer {
     return isCold ? Math.min(1, movesPerNode) : movesPerNode;
   }
 
-  /** A move that cannot progress is not started, and does not count toward the limit. */
+  /**
+   * A move that cannot progress is not started, and does not count toward the limit. An unreachable
+   * voter may stay only while the move replaces another.
+   */
   private boolean isFeasible(ShardId shard, ShardPlacement placement, List<Integer> voters) {
+    List<Integer> replicas = placement.replicas();
+    List<Integer> unreachable = listUnreachable(voters);
+    boolean isPartialRepair =
+        voters.size() == replicas.size()
+            && replicas.containsAll(unreachable)
+            && unreachable.size() < listUnreachable(replicas).size();
     return hasLeader.test(shard)
-        && voters.stream()
-            .allMatch(
-                nodeId -> peers.isReachable(nodeId) && !targets.lacksSpace(nodeId, placement));
+        && (unreachable.isEmpty() || isPartialRepair)
+        && voters.stream().noneMatch(nodeId -> targets.lacksSpace(nodeId, placement));
+  }
+
+  private List<Integer> listUnreachable(List<Integer> nodeIds) {
+    return nodeIds.stream().filter(nodeId -> !peers.isReachable(nodeId)).toList();
   }
 }

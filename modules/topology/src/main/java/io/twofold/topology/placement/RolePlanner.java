@@ -3,7 +3,6 @@ package io.twofold.topology.placement;
 import io.twofold.topology.NodeConfig;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
@@ -11,42 +10,48 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.Optional;
 
 /**
- * Plans the replicas of one role's shards on its active nodes. In order of importance: a shard's
- * replicas span as many zones as possible, nodes form disjoint triples so that each replicates to
- * two peers only, nodes hold equal numbers of replicas and of leaders, and few replicas move.
+ * Plans the replicas of one role's shards on its active nodes. In order of importance: no zone
+ * exceeds the {@link ZoneLimit}, a shard's replicas are spread evenly over the zones, nodes form
+ * disjoint groups so that each replicates to few peers, nodes hold equal numbers of replicas and of
+ * leaders, and few replicas move.
  */
 final class RolePlanner {
   private final Map<Integer, String> zonesByNodeId = new LinkedHashMap<>();
+  private final ZoneLimit zoneLimit;
   private final int replicaCount;
 
   /** The node ids of each shard, preferred leader first. */
   private final List<List<Integer>> shards = new ArrayList<>();
 
-  /** {@code currentReplicas} may name inactive nodes, and is empty for a new shard. */
-  RolePlanner(List<NodeConfig> activeNodes, int replicaCount, List<List<Integer>> currentReplicas) {
+  /** {@code currentReplicas} may have any size and name inactive nodes. */
+  RolePlanner(
+      List<NodeConfig> activeNodes,
+      ZoneLimit zoneLimit,
+      int replicaCount,
+      List<List<Integer>> currentReplicas) {
     activeNodes.forEach(node -> zonesByNodeId.put(node.id(), node.zone()));
+    this.zoneLimit = zoneLimit;
     this.replicaCount = replicaCount;
     currentReplicas.forEach(replicas -> shards.add(new ArrayList<>(replicas)));
   }
 
-  /** Returns a plan that only replaces the replicas on inactive nodes, as far as others exist. */
+  /** Returns a plan of single moves, which forms no groups and balances no leaders. */
   List<List<Integer>> repair() {
     shards.forEach(this::fillVacancies);
+    boolean improved = true;
+    while (improved) {
+      improved = moveOneReplica();
+    }
     return getPlan();
   }
 
   List<List<Integer>> rebalance() {
     List<List<Integer>> groups = formGroups();
     if (groups.isEmpty()) {
-      shards.forEach(this::fillVacancies);
-      boolean improved = true;
-      while (improved) {
-        improved = moveOneReplica();
-      }
+      repair();
       // With uneven zones, the single moves may have found groups that interleaving misses.
       groups = formGroups();
     }
@@ -61,9 +66,12 @@ final class RolePlanner {
     return shards.stream().map(List::copyOf).toList();
   }
 
-  /** Partitions the nodes into groups that span enough zones, or returns no group. */
+  /** Partitions the nodes into groups that are spread evenly, or returns no group. */
   private List<List<Integer>> formGroups() {
-    if (zonesByNodeId.size() % replicaCount != 0) {
+    List<Integer> bestGroup = new ArrayList<>();
+    fillVacancies(bestGroup);
+    int lowestSkew = zoneLimit.computeSkew(bestGroup);
+    if (zonesByNodeId.size() % replicaCount != 0 || bestGroup.size() < replicaCount) {
       return List.of();
     }
     for (List<List<Integer>> keptGroups : List.of(findExistingGroups(), List.<List<Integer>>of())) {
@@ -73,7 +81,7 @@ final class RolePlanner {
       for (int i = 0; i < remaining.size(); i += replicaCount) {
         groups.add(remaining.subList(i, i + replicaCount));
       }
-      if (groups.stream().allMatch(this::spansEnoughZones)) {
+      if (groups.stream().allMatch(group -> zoneLimit.computeSkew(group) == lowestSkew)) {
         return groups;
       }
     }
@@ -84,7 +92,7 @@ final class RolePlanner {
   private List<List<Integer>> findExistingGroups() {
     Map<List<Integer>, Integer> shardCounts = new LinkedHashMap<>();
     for (List<Integer> replicas : shards) {
-      if (!replicas.isEmpty() && zonesByNodeId.keySet().containsAll(replicas)) {
+      if (replicas.size() == replicaCount && zonesByNodeId.keySet().containsAll(replicas)) {
         shardCounts.merge(replicas.stream().sorted().toList(), 1, Integer::sum);
       }
     }
@@ -145,25 +153,35 @@ final class RolePlanner {
   }
 
   private void fillVacancies(List<Integer> replicas) {
-    List<Integer> inactive =
-        replicas.stream().filter(nodeId -> !zonesByNodeId.containsKey(nodeId)).toList();
+    List<Integer> inactive = new ArrayList<>(replicas);
+    inactive.removeAll(zonesByNodeId.keySet());
     replicas.removeAll(inactive);
-    while (replicas.size() < Math.min(replicaCount, zonesByNodeId.size())) {
-      replicas.add(findBestAddition(replicas, countReplicas()));
+    Map<Integer, Integer> loads = countReplicas();
+    while (replicas.size() > replicaCount) {
+      replicas.remove(
+          /* element */ Collections.max(
+              replicas.reversed(), compareByZoneAndLoad(replicas, loads)));
+    }
+    for (int size = replicas.size(); size < replicaCount; size++) {
+      findBestAddition(replicas, loads).ifPresent(replicas::add);
     }
     // Without a substitute, an inactive node keeps its replica.
-    replicas.addAll(inactive.subList(0, replicaCount - replicas.size()));
+    while (replicas.size() < replicaCount && !inactive.isEmpty()) {
+      inactive.sort(Comparator.comparingInt(nodeId -> zoneLimit.countInZoneOf(nodeId, replicas)));
+      replicas.add(inactive.removeFirst());
+    }
   }
 
-  /** Returns the least loaded of the nodes that would add a zone, or else of all other nodes. */
-  private int findBestAddition(List<Integer> replicas, Map<Integer, Integer> loads) {
-    Set<String> zones = getZones(replicas);
+  private Optional<Integer> findBestAddition(List<Integer> replicas, Map<Integer, Integer> loads) {
     return zonesByNodeId.keySet().stream()
-        .filter(nodeId -> !replicas.contains(nodeId))
-        .min(
-            Comparator.comparing((Integer nodeId) -> zones.contains(zonesByNodeId.get(nodeId)))
-                .thenComparingInt(nodeId -> loads.getOrDefault(nodeId, 0)))
-        .orElseThrow();
+        .filter(nodeId -> !replicas.contains(nodeId) && zoneLimit.permitsAddition(replicas, nodeId))
+        .min(compareByZoneAndLoad(replicas, loads));
+  }
+
+  private Comparator<Integer> compareByZoneAndLoad(
+      List<Integer> replicas, Map<Integer, Integer> loads) {
+    return Comparator.comparingInt((Integer nodeId) -> zoneLimit.countInZoneOf(nodeId, replicas))
+        .thenComparingInt(nodeId -> loads.getOrDefault(nodeId, 0));
   }
 
   /** Makes the single move that most improves zones or else balance. Returns false if none does. */
@@ -178,10 +196,10 @@ final class RolePlanner {
       for (int source : replicas) {
         List<Integer> changed = new ArrayList<>(replicas);
         changed.remove(Integer.valueOf(source));
-        int target = findBestAddition(changed, loads);
+        int target = findBestAddition(changed, loads).orElse(source);
         changed.add(target);
         int gain =
-            (getZones(changed).size() - getZones(replicas).size()) * (shards.size() + 2)
+            (zoneLimit.computeSkew(replicas) - zoneLimit.computeSkew(changed)) * (shards.size() + 2)
                 + loads.getOrDefault(source, 0)
                 - loads.getOrDefault(target, 0);
         if (gain > bestGain) {
@@ -224,14 +242,5 @@ final class RolePlanner {
     Map<Integer, Integer> loads = new HashMap<>();
     shards.forEach(replicas -> replicas.forEach(nodeId -> loads.merge(nodeId, 1, Integer::sum)));
     return loads;
-  }
-
-  private boolean spansEnoughZones(List<Integer> group) {
-    return getZones(group).size()
-        == Math.min(replicaCount, getZones(zonesByNodeId.keySet()).size());
-  }
-
-  private Set<String> getZones(Collection<Integer> nodeIds) {
-    return nodeIds.stream().map(zonesByNodeId::get).collect(Collectors.toSet());
   }
 }

@@ -36,7 +36,7 @@ public record ShardPlacement(List<Integer> replicas, List<Integer> desired, @Nul
   }
 
   /** Returns the voters once the move in progress, if any, has completed. */
-  List<Integer> getEventualReplicas() {
+  public List<Integer> getEventualReplicas() {
     return move == null ? replicas : move.voters;
   }
 

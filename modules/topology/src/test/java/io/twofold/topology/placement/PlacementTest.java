@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
+import io.twofold.model.NodeState;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
@@ -21,6 +22,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlacementTest {
   private static final List<Role> ALL_ROLES = List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT);
@@ -42,9 +45,43 @@ class PlacementTest {
         .containsOnly(2L);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          4 | 5    | replicas is 5, but 4 nodes have the role coordinator
+          6 | 4    | replicas must be 1, 3 or 5, got 4
+          6 | many | replicas must be 1, 3 or 5, got many
+          """)
+  void impossibleReplicaCountIsRefused(int nodeCount, String value, String message) {
+    assertThatThrownBy(() -> ReplicaCount.applyChange(createMetadata(nodeCount), value))
+        .hasMessageContaining(message);
+  }
+
   @Test
-  void tooFewNodesAreRefused() {
-    assertThatThrownBy(() -> createMetadata(2)).hasMessageContaining("replication factor is 3");
+  void foundingIsRefusedWithOneReplicaOnSeveralHostsOrWithAMajorityInOneOfThreeZones() {
+    List<String> zones = List.of("a", "a", "a", "b", "c");
+    List<NodeConfig> nodes =
+        IntStream.range(0, 5)
+            .mapToObj(
+                id -> new NodeConfig(id, "n" + id, ALL_ROLES, zones.get(id), "h" + id, 1, 2, 3))
+            .toList();
+
+    assertThat(ReplicaCount.findFoundingError(1, nodes).orElseThrow()).contains("single host");
+    assertThat(ReplicaCount.findFoundingError(3, nodes)).isEmpty();
+    assertThat(ReplicaCount.findFoundingError(5, nodes).orElseThrow()).contains("majority");
+  }
+
+  @Test
+  void lastNodesOfAZoneCanBeRemovedButNotDrained() {
+    ClusterMetadata metadata = createMetadata(6);
+    List<String> names = List.of("node-4", "node-5");
+
+    assertThatThrownBy(() -> MemberChanges.evacuateNodes(metadata, names, NodeState.DRAINED))
+        .hasMessageContaining("one zone would hold a majority of the 3 replicas");
+    assertThat(MemberChanges.evacuateNodes(metadata, names, NodeState.LEAVING).placement().values())
+        .allSatisfy(placement -> assertThat(placement.desired()).hasSize(3).isSubsetOf(0, 1, 2, 3));
   }
 
   @Test

@@ -14,12 +14,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RolePlannerTest {
   @Test
   void doublingTheNodesMovesHalfOfTheShardsAndBalancesLeaders() {
     List<List<Integer>> before = planNew(createNodes(3, 3), 32);
-    List<List<Integer>> after = new RolePlanner(createNodes(6, 3), 3, before).rebalance();
+    List<List<Integer>> after = createPlanner(createNodes(6, 3), 3, before).rebalance();
 
     assertThat(after.stream().map(Set::copyOf).distinct())
         .containsExactlyInAnyOrder(Set.of(0, 1, 2), Set.of(3, 4, 5));
@@ -31,8 +33,8 @@ class RolePlannerTest {
   void losingANodeCopiesOnlyItsReplicasAndItsReturnRestoresTheTriples() {
     List<NodeConfig> nodes = createNodes(9, 3);
     List<List<Integer>> before = planNew(nodes, 12);
-    List<List<Integer>> degraded = new RolePlanner(nodes.subList(1, 9), 3, before).rebalance();
-    List<List<Integer>> restored = new RolePlanner(nodes, 3, degraded).rebalance();
+    List<List<Integer>> degraded = createPlanner(nodes.subList(1, 9), 3, before).rebalance();
+    List<List<Integer>> restored = createPlanner(nodes, 3, degraded).rebalance();
 
     assertThat(countCopies(before, degraded)).isEqualTo(4);
     assertThat(countCopies(degraded, restored)).isEqualTo(4);
@@ -43,12 +45,13 @@ class RolePlannerTest {
   void replicaStaysOnAnInactiveNodeThatHasNoSubstitute() {
     List<NodeConfig> nodes = createNodes(3, 3);
     List<List<Integer>> planned =
-        new RolePlanner(nodes.subList(1, 3), 3, planNew(nodes, 6)).rebalance();
+        createPlanner(nodes.subList(1, 3), 3, planNew(nodes, 6)).rebalance();
     assertThat(planned).allMatch(replicas -> replicas.size() == 3 && replicas.indexOf(0) > 0);
   }
 
-  @Test
-  void everyPlanSpansTheZonesUsesOnlyActiveNodesAndIsStable() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyPlanSpansTheZonesUsesOnlyActiveNodesAndIsStable(boolean changesCount) {
     SplittableRandom random = new SplittableRandom(1);
     for (int trial = 0; trial < 300; trial++) {
       int zoneCount = random.nextInt(1, 6);
@@ -56,17 +59,22 @@ class RolePlannerTest {
       List<List<Integer>> plan = Collections.nCopies(random.nextInt(1, 40), List.of());
       for (int step = 0; step < 4; step++) {
         Collections.shuffle(pool, random);
-        List<NodeConfig> active = List.copyOf(pool.subList(0, random.nextInt(3, 16)));
-        plan = new RolePlanner(active, 3, plan).rebalance();
+        int count = changesCount && random.nextInt(3) > 0 ? 5 : 3;
+        List<NodeConfig> active = List.copyOf(pool.subList(0, random.nextInt(count, 16)));
+        plan = createPlanner(active, count, plan).rebalance();
 
-        long zoneSpan = Math.min(3, active.stream().map(NodeConfig::zone).distinct().count());
+        long zoneSpan = Math.min(count, active.stream().map(NodeConfig::zone).distinct().count());
         for (List<Integer> replicas : plan) {
-          assertThat(replicas).hasSize(3).doesNotHaveDuplicates();
+          assertThat(replicas).hasSize(count).doesNotHaveDuplicates();
           assertThat(replicas).isSubsetOf(active.stream().map(NodeConfig::id).toList());
           assertThat(replicas.stream().map(id -> id % zoneCount).distinct().count())
               .isEqualTo(zoneSpan);
+          if (zoneSpan >= 3 && !new ZoneLimit(active, count).isUnbalanced()) {
+            assertThat(countByNode(replicas.stream().map(id -> id % zoneCount)))
+                .allMatch(size -> size <= count / 2);
+          }
         }
-        assertThat(countCopies(plan, new RolePlanner(active, 3, plan).rebalance())).isZero();
+        assertThat(countCopies(plan, createPlanner(active, count, plan).rebalance())).isZero();
       }
     }
   }
@@ -74,12 +82,59 @@ class RolePlannerTest {
   @Test
   void nodeCountThatFormsNoTriplesStillBalancesReplicas() {
     List<List<Integer>> plan =
-        new RolePlanner(createNodes(5, 5), 3, planNew(createNodes(3, 5), 16)).rebalance();
+        createPlanner(createNodes(5, 5), 3, planNew(createNodes(3, 5), 16)).rebalance();
     assertThat(countByNode(plan.stream().flatMap(List::stream))).hasSize(5).containsOnly(9L, 10L);
   }
 
+  @Test
+  void fifteenNodesInThreeZonesFormThreeGroupsOfFive() {
+    List<NodeConfig> nodes = createNodes(15, 3);
+    List<List<Integer>> plan = createPlanner(nodes, 5, planNew(nodes, 30)).rebalance();
+
+    assertThat(plan.stream().map(Set::copyOf).distinct())
+        .hasSize(3)
+        .allSatisfy(
+            group ->
+                assertThat(countByNode(group.stream().map(id -> id % 3)))
+                    .containsExactlyInAnyOrder(2L, 2L, 1L));
+    assertThat(countByNode(plan.stream().map(List::getFirst))).hasSize(15).containsOnly(2L);
+  }
+
+  @Test
+  void reductionToThreeOfFiveNodesCopiesNothingAndBalancesReplicas() {
+    List<NodeConfig> nodes = createNodes(5, 5);
+    List<List<Integer>> before = createPlanner(nodes, 5, planNew(nodes, 20)).rebalance();
+    List<List<Integer>> after = createPlanner(nodes, 3, before).rebalance();
+
+    assertThat(countCopies(before, after)).isZero();
+    assertThat(countByNode(after.stream().flatMap(List::stream))).hasSize(5).containsOnly(12L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void outageOfAZoneGivesNoOtherZoneAMajority(int count) {
+    List<NodeConfig> nodes = createNodes(15, 3);
+    List<NodeConfig> active = nodes.stream().filter(node -> node.id() % 3 != 0).toList();
+    List<List<Integer>> before = createPlanner(nodes, count, planNew(nodes, 30)).rebalance();
+
+    List<List<Integer>> after =
+        new RolePlanner(active, new ZoneLimit(nodes, count), count, before).rebalance();
+
+    for (List<Integer> replicas : after) {
+      assertThat(replicas).hasSize(count).doesNotHaveDuplicates();
+      assertThat(countByNode(replicas.stream().map(id -> id % 3)))
+          .allMatch(size -> size <= count / 2);
+      assertThat(replicas.getFirst() % 3).isNotZero();
+    }
+  }
+
+  private static RolePlanner createPlanner(
+      List<NodeConfig> nodes, int count, List<List<Integer>> current) {
+    return new RolePlanner(nodes, new ZoneLimit(nodes, count), count, current);
+  }
+
   private static List<List<Integer>> planNew(List<NodeConfig> nodes, int shardCount) {
-    return new RolePlanner(nodes, 3, Collections.nCopies(shardCount, List.of())).rebalance();
+    return createPlanner(nodes, 3, Collections.nCopies(shardCount, List.of())).rebalance();
   }
 
   private static List<NodeConfig> createNodes(int nodeCount, int zoneCount) {

@@ -5,11 +5,17 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The process's standard output. It records the write error that {@link PrintStream} discards. */
 final class StandardOutput extends OutputStream {
+  private static final int FILE_TYPE_MASK = 0170000;
+  private static final Set<Integer> PIPE_AND_SOCKET_TYPES = Set.of(0010000, 0140000);
+
   private final OutputStream descriptor = new FileOutputStream(FileDescriptor.out);
   private volatile @Nullable IOException failure;
 
@@ -37,10 +43,21 @@ final class StandardOutput extends OutputStream {
     try {
       descriptor.write(bytes, offset, length);
     } catch (IOException e) {
-      if (!"Broken pipe".equals(e.getMessage())) {
+      if (!isPipeOrSocket()) {
         failure = e;
       }
       throw e;
+    }
+  }
+
+  /** Java exposes no errno, but a write to these fails only once the reader has closed its end. */
+  private static boolean isPipeOrSocket() {
+    try {
+      int mode = (Integer) Files.getAttribute(Path.of("/dev/stdout"), "unix:mode");
+      return PIPE_AND_SOCKET_TYPES.contains(mode & FILE_TYPE_MASK);
+    } catch (IOException _) {
+      // The descriptor is closed.
+      return false;
     }
   }
 }

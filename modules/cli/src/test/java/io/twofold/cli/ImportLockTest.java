@@ -905,6 +905,14 @@ class ImportLockTest {
   }
 
   @Test
+  void idWithTheTextOfAnErrorDoesNotPassTheLock() throws IOException {
+    runImport(target, copyWithRepeatedDocument()).assertFailure("trips.jsonl, line 2");
+    String id = submit(target, new Request.GetOutcome("setup")).error().message();
+
+    assertThat(target.submit(id, ADD).join().status()).isEqualTo(Status.RETRY);
+  }
+
+  @Test
   void reservedIdOfAClientDoesNotPassTheLock() throws IOException {
     runImport(target, copyWithRepeatedDocument()).assertFailure("trips.jsonl, line 2");
     String batchIdPrefix =

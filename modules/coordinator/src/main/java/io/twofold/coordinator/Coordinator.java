@@ -44,16 +44,21 @@ public final class Coordinator {
   /** The reply to every open request when the leadership ends: it may have committed (R2). */
   public static final CoordinatorReply NOT_LEADER =
       CoordinatorReply.ofError(
-          Status.UNKNOWN, ErrorCode.UNAVAILABLE, "the coordinator shard's leader changed");
+              Status.UNKNOWN, ErrorCode.UNAVAILABLE, "the coordinator shard's leader changed")
+          .withRedelivery(CoordinatorReply.Redelivery.RESEND);
 
   /** The reply to work that must be bound again, to a newer catalog. It changes nothing. */
   public static final CoordinatorReply STALE_CATALOG =
       CoordinatorReply.ofError(
-          Status.RETRY, ErrorCode.UNAVAILABLE, "a schema changed while the request was under way");
+              Status.RETRY,
+              ErrorCode.UNAVAILABLE,
+              "a schema changed while the request was under way")
+          .withRedelivery(CoordinatorReply.Redelivery.REBIND);
 
   /** Replaces {@link #STALE_CATALOG} if the id has an outcome, or an earlier send got no reply. */
   public static final CoordinatorReply STALE_CATALOG_IN_DOUBT =
-      CoordinatorReply.ofError(Status.UNKNOWN, requireNonNull(STALE_CATALOG.error()));
+      CoordinatorReply.ofError(Status.UNKNOWN, requireNonNull(STALE_CATALOG.error()))
+          .withRedelivery(CoordinatorReply.Redelivery.REBIND);
 
   private static final CoordinatorReply INVALID_HANDLE =
       CoordinatorReply.ofError(

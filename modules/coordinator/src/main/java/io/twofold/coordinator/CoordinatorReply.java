@@ -31,8 +31,19 @@ public record CoordinatorReply(
     @Nullable Status outcome,
     long commitTimeMs,
     boolean running,
-    @Nullable Outcome importedOutcome)
+    @Nullable Outcome importedOutcome,
+    Redelivery redelivery)
     implements Message {
+  /** What the gateway does with the request, in place of passing the reply on. */
+  public enum Redelivery {
+    NONE,
+    /** Sends it again, to the shard's current leader. */
+    RESEND,
+    /** Binds it to a newer catalog. */
+    REBIND
+  }
+
+  private static final Redelivery[] REDELIVERIES = Redelivery.values();
   private static final Status[] STATUSES = Status.values();
 
   /** The reply to every commit that has no results. */
@@ -46,7 +57,7 @@ public record CoordinatorReply(
       boolean duplicate,
       @Nullable AttemptId attempt,
       @Nullable Status outcome) {
-    this(status, results, error, duplicate, attempt, outcome, 0, false, null);
+    this(status, results, error, duplicate, attempt, outcome, 0, false, null, Redelivery.NONE);
   }
 
   static CoordinatorReply ofUndecided(@Nullable String id, boolean running) {
@@ -57,7 +68,7 @@ public record CoordinatorReply(
     TransactionError error =
         new TransactionError(ErrorCode.UNDECIDED, "id " + id + " has no outcome, and " + state);
     return new CoordinatorReply(
-        Status.UNDECIDED, List.of(), error, false, null, null, 0, running, null);
+        Status.UNDECIDED, List.of(), error, false, null, null, 0, running, null, Redelivery.NONE);
   }
 
   static CoordinatorReply ofResults(Status status, List<ShardResult> results) {
@@ -83,7 +94,30 @@ public record CoordinatorReply(
 
   public CoordinatorReply withImportedOutcome(Outcome imported) {
     return new CoordinatorReply(
-        status, results, error, duplicate, attempt, outcome, commitTimeMs, running, imported);
+        status,
+        results,
+        error,
+        duplicate,
+        attempt,
+        outcome,
+        commitTimeMs,
+        running,
+        imported,
+        redelivery);
+  }
+
+  CoordinatorReply withRedelivery(Redelivery newRedelivery) {
+    return new CoordinatorReply(
+        status,
+        results,
+        error,
+        duplicate,
+        attempt,
+        outcome,
+        commitTimeMs,
+        running,
+        importedOutcome,
+        newRedelivery);
   }
 
   @Override
@@ -102,8 +136,8 @@ public record CoordinatorReply(
         .writeOptional(outcome, (value, output) -> output.writeEnum(value))
         .writeVarint(commitTimeMs)
         .writeBoolean(running)
-        .writeOptional(
-            importedOutcome, (imported, output) -> output.writeBytes(imported.toBytes()));
+        .writeOptional(importedOutcome, (imported, output) -> output.writeBytes(imported.toBytes()))
+        .writeEnum(redelivery);
   }
 
   public static CoordinatorReply decode(ByteReader reader) {
@@ -119,7 +153,8 @@ public record CoordinatorReply(
         reader.readOptional(input -> input.readEnum(STATUSES)),
         reader.readVarint(),
         reader.readBoolean(),
-        reader.readOptional(input -> Outcome.decode(new ByteReader(input.readBytes()))));
+        reader.readOptional(input -> Outcome.decode(new ByteReader(input.readBytes()))),
+        reader.readEnum(REDELIVERIES));
   }
 
   /** Returns the size of the results, with those of an imported outcome. */

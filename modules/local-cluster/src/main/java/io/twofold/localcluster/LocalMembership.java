@@ -4,6 +4,7 @@ import io.twofold.client.TwofoldClient;
 import io.twofold.configuration.CommandException;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterStatus;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
 import java.util.List;
@@ -44,9 +45,8 @@ final class LocalMembership {
         throw e;
       }
       // The status omits removed nodes, so only this refusal tells one from an invalid entry.
-      String message = String.valueOf(e.getMessage());
-      if (!message.contains("the removed node " + node.config().name() + " ")) {
-        throw new CommandException(message, e);
+      if (e.getError().code() != ErrorCode.ALREADY_EXISTS) {
+        throw new CommandException(e.getError().message(), e);
       }
       node.recordRemoval();
       node.findProcess().ifPresent(ProcessHandle::destroy);

@@ -122,13 +122,33 @@ public record ClusterStatus(
    * @param isServing false while transactions that need the database get RETRY
    * @param unflushedCount the committed writes that the database does not show yet
    * @param flushLagMs the age of the oldest of them
+   * @param delay known only inside the cluster; a client always sees {@link Delay#NONE}
    */
   public record DatabaseState(
       String name,
       @Nullable String problem,
       boolean isServing,
       long unflushedCount,
-      long flushLagMs) {
+      long flushLagMs,
+      Delay delay) {
+    /** What a shard waits for if its {@code problem} is no error of the database. */
+    public enum Delay {
+      NONE,
+      LEADER_START,
+      RESTORE,
+      REPLAY,
+      SLOW_CALL
+    }
+
+    public DatabaseState(
+        String name,
+        @Nullable String problem,
+        boolean isServing,
+        long unflushedCount,
+        long flushLagMs) {
+      this(name, problem, isServing, unflushedCount, flushLagMs, Delay.NONE);
+    }
+
     private DatabaseState merge(DatabaseState other) {
       boolean isOtherWorse = problem == null || (isServing && !other.isServing);
       return new DatabaseState(

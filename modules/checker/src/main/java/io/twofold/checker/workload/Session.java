@@ -120,7 +120,7 @@ final class Session {
   void send(Request request, Consumer<Reply> callback) {
     Call call = new Call(request, callback);
     pendingCount++;
-    scheduler.schedule(timeoutMs + CLIENT_TIMEOUT_SLACK_MS, () -> call.complete(Call.TIMEOUT));
+    scheduler.schedule(timeoutMs + CLIENT_TIMEOUT_SLACK_MS, call::completeWithTimeout);
     var _ =
         service
             .submit(request)
@@ -196,10 +196,16 @@ final class Session {
     private final Consumer<Reply> callback;
     private final long sentAt = advanceTime();
     private boolean completed;
+    private boolean isTimedOut;
 
     Call(Request request, Consumer<Reply> callback) {
       this.request = request;
       this.callback = callback;
+    }
+
+    void completeWithTimeout() {
+      isTimedOut = true;
+      complete(TIMEOUT);
     }
 
     void complete(Reply reply) {
@@ -220,6 +226,11 @@ final class Session {
       Status status = reply.status() == Status.ID_CONFLICT ? reply.outcome() : reply.status();
       if (status == Status.INVALID || (status == Status.EXPIRED && !Workload.isTimedId(id))) {
         reportReply("the request is valid", request, reply);
+      } else if (status == Status.UNKNOWN
+          && !isTimedOut
+          && id == null
+          && request instanceof Request.OneShot) {
+        reportReply("a read without an id has no outcome", request, reply);
       } else if (id != null
           && (status == Status.COMMITTED
               || status == Status.ABORTED

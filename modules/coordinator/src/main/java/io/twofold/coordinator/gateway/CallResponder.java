@@ -8,6 +8,7 @@ import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.coordinator.ShardResult;
 import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.Handle;
 import io.twofold.model.Reply;
 import io.twofold.model.Result;
@@ -84,6 +85,16 @@ final class CallResponder {
     answer(call, isLookup ? lookupCounters : replyCounters, Reply.ofError(id, status, error));
   }
 
+  void refuseAsUnavailable(ClientCall call, String message) {
+    // To a step, RETRY would say that its attempt has ended and that no copy has committed (R14).
+    RequestView.Kind kind = call.openRequest().kind();
+    boolean isStep = kind == RequestView.Kind.EXECUTE || kind == RequestView.Kind.COMMIT;
+    refuse(
+        call,
+        isStep ? Status.UNKNOWN : Status.RETRY,
+        new TransactionError(ErrorCode.UNAVAILABLE, message));
+  }
+
   /** Answers a transaction or a step. */
   void complete(ClientCall call, Reply reply) {
     answer(call, replyCounters, reply);
@@ -97,6 +108,9 @@ final class CallResponder {
             ? Reply.ofError(
                 latest.id(), Status.UNKNOWN, requireNonNull(latest.error()).toInDoubtError())
             : latest;
+    if (reply.status() == Status.UNKNOWN && !hasIdOrHandle(call.openRequest())) {
+      reply = Reply.ofError(null, Status.RETRY, requireNonNull(latest.error()));
+    }
     counters.count(reply.status(), reply.error());
     call.complete(reply);
   }
@@ -113,5 +127,12 @@ final class CallResponder {
     return attempt == null
         ? null
         : new Handle(attempt.coordinatorShard(), attempt.term(), attempt.sequence(), id).format();
+  }
+
+  /** A request with neither has no outcome that could be unknown. */
+  private static boolean hasIdOrHandle(RequestView request) {
+    return request.id().isPresent()
+        || (request.kind() != RequestView.Kind.TRANSACT
+            && request.kind() != RequestView.Kind.BEGIN);
   }
 }

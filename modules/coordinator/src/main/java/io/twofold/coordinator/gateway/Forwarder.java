@@ -178,11 +178,11 @@ final class Forwarder {
         } else if (fallbackReply != null && unansweredSendCount == 0) {
           answer(fallbackReply);
         }
-      } else if (reply.equals(Coordinator.NOT_LEADER)) {
+      } else if (reply.redelivery() == CoordinatorReply.Redelivery.RESEND) {
         sentInTerm = NOT_SENT;
       } else if (isRefusal && refusalCount < sendCount) {
         answer(
-            reply.equals(Coordinator.STALE_CATALOG)
+            reply.redelivery() == CoordinatorReply.Redelivery.REBIND
                 ? Coordinator.STALE_CATALOG_IN_DOUBT
                 : CoordinatorReply.ofError(
                     Status.UNKNOWN, requireNonNull(reply.error()).toInDoubtError()));

@@ -91,8 +91,7 @@ public final class Gateway implements CallService {
         return;
       }
     } catch (TwofoldException e) {
-      runner.renewLease(
-          call, () -> call.complete(Reply.ofError(null, e.getStatus(), e.getError())));
+      runner.refuseMalformedCall(call, e);
       return;
     }
     runner.start(call, request);

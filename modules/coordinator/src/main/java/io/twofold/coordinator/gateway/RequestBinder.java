@@ -9,7 +9,6 @@ import io.twofold.coordinator.CommitStep;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.coordinator.CoordinatorRequest.Action;
 import io.twofold.coordinator.Work;
-import io.twofold.coordinator.feed.FeedLog;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Handle;
@@ -66,12 +65,10 @@ final class RequestBinder {
   }
 
   /** Returns whether {@link #bind} might not have thrown {@code error} under other schemas. */
-  static boolean dependsOnSchemas(Request request, TransactionError error) {
-    if (error.equals(FeedLog.OVERSIZE_WRITES)) {
-      return true;
-    }
+  static boolean dependsOnSchemas(Request request, TransactionError error, Catalog catalog) {
     if (error.operationIndex() == TransactionError.NO_OPERATION) {
-      return false;
+      // The feed lowers the limit of a request's size.
+      return error.code() == ErrorCode.TOO_LARGE && catalog.hasFeed();
     }
     Operation operation = Requests.getOperations(request).get(error.operationIndex());
     // A cursor contains the id of its collection.
@@ -218,5 +215,9 @@ final class RequestBinder {
     if (!condition) {
       throw TwofoldException.invalid(ErrorCode.MALFORMED, message);
     }
+  }
+
+  static int getTimeoutMs(RequestView request) {
+    return request.timeoutMs() > 0 ? request.timeoutMs() : Limits.DEFAULT_TIMEOUT_MS;
   }
 }

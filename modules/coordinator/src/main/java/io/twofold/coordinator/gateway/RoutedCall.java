@@ -1,11 +1,9 @@
 package io.twofold.coordinator.gateway;
 
 import io.twofold.coordinator.Call;
-import io.twofold.coordinator.Coordinator;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.model.ShardId;
-import io.twofold.model.Status;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +35,7 @@ abstract class RoutedCall extends Call {
 
   @Override
   protected final void onLeaderReply(CoordinatorReply reply) {
-    if (reply.status() == Status.UNKNOWN
-        && fallback != null
-        && reply.equals(Coordinator.NOT_LEADER)) {
+    if (fallback != null && reply.redelivery() == CoordinatorReply.Redelivery.RESEND) {
       fallback.resend(shard, getRequest(), getArrivalTimeMs(), this::onCoordinatorReply);
     } else {
       onCoordinatorReply(reply);

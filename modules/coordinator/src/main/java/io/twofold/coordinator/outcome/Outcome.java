@@ -163,7 +163,16 @@ public record Outcome(
     if (request instanceof CoordinatorRequest.Resolve
         || request instanceof CoordinatorRequest.GetOutcome) {
       return new CoordinatorReply(
-          getStatus(), List.of(), error, false, null, null, commitTimeMs, false, null);
+          getStatus(),
+          List.of(),
+          error,
+          false,
+          null,
+          null,
+          commitTimeMs,
+          false,
+          null,
+          CoordinatorReply.Redelivery.NONE);
     }
     boolean isDuplicate = origin != null || !(isSameAttempt || digests.isSameCall(request));
     return new CoordinatorReply(

@@ -27,9 +27,11 @@ final class DatabaseHealth {
 
   /** Returns why the database cannot be used, or null. */
   @Nullable String findProblem() {
-    return lastFailure == null && callStartMs < loop.nowMs() - DatabaseMonitor.SLOW_CALL_MS
-        ? DatabaseMonitor.SLOW_CALL
-        : lastFailure;
+    return isCallSlow() ? DatabaseMonitor.SLOW_CALL : lastFailure;
+  }
+
+  boolean isCallSlow() {
+    return lastFailure == null && callStartMs < loop.nowMs() - DatabaseMonitor.SLOW_CALL_MS;
   }
 
   void recordCallStart() {

@@ -19,6 +19,7 @@ import io.twofold.document.store.DocumentStore;
 import io.twofold.document.store.PatchValidator;
 import io.twofold.model.Catalog;
 import io.twofold.model.ClusterStatus;
+import io.twofold.model.ClusterStatus.DatabaseState.Delay;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.external.DatabaseMonitor;
@@ -276,7 +277,7 @@ public final class ExternalDocumentStore
 
   /** Runs {@code task} once this leader's start has succeeded, failed or begun a restore. */
   public void whenConnectedOrFailed(Runnable task) {
-    if (DatabaseMonitor.STARTING.equals(findStartProblem()) && health.findProblem() == null) {
+    if (getStartDelay() == Delay.LEADER_START && health.findProblem() == null) {
       loop.schedule(FENCE_POLL_INTERVAL_MS, () -> whenConnectedOrFailed(task));
     } else {
       task.run();
@@ -544,21 +545,34 @@ public final class ExternalDocumentStore
   private ClusterStatus.DatabaseState getState() {
     String problem = restoreFailure != null ? restoreFailure : health.findProblem();
     problem = problem != null ? problem : problems.findAny();
-    problem = problem != null ? problem : findStartProblem();
+    Delay delay = restoreFailure == null && health.isCallSlow() ? Delay.SLOW_CALL : Delay.NONE;
+    if (problem == null) {
+      problem = findStartProblem();
+      delay = getStartDelay();
+    }
     LongSummaryStatistics queueTimes = changes.summarizeTimes();
     return new ClusterStatus.DatabaseState(
         database.getName(),
         problem,
         problem == null,
         queueTimes.getCount(),
-        queueTimes.getCount() == 0 ? 0 : loop.nowMs() - queueTimes.getMin());
+        queueTimes.getCount() == 0 ? 0 : loop.nowMs() - queueTimes.getMin(),
+        delay);
   }
 
   private @Nullable String findStartProblem() {
+    return switch (getStartDelay()) {
+      case RESTORE -> DatabaseMonitor.LOADING_DOCUMENTS;
+      case LEADER_START -> DatabaseMonitor.STARTING;
+      case NONE, REPLAY, SLOW_CALL -> null;
+    };
+  }
+
+  private Delay getStartDelay() {
     if (!isReady && hasRestoredRecords) {
-      return DatabaseMonitor.LOADING_DOCUMENTS;
+      return Delay.RESTORE;
     }
-    return isReady && session.hasRaisedFence() ? null : DatabaseMonitor.STARTING;
+    return isReady && session.hasRaisedFence() ? Delay.NONE : Delay.LEADER_START;
   }
 
   /** Returns a record's state without a value. */

@@ -47,6 +47,11 @@ final class BatchReplayer {
         : loss.getMessage() + ", and their replay failed: " + failure;
   }
 
+  /** Returns whether a replay runs, and its last batch has not failed. */
+  boolean isProgressing() {
+    return isRunning && failure == null;
+  }
+
   private void replayFrom(long fence) {
     long clearedNumber = flusher.getMinFence();
     isRunning = fence < clearedNumber;

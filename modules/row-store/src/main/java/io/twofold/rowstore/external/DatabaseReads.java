@@ -447,6 +447,10 @@ final class DatabaseReads {
     }
   }
 
+  boolean isAwaitingReplay() {
+    return problem != null && replayer.isProgressing();
+  }
+
   private void failReads(String cause) {
     problem = cause;
     refusePendingReads(null, cause);

@@ -1,6 +1,7 @@
 package io.twofold.rowstore.external;
 
 import io.twofold.model.ClusterStatus;
+import io.twofold.model.ClusterStatus.DatabaseState.Delay;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
 import io.twofold.model.Value;
@@ -47,6 +48,8 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   /** Why the store is not ready yet, or null once it is. */
   private @Nullable String startProblem = DatabaseMonitor.STARTING;
 
+  private Delay startDelay = Delay.LEADER_START;
+
   private @Nullable String loggedProblem;
 
   ExternalRowStore(
@@ -92,6 +95,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
             this,
             () -> {
               startProblem = null;
+              startDelay = Delay.NONE;
               onReady.run();
             });
     pinnedRows.recover(dirtySet, loader::start);
@@ -274,6 +278,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
 
   void putRestoredRow(Entry row) {
     startProblem = DatabaseMonitor.LOADING_ROWS;
+    startDelay = Delay.RESTORE;
     put(row.key(), row.value());
   }
 
@@ -298,14 +303,16 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
     }
     String problem = reads.isAvailable() ? findWriteProblem() : reads.getProblem();
     logProblemChange(problem);
+    boolean isHealthy = problem == null && reads.isAvailable();
     monitor.report(
         shard(),
         new ClusterStatus.DatabaseState(
             link.getDatabase().getName(),
-            problem == null && reads.isAvailable() ? startProblem : problem,
+            isHealthy ? startProblem : problem,
             reads.isAvailable() && startProblem == null,
             dirtySet.getRowCount(),
-            dirtySet.getLagMs()));
+            dirtySet.getLagMs(),
+            isHealthy ? startDelay : reads.isAwaitingReplay() ? Delay.REPLAY : Delay.NONE));
   }
 
   private @Nullable String findWriteProblem() {

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class ExtendedYearResendTest {
   @ParameterizedTest
   @ValueSource(strings = {"+12345-01-01T00:00:00Z", "9999-12-31T23:59:59-02:00"})
-  void resendIsADuplicate(String text) {
+  void resendReportsItsOutcome(String text) {
     OneNodeCluster node = new OneNodeCluster(1, Settings.DEFAULTS);
     List<Column> columns =
         List.of(Column.of("id", ColumnType.INT64), Column.of("time", ColumnType.TIMESTAMP));
@@ -37,10 +37,8 @@ final class ExtendedYearResendTest {
 
     Reply resend = node.call(createPut(time));
 
-    assertThat(resend.status()).isEqualTo(Status.COMMITTED);
-    assertThat(resend.duplicate()).isTrue();
-    assertThat(node.call(createPut(Value.of("+23456-01-01T00:00:00Z"))).status())
-        .isEqualTo(Status.ID_CONFLICT);
+    assertThat(resend.status()).isEqualTo(Status.ID_CONFLICT);
+    assertThat(resend.outcome()).isEqualTo(Status.COMMITTED);
   }
 
   private static Request createPut(Value time) {

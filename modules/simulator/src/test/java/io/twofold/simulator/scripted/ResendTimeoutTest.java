@@ -6,6 +6,8 @@ import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionService;
+import io.twofold.replication.Endpoint;
+import io.twofold.simulation.Interceptor;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,26 @@ final class ResendTimeoutTest extends ScriptedCluster {
         createStep(handle, 2, first.increment()),
         new Request.Execute(handle, 2, List.of(first.increment()), SHORT_TIMEOUT_MS),
         Status.ACTIVE);
+  }
+
+  @Test
+  void readWithoutAnIdGetsRetryIfItsCopyTimesOutFirst() {
+    startCluster(StoreKind.ROWS);
+    beginWith(createId(), first.readForUpdate());
+    Interceptor original =
+        network.hold(
+            Messages.matchReceiver(getLeader(COORDINATOR))
+                .and(envelope -> envelope.address() == Endpoint.FIRST_GATEWAY_NODE_ADDRESS));
+    CompletableFuture<Reply> reply =
+        findFollowerGateway()
+            .node()
+            .transactions()
+            .submit(createOneShot(null, 1_000, first.read()));
+    world.runFor(300);
+
+    original.release();
+
+    assertThat(waitFor(reply).status()).isEqualTo(Status.RETRY);
   }
 
   private void assertResendTimesOut(Request original, Request resend, Status expectedStatus) {

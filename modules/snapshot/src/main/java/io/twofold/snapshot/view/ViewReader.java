@@ -14,7 +14,6 @@ import io.twofold.model.TwofoldException;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.TransientLog;
-import io.twofold.replication.external.ReadCancellation;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteWindow;
@@ -354,7 +353,7 @@ final class ViewReader {
         cause ->
             page.completeExceptionally(
                 createError(
-                    !isClosed && cause.equals(ReadCancellation.CAUSE)
+                    !isClosed && loop.nowMs() > deadlineMs
                         ? ErrorCode.OVERLOADED
                         : ErrorCode.SNAPSHOT_LOST,
                     cause));

@@ -1,9 +1,9 @@
 package io.twofold.topology.health;
 
 import io.twofold.model.ClusterStatus;
+import io.twofold.model.ClusterStatus.DatabaseState.Delay;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
-import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.runtime.Settings;
 import io.twofold.topology.TopologySettings;
 import io.twofold.topology.health.DatabaseReports.Report;
@@ -86,10 +86,9 @@ public final class DatabaseReachability {
   /** A start or a load is no failure, and a new leader would begin it again. */
   private static boolean isFailing(ClusterStatus.DatabaseState state) {
     return !state.isServing()
-        && !DatabaseMonitor.STARTING.equals(state.problem())
-        && !DatabaseMonitor.LOADING_ROWS.equals(state.problem())
-        && !DatabaseMonitor.REPLAYING_ROWS.equals(state.problem())
-        && !DatabaseMonitor.LOADING_DOCUMENTS.equals(state.problem());
+        && state.delay() != Delay.LEADER_START
+        && state.delay() != Delay.RESTORE
+        && state.delay() != Delay.REPLAY;
   }
 
   private boolean hasBetterReplica(
@@ -97,7 +96,7 @@ public final class DatabaseReachability {
     ShardId database = getDatabase(failure);
     boolean isReachable = reachableDatabases.contains(database);
     // A new leader would abort a slow flush, and begin it again.
-    boolean isSlow = DatabaseMonitor.SLOW_CALL.equals(failure.state().problem());
+    boolean isSlow = failure.state().delay() == Delay.SLOW_CALL;
     if (isReachable && (isSlow || collectServingFlags(database, ownReports).contains(true))) {
       return false;
     }

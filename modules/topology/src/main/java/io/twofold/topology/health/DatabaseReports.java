@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.model.ClusterStatus;
+import io.twofold.model.ClusterStatus.DatabaseState.Delay;
 import io.twofold.model.ShardId;
 import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.runtime.ByteReader;
@@ -32,7 +33,8 @@ public final class DatabaseReports implements DatabaseMonitor {
           .writeOptional(state.problem(), (problem, output) -> output.writeString(problem))
           .writeBoolean(state.isServing())
           .writeVarint(state.unflushedCount())
-          .writeVarint(state.flushLagMs());
+          .writeVarint(state.flushLagMs())
+          .writeEnum(state.delay());
     }
 
     static Report decode(ByteReader reader) {
@@ -43,7 +45,8 @@ public final class DatabaseReports implements DatabaseMonitor {
               reader.readOptional(ByteReader::readString),
               reader.readBoolean(),
               reader.readVarint(),
-              reader.readVarint()));
+              reader.readVarint(),
+              reader.readEnum(Delay.values())));
     }
   }
 
@@ -66,7 +69,7 @@ public final class DatabaseReports implements DatabaseMonitor {
   }
 
   private static boolean isLoading(ClusterStatus.DatabaseState state) {
-    return LOADING_ROWS.equals(state.problem()) || LOADING_DOCUMENTS.equals(state.problem());
+    return state.delay() == Delay.RESTORE;
   }
 
   public List<Report> listReports() {

@@ -30,7 +30,10 @@ public final class MemberChanges {
       if (existing == null) {
         members.add(new Member(node, NodeState.ACTIVE));
       } else if (existing.state() == NodeState.REMOVED || !existing.node().equals(node)) {
-        throw createError(
+        boolean isRemovedNode =
+            existing.state() == NodeState.REMOVED && existing.node().name().equals(node.name());
+        throw TwofoldException.invalid(
+            isRemovedNode ? ErrorCode.ALREADY_EXISTS : ErrorCode.MALFORMED,
             "cannot add %s: it repeats the id, name or address of the %s node %s (id %d)"
                 .formatted(
                     node.name(),

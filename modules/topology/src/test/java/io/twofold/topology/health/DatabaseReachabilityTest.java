@@ -3,6 +3,7 @@ package io.twofold.topology.health;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.ClusterStatus;
+import io.twofold.model.ClusterStatus.DatabaseState.Delay;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.replication.external.DatabaseMonitor;
@@ -24,9 +25,11 @@ final class DatabaseReachabilityTest {
   @Test
   void nodeThatLoadsRestoredDataKeepsItsLeaderships() {
     assertThat(isCutOffWith(REFUSED, SERVING)).isTrue();
-    assertThat(isCutOffWith(DatabaseMonitor.LOADING_ROWS, SERVING)).isFalse();
-    assertThat(isCutOffWith(DatabaseMonitor.STARTING, SERVING)).isFalse();
-    assertThat(isCutOffWith(DatabaseMonitor.LOADING_DOCUMENTS, SERVING)).isFalse();
+    assertThat(isCutOffWith(Delay.RESTORE, SERVING)).isFalse();
+    assertThat(isCutOffWith(Delay.LEADER_START, SERVING)).isFalse();
+    assertThat(isCutOffWith(DatabaseMonitor.STARTING, SERVING))
+        .as("an error with the text of a delay")
+        .isTrue();
   }
 
   @Test
@@ -56,9 +59,9 @@ final class DatabaseReachabilityTest {
 
   @Test
   void slowCallCausesAHandoverOnlyIfTheProbeHangsToo() {
-    assertThat(isCutOffWith(DatabaseMonitor.SLOW_CALL, SERVING)).isTrue();
+    assertThat(isCutOffWith(Delay.SLOW_CALL, SERVING)).isTrue();
     probe.complete(true);
-    assertThat(isCutOffWith(DatabaseMonitor.SLOW_CALL, SERVING)).isFalse();
+    assertThat(isCutOffWith(Delay.SLOW_CALL, SERVING)).isFalse();
   }
 
   @Test
@@ -71,6 +74,17 @@ final class DatabaseReachabilityTest {
 
   /** Reports {@code problem} for 10 s. {@code heartbeats} are those of the nodes from 1 on. */
   private boolean isCutOffWith(String problem, Heartbeat... heartbeats) {
+    return isCutOffWith(createReports(0, problem), heartbeats);
+  }
+
+  private boolean isCutOffWith(Delay delay, Heartbeat... heartbeats) {
+    ClusterStatus.DatabaseState state =
+        new ClusterStatus.DatabaseState("database", "any text", false, 0, 0, delay);
+    return isCutOffWith(
+        List.of(new DatabaseReports.Report(new ShardId(Role.ROW, 0), state)), heartbeats);
+  }
+
+  private boolean isCutOffWith(List<DatabaseReports.Report> reports, Heartbeat... heartbeats) {
     PeerDirectory peers = new PeerDirectory();
     for (int index = 0; index < heartbeats.length; index++) {
       peers.onHeartbeat(index + 1, heartbeats[index]);
@@ -83,7 +97,7 @@ final class DatabaseReachabilityTest {
             _ -> List.of(0, 1, 2),
             new DatabaseProbes(_ -> probe));
     for (int nowMs = 0; nowMs < 10_000; nowMs += Heartbeat.INTERVAL_MS) {
-      reachability.onHeartbeatInterval(nowMs, createReports(0, problem));
+      reachability.onHeartbeatInterval(nowMs, reports);
     }
     return reachability.isCutOff();
   }

@@ -1,0 +1,133 @@
+package io.twofold.coordinator.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.api.wire.RequestView;
+import io.twofold.coordinator.CoordinatorReply;
+import io.twofold.coordinator.CoordinatorRequest;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.Status;
+import io.twofold.model.TransactionError;
+import io.twofold.model.TwofoldException;
+import io.twofold.replication.ClusterContext;
+import io.twofold.runtime.EventLoop;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/**
+ * Answers the calls that do not run under their id, because they only read, cannot be bound or use
+ * a locked store. Such an answer must not contradict the id's outcome (R15). Thread-safe.
+ */
+record IdChecker(
+    EventLoop timerLoop,
+    ClusterContext context,
+    CoordinatorRouter router,
+    CallResponder responder,
+    CatalogRefresher refresher) {
+  /** Refuses a bound call with {@code message}, unless its id has an outcome or may get one. */
+  void refuseUnlessDecided(ClientCall call, String message) {
+    if (call.id == null) {
+      responder.refuseAsUnavailable(call, message);
+      return;
+    }
+    Consumer<CoordinatorReply> onOutcome =
+        reply -> {
+          switch (reply.status()) {
+            // The outcome is final, so the coordinator repeats it and runs nothing.
+            case COMMITTED, ABORTED -> timerLoop.execute(() -> router.deliver(call));
+            case UNKNOWN -> responder.refuse(call, Status.UNKNOWN, requireNonNull(reply.error()));
+            default -> responder.refuseAsUnavailable(call, message);
+          }
+        };
+    router.deliver(RoutedCall.of(new CoordinatorRequest.GetOutcome(call.id), onOutcome));
+  }
+
+  /**
+   * Answers a request that could not be bound. If the schemas are the cause, an earlier copy may
+   * have run before they changed, and INVALID would then claim that nothing has changed.
+   */
+  void onUnbound(ClientCall call, TwofoldException cause) {
+    Request request;
+    try {
+      request = call.decodeRequest();
+    } catch (TwofoldException malformed) {
+      renewLease(call, () -> responder.refuse(call, malformed.getStatus(), malformed.getError()));
+      return;
+    }
+    TransactionError error = cause.getError();
+    if (!RequestBinder.dependsOnSchemas(request, error, call.catalog)) {
+      renewLease(call, () -> responder.refuse(call, cause.getStatus(), error));
+    } else if (!call.isCatalogFetched) {
+      refresher.restartWithNewestCatalog(call);
+    } else {
+      refuseUnboundCall(call, error);
+    }
+  }
+
+  /** Tells the leader of a step that the gateway refuses. Other calls go on at once. */
+  void renewLease(ClientCall call, Runnable onDone) {
+    CoordinatorRequest renewal =
+        RequestBinder.createLeaseRenewal(
+            call.getEncodedRequest(), context.shardCounts().coordinator());
+    if (renewal == null) {
+      onDone.run();
+    } else {
+      router.deliver(RoutedCall.of(renewal, _ -> onDone.run()));
+    }
+  }
+
+  private void refuseUnboundCall(ClientCall call, TransactionError error) {
+    checkId(
+        call,
+        RequestBinder.createIdCheck(call.openRequest(), call),
+        () -> responder.refuse(call, Status.INVALID, error),
+        conflict ->
+            new TransactionError(
+                ErrorCode.ID_CONFLICT,
+                conflict.message()
+                    + ", or for this one under earlier schemas: "
+                    + error.message()));
+  }
+
+  /** Replies with what the id's outcome means for the request, unless there is no outcome. */
+  void checkId(
+      ClientCall call,
+      CoordinatorRequest check,
+      Runnable onUndecided,
+      UnaryOperator<TransactionError> conflictDescriber) {
+    if (check.id() == null && check.attempt() == null) {
+      onUndecided.run();
+      return;
+    }
+    Consumer<CoordinatorReply> onChecked =
+        reply -> {
+          // A step after the commit of its own attempt has not applied either.
+          boolean isLateStep =
+              reply.status() == Status.COMMITTED
+                  && !reply.duplicate()
+                  && call.openRequest().kind() == RequestView.Kind.EXECUTE;
+          if (reply.status() == Status.UNDECIDED || isLateStep) {
+            onUndecided.run();
+            return;
+          }
+          TransactionError error = reply.error();
+          responder.complete(
+              call,
+              new Reply(
+                  check.id(),
+                  reply.status(),
+                  List.of(),
+                  reply.status() == Status.ID_CONFLICT
+                      ? conflictDescriber.apply(requireNonNull(error))
+                      : error,
+                  reply.duplicate(),
+                  error == null,
+                  null,
+                  reply.outcome()));
+        };
+    router.deliver(RoutedCall.of(check, onChecked));
+  }
+}

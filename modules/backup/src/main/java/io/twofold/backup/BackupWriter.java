@@ -89,7 +89,8 @@ public final class BackupWriter {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
     List<DataFile> files = copies.stream().map(copy -> copy.join().orElseThrow()).toList();
-    Manifest manifest = new Manifest(cut.timeMs(), catalog, retention, files);
+    Manifest manifest =
+        new Manifest(cut.timeMs(), catalog, retention, files, reader.getHistoryId());
     manifest.write(directory);
     return manifest;
   }

@@ -27,6 +27,7 @@ final class CutReader implements AutoCloseable {
 
   private final UnaryOperator<byte[]> transport;
   private final Cut cut;
+  private final String historyId;
   private final Cancellable renewals;
 
   /** Shared by the pages in flight, and exclusive to a page that is repeated. */
@@ -35,7 +36,9 @@ final class CutReader implements AutoCloseable {
   /** Takes the cut. */
   CutReader(UnaryOperator<byte[]> transport, RenewalTimer timer) {
     this.transport = transport;
-    this.cut = Cut.decode(call(new DriverRequest.TakeCut()));
+    ByteReader response = call(new DriverRequest.TakeCut());
+    this.cut = Cut.decode(response);
+    this.historyId = response.readString();
     this.renewals =
         timer.scheduleRepeating(
             cut.lease().getRenewalIntervalMs(), () -> broadcastRequest(Kind.RENEW));
@@ -44,6 +47,10 @@ final class CutReader implements AutoCloseable {
   Catalog readCatalog() {
     return CatalogCodec.decode(
         callView(cut.views().getFirst(), cut.createRequest(Kind.GET_CATALOG)));
+  }
+
+  String getHistoryId() {
+    return historyId;
   }
 
   Cut getCut() {

@@ -1,5 +1,7 @@
 package io.twofold.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.coordinator.outcome.Retention;
 import io.twofold.model.Catalog;
 import io.twofold.model.Role;
@@ -7,6 +9,7 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Checksums;
 import io.twofold.storage.Directories;
+import io.twofold.topology.identity.RestoreSource;
 import io.twofold.topology.metadata.CatalogCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,17 +19,23 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The file that makes a directory a complete backup. It is written last, and atomically.
  *
  * @param timeMs the Unix time of the cut
  * @param retention the expiry watermark of the backup's outcomes
+ * @param historyId the history of the cluster; null before format version 3
  */
 public record Manifest(
-    long timeMs, Catalog catalog, Retention.State retention, List<DataFile> files) {
+    long timeMs,
+    Catalog catalog,
+    Retention.State retention,
+    List<DataFile> files,
+    @Nullable String historyId) {
   static final String FILE_NAME = "manifest";
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   /** Returns a text that tells this backup from every other. */
   public String computeId() {
@@ -34,6 +43,11 @@ public record Manifest(
     return Instant.ofEpochMilli(timeMs)
         + "/"
         + Integer.toHexString(Checksums.computeCrc(writer.array(), 0, writer.size()));
+  }
+
+  /** Returns what a data directory records of a restore from this backup. */
+  public RestoreSource toRestoreSource() {
+    return new RestoreSource(computeId(), historyId);
   }
 
   /** Returns the number of rows, documents or outcomes. */
@@ -70,13 +84,15 @@ public record Manifest(
         reader.readLong(),
         CatalogCodec.decode(reader),
         Retention.State.decode(reader.readBytes()),
-        reader.readList(DataFile::decode));
+        reader.readList(DataFile::decode),
+        version < 3 ? null : reader.readString());
   }
 
   void write(Path directory) throws IOException {
     ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION).writeLong(timeMs);
     CatalogCodec.encode(catalog, writer);
     writer.writeBytes(retention.toBytes()).writeList(files, DataFile::encode);
+    writer.writeString(requireNonNull(historyId));
     writer.writeInt(Checksums.computeCrc(writer.array(), 0, writer.size()));
     Path temporary = directory.resolve(FILE_NAME + ".partial");
     Files.write(

@@ -6,6 +6,7 @@ import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.snapshot.cut.Cut;
 import io.twofold.snapshot.cut.DriverRequest;
 import io.twofold.snapshot.cut.Lease;
@@ -53,7 +54,8 @@ final class FakeCluster implements UnaryOperator<byte[]> {
         openViews.addAll(shards.keySet());
         List<ViewAddress> views =
             shards.keySet().stream().map(shard -> new ViewAddress(shard, 0)).toList();
-        yield new Cut(1, new Lease(1, 1, true), 1_000, catalog.version(), views, null).toBytes();
+        Cut cut = new Cut(1, new Lease(1, 1, true), 1_000, catalog.version(), views, null);
+        yield new ByteWriter().writeRaw(cut.toBytes()).writeString("history").toByteArray();
       }
       case DriverRequest.Call call -> answer(call.view().shard(), call.request()).toBytes();
       case DriverRequest.Broadcast broadcast -> {

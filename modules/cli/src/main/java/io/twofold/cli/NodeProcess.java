@@ -96,7 +96,7 @@ record NodeProcess(
     ApiServer server =
         ApiServer.start(
             new ServerOptions(
-                config.clusterId(),
+                node::getServedHistory,
                 bindHost,
                 self.grpcPort(),
                 self.httpPort(),

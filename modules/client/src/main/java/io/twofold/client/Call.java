@@ -153,7 +153,7 @@ final class Call extends CompletableFuture<Reply> {
 
   /** Records why the request cannot be sent, unless a more telling error is known. */
   void recordUnsent(TransactionError cause) {
-    if (lastError == null) {
+    if (lastError == null || cause.code() == ErrorCode.HISTORY_CHANGED) {
       lastError = cause;
     }
   }

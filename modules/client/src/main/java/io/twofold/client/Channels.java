@@ -22,7 +22,7 @@ final class Channels {
     return createBuilder(address, options.credentials())
         .intercept(
             MetadataUtils.newAttachHeadersInterceptor(options.headers()),
-            options.clusterIdInterceptor())
+            options.identityInterceptor())
         .eventLoopGroup(loop)
         .channelType(NioSocketChannel.class)
         .directExecutor()

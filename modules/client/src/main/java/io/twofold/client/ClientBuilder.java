@@ -121,7 +121,7 @@ public final class ClientBuilder {
             maxBurstInFlight,
             credentials,
             headers,
-            new ClusterIdInterceptor()));
+            new IdentityInterceptor()));
   }
 
   private static void require(boolean condition, String message) {

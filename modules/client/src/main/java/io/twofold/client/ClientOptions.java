@@ -17,4 +17,4 @@ record ClientOptions(
     int maxBurstInFlight,
     ChannelCredentials credentials,
     Metadata headers,
-    ClusterIdInterceptor clusterIdInterceptor) {}
+    IdentityInterceptor identityInterceptor) {}

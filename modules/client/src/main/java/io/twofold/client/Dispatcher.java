@@ -37,6 +37,7 @@ import org.slf4j.LoggerFactory;
 final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   private static final Logger logger = LoggerFactory.getLogger(Dispatcher.class);
   private static final int RECONNECT_TICKS = 250 / NodeStream.TICK_MS;
+  private static final int HISTORY_CHANGE_TICKS = 1000 / NodeStream.TICK_MS;
   private static final int MIN_SILENCE_TICKS = 400 / NodeStream.TICK_MS;
   private static final int SILENCE_RESET_TICKS = 5000 / NodeStream.TICK_MS;
 
@@ -94,6 +95,7 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   private TwofoldException lastFailure =
       TwofoldException.unavailable("no coordinator node has answered");
   private long tickCount;
+  private long lastReadyTick;
   private int silenceTicks = MIN_SILENCE_TICKS;
   private long lastSilenceTick;
 
@@ -309,7 +311,7 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
     if (!isClosed && !unansweredCalls.isEmpty()) {
       logger.warn("{}; {} requests were in flight", cause.getMessage(), unansweredCalls.size());
     }
-    lastFailure = cause;
+    recordFailure(cause);
     streams.remove(stream.getAddress());
     onRoutingChange();
     for (Call call : unansweredCalls) {
@@ -321,6 +323,19 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
       }
     }
     stream.removeUnsentCalls(queue -> queue.removeIf(call -> true), this::enqueue);
+  }
+
+  /**
+   * HISTORY_CHANGED counts only once no node of the client's history has answered for a while. Then
+   * the addresses that the new cluster lacks must not hide it.
+   */
+  private void recordFailure(TwofoldException cause) {
+    boolean isCutOff = tickCount - lastReadyTick >= HISTORY_CHANGE_TICKS;
+    if (cause.getError().code() == ErrorCode.HISTORY_CHANGED
+        ? isCutOff
+        : !isCutOff || lastFailure.getError().code() != ErrorCode.HISTORY_CHANGED) {
+      lastFailure = cause;
+    }
   }
 
   private @Nullable NodeStream chooseStream(Call call) {
@@ -342,6 +357,9 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   }
 
   private void tick() {
+    if (!readyStreams.isEmpty()) {
+      lastReadyTick = tickCount;
+    }
     if (tickCount++ % RECONNECT_TICKS == 0 && !isClosed) {
       addresses.forEach(this::openStream);
       if (readyStreams.stream().noneMatch(stream -> addresses.contains(stream.getAddress()))) {

@@ -2,9 +2,11 @@ package io.twofold.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.model.ErrorCode;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Status;
+import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -29,7 +31,10 @@ final class TransactionRunner {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     Reply reply = runAttempt();
     for (int retryCount = 0; ; retryCount++) {
-      if (reply.status() == Status.UNKNOWN) {
+      TransactionError error = reply.error();
+      if (error != null && error.code() == ErrorCode.HISTORY_CHANGED) {
+        return unknownReply == null ? reply : Reply.ofError(begin.id(), Status.UNKNOWN, error);
+      } else if (reply.status() == Status.UNKNOWN) {
         unknownReply = reply;
       } else if (reply.status() != Status.RETRY) {
         return reply.status() == Status.INVALID && unknownReply != null ? unknownReply : reply;

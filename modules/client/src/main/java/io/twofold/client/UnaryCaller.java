@@ -148,6 +148,10 @@ final class UnaryCaller {
     return advertisedAddresses.get(Math.floorMod(advertisedIndex, advertisedAddresses.size()));
   }
 
+  private synchronized int countAddresses() {
+    return advertisedAddresses.size() + options.addresses().size();
+  }
+
   private boolean isSentOnce(MethodDescriptor<?, ?> method) {
     return !options.resend() && CHANGE_METHODS.contains(method);
   }
@@ -254,7 +258,10 @@ final class UnaryCaller {
         inDoubtCount.decrementAndGet();
       }
       TwofoldException cause = GrpcErrors.fromGrpc(failure, target.address);
-      if (cause.getStatus() == Status.INVALID
+      // Another node may still serve the client's history.
+      boolean hasOtherNode =
+          cause.getError().code() == ErrorCode.HISTORY_CHANGED && failureCount < countAddresses();
+      if ((cause.getStatus() == Status.INVALID && !hasOtherNode)
           || cause.getError().code() == ErrorCode.EXPIRED
           || isUnknownName(cause)
           || result.isDone()) {

@@ -59,6 +59,6 @@ class DispatcherPoolTest {
         100,
         InsecureChannelCredentials.create(),
         new Metadata(),
-        new ClusterIdInterceptor());
+        new IdentityInterceptor());
   }
 }

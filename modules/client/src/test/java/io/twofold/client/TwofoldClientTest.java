@@ -8,7 +8,7 @@ import io.grpc.Metadata;
 import io.micrometer.core.instrument.search.Search;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.twofold.api.GrpcErrors;
-import io.twofold.api.GrpcHeaders;
+import io.twofold.api.IdentityHeaders;
 import io.twofold.api.Requests;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.ErrorCode;
@@ -223,7 +223,7 @@ class TwofoldClientTest {
   @Test
   void advertisedNodeThatSendsNoClusterIdGetsNoRequest() throws IOException {
     Metadata headers = new Metadata();
-    headers.put(GrpcHeaders.CLUSTER_ID, "own");
+    headers.put(IdentityHeaders.toKey(IdentityHeaders.CLUSTER_ID), "own");
     try (FakeNode ownNode = new FakeNode(headers)) {
       ownNode.advertisedPorts = List.of(node.getPort());
       try (TwofoldClient client = ownNode.createClientBuilder().timeout(LONG_TIMEOUT).connect()) {

@@ -57,6 +57,6 @@ final class UnaryCallerTest {
         1,
         InsecureChannelCredentials.create(),
         new Metadata(),
-        new ClusterIdInterceptor());
+        new IdentityInterceptor());
   }
 }

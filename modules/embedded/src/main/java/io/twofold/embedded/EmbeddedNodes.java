@@ -78,7 +78,7 @@ public final class EmbeddedNodes implements AutoCloseable {
       resources.push(runtime::close);
     }
     ServerOptions options =
-        new ServerOptions(config.clusterId(), self.host(), self.grpcPort(), self.httpPort());
+        new ServerOptions(node::getServedHistory, self.host(), self.grpcPort(), self.httpPort());
     ApiServer server =
         ApiServer.start(options, node.transactions(), node.cluster(), node.budgets(), meters);
     resources.push(server::close);

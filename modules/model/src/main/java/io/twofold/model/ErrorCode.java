@@ -36,5 +36,11 @@ public enum ErrorCode {
   SNAPSHOT_LOST,
 
   // INVALID. Unlike after STALE_CHANGE, sending it with a new token would apply it twice.
-  CHANGE_UNDONE
+  CHANGE_UNDONE,
+
+  // INVALID, or UNKNOWN after a send that may have applied. The client must connect again.
+  HISTORY_CHANGED,
+
+  // In a client, any code of a later release. The status still tells the caller what to do.
+  UNRECOGNIZED
 }

@@ -34,6 +34,7 @@ public record TransactionError(ErrorCode code, String message, int operationInde
   /** Returns the error of UNKNOWN, for a refusal that follows a send which may have applied. */
   public TransactionError toInDoubtError() {
     return new TransactionError(
-        ErrorCode.UNAVAILABLE, "the request may have applied; last error: " + message);
+        code == ErrorCode.HISTORY_CHANGED ? code : ErrorCode.UNAVAILABLE,
+        "the request may have applied; last error: " + message);
   }
 }

@@ -15,6 +15,7 @@ import io.twofold.model.ClusterService;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Role;
+import io.twofold.model.ServedHistory;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.raft.RaftSettings;
@@ -204,6 +205,7 @@ public final class Node implements AutoCloseable {
         new BackupDriver(
             firstLoop,
             viewClient,
+            topology::getFoundingId,
             cutScheduler,
             new OutcomeImporter(topology, gateway)::importBatch,
             new ImportRecorder(topology, gateway)::setImports);
@@ -251,6 +253,10 @@ public final class Node implements AutoCloseable {
 
   public BufferBudgets budgets() {
     return context.budgets();
+  }
+
+  public ServedHistory getServedHistory() {
+    return topology.getServedHistory();
   }
 
   public ClusterService cluster() {

@@ -1,7 +1,9 @@
 package io.twofold.server;
 
+import io.twofold.model.ServedHistory;
 import io.twofold.runtime.system.NodeCertificate;
 import io.twofold.server.access.Authenticator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param certificate the identity for TLS, or null for plain text
  */
 public record ServerOptions(
-    String clusterId,
+    Supplier<ServedHistory> history,
     String bindHost,
     int grpcPort,
     int httpPort,
@@ -18,12 +20,17 @@ public record ServerOptions(
     @Nullable NodeCertificate certificate) {
   /** Returns options for plain text. */
   public ServerOptions(
-      String clusterId, String bindHost, int grpcPort, int httpPort, Authenticator authenticator) {
-    this(clusterId, bindHost, grpcPort, httpPort, authenticator, null);
+      Supplier<ServedHistory> history,
+      String bindHost,
+      int grpcPort,
+      int httpPort,
+      Authenticator authenticator) {
+    this(history, bindHost, grpcPort, httpPort, authenticator, null);
   }
 
   /** Returns options that grant every caller every permission, which suits loopback only. */
-  public ServerOptions(String clusterId, String bindHost, int grpcPort, int httpPort) {
-    this(clusterId, bindHost, grpcPort, httpPort, Authenticator.TRUST_ALL);
+  public ServerOptions(
+      Supplier<ServedHistory> history, String bindHost, int grpcPort, int httpPort) {
+    this(history, bindHost, grpcPort, httpPort, Authenticator.TRUST_ALL);
   }
 }

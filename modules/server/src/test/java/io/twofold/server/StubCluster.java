@@ -19,6 +19,7 @@ import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.ServedHistory;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
@@ -58,8 +59,10 @@ final class StubCluster implements ClusterService, AutoCloseable {
   volatile boolean isSaturated;
   private Catalog catalog = Catalog.EMPTY;
 
+  volatile ServedHistory history =
+      new ServedHistory(UUID.randomUUID().toString(), UUID.randomUUID().toString(), null);
+
   StubCluster(int nodeCount) throws IOException {
-    String clusterId = UUID.randomUUID().toString();
     for (int i = 0; i < nodeCount; i++) {
       int nodeIndex = i;
       CallService transactions =
@@ -86,7 +89,7 @@ final class StubCluster implements ClusterService, AutoCloseable {
       servers.add(
           ApiServer.start(
               new ServerOptions(
-                  clusterId, "127.0.0.1", 0, 0, token -> authenticator.authenticate(token)),
+                  () -> history, "127.0.0.1", 0, 0, token -> authenticator.authenticate(token)),
               transactions,
               this,
               budgets,

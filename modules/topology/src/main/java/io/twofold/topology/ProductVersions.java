@@ -1,8 +1,10 @@
 package io.twofold.topology;
 
+import io.twofold.model.Release;
+
 /** What this build is and can work with. */
 public final class ProductVersions {
-  public static final String RELEASE = "0.5.0";
+  public static final String RELEASE = Release.VERSION;
 
   /** Nodes with different values refuse each other. */
   public static final int PEER_PROTOCOL = 5;

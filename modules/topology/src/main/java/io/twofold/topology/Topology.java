@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.NodeState;
+import io.twofold.model.ServedHistory;
 import io.twofold.model.ShardId;
 import io.twofold.raft.LogPosition;
 import io.twofold.raft.RollbackCheck;
@@ -307,6 +308,10 @@ public final class Topology {
   /** Returns the cluster's founding id, which is final before any shard with user data serves. */
   public String getFoundingId() {
     return identity.getClusterIdentity().foundingId();
+  }
+
+  public ServedHistory getServedHistory() {
+    return identity.getClusterIdentity().toServedHistory(config.clusterId());
   }
 
   /** Returns metadata that has every change completed before this call. */

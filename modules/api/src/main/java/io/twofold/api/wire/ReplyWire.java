@@ -24,12 +24,16 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The message {@code Reply}. A status's number is its ordinal plus one. */
 public final class ReplyWire {
   private static final Status[] STATUSES = Status.values();
+  private static final Map<String, ErrorCode> CODES_BY_NAME =
+      Stream.of(ErrorCode.values()).collect(Collectors.toMap(ErrorCode::name, code -> code));
 
   /** The results of so many writes, at that index. */
   private static final List<List<Result>> EMPTY_RESULTS =
@@ -102,13 +106,13 @@ public final class ReplyWire {
     for (int field; (field = reader.nextField()) != 0; ) {
       switch (field) {
         case ID_FIELD_NUMBER -> id = readId(reader, requestId);
-        case STATUS_FIELD_NUMBER -> status = STATUSES[reader.readInt() - 1];
+        case STATUS_FIELD_NUMBER -> status = readStatus(reader);
         case RESULTS_FIELD_NUMBER -> results = addResult(results, readResult(reader));
         case ERROR_FIELD_NUMBER -> error = readError(reader);
         case DUPLICATE_FIELD_NUMBER -> duplicate = reader.readBoolean();
         case RESULTS_OMITTED_FIELD_NUMBER -> resultsOmitted = reader.readBoolean();
         case HANDLE_FIELD_NUMBER -> handle = reader.readString();
-        case OUTCOME_FIELD_NUMBER -> outcome = STATUSES[reader.readInt() - 1];
+        case OUTCOME_FIELD_NUMBER -> outcome = readStatus(reader);
         case COMMIT_TIME_MS_FIELD_NUMBER -> commitTime = Instant.ofEpochMilli(reader.readLong());
         case RUNNING_FIELD_NUMBER -> running = reader.readBoolean();
         default -> reader.skipField();
@@ -240,6 +244,15 @@ public final class ReplyWire {
       }
     }
     reader.endMessage(limit);
-    return new TransactionError(ErrorCode.valueOf(code), message, operationIndex);
+    ErrorCode knownCode = CODES_BY_NAME.get(code);
+    return knownCode != null
+        ? new TransactionError(knownCode, message, operationIndex)
+        : new TransactionError(ErrorCode.UNRECOGNIZED, code + ": " + message, operationIndex);
+  }
+
+  /** A status of a later release claims nothing to this one. */
+  private static Status readStatus(WireReader reader) throws IOException {
+    int index = reader.readInt() - 1;
+    return index >= 0 && index < STATUSES.length ? STATUSES[index] : Status.UNKNOWN;
   }
 }

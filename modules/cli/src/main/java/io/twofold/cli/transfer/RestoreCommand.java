@@ -128,7 +128,7 @@ public final class RestoreCommand implements Callable<Integer> {
       try (StorageEngine engine = RocksStorageEngine.open(stagingDirectory, config.settings())) {
         NodeRestorer.restoreNode(backup, config, node.id(), engine);
       }
-      target.recordRestore(backup.getManifest().computeId());
+      target.recordRestore(backup.getManifest().toRestoreSource().format());
       Files.move(stagingDirectory, checkpointDirectory, StandardCopyOption.ATOMIC_MOVE);
     }
     Directories.sync(dataDirectory);

@@ -28,6 +28,7 @@ import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.system.NodeCertificate;
 import io.twofold.server.ServerOptions;
 import io.twofold.server.access.GuardedServices;
+import io.twofold.server.access.IdentityCheck;
 import io.twofold.server.access.Session;
 import java.io.IOException;
 import java.io.InputStream;
@@ -101,7 +102,7 @@ public final class GrpcServer implements AutoCloseable {
                     .createDefinition())
             .intercept(new UploadAdmission(services.budgets().requests()))
             .intercept(new SessionInterceptor(services))
-            .intercept(new ClusterIdCheck(options.clusterId()))
+            .intercept(new IdentityInterceptor(new IdentityCheck(options.history())))
             .build();
   }
 

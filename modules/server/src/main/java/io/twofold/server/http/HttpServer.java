@@ -23,6 +23,7 @@ import io.twofold.runtime.system.ConnectionLimit;
 import io.twofold.runtime.system.NodeCertificate;
 import io.twofold.server.ServerOptions;
 import io.twofold.server.access.GuardedServices;
+import io.twofold.server.access.IdentityCheck;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -83,7 +84,10 @@ public final class HttpServer implements AutoCloseable {
         new OriginGuard(
             options.bindHost(), InetAddress.getByName(options.bindHost()).isLoopbackAddress());
     HttpServer server =
-        new HttpServer(options, new Routes(guard, services, meters), services.budgets());
+        new HttpServer(
+            options,
+            new Routes(guard, new IdentityCheck(options.history()), services, meters),
+            services.budgets());
     Throwable failure = server.binding.awaitUninterruptibly().cause();
     if (failure != null) {
       server.close();

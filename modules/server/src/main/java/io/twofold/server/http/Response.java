@@ -12,6 +12,7 @@ import io.twofold.model.TwofoldException;
 import io.twofold.server.access.Session;
 import io.twofold.server.json.JsonOutput;
 import io.twofold.server.json.ReplyJson;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -25,6 +26,12 @@ record Response(
         contentType,
         body,
         statusCode == 401 ? Map.of("www-authenticate", "Bearer realm=\"twofold\"") : Map.of());
+  }
+
+  Response withHeaders(Map<String, String> addedHeaders) {
+    Map<String, String> allHeaders = new HashMap<>(headers);
+    allHeaders.putAll(addedHeaders);
+    return new Response(statusCode, contentType, body, allHeaders);
   }
 
   static Response ofWrongMethod(String path, Set<String> methods) {
@@ -73,6 +80,7 @@ record Response(
           switch (requireNonNull(reply.error()).code()) {
             case UNAUTHENTICATED -> 401;
             case PERMISSION_DENIED -> 403;
+            case HISTORY_CHANGED -> 412;
             default -> 400;
           };
     };

@@ -19,6 +19,7 @@ import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
 import io.twofold.server.access.ClientBuffer;
 import io.twofold.server.access.GuardedServices;
+import io.twofold.server.access.IdentityCheck;
 import io.twofold.server.access.Permission;
 import io.twofold.server.access.Session;
 import io.twofold.server.json.FeedJson;
@@ -51,11 +52,17 @@ final class Routes {
   }
 
   private final OriginGuard guard;
+  private final IdentityCheck identityCheck;
   private final GuardedServices services;
   private final Map<String, Map<String, Handler>> handlersByPath = new HashMap<>();
 
-  Routes(OriginGuard guard, GuardedServices services, PrometheusMeterRegistry meters) {
+  Routes(
+      OriginGuard guard,
+      IdentityCheck identityCheck,
+      GuardedServices services,
+      PrometheusMeterRegistry meters) {
     this.guard = guard;
+    this.identityCheck = identityCheck;
     this.services = services;
     add("POST", "/v1/transactions", call -> submit(call, RequestJson::readOneShot));
     add("POST", "/v1/transactions/batch", Routes::submitBatch);
@@ -166,7 +173,8 @@ final class Routes {
   CompletableFuture<Response> handle(HttpRequest request, byte[] body, ClientBuffer replyBuffer) {
     return CompletableFuture.completedFuture(request)
         .thenCompose(_ -> dispatch(request, body, replyBuffer))
-        .exceptionally(Response::ofFailure);
+        .exceptionally(Response::ofFailure)
+        .thenApply(response -> response.withHeaders(identityCheck.getResponseHeaders()));
   }
 
   private void add(String method, String path, Handler handler) {
@@ -176,6 +184,7 @@ final class Routes {
   private CompletableFuture<Response> dispatch(
       HttpRequest request, byte[] body, ClientBuffer replyBuffer) {
     guard.check(request.headers());
+    identityCheck.checkRequest(request.headers()::get, false);
     QueryStringDecoder uri = decodeUri(request.uri());
     Matcher named = NAMED_PATH.matcher(uri.path());
     boolean isNamed = named.matches();

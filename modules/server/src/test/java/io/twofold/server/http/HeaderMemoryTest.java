@@ -8,11 +8,13 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.twofold.model.ServedHistory;
 import io.twofold.runtime.BufferBudgets;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.Settings;
 import io.twofold.server.access.Authenticator;
 import io.twofold.server.access.GuardedServices;
+import io.twofold.server.access.IdentityCheck;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -35,6 +37,7 @@ final class HeaderMemoryTest {
           HttpServer.createHandlers(
               new Routes(
                   new OriginGuard("localhost", true),
+                  new IdentityCheck(() -> new ServedHistory("cluster", "history", null)),
                   new GuardedServices(Authenticator.TRUST_ALL, null, null, null, budgets),
                   meters),
               budgets));

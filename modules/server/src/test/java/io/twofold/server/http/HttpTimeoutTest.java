@@ -7,10 +7,12 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.twofold.model.ServedHistory;
 import io.twofold.runtime.BufferBudgets;
 import io.twofold.runtime.Settings;
 import io.twofold.server.access.Authenticator;
 import io.twofold.server.access.GuardedServices;
+import io.twofold.server.access.IdentityCheck;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +30,7 @@ class HttpTimeoutTest {
     Routes routes =
         new Routes(
             new OriginGuard("localhost", true),
+            new IdentityCheck(() -> new ServedHistory("cluster", "history", null)),
             new GuardedServices(Authenticator.TRUST_ALL, null, null, null, budgets),
             meters);
     EmbeddedChannel channel = new EmbeddedChannel(HttpServer.createHandlers(routes, budgets));

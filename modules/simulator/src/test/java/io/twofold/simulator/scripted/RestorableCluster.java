@@ -45,7 +45,7 @@ abstract class RestorableCluster extends ScriptedCluster {
       }
       new ClusterIdentityFile(
               host.machine().disk(), cluster.config(), Node.SHARED_SETTINGS, host.id())
-          .recordRestore(backup.getManifest().computeId());
+          .recordRestore(backup.getManifest().toRestoreSource().format());
     }
   }
 

@@ -8,6 +8,7 @@ import io.twofold.model.ClusterStatus;
 import io.twofold.model.Handle;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.ServedHistory;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.simulation.CrashMode;
@@ -125,5 +126,23 @@ class RestoreTest extends RestorableCluster {
 
     assertThatThrownBy(() -> waitFor(host.node().cluster().issueChangeToken()))
         .hasMessageContaining("has not heard from its cluster");
+  }
+
+  @Test
+  void eachRestoreBeginsAHistoryThatNamesTheOneOfItsBackup() throws IOException {
+    String originalId = getGateway().node().getServedHistory().historyId();
+    restoreWholeCluster();
+    ServedHistory restored = getGateway().node().getServedHistory();
+    restartNodes(Role.COORDINATOR);
+    assertThat(getGateway().node().getServedHistory()).isEqualTo(restored);
+    restoreWholeCluster();
+
+    assertThat(restored.restoredHistoryId()).isEqualTo(originalId);
+    assertThat(
+            List.of(
+                originalId,
+                restored.historyId(),
+                getGateway().node().getServedHistory().historyId()))
+        .doesNotHaveDuplicates();
   }
 }

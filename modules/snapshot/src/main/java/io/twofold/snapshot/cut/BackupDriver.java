@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Serves the {@code backup} command: opens its snapshot, and relays reads of the views. */
 public final class BackupDriver {
@@ -26,18 +27,21 @@ public final class BackupDriver {
   private final EventLoop loop;
   private final ViewClient client;
   private final CutScheduler scheduler;
+  private final Supplier<String> historyId;
   private final Function<OutcomeBatch, CompletableFuture<List<String>>> outcomeImporter;
   private final Function<DriverRequest.SetImports, CompletableFuture<Void>> importRecorder;
 
   public BackupDriver(
       EventLoop loop,
       ViewClient client,
+      Supplier<String> historyId,
       CutScheduler scheduler,
       Function<OutcomeBatch, CompletableFuture<List<String>>> outcomeImporter,
       Function<DriverRequest.SetImports, CompletableFuture<Void>> importRecorder) {
     this.loop = loop;
     this.client = client;
     this.scheduler = scheduler;
+    this.historyId = historyId;
     this.outcomeImporter = outcomeImporter;
     this.importRecorder = importRecorder;
   }
@@ -59,7 +63,12 @@ public final class BackupDriver {
       case DriverRequest.TakeCut _ ->
           scheduler
               .requestCut(new Lease(loop.random().nextLong(), loop.getLimit(LEASE_MS), true))
-              .thenApply(Message::toBytes);
+              .thenApply(
+                  cut ->
+                      new ByteWriter()
+                          .writeRaw(cut.toBytes())
+                          .writeString(historyId.get())
+                          .toByteArray());
       case DriverRequest.Call call ->
           relayCall(appendCallId(call), loop.nowMs() + MAX_CALL_TIMEOUT_MS)
               .thenApply(body -> new ShardResponse(null, body.array()))

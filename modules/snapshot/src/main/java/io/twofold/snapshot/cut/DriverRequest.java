@@ -14,7 +14,7 @@ public sealed interface DriverRequest extends Message {
   /** Both sides read stored records, so they must be of one format version. */
   int FORMAT_VERSION = 2;
 
-  /** Takes a cut, and is answered with a {@link Cut}. */
+  /** Takes a cut, and is answered with a {@link Cut} and the id of the cluster's history. */
   record TakeCut() implements DriverRequest {}
 
   /** Is passed to the node of a view, and answered with its {@link ShardResponse}. */

@@ -1,6 +1,7 @@
 package io.twofold.topology.identity;
 
 import io.twofold.model.Role;
+import io.twofold.model.ServedHistory;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Checksums;
 import io.twofold.runtime.PeerIdentity;
@@ -118,6 +119,12 @@ public record ClusterIdentity(
   /** Returns whether {@code restore} wrote a first checkpoint for every replica of the cluster. */
   public boolean isRestored() {
     return !backupId.equals(NONE) && !backupId.equals(LEGACY) && !hasUpgradeId();
+  }
+
+  /** Each founding and each restore draws a founding id, so that is the history's id (D3). */
+  public ServedHistory toServedHistory(String clusterId) {
+    return new ServedHistory(
+        clusterId, hasFoundingId() ? foundingId : null, RestoreSource.parseHistoryId(backupId));
   }
 
   public boolean hasUpgradeId() {

@@ -1,0 +1,12 @@
+package io.twofold.model;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The history of transactions that a node serves. Each new cluster and each restore begins one.
+ *
+ * @param historyId null until the node has joined its cluster
+ * @param restoredHistoryId the history whose backup or archive this one started from, or null
+ */
+public record ServedHistory(
+    String clusterId, @Nullable String historyId, @Nullable String restoredHistoryId) {}

@@ -40,7 +40,7 @@ Entries 4, 5, 7, 16, 17, 22 and 23 were rerun later, as their rows and linked fi
 | 31 | A damaged log halts its node | Open | The node could rejoin as an empty one by itself: `SelfHealingTest.nodeReplacesADamagedLogFromItsPeers`. |
 | 32 | Unexplained single events | Open | Not rerun: no trigger is known. |
 | 33 | An unacknowledged id stays UNDECIDED | Limit | An unsent request looks like a delayed one, so a final answer needs a logged abort. `resolve` is that call. A lookup that aborted would let readers end live transactions. |
-| 34 | Wrong clocks expire ids early | Open | With a retention of 1,000 s, all clocks were 400 s ahead at the first commit. After their correction, an id aged 700 s got EXPIRED. `ExpiryTest` has the case. |
+| 34 | Wrong clocks expire ids early | [Fixed](expiry-clock.md) | With a retention of 1,000 s, all clocks were 400 s ahead at the first commit. After their correction, an id aged 700 s got EXPIRED. `ExpiryTest` has the case. |
 | 35 | A true resend gets ID_CONFLICT | Open | Reproduced after a column's rename. The reply had the right `outcome`. `UncomparableResendTest.requestWhoseColumnWasRenamedIsADuplicate` has the case. A fix must keep old catalogs for as long as their outcomes. |
 | 36 | A stopped import leaves partial data | Partly | [No read sees the batches of an export](bugs/reads-see-an-unfinished-import.md). Those of a single file stay visible. A row of totals and a space after a comma still loaded, as valid CSV. |
 | 37 | Residue of 0.2.0 in MongoDB and the feed | Limit | What that release overwrote or never stored cannot be derived. |

@@ -33,7 +33,7 @@ public final class BackupWriter {
 
   private final AtomicInteger copiedShardCount = new AtomicInteger();
   private volatile boolean hasFailed;
-  private Retention.State retention = new Retention.State(0, 0, 0, 0);
+  private Retention.State retention = Retention.State.INITIAL;
 
   /** Learns how far a backup is. It is called from several threads. */
   public interface Progress {

@@ -8,10 +8,12 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.Status;
 import io.twofold.runtime.Settings;
+import io.twofold.runtime.process.Waiting;
 import io.twofold.storage.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
@@ -32,12 +34,18 @@ class BackupCommandsTest {
     backup = sharedDirectory.resolve("backup");
     Path configFile =
         EmbeddedCluster.writeConfig(
-            sharedDirectory.resolve("source"), new ShardCounts(2, 2, 2), Settings.DEFAULTS);
+            sharedDirectory.resolve("source"),
+            new ShardCounts(2, 2, 2),
+            Settings.DEFAULTS.with("outcome_retention", "1s"));
     try (EmbeddedCluster cluster = new EmbeddedCluster(configFile, true)) {
       SampleData.load(cluster);
       String address = cluster.getGrpcAddress();
       try (TwofoldClient client = TwofoldClient.connect(List.of(address))) {
-        assertThat(client.getOutcome(EXPIRED_ID).status()).isEqualTo(Status.EXPIRED);
+        assertThat(
+                Waiting.waitUntil(
+                    Duration.ofSeconds(60),
+                    () -> client.getOutcome(EXPIRED_ID).status() == Status.EXPIRED))
+            .isTrue();
       }
       assertThat(run("backup", "--connect", address, "--output", backup, "--json").assertSuccess())
           .contains("\"rows\":60,\"documents\":7,\"outcomes\":60");

@@ -341,8 +341,7 @@ public final class Coordinator {
             + (decisionLog.isRetained(key)
                 ? " had expired in the cluster of an imported export"
                 : " is older than outcome_retention");
-    decisionLog.logExpiry(
-        CoordinatorKeys.decodeTimeMs(key),
+    decisionLog.whenReportable(
         () ->
             responder.accept(CoordinatorReply.ofError(Status.EXPIRED, ErrorCode.EXPIRED, message)));
   }

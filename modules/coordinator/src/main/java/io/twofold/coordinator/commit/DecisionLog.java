@@ -80,12 +80,6 @@ public final class DecisionLog {
     store.whenDurable(onDurable);
   }
 
-  /** Makes the expiry of all ids with a time up to {@code idTimeMs} final. */
-  public void logExpiry(long idTimeMs, Runnable report) {
-    retention.expire(idTimeMs);
-    whenReportable(report);
-  }
-
   /** Logs an outcome of commit. The commit point is when that is durable (R1). */
   public void logCommit(
       byte[] key,
@@ -117,7 +111,6 @@ public final class DecisionLog {
   private void writeOutcome(byte[] key) {
     long idTimeMs = CoordinatorKeys.decodeTimeMs(key);
     Invariants.check(retention.isRetained(idTimeMs), "an expired id gets no outcome");
-    retention.onOutcomeLogged(idTimeMs);
     store.put(ByteSlice.of(key), valueView.wrap(outcomeBytes));
   }
 

@@ -6,69 +6,81 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Message;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The replicated expiry watermark (R17).
  *
- * <p>It follows a replicated clock, which moves toward the cluster's wall clock but never backward,
- * and at most twice as fast as monotonic time, so that a wrong wall clock cannot make it jump.
- *
- * <p>A wrong first value would therefore last. So the replicated clock starts only when the time in
- * a transaction id agrees with the wall clock. Until then nothing is deleted, and the watermark
- * rises no further than the ids that were answered EXPIRED.
+ * <p>Leaders log samples of the cluster's wall clock, and age them by monotonic time. The watermark
+ * rises to a sample once it is as old as the retention, and then with monotonic time, but never
+ * above the present wall clock less the retention. So an id expires early only if the wall clock is
+ * ahead both now and a whole retention earlier.
  */
 public final class Retention {
   private static final byte[] KEY = {CoordinatorKeys.RETENTION};
-  private static final int MAX_CLOCK_SPEED = 2;
-  private static final long NOT_STARTED = 0;
+  private static final int SAMPLES_PER_RETENTION = 16;
   private static final long MIN_ADVANCE_INTERVAL_MS = 100;
   private static final long MAX_ADVANCE_INTERVAL_MS = 10_000;
   private static final long MAX_DELETE_INTERVAL_MS = 3_600_000;
 
+  /** A reading of the wall clock, taken at least {@code ageMs} of monotonic time ago. */
+  public record ClockSample(long timeMs, long ageMs) {
+    static ClockSample decode(ByteReader reader) {
+      return new ClockSample(reader.readLong(), reader.readLong());
+    }
+
+    void encode(ByteWriter writer) {
+      writer.writeLong(timeMs).writeLong(ageMs);
+    }
+  }
+
   /**
    * The stored record.
    *
-   * @param clockMs the replicated clock, or 0 until it starts
-   * @param watermarkMs ids with a lower time are expired
+   * @param watermarkMs ids with a lower time are expired. 0 until the first sample is old enough.
    * @param importedWatermarkMs ids with a lower time had expired in the cluster of an imported
    *     export, so they never run here. Those with an outcome keep it. 0 without such an import.
+   * @param samples those that the watermark has not reached, oldest first
    */
-  public record State(long clockMs, long watermarkMs, long deletedBelowMs, long importedWatermarkMs)
+  public record State(
+      long watermarkMs, long deletedBelowMs, long importedWatermarkMs, List<ClockSample> samples)
       implements Message {
-    /** Ends before {@code importedWatermarkMs}, and is written while that is 0. */
-    private static final int MIN_FORMAT_VERSION = 1;
+    public static final State INITIAL = new State(0, 0, 0, List.of());
 
-    private static final int FORMAT_VERSION = 2;
+    /** Formats 1 and 2 start with an unused clock and have no samples. 1 has no import either. */
+    private static final int FORMAT_VERSION = 3;
 
     public static State decode(byte[] value) {
       ByteReader reader = new ByteReader(value);
       int version = reader.readByte();
-      if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
+      if (version < 1 || version > FORMAT_VERSION) {
         throw new DecodingException(
-            "coordinator shard has format version %d, expected %d to %d"
-                .formatted(version, MIN_FORMAT_VERSION, FORMAT_VERSION));
+            "coordinator shard has format version %d, expected 1 to %d"
+                .formatted(version, FORMAT_VERSION));
+      }
+      if (version < FORMAT_VERSION) {
+        reader.skip(Long.BYTES);
       }
       return new State(
           reader.readLong(),
           reader.readLong(),
-          reader.readLong(),
-          version == FORMAT_VERSION ? reader.readLong() : 0);
+          version > 1 ? reader.readLong() : 0,
+          version == FORMAT_VERSION ? reader.readList(ClockSample::decode) : List.of());
     }
 
     public State withImportedWatermarkMs(long timeMs) {
-      return new State(clockMs, watermarkMs, deletedBelowMs, timeMs);
+      return new State(watermarkMs, deletedBelowMs, timeMs, samples);
     }
 
     @Override
     public void encode(ByteWriter writer) {
       writer
-          .writeByte(importedWatermarkMs == 0 ? MIN_FORMAT_VERSION : FORMAT_VERSION)
-          .writeLong(clockMs)
+          .writeByte(FORMAT_VERSION)
           .writeLong(watermarkMs)
-          .writeLong(deletedBelowMs);
-      if (importedWatermarkMs != 0) {
-        writer.writeLong(importedWatermarkMs);
-      }
+          .writeLong(deletedBelowMs)
+          .writeLong(importedWatermarkMs)
+          .writeList(samples, ClockSample::encode);
     }
   }
 
@@ -82,11 +94,8 @@ public final class Retention {
 
   private final ReplicatedStore store;
   private final Policy policy;
-  private State state = new State(NOT_STARTED, 0, 0, 0);
+  private State state = State.INITIAL;
   private long advancedAtMs;
-
-  /** Until the clock starts, the lowest id time that is accepted. It is not replicated. */
-  private long provisionalWatermarkMs;
 
   public Retention(ReplicatedStore store, Policy policy) {
     this.store = store;
@@ -97,32 +106,24 @@ public final class Retention {
     store.get(
         KEY,
         value -> {
-          if (value == null) {
-            save(state);
-          } else {
+          if (value != null) {
             state = State.decode(value);
           }
           advancedAtMs = store.loop().nowMs();
-          advanceRepeatedly();
+          advance();
+          store.loop().scheduleRepeating(MIN_ADVANCE_INTERVAL_MS, this::advanceIfDue);
           onLoaded.run();
         });
   }
 
-  /** Returns whether an id is too old to run. That is a fact once {@link #expire} is durable. */
+  /** Returns whether an id is too old to run. That is a fact once all writes are durable. */
   public boolean isExpired(long idTimeMs) {
     return !isRetained(idTimeMs) || idTimeMs < state.importedWatermarkMs;
   }
 
   /** Returns whether this cluster keeps the outcome of an id, if it has one. */
   public boolean isRetained(long idTimeMs) {
-    return idTimeMs >= state.watermarkMs && idTimeMs >= provisionalWatermarkMs;
-  }
-
-  /** Raises the watermark past an id that only the provisional watermark has expired. */
-  public void expire(long idTimeMs) {
-    if (idTimeMs >= state.watermarkMs && !isRetained(idTimeMs)) {
-      save(new State(state.clockMs, idTimeMs + 1, state.deletedBelowMs, state.importedWatermarkMs));
-    }
+    return idTimeMs >= state.watermarkMs;
   }
 
   public void raiseImportedWatermark(long watermarkMs) {
@@ -131,57 +132,49 @@ public final class Retention {
     }
   }
 
-  /** Expires no id yet, since the caller may have checked other ids that it is about to log. */
-  public void onOutcomeLogged(long idTimeMs) {
-    if (state.clockMs == NOT_STARTED && idTimeMs != CoordinatorKeys.NO_TIME) {
-      store.loop().runAtIterationEnd(() -> startClock(idTimeMs));
+  private void advanceIfDue() {
+    long intervalMs = Math.min(policy.getRetentionMs() / 60, MAX_ADVANCE_INTERVAL_MS);
+    if (store.loop().nowMs() - advancedAtMs >= intervalMs) {
+      advance();
     }
-  }
-
-  /** Starts the replicated clock, if the id is the first to agree with the wall clock. */
-  private void startClock(long idTimeMs) {
-    if (state.clockMs == NOT_STARTED) {
-      long wallClockMs = policy.getTimeMs();
-      if (Math.abs(idTimeMs - wallClockMs) <= policy.getRetentionMs() / 2) {
-        provisionalWatermarkMs = 0;
-        advancedAtMs = store.loop().nowMs();
-        setClock(wallClockMs);
-      }
-    }
-  }
-
-  private void advanceRepeatedly() {
-    advance();
-    long intervalMs =
-        state.clockMs == NOT_STARTED
-            ? MIN_ADVANCE_INTERVAL_MS
-            : Math.clamp(
-                policy.getRetentionMs() / 60, MIN_ADVANCE_INTERVAL_MS, MAX_ADVANCE_INTERVAL_MS);
-    store.loop().schedule(intervalMs, this::advanceRepeatedly);
   }
 
   private void advance() {
     long elapsedMs = store.loop().nowMs() - advancedAtMs;
     advancedAtMs += elapsedMs;
-    if (state.clockMs == NOT_STARTED) {
-      provisionalWatermarkMs = policy.getTimeMs() - policy.getRetentionMs();
-    } else {
-      setClock(
-          Math.clamp(
-              policy.getTimeMs(), state.clockMs, state.clockMs + MAX_CLOCK_SPEED * elapsedMs));
+    long timeMs = policy.getTimeMs();
+    long retentionMs = policy.getRetentionMs();
+
+    long limitMs = state.watermarkMs == 0 ? 0 : state.watermarkMs + elapsedMs;
+    List<ClockSample> samples = new ArrayList<>();
+    for (ClockSample sample : state.samples) {
+      long ageMs = sample.ageMs + elapsedMs;
+      if (ageMs >= retentionMs && timeMs != 0) {
+        limitMs = Math.max(limitMs, sample.timeMs + ageMs - retentionMs);
+      } else {
+        samples.add(new ClockSample(sample.timeMs, ageMs));
+      }
     }
+    if (timeMs != 0
+        && (samples.isEmpty() || samples.getLast().ageMs > retentionMs / SAMPLES_PER_RETENTION)) {
+      samples.add(new ClockSample(timeMs, 0));
+    }
+
+    long watermarkMs = Math.max(state.watermarkMs, Math.min(limitMs, timeMs - retentionMs));
+    save(
+        new State(
+            watermarkMs, deleteOutcomesIfDue(watermarkMs), state.importedWatermarkMs, samples));
   }
 
-  private void setClock(long clockMs) {
-    long watermarkMs = Math.max(state.watermarkMs, clockMs - policy.getRetentionMs());
-    long deletedBelowMs = state.deletedBelowMs == 0 ? watermarkMs : state.deletedBelowMs;
-    if (watermarkMs - deletedBelowMs
-        > Math.min(policy.getRetentionMs() / 2, MAX_DELETE_INTERVAL_MS)) {
-      store.deleteRange(
-          CoordinatorKeys.encodeTimePrefix(0), CoordinatorKeys.encodeTimePrefix(watermarkMs));
-      deletedBelowMs = watermarkMs;
+  /** Returns the time below which no outcome is stored. */
+  private long deleteOutcomesIfDue(long watermarkMs) {
+    long intervalMs = Math.min(policy.getRetentionMs() / 2, MAX_DELETE_INTERVAL_MS);
+    if (watermarkMs - state.deletedBelowMs <= intervalMs) {
+      return state.deletedBelowMs;
     }
-    save(new State(clockMs, watermarkMs, deletedBelowMs, state.importedWatermarkMs));
+    store.deleteRange(
+        CoordinatorKeys.encodeTimePrefix(0), CoordinatorKeys.encodeTimePrefix(watermarkMs));
+    return watermarkMs;
   }
 
   private void save(State newState) {

@@ -2,7 +2,6 @@ package io.twofold.simulator.scripted;
 
 import static io.twofold.simulator.scripted.Messages.matchRequests;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
@@ -15,8 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** An id with a time expires for good, and no wrong clock hastens or undoes that (R17). */
 final class ExpiryTest extends ScriptedCluster {
@@ -56,7 +53,7 @@ final class ExpiryTest extends ScriptedCluster {
     createTallies();
     String earlyId = createTimedId();
     Status earlyStatus = waitFor(submit(earlyId, second.increment())).status();
-    assertThat(earlyStatus).isEqualTo(offsetMs > 0 ? Status.EXPIRED : Status.COMMITTED);
+    assertThat(earlyStatus).isEqualTo(Status.COMMITTED);
     setWallClockOffsetMs(0);
     restartNodes(Role.COORDINATOR);
 
@@ -96,9 +93,6 @@ final class ExpiryTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the replicated clock starts at the wrong time, and never moves backward",
-      withExceptions = MultipleFailuresError.class)
   void idWithinRetentionRunsOnceClocksThatWereAheadAtTheFirstCommitAreSet() {
     bootCluster(StoreKind.ROWS, "outcome_retention=1000s");
     setWallClockOffsetMs(400_000);
@@ -111,7 +105,41 @@ final class ExpiryTest extends ScriptedCluster {
     String id = "delayed@" + (SimulatedWorld.START_WALL_CLOCK_MS - 700_000);
     Status status = waitFor(submit(id, second.increment())).status();
 
-    assertAll(() -> assertThat(status).isEqualTo(Status.COMMITTED));
+    assertThat(status).isEqualTo(Status.COMMITTED);
+  }
+
+  @Test
+  void idExpiresOnTimeOnceClocksThatWereBehindAtTheFirstCommitAreSet() {
+    bootCluster(StoreKind.ROWS, "outcome_retention=4s");
+    setWallClockOffsetMs(-YEAR_MS);
+    createTallies();
+    String agreeingId =
+        "agreeing@" + (SimulatedWorld.START_WALL_CLOCK_MS + world.nowMs() - YEAR_MS);
+    assertThat(waitFor(submit(agreeingId, second.increment())).isCommitted()).isTrue();
+    setWallClockOffsetMs(0);
+    String id = createTimedId();
+    assertThat(waitFor(submit(id, first.increment())).isCommitted()).isTrue();
+
+    world.runFor(5_000);
+
+    assertThat(waitFor(submit(id, first.increment())).status()).isEqualTo(Status.EXPIRED);
+  }
+
+  @Test
+  void clocksThatAreAheadForLessThanTheRetentionExpireNoIdEarly() {
+    startCluster(StoreKind.ROWS, "outcome_retention=4s");
+    world.runFor(5_000);
+    String id = createTimedId();
+    assertThat(waitFor(submit(id, first.increment())).isCommitted()).isTrue();
+
+    setWallClockOffsetMs(YEAR_MS);
+    world.runFor(3_500);
+    assertThat(waitFor(submit(id, first.increment())).duplicate()).isTrue();
+    setWallClockOffsetMs(0);
+    String laterId = createTimedId();
+    world.runFor(3_500);
+
+    assertThat(waitFor(submit(laterId, first.increment())).isCommitted()).isTrue();
   }
 
   @Test

@@ -273,7 +273,7 @@ class OperatorMistakeTest extends ScriptedCluster {
     cluster.waitUntilHealthy();
 
     assertThat(getStatus(0).settings()).containsEntry(RETENTION, "35d");
-    assertThat(getStatus(0).clusterVersion()).isEqualTo(4);
+    assertThat(getStatus(0).clusterVersion()).isEqualTo(ProductVersions.MAX_CLUSTER);
     assertThat(getStatus(0).nodes())
         .allMatch(node -> ProductVersions.RELEASE.equals(node.version()));
   }

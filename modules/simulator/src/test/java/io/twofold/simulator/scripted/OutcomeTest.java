@@ -279,7 +279,8 @@ final class OutcomeTest extends ScriptedCluster {
 
   @Test
   void readOnlyTransactionLogsNothingAndNeverContradictsItsId() {
-    startCluster(StoreKind.ROWS);
+    startCluster(StoreKind.ROWS, "outcome_retention=1s");
+    world.runFor(1_500);
     assertThat(waitFor(submit(ID, first.read())).isCommitted()).isTrue();
     assertThat(call(new Request.GetOutcome(ID)).status()).isEqualTo(Status.UNDECIDED);
     assertThat(waitFor(submit(ID, first.add(-1))).status()).isEqualTo(Status.ABORTED);

@@ -23,6 +23,9 @@ public final class TopologyProtos {
         .addAllShards(status.shards().stream().map(TopologyProtos::toProto).toList())
         .setClusterVersion(status.clusterVersion())
         .putAllSettings(status.settings())
+        .setEpoch(status.recovery().epoch())
+        .addAllExpelledNodes(status.recovery().expelledNodes())
+        .addAllLosses(status.recovery().losses())
         .addAllStaleDatabases(
             status.staleDatabases().stream().map(TopologyProtos::toProto).toList())
         .build();
@@ -82,8 +85,11 @@ public final class TopologyProtos {
     } else if (change instanceof ClusterChange.SetSetting setting) {
       proto.getSetBuilder().setKey(setting.key()).setValue(setting.value());
     } else {
-      ClusterChange.VouchForDisk vouch = (ClusterChange.VouchForDisk) change;
-      proto.setVouchForDisk(vouch.nodeName()).setOriginalDestroyed(vouch.isOriginalDestroyed());
+      ClusterChange.Recover recover = (ClusterChange.Recover) change;
+      proto
+          .getRecoverBuilder()
+          .addAllExpel(recover.expelledNodeNames())
+          .setSalvage(recover.allowsSalvage());
     }
     return proto.build();
   }
@@ -126,7 +132,11 @@ public final class TopologyProtos {
         proto.getShardsList().stream().map(TopologyProtos::fromProto).toList(),
         proto.getClusterVersion(),
         proto.getSettingsMap(),
-        proto.getStaleDatabasesList().stream().map(TopologyProtos::fromProto).toList());
+        proto.getStaleDatabasesList().stream().map(TopologyProtos::fromProto).toList(),
+        new ClusterStatus.Recovery(
+            proto.getEpoch(),
+            List.copyOf(proto.getExpelledNodesList()),
+            List.copyOf(proto.getLossesList())));
   }
 
   private static ClusterStatus.NodeStatus fromProto(Proto.NodeStatus proto) {
@@ -174,8 +184,9 @@ public final class TopologyProtos {
       case DRAIN -> new ClusterChange.DrainNodes(List.copyOf(proto.getDrain().getNamesList()));
       case REMOVE -> new ClusterChange.RemoveNodes(List.copyOf(proto.getRemove().getNamesList()));
       case SET -> new ClusterChange.SetSetting(proto.getSet().getKey(), proto.getSet().getValue());
-      case VOUCH_FOR_DISK ->
-          new ClusterChange.VouchForDisk(proto.getVouchForDisk(), proto.getOriginalDestroyed());
+      case RECOVER ->
+          new ClusterChange.Recover(
+              List.copyOf(proto.getRecover().getExpelList()), proto.getRecover().getSalvage());
       case KIND_NOT_SET -> throw ValueProtos.malformed("the cluster change is empty");
     };
   }

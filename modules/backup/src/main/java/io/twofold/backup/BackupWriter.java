@@ -90,7 +90,8 @@ public final class BackupWriter {
     }
     List<DataFile> files = copies.stream().map(copy -> copy.join().orElseThrow()).toList();
     Manifest manifest =
-        new Manifest(cut.timeMs(), catalog, retention, files, reader.getHistoryId());
+        new Manifest(
+            cut.timeMs(), catalog, retention, files, reader.getHistoryId(), reader.getSalvage());
     manifest.write(directory);
     return manifest;
   }

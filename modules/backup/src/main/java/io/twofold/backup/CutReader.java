@@ -8,6 +8,7 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Cancellable;
 import io.twofold.snapshot.cut.Cut;
 import io.twofold.snapshot.cut.DriverRequest;
+import io.twofold.snapshot.cut.Salvage;
 import io.twofold.snapshot.cut.ShardRequest;
 import io.twofold.snapshot.cut.ShardRequest.Kind;
 import io.twofold.snapshot.cut.ShardResponse;
@@ -21,6 +22,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the views of one cut through a node. Thread-safe. */
 final class CutReader implements AutoCloseable {
@@ -28,6 +30,7 @@ final class CutReader implements AutoCloseable {
   private final UnaryOperator<byte[]> transport;
   private final Cut cut;
   private final String historyId;
+  private final @Nullable Salvage salvage;
   private final Cancellable renewals;
 
   /** Shared by the pages in flight, and exclusive to a page that is repeated. */
@@ -39,6 +42,7 @@ final class CutReader implements AutoCloseable {
     ByteReader response = call(new DriverRequest.TakeCut());
     this.cut = Cut.decode(response);
     this.historyId = response.readString();
+    this.salvage = response.readOptional(Salvage::decode);
     this.renewals =
         timer.scheduleRepeating(
             cut.lease().getRenewalIntervalMs(), () -> broadcastRequest(Kind.RENEW));
@@ -55,6 +59,10 @@ final class CutReader implements AutoCloseable {
 
   Cut getCut() {
     return cut;
+  }
+
+  @Nullable Salvage getSalvage() {
+    return salvage;
   }
 
   void readKeyspace(ViewAddress view, int keyspace, EntryHandler handler) throws IOException {

@@ -8,6 +8,7 @@ import io.twofold.model.Role;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Checksums;
+import io.twofold.snapshot.cut.Salvage;
 import io.twofold.storage.Directories;
 import io.twofold.topology.identity.RestoreSource;
 import io.twofold.topology.metadata.CatalogCodec;
@@ -27,13 +28,15 @@ import org.jspecify.annotations.Nullable;
  * @param timeMs the Unix time of the cut
  * @param retention the expiry watermark of the backup's outcomes
  * @param historyId the history of the cluster; null before format version 3
+ * @param salvage null unless the cluster had lost data
  */
 public record Manifest(
     long timeMs,
     Catalog catalog,
     Retention.State retention,
     List<DataFile> files,
-    @Nullable String historyId) {
+    @Nullable String historyId,
+    @Nullable Salvage salvage) {
   static final String FILE_NAME = "manifest";
   private static final int FORMAT_VERSION = 3;
 
@@ -85,7 +88,8 @@ public record Manifest(
         CatalogCodec.decode(reader),
         Retention.State.decode(reader.readBytes()),
         reader.readList(DataFile::decode),
-        version < 3 ? null : reader.readString());
+        version < 3 ? null : reader.readString(),
+        version < 3 ? null : reader.readOptional(Salvage::decode));
   }
 
   void write(Path directory) throws IOException {
@@ -93,6 +97,7 @@ public record Manifest(
     CatalogCodec.encode(catalog, writer);
     writer.writeBytes(retention.toBytes()).writeList(files, DataFile::encode);
     writer.writeString(requireNonNull(historyId));
+    writer.writeOptional(salvage, Salvage::encode);
     writer.writeInt(Checksums.computeCrc(writer.array(), 0, writer.size()));
     Path temporary = directory.resolve(FILE_NAME + ".partial");
     Files.write(

@@ -1,5 +1,6 @@
 package io.twofold.cli;
 
+import io.twofold.cli.admin.RecoverCommand;
 import io.twofold.client.TwofoldClient;
 import io.twofold.configuration.ConfigFile;
 import io.twofold.configuration.DataDirectory;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Spec;
 /** {@code twofold cluster}. */
 @Command(
     name = "cluster",
+    subcommands = RecoverCommand.class,
     description = "Found a cluster, and change its nodes and settings while it serves.")
 @SuppressWarnings("NullAway.Init")
 final class ClusterCommand {
@@ -120,46 +122,6 @@ final class ClusterCommand {
             new RemovalObserver(client, names, cluster::connectToAddresses)) {
       apply(client, new ClusterChange.RemoveNodes(names), "Removing " + String.join(", ", names));
       awaitMoves(wait, observer::fetchStatus, ClusterWaiter.requireEmptyNodes(names));
-    }
-  }
-
-  @Command(
-      name = "vouch",
-      description =
-          "Declare that a node's disk has lost nothing, so that its replicas stop waiting for an"
-              + " unreachable peer. A false declaration can lose committed transactions.")
-  void vouchForDisk(
-      @Mixin ClusterOption cluster,
-      @Option(
-              names = "--original-destroyed",
-              description =
-                  "Declare that the data directory on the node's former host can never start again. Required if the directory has moved.")
-          boolean isOriginalDestroyed,
-      @Parameters(paramLabel = "NODE", description = "The name of the waiting node.") String name) {
-    try (TwofoldClient client = cluster.connect()) {
-      ClusterStatus status = client.await(client.getStatus());
-      // A node with an empty directory may exchange no heartbeats before the vouch.
-      boolean isSilent =
-          status.nodes().stream().anyMatch(node -> node.name().equals(name) && !node.reachable());
-      List<String> waitingShards =
-          status.shards().stream()
-              .filter(
-                  shard ->
-                      (isSilent && shard.replicas().contains(name))
-                          || shard.warnings().stream()
-                              .anyMatch(text -> text.startsWith(name + ": ")))
-              .map(shard -> shard.shard().toString())
-              .toList();
-      client.await(client.changeCluster(new ClusterChange.VouchForDisk(name, isOriginalDestroyed)));
-      getErr()
-          .printf(
-              "Vouched for the disk of %s. %s%n",
-              name,
-              waitingShards.isEmpty()
-                  ? "None of its replicas was waiting."
-                  : "These replicas were waiting: "
-                      + String.join(", ", waitingShards)
-                      + ". Check them with `twofold status`.");
     }
   }
 

@@ -71,8 +71,8 @@ class ClusterRemovalTest {
 
       CommandRun.run(
               "cluster",
-              "vouch",
-              "db0",
+              "recover",
+              "--expel=db0",
               "--connect=" + HOST + ":" + nodes.get(1).grpcPort(),
               "--ca-file=" + directory.resolve("ca.pem"),
               "--token-file=" + directory.resolve("secrets/admin.token"))

@@ -90,8 +90,8 @@ class LocalCommandTest {
       assertThat(run("cluster remove document-node-0").errors).contains("add a node first");
 
       runSuccessfully("local add --document-nodes 1");
-      assertThat(run("cluster vouch row-node-0").errors)
-          .contains("Vouched for the disk of row-node-0. None of its replicas was waiting.");
+      assertThat(run("cluster recover --expel row-node-0").errors)
+          .contains("cannot expel row-node-0, which still answers");
       assertThat(run("cluster drain document-node-0 --wait").errors)
           .contains("Draining document-node-0. 1 shard(s) will move.", "Every replica is current")
           .doesNotContain("0 shard");

@@ -115,7 +115,8 @@ class SecurityTest {
       assertThat(writer.transact("by-writer", PUT).status()).isEqualTo(Status.COMMITTED);
       assertRefused(() -> writer.createCollection("other"), ErrorCode.PERMISSION_DENIED);
       assertRefused(
-          () -> writer.await(writer.changeCluster(new ClusterChange.VouchForDisk("any"))),
+          () ->
+              writer.await(writer.changeCluster(new ClusterChange.Recover(List.of("any"), false))),
           ErrorCode.PERMISSION_DENIED);
       assertThat(reader.read(GET)).hasSize(1);
       for (TwofoldClient client : List.of(writer, reader)) {

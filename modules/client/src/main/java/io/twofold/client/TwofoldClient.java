@@ -288,9 +288,11 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
 
   private CompletableFuture<Proto.ClusterStatus> sendClusterChange(
       ClusterChange change, ChangeToken token) {
-    return unaryCaller.call(
-        TwofoldGrpc.getChangeClusterMethod(),
-        TopologyProtos.toProto(change).toBuilder().setChangeToken(token.format()).build());
+    Proto.ClusterChange request =
+        TopologyProtos.toProto(change).toBuilder().setChangeToken(token.format()).build();
+    return change instanceof ClusterChange.Recover
+        ? unaryCaller.callWithLongTimeout(TwofoldGrpc.getChangeClusterMethod(), request)
+        : unaryCaller.call(TwofoldGrpc.getChangeClusterMethod(), request);
   }
 
   @Override

@@ -76,7 +76,7 @@ final class UnaryCaller {
     return start(new UnaryCall<>(method, request, FIRST_TRY_TIMEOUT, options.timeout()));
   }
 
-  /** Like {@link #call}, for a call that reads a whole table. */
+  /** Like {@link #call}, for a call that reads a whole table or every log. */
   <Q, R> CompletableFuture<R> callWithLongTimeout(MethodDescriptor<Q, R> method, Q request) {
     return start(
         new UnaryCall<>(

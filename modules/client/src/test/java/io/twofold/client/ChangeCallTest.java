@@ -54,7 +54,7 @@ class ChangeCallTest {
             client.changeSchema(new SchemaChange.DropColumn("t", "c")),
             client.changeCluster(new ClusterChange.SetSetting("outcome_retention", "1d")),
             client.changeCluster(new ClusterChange.RemoveNodes(List.of("n"))),
-            client.changeCluster(new ClusterChange.VouchForDisk("n")));
+            client.changeCluster(new ClusterChange.Recover(List.of("n"), false)));
 
     assertThat(changes)
         .allMatch(change -> awaitFailure(change).getError().code() == ErrorCode.STALE_CHANGE);

@@ -64,16 +64,7 @@ public final class Coordinator {
       CoordinatorReply.ofError(
           Status.INVALID, ErrorCode.MALFORMED, "handle is not one that begin returned");
 
-  private static final CoordinatorReply SUSPENDED =
-      CoordinatorReply.ofError(
-          Status.RETRY,
-          ErrorCode.UNAVAILABLE,
-          "after a vouch for an empty disk, transactions wait until all shards serve or all nodes run");
-
   public static final int TICK_MS = 25;
-
-  /** Exceeds the time by which the end of a suspension follows the last shard's recovery. */
-  private static final int SUSPENSION_WAIT_MS = 250;
 
   static final int MAX_UNRESERVED_RESULT_BYTES = 1 << 10;
 
@@ -118,7 +109,7 @@ public final class Coordinator {
   private final Counter inheritedCommitCounter;
   private final Counter presumedAbortCounter;
   private boolean isClosed;
-  private boolean isSuspended;
+  private @Nullable TransactionError clientRefusal;
   private long wallClockMs;
   private long wallClockReadAtMs = Long.MIN_VALUE;
 
@@ -192,9 +183,11 @@ public final class Coordinator {
     admission.setQueueListener(listener);
   }
 
-  /** Sets whether new transactions are refused, because a vouch has left the catalog in doubt. */
-  public void setSuspended(boolean isSuspended) {
-    this.isSuspended = isSuspended;
+  /**
+   * Refuses every transaction and outcome lookup from now on, because outcomes may be lost (R40).
+   */
+  public void refuseClients(TransactionError error) {
+    clientRefusal = error;
   }
 
   /** Returns whether {@code work} is bound to a catalog under which it may commit. */
@@ -234,6 +227,12 @@ public final class Coordinator {
     preloader.preloadCalls(calls);
     for (Call call : calls) {
       call.open(unansweredCalls, loop.nowMs());
+      if (clientRefusal != null && !isNeededForBackup(call.getRequest())) {
+        call.reply(
+            CoordinatorReply.ofError(
+                call.key == null ? Status.RETRY : Status.UNKNOWN, clientRefusal));
+        continue;
+      }
       if (call.getRequest() instanceof CoordinatorRequest.OneShot && findRefusal(call) == null) {
         admission.enqueue(call);
       } else {
@@ -241,6 +240,12 @@ public final class Coordinator {
       }
     }
     admission.startQueuedCalls();
+  }
+
+  /** A cut waits until the pending schema changes are published. */
+  private static boolean isNeededForBackup(CoordinatorRequest request) {
+    return request instanceof CoordinatorRequest.RequireCatalogVersion
+        || request instanceof CoordinatorRequest.Feed;
   }
 
   /** Returns the Unix time, which is read once for each value of the loop's clock. */
@@ -448,19 +453,8 @@ public final class Coordinator {
     }
   }
 
-  private void handleUnlessSuspended(Call call) {
-    if (isSuspended) {
-      call.reply(SUSPENDED);
-    } else {
-      handle(call);
-    }
-  }
-
   private void startTransaction(Call call, @Nullable Transaction running) {
-    if (isSuspended) {
-      loop.schedule(SUSPENSION_WAIT_MS, () -> handleUnlessSuspended(call));
-      return;
-    }
+
     if (running != null) {
       if (running.isCommitting()) {
         running.defer(call);

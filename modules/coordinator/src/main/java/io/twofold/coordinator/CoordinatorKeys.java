@@ -30,8 +30,7 @@ public final class CoordinatorKeys {
   /** The newest stamp of the feed, by the time of its retention clock. */
   public static final byte FEED_AGE_SAMPLES = 7;
 
-  /** A recent term in which the shard served. A much higher one shows a vouch for an empty disk. */
-  public static final byte SERVED_TERM = 8;
+  // Release 0.4.0 left one record in keyspace 8, which nothing reads.
 
   /** The time of an id that carries none. It is above every watermark. */
   public static final long NO_TIME = Long.MAX_VALUE;

@@ -88,7 +88,7 @@ class RawGrpcTest {
         List.of(
             new ClusterChange.DrainNodes(List.of(name)),
             new ClusterChange.RemoveNodes(List.of(name)),
-            new ClusterChange.VouchForDisk(name),
+            new ClusterChange.Recover(List.of(name), false),
             new ClusterChange.SetSetting("outcome_retention", "40d"))) {
       assertThatThrownBy(() -> stub.changeCluster(TopologyProtos.toProto(change)), "%s", change)
           .hasMessageStartingWith("INVALID_ARGUMENT: this change needs a change_token");

@@ -27,7 +27,14 @@ final class LocalMembership {
                   node ->
                       status.nodes().stream()
                           .noneMatch(member -> member.id() == node.config().id()))
-              .forEach(node -> addUnlessRemoved(client, node));
+              .forEach(
+                  node -> {
+                    if (status.recovery().expelledNodes().contains(node.config().name())) {
+                      retireNode(node);
+                    } else {
+                      addUnlessRemoved(client, node);
+                    }
+                  });
           return;
         }
       } catch (TwofoldException _) {
@@ -48,9 +55,13 @@ final class LocalMembership {
       if (e.getError().code() != ErrorCode.ALREADY_EXISTS) {
         throw new CommandException(e.getError().message(), e);
       }
-      node.recordRemoval();
-      node.findProcess().ifPresent(ProcessHandle::destroy);
-      node.awaitExit();
+      retireNode(node);
     }
+  }
+
+  private static void retireNode(LocalNode node) {
+    node.recordRemoval();
+    node.findProcess().ifPresent(ProcessHandle::destroy);
+    node.awaitExit();
   }
 }

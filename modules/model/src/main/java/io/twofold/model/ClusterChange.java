@@ -27,17 +27,14 @@ public sealed interface ClusterChange {
   record RemoveNodes(List<String> nodeNames) implements ClusterChange {}
 
   /**
-   * Declares that a running node's disk has lost nothing, so that its replicas stop waiting for an
-   * unreachable peer (R18). A false declaration can lose committed transactions.
+   * Resumes the cluster without nodes that do not answer, if the others show that no transaction is
+   * partial (R40). Otherwise it fails with INVALID and changes nothing.
    *
-   * @param isOriginalDestroyed declares that the directory on the node's former host can never
-   *     start again. A data directory that has moved is refused without it.
+   * @param expelledNodeNames they can never rejoin under their ids
+   * @param allowsSalvage whether a cluster that has lost data serves only backups from then on, in
+   *     place of that failure
    */
-  record VouchForDisk(String nodeName, boolean isOriginalDestroyed) implements ClusterChange {
-    public VouchForDisk(String nodeName) {
-      this(nodeName, false);
-    }
-  }
+  record Recover(List<String> expelledNodeNames, boolean allowsSalvage) implements ClusterChange {}
 
   /** Sets a cluster-wide setting, such as {@code outcome_retention}. */
   record SetSetting(String key, String value) implements ClusterChange {}

@@ -21,7 +21,12 @@ public record ClusterStatus(
     List<ShardStatus> shards,
     int clusterVersion,
     Map<String, String> settings,
-    List<DatabaseState> staleDatabases) {
+    List<DatabaseState> staleDatabases,
+    Recovery recovery) {
+  /** What a salvaged cluster answers to every request but a backup's. */
+  public static final String SALVAGE_WARNING =
+      "the cluster has lost data and was salvaged, so it serves only `twofold backup`. Restore that backup with --accept-loss";
+
   /** The metadata shard's warning in the view of a removed node that hears no leader of it. */
   public static final String REMOVED_NODE_WARNING =
       "this status is outdated, because it comes from a removed node: connect to a member";
@@ -34,6 +39,36 @@ public record ClusterStatus(
       int clusterVersion,
       Map<String, String> settings) {
     this(shardCounts, nodes, shards, clusterVersion, settings, List.of());
+  }
+
+  /** Creates the status of a cluster that has had no recovery. */
+  public ClusterStatus(
+      ShardCounts shardCounts,
+      List<NodeStatus> nodes,
+      List<ShardStatus> shards,
+      int clusterVersion,
+      Map<String, String> settings,
+      List<DatabaseState> staleDatabases) {
+    this(
+        shardCounts,
+        nodes,
+        shards,
+        clusterVersion,
+        settings,
+        staleDatabases,
+        new Recovery(0, List.of(), List.of()));
+  }
+
+  /**
+   * The result of all runs of {@link ClusterChange.Recover}.
+   *
+   * @param epoch the number of recoveries
+   * @param losses what a salvaged cluster may lack; empty for any other
+   */
+  public record Recovery(long epoch, List<String> expelledNodes, List<String> losses) {
+    public boolean isSalvaged() {
+      return !losses.isEmpty();
+    }
   }
 
   /**
@@ -233,6 +268,6 @@ public record ClusterStatus(
 
   /** Returns whether every shard serves and accepts new data. */
   public boolean isHealthy() {
-    return isServing() && listFullShards().isEmpty();
+    return isServing() && listFullShards().isEmpty() && !recovery.isSalvaged();
   }
 }

@@ -1,26 +1,30 @@
 package io.twofold.node;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
-import io.twofold.raft.VouchResult;
+import io.twofold.raft.LogPosition;
 import io.twofold.replication.LeaderService;
+import io.twofold.replication.ReplicaContents;
 import io.twofold.replication.ReplicaHost;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.topology.Topology;
 import io.twofold.topology.metadata.ClusterMetadata;
+import io.twofold.topology.recovery.Epoch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
-import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +39,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A replica that has moved away runs until its views are closed. Raft has removed it, so it is
  * in the same state as on a node that has not learned of the move yet.
+ *
+ * <p>During a recovery and after a salvage, the placement creates and deletes no replica.
  */
 final class LocalReplicas implements Topology.Listener {
   private static final Logger logger = LoggerFactory.getLogger(LocalReplicas.class);
@@ -52,13 +58,7 @@ final class LocalReplicas implements Topology.Listener {
   /** A shard keeps its loop, so that its deletion and its next start run in order. */
   private final Map<ShardId, EventLoop> loopsByShard = new HashMap<>();
 
-  /** Whether the replicas that the first current metadata places here have been started. */
-  private boolean hasStartedPlacedReplicas;
-
-  /**
-   * Whether a vouch came before {@link #hasStartedPlacedReplicas}, and so covers those replicas.
-   */
-  private volatile boolean hasPendingVouch;
+  private boolean isSuspended;
 
   private boolean isDeletionRetryScheduled;
 
@@ -83,35 +83,54 @@ final class LocalReplicas implements Topology.Listener {
     shards.sort(Comparator.comparing(shard -> shard.role() == Role.METADATA));
     for (ShardId shard : shards) {
       boolean placed = metadata.getPlacement(shard).getHolders().contains(runtime.nodeId());
-      if (current && !placed && mayDelete(shard)) {
+      if (isSuspended || topology.getEpoch().isSalvaged()) {
+        if (shardsOnDisk.contains(shard) || replacesLostShard(shard)) {
+          startReplica(shard, metadata);
+        }
+      } else if (current && !placed && mayDelete(shard)) {
         deleteReplica(shard, metadata);
       } else if (shardsOnDisk.contains(shard) || (placed && mayCreate(shard, current))) {
         startReplica(shard, metadata);
       }
     }
-    if (current && topology.isMetadataStored()) {
-      hasStartedPlacedReplicas = true;
-      hasPendingVouch = false;
-    }
   }
 
-  @Override
-  public CompletableFuture<VouchResult> onDiskVouchedFor(boolean isOriginalDestroyed) {
-    hasPendingVouch = !hasStartedPlacedReplicas;
-    return agents.values().stream()
-        .map(agent -> agent.vouchForDisk(isOriginalDestroyed))
-        .reduce(
-            CompletableFuture.completedFuture(VouchResult.ACCEPTED),
-            (first, second) ->
-                first.thenCombine(
-                    second, BinaryOperator.maxBy(Comparator.<VouchResult>naturalOrder())))
-        .thenApply(
-            result -> {
-              if (result != VouchResult.ACCEPTED) {
-                hasPendingVouch = false;
-              }
-              return result;
-            });
+  /** See {@link io.twofold.topology.recovery.RecoverableReplicas#setSuspended}. */
+  void setSuspended(boolean suspends) {
+    isSuspended = suspends;
+    for (ShardId shard : agents.keySet()) {
+      boolean suspendsShard = shouldSuspend(shard);
+      requireNonNull(loopsByShard.get(shard))
+          .execute(() -> host.setSuspended(shard, suspendsShard));
+    }
+    onMetadata(topology.getMetadata(), topology.isMetadataCurrent());
+  }
+
+  List<ShardId> listShards() {
+    return List.copyOf(agents.keySet());
+  }
+
+  /** See {@link ReplicaHost#readContents}. */
+  CompletableFuture<Optional<ReplicaContents>> readContents(ShardId shard, List<byte[]> keys) {
+    return CompletableFuture.completedFuture(keys)
+        .thenComposeAsync(
+            _ -> host.readContents(shard, keys), requireNonNull(loopsByShard.get(shard)));
+  }
+
+  private boolean shouldSuspend(ShardId shard) {
+    Epoch epoch = topology.getEpoch();
+    return isSuspended || (epoch.isSalvaged() && !epoch.isSalvageSource(shard, runtime.nodeId()));
+  }
+
+  /**
+   * Returns whether this node stands in, with an empty replica, for a shard of which nothing
+   * survived.
+   */
+  private boolean replacesLostShard(ShardId shard) {
+    Epoch epoch = topology.getEpoch();
+    return !shouldSuspend(shard)
+        && epoch.isSalvaged()
+        && epoch.getFloor(shard).equals(LogPosition.ORIGIN);
   }
 
   @Override
@@ -144,19 +163,22 @@ final class LocalReplicas implements Topology.Listener {
       shardsOnDisk.add(shard);
       ReplicaAgent agent = new ReplicaAgent(shard, loop, topology, nextSheddingMs);
       agents.put(shard, agent);
+      boolean suspendsShard = shouldSuspend(shard);
       loop.execute(
-          () ->
-              host.startReplica(
-                  shard,
-                  loop,
-                  () -> topology.getMetadata().getReplicas(shard),
-                  hasCheckpoint -> topology.mayFound(shard, hasCheckpoint),
-                  topology.createRollbackCheck(shard, loop),
-                  services.apply(shard, loop),
-                  agent::attach));
-      if (hasPendingVouch) {
-        var _ = agent.vouchForDisk(false);
-      }
+          () -> {
+            host.startReplica(
+                shard,
+                loop,
+                () ->
+                    topology.getEpoch().isSalvaged()
+                        ? List.of(runtime.nodeId())
+                        : topology.getMetadata().getReplicas(shard),
+                hasCheckpoint -> topology.mayFound(shard, hasCheckpoint),
+                topology.createRollbackCheck(shard, loop),
+                services.apply(shard, loop),
+                agent::attach);
+            host.setSuspended(shard, suspendsShard);
+          });
     }
   }
 

@@ -7,6 +7,7 @@ import io.twofold.coordinator.gateway.CallService;
 import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.coordinator.gateway.OperationCodec;
 import io.twofold.document.external.DocumentDatabases;
+import io.twofold.document.external.DocumentFences;
 import io.twofold.document.participant.DocumentBinder;
 import io.twofold.document.participant.DocumentServices;
 import io.twofold.document.participant.DocumentSettings;
@@ -18,6 +19,8 @@ import io.twofold.model.Role;
 import io.twofold.model.ServedHistory;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.Status;
+import io.twofold.model.TransactionError;
 import io.twofold.raft.RaftSettings;
 import io.twofold.raft.log.LogSettings;
 import io.twofold.raft.log.Redundancy;
@@ -26,6 +29,7 @@ import io.twofold.replication.LeaderService;
 import io.twofold.replication.ReplicaHost;
 import io.twofold.replication.ReplicationSettings;
 import io.twofold.replication.external.ExternalStore;
+import io.twofold.replication.external.FenceAccess;
 import io.twofold.rowstore.RowBinder;
 import io.twofold.rowstore.RowStore;
 import io.twofold.rowstore.external.ExternalRowSettings;
@@ -40,6 +44,7 @@ import io.twofold.snapshot.SnapshotService;
 import io.twofold.snapshot.cut.BackupDriver;
 import io.twofold.snapshot.cut.BackupSettings;
 import io.twofold.snapshot.cut.CutScheduler;
+import io.twofold.snapshot.cut.Salvage;
 import io.twofold.snapshot.cut.ViewClient;
 import io.twofold.snapshot.view.ShardViews;
 import io.twofold.snapshot.view.ViewResources;
@@ -51,6 +56,7 @@ import io.twofold.topology.health.RelayingRuntime;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.metadata.SharedSettings;
 import io.twofold.topology.placement.ShardCreations;
+import io.twofold.topology.recovery.Epoch;
 import io.twofold.transaction.PreparedAttemptGauge;
 import io.twofold.transaction.TransactionSettings;
 import io.twofold.transaction.deadlock.DeadlockDetector;
@@ -59,6 +65,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -117,6 +124,7 @@ public final class Node implements AutoCloseable {
   private final DocumentServices documentServices;
   private final ReplicaHost replicaHost;
   private final LocalReplicas replicas;
+  private final NodeRecovery recovery;
   private final EventLoop firstLoop;
 
   private Node(
@@ -147,13 +155,16 @@ public final class Node implements AutoCloseable {
                 topology::getFoundingId,
                 topology.getDatabaseMonitor());
     Map<Role, ExternalStore> storesByRole = new EnumMap<>(Role.class);
+    Map<Role, FenceAccess> fencesByRole = new EnumMap<>(Role.class);
     if (externalRows != null) {
+      fencesByRole.put(Role.ROW, externalRows.getFences());
       storesByRole.put(Role.ROW, externalRows);
     }
     externalDocuments =
         databases.documents() == null ? null : databases.documents().apply(topology::getFoundingId);
     if (externalDocuments != null) {
       storesByRole.put(Role.DOCUMENT, externalDocuments);
+      fencesByRole.put(Role.DOCUMENT, new DocumentFences(externalDocuments, context.catalog()));
     }
     externalStores = new ExternalStores(storesByRole);
     topology.setDatabaseProber(externalStores::probeDatabase);
@@ -207,6 +218,10 @@ public final class Node implements AutoCloseable {
             viewClient,
             topology::getFoundingId,
             cutScheduler,
+            () ->
+                Optional.of(topology.getEpoch())
+                    .filter(Epoch::isSalvaged)
+                    .map(epoch -> new Salvage(config.clusterId(), epoch.losses())),
             new OutcomeImporter(topology, gateway)::importBatch,
             new ImportRecorder(topology, gateway)::setImports);
     clusterService =
@@ -230,6 +245,7 @@ public final class Node implements AutoCloseable {
     replicas =
         new LocalReplicas(
             runtime, replicaHost, topology, this::createService, viewResources::hasOpenViews);
+    recovery = new NodeRecovery(runtime.nodeId(), replicas, fencesByRole);
   }
 
   /** Recovers the node's log, which blocks, and starts its replicas in the background. */
@@ -242,7 +258,7 @@ public final class Node implements AutoCloseable {
       throws IOException {
     Node node = new Node(new RelayingRuntime(runtime), engine, databases, config);
     PreparedAttemptGauge.registerEmptySeries(runtime.meters());
-    node.topology.start(node.replicas);
+    node.topology.start(node.replicas, node.recovery);
     node.firstLoop.execute(() -> node.watchMachine(load));
     return node;
   }
@@ -331,14 +347,11 @@ public final class Node implements AutoCloseable {
       }
       case COORDINATOR -> {
         services.add(
-            new LossBarrier(
-                topology,
-                initializer ->
-                    gateway.createCoordinatorService(
-                        loop,
-                        new ClusterRetentionPolicy(topology, CoordinatorSettings.OUTCOME_RETENTION),
-                        new ClusterRetentionPolicy(topology, CoordinatorSettings.FEED_RETENTION),
-                        initializer)));
+            gateway.createCoordinatorService(
+                loop,
+                new ClusterRetentionPolicy(topology, CoordinatorSettings.OUTCOME_RETENTION),
+                new ClusterRetentionPolicy(topology, CoordinatorSettings.FEED_RETENTION),
+                coordinator -> topology.findSalvageError().ifPresent(coordinator::refuseClients)));
         services.add(documentServices.forCoordinatorShard());
       }
     }
@@ -353,7 +366,13 @@ public final class Node implements AutoCloseable {
     LeaderService all = store -> services.forEach(service -> service.start(store));
     return shard.role() == Role.METADATA
         ? all
-        : store -> shardCreations.startOnceRecorded(store, all);
+        : store -> {
+          if (topology.getEpoch().isSalvaged()) {
+            recovery.startSalvagedShard(store, all);
+          } else {
+            shardCreations.startOnceRecorded(store, all);
+          }
+        };
   }
 
   private static UnaryOperator<ShardId> getParticipantHosts(ClusterConfig config) {
@@ -368,6 +387,10 @@ public final class Node implements AutoCloseable {
   }
 
   private CompletableFuture<Reply> serveSnapshotOrFeed(Request request, byte[] encodedRequest) {
+    Optional<TransactionError> refusal = topology.findSalvageError();
+    if (refusal.isPresent()) {
+      return CompletableFuture.completedFuture(Reply.ofError(null, Status.RETRY, refusal.get()));
+    }
     return request instanceof Request.FeedRequest feedRequest
         ? feedService.submit(feedRequest)
         : snapshotService.submit((Request.SnapshotRequest) request, encodedRequest);

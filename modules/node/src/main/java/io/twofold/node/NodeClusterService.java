@@ -51,7 +51,7 @@ final class NodeClusterService implements ClusterService {
 
   @Override
   public CompletableFuture<Catalog> changeSchema(SchemaChange change, @Nullable ChangeToken token) {
-    return schemaChanger.apply(change, token);
+    return topology.getAdministration().runUnlessSalvaged(() -> schemaChanger.apply(change, token));
   }
 
   @Override

@@ -7,7 +7,6 @@ import io.twofold.raft.KnownPlacement;
 import io.twofold.raft.LogPosition;
 import io.twofold.raft.RaftGroup;
 import io.twofold.raft.RaftStatus;
-import io.twofold.raft.VouchResult;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.topology.Topology;
@@ -36,7 +35,7 @@ final class ReplicaAgent {
   private final EventLoop loop;
   private final Topology topology;
   private final AtomicLong nextSheddingMs;
-  private final CompletableFuture<Boolean> hasStarted = new CompletableFuture<>();
+
   private @Nullable RaftGroup raft;
   private @Nullable LeadershipPolicy policy;
   private Cancellable timer = () -> {};
@@ -59,7 +58,6 @@ final class ReplicaAgent {
     metadataVersion = -1;
     timer.cancel();
     timer = loop.scheduleRepeating(LeadershipPolicy.POLL_INTERVAL_MS, this::poll);
-    hasStarted.complete(true);
   }
 
   void stop() {
@@ -67,29 +65,7 @@ final class ReplicaAgent {
         () -> {
           timer.cancel();
           topology.setWarning(shard, null);
-          hasStarted.complete(false);
         });
-  }
-
-  /**
-   * Completes with the result of {@link RaftGroup#vouchForDisk}, once the group has started. It
-   * skips a replica of a shard that has moved, which would cause a split brain.
-   */
-  CompletableFuture<VouchResult> vouchForDisk(boolean isOriginalDestroyed) {
-    CompletableFuture<VouchResult> result = new CompletableFuture<>();
-    // The vouch runs outside the future, which would swallow an exception.
-    var _ =
-        hasStarted.thenAccept(
-            isStarted ->
-                loop.execute(
-                    () ->
-                        result.complete(
-                            !isStarted || topology.getMetadata().hasMovedFrom(shard, loop.nodeId())
-                                ? VouchResult.ACCEPTED
-                                : getRaft()
-                                    .vouchForDisk(
-                                        isOriginalDestroyed, topology.getKnownTerm(shard)))));
-    return result;
   }
 
   /** Completes once the replica does not lead, or no other voter can take over. */
@@ -112,6 +88,14 @@ final class ReplicaAgent {
     if (stopReason != null) {
       getRaft().close();
       topology.setWarning(shard, "stopped: " + stopReason);
+      return;
+    }
+    if (topology.getEpoch().isSalvaged()) {
+      topology.setWarning(
+          shard,
+          topology.getEpoch().isSalvageSource(shard, loop.nodeId())
+              ? getRaft().getStatus().stallReason()
+              : null);
       return;
     }
     ClusterMetadata metadata = topology.getMetadata();

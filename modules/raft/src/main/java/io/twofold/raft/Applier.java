@@ -103,7 +103,7 @@ final class Applier {
       }
       appliedIndex = entry.index();
       byteCount += entry.payload().length;
-      if (entry.type() == EntryType.COMMAND && !EntryType.isNoOp(entry)) {
+      if (EntryType.isCommand(entry)) {
         stateMachine.apply(entry.index(), entry.payload());
       }
     }

@@ -14,21 +14,16 @@ import java.util.function.IntToLongFunction;
  * majority of {@code outgoingVoters} (joint consensus); otherwise {@code outgoingVoters} is empty.
  *
  * @param version that of the change which produced this configuration, or 0 for the first
- * @param incarnations those that the leader knew, so that a new voter refuses the earlier ones
  */
-record Configuration(
-    long version, List<Integer> voters, List<Integer> outgoingVoters, Incarnations incarnations) {
+record Configuration(long version, List<Integer> voters, List<Integer> outgoingVoters) {
   static Configuration of(List<Integer> voters) {
-    return new Configuration(0, List.copyOf(voters), List.of(), Incarnations.EMPTY);
+    return new Configuration(0, List.copyOf(voters), List.of());
   }
 
+  /** Ignores the incarnations with which format versions 2 and 3 end. */
   static Configuration fromBytes(byte[] bytes) {
     ByteReader reader = StoredFormat.createReader(bytes, "a Raft configuration");
-    return new Configuration(
-        reader.readVarint(),
-        decodeNodeIds(reader),
-        decodeNodeIds(reader),
-        StoredFormat.hasIncarnations(bytes) ? Incarnations.decode(reader) : Incarnations.EMPTY);
+    return new Configuration(reader.readVarint(), decodeNodeIds(reader), decodeNodeIds(reader));
   }
 
   static List<Integer> decodeNodeIds(ByteReader reader) {
@@ -43,21 +38,8 @@ record Configuration(
     ByteWriter writer = StoredFormat.createWriter().writeVarint(version);
     encodeNodeIds(voters, writer);
     encodeNodeIds(outgoingVoters, writer);
-    incarnations.encode(writer);
+
     return writer.toByteArray();
-  }
-
-  /**
-   * Returns the highest incarnation that this configuration records. It never decreases along a
-   * log, and the first leader after a vouch raises it. So a log whose last configuration has a
-   * lower generation than a committed one lacks that entry, whatever its terms are.
-   */
-  long getGeneration() {
-    return incarnations.getHighest();
-  }
-
-  Configuration withIncarnations(Incarnations newIncarnations) {
-    return new Configuration(version, voters, outgoingVoters, newIncarnations);
   }
 
   boolean isJoint() {

@@ -10,7 +10,6 @@ final class ConfigurationHistory {
   private final TreeMap<Long, Configuration> configurations = new TreeMap<>();
   private Configuration latest;
   private long latestIndex;
-  private long latestGeneration;
 
   /** Begins with the bootstrap configuration, at index 0. */
   ConfigurationHistory(Configuration bootstrap) {
@@ -24,10 +23,6 @@ final class ConfigurationHistory {
 
   long getLatestIndex() {
     return latestIndex;
-  }
-
-  long getLatestGeneration() {
-    return latestGeneration;
   }
 
   Configuration getAt(long index) {
@@ -63,6 +58,5 @@ final class ConfigurationHistory {
   private void refreshLatest() {
     latestIndex = configurations.lastKey();
     latest = getAt(latestIndex);
-    latestGeneration = latest.getGeneration();
   }
 }

@@ -2,6 +2,7 @@ package io.twofold.raft;
 
 import io.twofold.raft.RaftMessage.Probe;
 import io.twofold.raft.RaftMessage.ProbeReply;
+import io.twofold.raft.log.LogEntry;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -25,17 +26,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A majority of empty replicas sets no floor unless the group is new: it is lost (R21).
  *
- * <p>A vouch ends the probe without the terms of the silent or emptied voters, so the replica skips
- * terms. Otherwise different entries could get the same term and index, and pass as equal.
+ * <p>A probe awaits no voter that an {@link Expulsion} names (R40).
  */
 final class DiskRecovery {
-  private static final long NEVER = Long.MAX_VALUE;
+
   private static final long STALL_WARNING_DELAY_MS = 5_000;
   private static final int INCARNATIONS_PER_MS_LOG2 = 20;
   private static final long MAX_INCARNATION_STEP = 1L << 32;
-
-  /** A MongoDB fence has 25 bits for a term. Half of that range is left to elections. */
-  private static final long MAX_VOUCH_TERM = 1L << 24;
 
   private enum Phase {
     PROBING,
@@ -53,21 +50,36 @@ final class DiskRecovery {
   private long tickCount;
   private boolean isAwaitingRollbackCheck;
 
-  /** The tick from which an operator has accepted whatever the answering peers lack. */
-  private long lossAcceptedTick = NEVER;
-
-  /** The highest term that a vouch has reported. The answering peers may all be below it. */
-  private long vouchedTerm;
-
   DiskRecovery(ReplicaState state, Runnable resetRole) {
     this.state = state;
     this.resetRole = resetRole;
     this.answers = new ProbeAnswers(state);
     state.reportOpened(answers.findOtherVoters().isEmpty());
-    this.phase = isProbeWaived() ? Phase.RECOVERED : Phase.PROBING;
+    this.phase = trySalvage() || isProbeWaived() ? Phase.RECOVERED : Phase.PROBING;
     if (isProbing()) {
       proposeIncarnation();
     }
+  }
+
+  /**
+   * Makes the source of a salvaged group its only voter, unless its disk has lost entries since.
+   */
+  private boolean trySalvage() {
+    Expulsion expulsion = state.expulsion;
+    if (!expulsion.isSalvage() || !state.getLastPosition().reaches(expulsion.floor())) {
+      return false;
+    }
+    if (state.getLastPosition().term() < expulsion.salvageTerm()) {
+      long term = Math.max(expulsion.salvageTerm(), state.getTerm() + 1);
+      state.saveVote(term, HardState.VOTE_FORFEITED);
+      state.appendEntry(
+          new LogEntry(
+              state.log.getLastIndex() + 1,
+              term,
+              EntryType.CONFIGURATION,
+              Configuration.of(List.of(state.nodeId)).toBytes()));
+    }
+    return true;
   }
 
   /** Only a voter's incarnation is known to all voters, who can refuse it if it is superseded. */
@@ -98,15 +110,6 @@ final class DiskRecovery {
     return !isProbing() && last.reaches(floor);
   }
 
-  /**
-   * Returns whether a log of {@code generation} lacks a configuration that this replica, or a peer
-   * that answered its probe, has committed. The terms show that too, unless a vouch discarded the
-   * log.
-   */
-  boolean isGenerationObsolete(long generation) {
-    return answers.isGenerationObsolete(generation);
-  }
-
   /** Notes the sender of a message, which may know voters that an old disk does not name. */
   void onContact(int nodeId) {
     if (phase != Phase.RECOVERED) {
@@ -119,7 +122,7 @@ final class DiskRecovery {
       return;
     }
     tickCount++;
-    if (tickCount == lossAcceptedTick || isAwaitingRollbackCheck) {
+    if (isAwaitingRollbackCheck) {
       evaluateAnswers();
     }
     checkFloor();
@@ -156,33 +159,6 @@ final class DiskRecovery {
     }
   }
 
-  /**
-   * See {@link RaftGroup#vouchForDisk}. An empty replica must not outvote a survivor, so it takes a
-   * floor from those that answer.
-   */
-  VouchResult vouchForDisk(boolean isOriginalDestroyed, long knownTerm) {
-    if (phase == Phase.RECOVERED) {
-      return VouchResult.ACCEPTED;
-    }
-    // A silent voter does not know this incarnation, and would form a quorum with the original.
-    if (isProbing() && state.hasSyncMarkerElsewhere() && !isOriginalDestroyed) {
-      return VouchResult.DIRECTORY_MOVED;
-    }
-    if (Math.max(findHighestTerm(), knownTerm) >= MAX_VOUCH_TERM) {
-      return VouchResult.TERMS_EXHAUSTED;
-    }
-    state.logWarning("an operator vouched for the disk; it was " + getStallReason());
-    vouchedTerm = Math.max(vouchedTerm, knownTerm);
-    if (state.isEmpty()) {
-      answers.clear();
-      scheduleLossAcceptance();
-    } else {
-      skipTerms(RaftGroup.MIN_VOUCH_TERM_STEP);
-      finish();
-    }
-    return VouchResult.ACCEPTED;
-  }
-
   /** Describes this replica to a peer that sent {@code peerProbe}. */
   ProbeReply createReply(Probe peerProbe) {
     return new ProbeReply(
@@ -190,8 +166,6 @@ final class DiskRecovery {
         state.getTerm(),
         state.getLastPosition(),
         state.getCommitIndex(),
-        state.configurations.getLatestGeneration(),
-        state.getCommittedGeneration(),
         state.getVotersToProbe(),
         phase == Phase.RECOVERED ? List.of() : answers.findNewestVoters(),
         state.isEmpty(),
@@ -199,7 +173,7 @@ final class DiskRecovery {
   }
 
   @Nullable String getStallReason() {
-    if (phase != Phase.RECOVERED && !isLossAccepted() && answers.isGroupLost()) {
+    if (phase != Phase.RECOVERED && answers.isGroupLost()) {
       return "the shard is lost: the replicas on nodes %s are empty"
           .formatted(answers.findEmptyVoters());
     }
@@ -225,11 +199,7 @@ final class DiskRecovery {
 
   private @Nullable String findRollbackWaitReason() {
     String reason = state.findRollbackWaitReason(answers.findOtherVoters().isEmpty());
-    return reason != null || state.isCommittedVoter() ? reason : findJoinWaitReason();
-  }
-
-  private @Nullable String findJoinWaitReason() {
-    return isLossAccepted() ? null : state.findJoinWaitReason();
+    return reason != null || state.isCommittedVoter() ? reason : state.findJoinWaitReason();
   }
 
   /**
@@ -255,9 +225,7 @@ final class DiskRecovery {
     }
     phase = Phase.PROBING;
     proposeIncarnation();
-    if (lossAcceptedTick != NEVER) {
-      scheduleLossAcceptance();
-    }
+
     resetRole.run();
   }
 
@@ -276,7 +244,7 @@ final class DiskRecovery {
 
   private void evaluateAnswers() {
     isAwaitingRollbackCheck = false;
-    if (!isLossAccepted() && (hasNoSource() || !answers.areSufficient() || answers.isGroupLost())) {
+    if (hasNoSource() || !answers.areSufficient() || answers.isGroupLost()) {
       return;
     }
     if (isProbing() && findRollbackWaitReason() != null) {
@@ -287,31 +255,12 @@ final class DiskRecovery {
   }
 
   private void setFloor(LogPosition position) {
-    if (isLossAccepted() && (isProbing() || !position.reaches(floor))) {
-      skipTerms(RaftGroup.MIN_LOSS_TERM_STEP);
-    } else if (isProbing()) {
-      endProbing(0);
+    if (isProbing()) {
+      state.saveVote(answers.findHighestTerm(), HardState.VOTE_FORFEITED);
+      phase = Phase.BELOW_FLOOR;
     }
     floor = position;
     checkFloor();
-  }
-
-  /** Forfeits the vote in all terms up to {@code termStep} above the highest one heard. */
-  private void endProbing(long termStep) {
-    state.saveVote(findHighestTerm() + termStep, HardState.VOTE_FORFEITED);
-
-    phase = Phase.BELOW_FLOOR;
-    isAwaitingRollbackCheck = false;
-  }
-
-  private long findHighestTerm() {
-    return Math.max(answers.findHighestTerm(), vouchedTerm);
-  }
-
-  /** The step is random, so that two vouches from the same term continue in different terms. */
-  private void skipTerms(long minStep) {
-    endProbing(state.loop.random().nextLong(minStep, 2 * minStep));
-    resetRole.run();
   }
 
   private void finish() {
@@ -319,20 +268,12 @@ final class DiskRecovery {
     floor = LogPosition.ORIGIN;
     answers.clear();
     contactNodeIds.clear();
-    lossAcceptedTick = NEVER;
+
     state.markRecovered();
   }
 
-  /** Leaves the reachable peers time to answer. */
-  private void scheduleLossAcceptance() {
-    lossAcceptedTick = tickCount + state.timing.unreachableTicks();
-  }
-
-  private boolean isLossAccepted() {
-    return tickCount >= lossAcceptedTick;
-  }
-
   private boolean hasNoSource() {
-    return state.isCheckpointLost() && answers.findOtherVoters().isEmpty();
+    return state.expulsion.isSalvage()
+        || (state.isCheckpointLost() && answers.findOtherVoters().isEmpty());
   }
 }

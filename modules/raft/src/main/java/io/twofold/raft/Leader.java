@@ -59,12 +59,7 @@ final class Leader implements RaftRole {
   public void start() {
     applier.setUrgent(true);
     peers.setMembers(membership.getMembers());
-    if (state.getTerm() - state.getLastPosition().term() >= RaftGroup.MIN_VOUCH_TERM_STEP) {
-      // The vouched replica's incarnation raises the generation above that of any discarded log.
-      append(
-          EntryType.CONFIGURATION,
-          state.getConfiguration().withIncarnations(state.getIncarnations()).toBytes());
-    } else if (state.configurations.getLatestIndex() == 0) {
+    if (state.configurations.getLatestIndex() == 0) {
       append(EntryType.CONFIGURATION, state.getConfiguration().toBytes());
     } else {
       append(EntryType.COMMAND, new byte[0]);

@@ -60,14 +60,12 @@ final class MembershipChange {
       return null;
     }
     if (current.isJoint()) {
-      return new Configuration(
-          current.version(), current.voters(), List.of(), state.getIncarnations());
+      return new Configuration(current.version(), current.voters(), List.of());
     }
     if (!isPending() || !mayPromote) {
       return null;
     }
-    Configuration joint =
-        new Configuration(targetVersion, targetVoters, current.voters(), state.getIncarnations());
+    Configuration joint = new Configuration(targetVersion, targetVoters, current.voters());
     boolean learnersCaughtUp =
         targetVoters.stream().allMatch(id -> current.isVoter(id) || peers.isCaughtUp(id));
     return learnersCaughtUp && joint.hasQuorum(peers::isCaughtUp) ? joint : null;

@@ -5,8 +5,7 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
 
 /** A message as it is sent: followed by all incarnations that its sender knows (R37). */
-record OutgoingMessage(
-    RaftMessage message, Incarnations incarnations, long generation, Delivery delivery)
+record OutgoingMessage(RaftMessage message, Incarnations incarnations, Delivery delivery)
     implements Message {
   enum Delivery {
     /** Overtakes queued data. */
@@ -24,9 +23,6 @@ record OutgoingMessage(
       message.encode(writer);
     }
     incarnations.encode(writer);
-    if (message.carriesGeneration()) {
-      writer.writeVarint(generation);
-    }
   }
 
   @Override

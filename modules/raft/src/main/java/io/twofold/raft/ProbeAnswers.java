@@ -56,11 +56,13 @@ final class ProbeAnswers {
   LogPosition findFloor() {
     List<ProbeReply> voterAnswers =
         findOtherVoters().stream().map(answers::get).filter(Objects::nonNull).toList();
+    boolean hasExpelledVoter =
+        findOtherVoters().stream().anyMatch(state.expulsion.nodeIds()::contains);
     LogPosition highest =
         voterAnswers.stream()
-            .filter(answer -> !isGenerationObsolete(answer.generation()))
             .map(ProbeReply::last)
-            .reduce(LogPosition.ORIGIN, LogPosition::max);
+            .reduce(
+                hasExpelledVoter ? state.expulsion.floor() : LogPosition.ORIGIN, LogPosition::max);
     // If peers are damaged too, only the discarded log shows what the shard once held. Otherwise it
     // must not count: it may end in uncommitted entries, which one remaining voter never passes.
     boolean arePeersIntact =
@@ -70,14 +72,6 @@ final class ProbeAnswers {
 
   long findHighestTerm() {
     return answers.values().stream().mapToLong(ProbeReply::term).reduce(state.getTerm(), Math::max);
-  }
-
-  /** See {@link DiskRecovery#isGenerationObsolete}. */
-  boolean isGenerationObsolete(long generation) {
-    return generation < state.getCommittedGeneration()
-        || (!answers.isEmpty()
-            && answers.values().stream()
-                .anyMatch(answer -> generation < answer.committedGeneration()));
   }
 
   /** Returns whether this replica is one of a majority of empty ones in an existing group (R21). */
@@ -96,8 +90,13 @@ final class ProbeAnswers {
     return nodeId == state.nodeId ? state.isEmpty() : answer != null && answer.isEmpty();
   }
 
+  /** An old disk may name only expelled voters, so those are skipped once another has answered. */
   List<Integer> findSilentVoters() {
-    return findOtherVoters().stream().filter(nodeId -> !hasAnswerFrom(nodeId)).toList();
+    Set<Integer> nodeIds = findOtherVoters();
+    if (nodeIds.removeIf(this::hasAnswerFrom)) {
+      nodeIds.removeAll(state.expulsion.nodeIds());
+    }
+    return List.copyOf(nodeIds);
   }
 
   /**
@@ -138,8 +137,7 @@ final class ProbeAnswers {
     long commitIndex = state.getCommitIndex();
     for (ProbeReply answer : answers.values()) {
       int order = answer.last().compareTo(last);
-      if ((order > 0 || (order == 0 && answer.commitIndex() > commitIndex))
-          && !isGenerationObsolete(answer.generation())) {
+      if (order > 0 || (order == 0 && answer.commitIndex() > commitIndex)) {
         newest = answer;
         last = answer.last();
         commitIndex = answer.commitIndex();

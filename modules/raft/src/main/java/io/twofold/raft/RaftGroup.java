@@ -4,11 +4,6 @@ import java.util.List;
 
 /** The local replica of a Raft group, as its state machine and its operators use it. */
 public interface RaftGroup {
-  /** The fewest terms that a replica skips when a vouch may have discarded entries. */
-  long MIN_VOUCH_TERM_STEP = 1L << 11;
-
-  /** The same for an empty replica. It is larger, because the lost history may contain vouches. */
-  long MIN_LOSS_TERM_STEP = 1L << 15;
 
   /**
    * Appends a command to the leader's log and returns its index. Legal only between {@link
@@ -46,14 +41,8 @@ public interface RaftGroup {
   /** Like {@link #changeMembership}, but the new members stay learners until that is called. */
   void addLearners(long version, List<Integer> voters);
 
-  /**
-   * Declares, on an operator's authority, that this replica's disk has lost nothing.
-   *
-   * @param isOriginalDestroyed whether no copy of the data directory on a former host can start
-   *     again
-   * @param knownTerm a term that the group is known to have reached, or 0
-   */
-  VouchResult vouchForDisk(boolean isOriginalDestroyed, long knownTerm);
+  /** Describes the log, also after {@link #close}. */
+  LogSummary describeLog();
 
   /** Tells a replica the newest placement, which supersedes {@link RaftOptions#initialVoters}. */
   void updatePlacement(KnownPlacement placement);

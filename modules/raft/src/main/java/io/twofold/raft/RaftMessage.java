@@ -47,14 +47,6 @@ sealed interface RaftMessage extends Message {
     return reader.readEnum(Kind.VALUES).decoder.apply(reader);
   }
 
-  /**
-   * Returns whether the sender leads or campaigns. The {@link Configuration#getGeneration
-   * generation} of its last configuration then follows its incarnation.
-   */
-  default boolean carriesGeneration() {
-    return this instanceof DataMessage || this instanceof VoteRequest;
-  }
-
   /** A message with entries or a snapshot's data, whose size has no limit. */
   sealed interface DataMessage extends TermMessage {
     /** Encodes this message, and writes each of its payloads with {@code payloadWriter}. */
@@ -265,8 +257,6 @@ sealed interface RaftMessage extends Message {
    * A replica's state after it has discarded the prober's earlier votes and acknowledgements. The
    * incarnations that follow it are durable.
    *
-   * @param generation that of the last configuration
-   * @param committedGeneration that of the last committed configuration
    * @param voters the voters of the last committed configuration and of all later ones
    * @param probedVoters while the sender is itself recovering, the newest voters that it has heard
    *     of
@@ -278,8 +268,6 @@ sealed interface RaftMessage extends Message {
       long term,
       LogPosition last,
       long commitIndex,
-      long generation,
-      long committedGeneration,
       List<Integer> voters,
       List<Integer> probedVoters,
       boolean isEmpty,
@@ -290,8 +278,6 @@ sealed interface RaftMessage extends Message {
           reader.readLong(),
           reader.readVarint(),
           LogPosition.decode(reader),
-          reader.readVarint(),
-          reader.readVarint(),
           reader.readVarint(),
           Configuration.decodeNodeIds(reader),
           Configuration.decodeNodeIds(reader),
@@ -306,7 +292,7 @@ sealed interface RaftMessage extends Message {
     @Override
     public void encode(ByteWriter writer) {
       last.encode(writer.writeEnum(Kind.PROBE_REPLY).writeLong(nonce).writeVarint(term));
-      writer.writeVarint(commitIndex).writeVarint(generation).writeVarint(committedGeneration);
+      writer.writeVarint(commitIndex);
       Configuration.encodeNodeIds(voters, writer);
       Configuration.encodeNodeIds(probedVoters, writer);
       writer.writeBoolean(isEmpty).writeList(voterSets, Configuration::encodeNodeIds);

@@ -158,10 +158,8 @@ public final class RaftReplica implements RaftGroup {
   }
 
   @Override
-  public VouchResult vouchForDisk(boolean isOriginalDestroyed, long knownTerm) {
-    return state.isClosed()
-        ? VouchResult.ACCEPTED
-        : recovery.vouchForDisk(isOriginalDestroyed, knownTerm);
+  public LogSummary describeLog() {
+    return LogSummary.of(state);
   }
 
   @Override
@@ -244,16 +242,7 @@ public final class RaftReplica implements RaftGroup {
         state.send(senderNodeId, new Superseded());
       }
       case TermMessage message -> {
-        boolean isDiscarded =
-            message.carriesGeneration()
-                && isFromDiscardedLog(senderNodeId, message, reader.readVarint());
-        // The next leader's term must pass a voter's. Other nodes may be a split-brain group, which
-        // would compete for terms.
-        if (divergenceReason == null
-            && (!isDiscarded || state.getConfiguration().isVoter(senderNodeId))
-            && !recovery.isProbing()
-            && checkTerm(senderNodeId, message)
-            && !isDiscarded) {
+        if (divergenceReason == null && !recovery.isProbing() && checkTerm(senderNodeId, message)) {
           dispatch(senderNodeId, message);
         }
       }
@@ -290,16 +279,6 @@ public final class RaftReplica implements RaftGroup {
       return false;
     }
     return !state.isClosed();
-  }
-
-  /** Returns whether the sender leads or campaigns with a log that lacks committed entries. */
-  private boolean isFromDiscardedLog(int senderNodeId, TermMessage message, long senderGeneration) {
-    // A voter that merely lags is refused for its position, and may get a handover.
-    boolean isLaggingVoter =
-        message instanceof VoteRequest request
-            && !request.last().reaches(state.getLastPosition())
-            && state.getConfiguration().isVoter(senderNodeId);
-    return !isLaggingVoter && recovery.isGenerationObsolete(senderGeneration);
   }
 
   private void dispatch(int senderNodeId, TermMessage message) {

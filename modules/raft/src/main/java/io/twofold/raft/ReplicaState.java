@@ -34,6 +34,7 @@ final class ReplicaState {
   final CatchUpBandwidth catchUpBandwidth;
   final RaftCounters counters;
   final ConfigurationHistory configurations;
+  final Expulsion expulsion;
 
   private final RaftOptions options;
   private final HardState hardState;
@@ -42,7 +43,7 @@ final class ReplicaState {
   private long commitIndex;
   private long appendedByteCount;
   private long recordedConfigurationIndex;
-  private long committedGeneration;
+
   private long membershipVersion;
   private int pendingSyncCount;
   private int ticksSinceSync;
@@ -54,6 +55,7 @@ final class ReplicaState {
     this.loop = loop;
     this.log = log;
     this.options = options;
+    this.expulsion = options.rollbackCheck().getExpulsion();
     this.placement = new KnownPlacement(NO_PLACEMENT_VERSION, options.initialVoters(), List.of());
     this.timing = Timing.of(options.settings());
     this.catchUpBandwidth = options.catchUpBandwidth();
@@ -86,7 +88,7 @@ final class ReplicaState {
     adoptCheckpoint(checkpoint);
     for (LogEntry entry : log.getControlEntries()) {
       if (entry.index() > checkpointIndex) {
-        addConfiguration(entry.index(), Configuration.fromBytes(entry.payload()));
+        configurations.add(entry.index(), Configuration.fromBytes(entry.payload()));
       }
     }
     if (containsEntry(hardState.committedConfiguration)) {
@@ -102,7 +104,7 @@ final class ReplicaState {
       log.reset(position.index(), position.term());
       configurations.truncate(position.index() + 1);
     }
-    addConfiguration(position.index(), checkpoint.configuration());
+    configurations.add(position.index(), checkpoint.configuration());
     advanceCommitIndex(position.index());
   }
 
@@ -305,24 +307,14 @@ final class ReplicaState {
       saveHardState();
     }
     Configuration configuration = configurations.getAt(index);
-    committedGeneration = configuration.getGeneration();
+
     if (!configuration.isJoint()) {
       whenSynced(() -> membershipVersion = configuration.version());
     }
   }
 
-  /** Returns {@link Configuration#getGeneration} of the last committed configuration. */
-  long getCommittedGeneration() {
-    return committedGeneration;
-  }
-
   Configuration getConfiguration() {
     return configurations.getLatest();
-  }
-
-  private void addConfiguration(long index, Configuration configuration) {
-    configurations.add(index, configuration);
-    acceptIncarnations(configuration.incarnations());
   }
 
   boolean isCommittedVoter() {
@@ -393,7 +385,7 @@ final class ReplicaState {
     log.append(entry);
     appendedByteCount += getSize(entry);
     if (entry.type() == EntryType.CONFIGURATION) {
-      addConfiguration(entry.index(), Configuration.fromBytes(entry.payload()));
+      configurations.add(entry.index(), Configuration.fromBytes(entry.payload()));
     }
   }
 
@@ -429,10 +421,7 @@ final class ReplicaState {
 
   private void send(int targetNodeId, RaftMessage message, Delivery delivery) {
     loop.send(
-        targetNodeId,
-        options.address(),
-        new OutgoingMessage(
-            message, getIncarnations(), configurations.getLatestGeneration(), delivery));
+        targetNodeId, options.address(), new OutgoingMessage(message, getIncarnations(), delivery));
   }
 
   /** Sends an empty append that overtakes the queued data. */

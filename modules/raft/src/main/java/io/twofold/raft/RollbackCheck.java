@@ -13,6 +13,11 @@ public interface RollbackCheck {
    */
   record StoredReplica(LogPosition last, boolean isOnlyVoter, boolean isProvenIntact) {}
 
+  /** Returns what the latest recovery means for the replica. Called once at each start. */
+  default Expulsion getExpulsion() {
+    return Expulsion.NONE;
+  }
+
   /** Reports each start of a replica, also of one that is empty or has lost its checkpoint. */
   default void onOpened(StoredReplica replica) {}
 

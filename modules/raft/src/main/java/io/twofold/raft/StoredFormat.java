@@ -6,7 +6,7 @@ import io.twofold.runtime.DecodingException;
 
 /** The version byte that begins each value that Raft stores. */
 final class StoredFormat {
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   private StoredFormat() {}
 
@@ -24,7 +24,7 @@ final class StoredFormat {
     return reader;
   }
 
-  /** Returns whether a stored value ends with the fields of R22, which version 1 lacks. */
+  /** Returns whether a hard state ends with the fields of R22, which version 1 lacks. */
   static boolean hasIncarnations(byte[] bytes) {
     return bytes[0] >= 2;
   }

@@ -37,7 +37,7 @@ class DiskRecoveryTest {
     cluster.network.isolate(1);
     cluster.startNode(2);
     cluster.world.runFor(3_000);
-    // The sync marker must not vouch for the damaged disk after a second, clean restart.
+    // The sync marker must not cover the damaged disk after a second, clean restart.
     cluster.getNode(2).restart(PROCESS_KILL);
     cluster.world.runFor(3_000);
     assertThat(cluster.findLeaders()).isEmpty();
@@ -190,14 +190,14 @@ class DiskRecoveryTest {
   }
 
   @Test
-  void groupWithADeadAndARebootedReplicaWaitsUntilAnOperatorVouches() {
+  void groupWithADeadAndARebootedReplicaWaitsUntilTheDeadOneIsExpelled() {
     RaftCluster cluster = RaftCluster.startWithLeader(8);
     cluster.getNode(3).crash(POWER_LOSS);
     cluster.getNode(2).restart(POWER_LOSS);
     cluster.world.runFor(5_000);
     assertThat(cluster.findLeaders()).isEmpty();
 
-    cluster.getGroup(2).vouchForDisk(false, 0);
+    cluster.expelNode(3);
     cluster.commit(1);
     assertThat(cluster.getCommittedCommands()).hasSize(6);
   }
@@ -265,7 +265,7 @@ class DiskRecoveryTest {
   }
 
   @Test
-  void majorityOfEmptyReplicasServesNothingUntilAnOperatorAcceptsTheSurvivor() {
+  void majorityOfEmptyReplicasServesNothing() {
     RaftCluster cluster = RaftCluster.startWithLeader(12);
     List.of(1, 2).forEach(nodeId -> cluster.eraseDisk(nodeId, POWER_LOSS));
     List.of(1, 2).forEach(cluster::startNode);
@@ -273,16 +273,9 @@ class DiskRecoveryTest {
     assertThat(cluster.findLeaders()).isEmpty();
     assertThat(cluster.getStatus(1).stallReason()).contains("lost", "nodes [1, 2] are empty");
 
-    Cancellable survivorRequests =
-        cluster.network.drop(
-            matchMessages(VoteRequest.class).and(sent -> sent.senderNodeId() == 3));
-    List.of(1, 2).forEach(nodeId -> cluster.getGroup(nodeId).vouchForDisk(false, 0));
+    cluster.expelNode(3);
     cluster.world.runFor(3_000);
     assertThat(cluster.findLeaders()).isEmpty();
-
-    survivorRequests.cancel();
-    cluster.awaitConvergence();
-    assertThat(cluster.getStateMachine(1).getCommands()).hasSize(5);
   }
 
   @ParameterizedTest

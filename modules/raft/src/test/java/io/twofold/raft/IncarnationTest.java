@@ -10,7 +10,6 @@ import io.twofold.raft.RaftMessage.Append;
 import io.twofold.runtime.Cancellable;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that run on another host and then return to one whose sync marker is valid (R22). */
 class IncarnationTest {
@@ -108,21 +107,17 @@ class IncarnationTest {
   }
 
   @Test
-  void vouchForAMovedDirectoryRequiresThatTheOriginalIsDestroyed() {
+  void directoryCountsAsMovedWhileAVoterHasMissedTheMove() {
     moveWhileNode3IsDown();
     cluster.getNode(2).restart(PROCESS_KILL);
     cluster.world.runFor(1_000);
 
-    assertThat(cluster.getGroup(2).vouchForDisk(false, 0)).isEqualTo(VouchResult.DIRECTORY_MOVED);
-    cluster.world.runFor(3_000);
+    assertThat(cluster.getGroup(2).describeLog().hasMoved()).isTrue();
     assertThat(cluster.findLeaders()).isEmpty();
-
-    assertThat(cluster.getGroup(2).vouchForDisk(true, 0)).isEqualTo(VouchResult.ACCEPTED);
-    cluster.commit(1);
   }
 
   @Test
-  void vouchAfterAMoveThatAllVotersKnowRequiresNothing() {
+  void directoryDoesNotCountAsMovedOnceAllVotersKnowTheMove() {
     moveAndConverge(2);
     cluster.commit(1);
     cluster.awaitConvergence();
@@ -130,24 +125,9 @@ class IncarnationTest {
     cluster.getNode(2).restart(POWER_LOSS);
     cluster.world.runFor(3_000);
 
-    assertThat(cluster.getGroup(2).vouchForDisk(false, 0)).isEqualTo(VouchResult.ACCEPTED);
+    assertThat(cluster.getGroup(2).describeLog().hasMoved()).isFalse();
+    cluster.expelNode(3);
     cluster.commit(1);
-  }
-
-  /** Nodes 2 and 3 cannot tell this run from one in which both only restarted their processes. */
-  @Test
-  @ExpectedToFail("the original and the voter that missed the move form a quorum")
-  void originalThatWasDeclaredDestroyedElectsNobody() {
-    FormerHost formerHost = moveWhileNode3IsDown();
-    cluster.getGroup(2).vouchForDisk(true, 0);
-    cluster.commit(10);
-    cluster.getNode(1).crash(PROCESS_KILL);
-    cluster.returnToHost(formerHost);
-    cluster.startNode(3);
-
-    cluster.world.runFor(3_000);
-
-    assertThat(cluster.findLeaders()).isEmpty();
   }
 
   private FormerHost moveWhileNode3IsDown() {

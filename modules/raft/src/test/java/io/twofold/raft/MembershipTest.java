@@ -57,11 +57,9 @@ class MembershipTest {
   void placementReplacesOnlyTheVotersOfConfigurationsThatItHasSeen() {
     KnownPlacement placement = new KnownPlacement(5, List.of(1, 4, 5), List.of(1, 4, 5, 6));
     Configuration old = Configuration.of(List.of(1, 2, 3));
-    Configuration completedJoint =
-        new Configuration(3, List.of(1, 4, 5), List.of(1, 2, 3), Incarnations.EMPTY);
-    Configuration pendingJoint =
-        new Configuration(5, List.of(1, 4, 6), List.of(1, 4, 5), Incarnations.EMPTY);
-    Configuration unseen = new Configuration(6, List.of(1, 2, 7), List.of(), Incarnations.EMPTY);
+    Configuration completedJoint = new Configuration(3, List.of(1, 4, 5), List.of(1, 2, 3));
+    Configuration pendingJoint = new Configuration(5, List.of(1, 4, 6), List.of(1, 4, 5));
+    Configuration unseen = new Configuration(6, List.of(1, 2, 7), List.of());
 
     assertThat(placement.findVotersToProbe(old)).containsExactly(1, 4, 5);
     assertThat(placement.findVotersToProbe(completedJoint)).containsExactly(1, 4, 5);
@@ -127,8 +125,7 @@ class MembershipTest {
 
   @Test
   void jointConfigurationNeedsBothMajorities() {
-    Configuration joint =
-        new Configuration(1, List.of(3, 4, 5), List.of(1, 2, 3), Incarnations.EMPTY);
+    Configuration joint = new Configuration(1, List.of(3, 4, 5), List.of(1, 2, 3));
     assertThat(joint.hasQuorum(Set.of(1, 2, 3)::contains)).isFalse();
     assertThat(joint.hasQuorum(Set.of(3, 4, 5)::contains)).isFalse();
     assertThat(joint.hasQuorum(Set.of(2, 3, 4)::contains)).isTrue();

@@ -25,6 +25,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -54,6 +55,7 @@ final class RaftCluster {
   final CatchUpBandwidth catchUpBandwidth = new CatchUpBandwidth();
 
   private final Settings settings;
+  private Expulsion expulsion = Expulsion.NONE;
   private final CommittedHistory history = new CommittedHistory();
   private final Map<Integer, Checkpoint> checkpoints = new HashMap<>();
   private final Map<Integer, Replica> replicas = new TreeMap<>();
@@ -106,6 +108,15 @@ final class RaftCluster {
     }
   }
 
+  /** Isolates a node, and restarts the others with its expulsion. */
+  void expelNode(int expelledId) {
+    expulsion = new Expulsion(Set.of(expelledId), LogPosition.ORIGIN, 0);
+    network.isolate(expelledId);
+    bootstrapVoters.stream()
+        .filter(nodeId -> nodeId != expelledId)
+        .forEach(nodeId -> getNode(nodeId).restart(CrashMode.PROCESS_KILL));
+  }
+
   private void startReplica(NodeRuntime runtime) {
     EventLoop loop = runtime.loops().getFirst();
     ListStateMachine stateMachine = new ListStateMachine(runtime, history, checkpoints);
@@ -115,7 +126,17 @@ final class RaftCluster {
             ADDRESS,
             bootstrapVoters,
             () -> getCommittedCommands().isEmpty(),
-            _ -> null,
+            new RollbackCheck() {
+              @Override
+              public Expulsion getExpulsion() {
+                return expulsion;
+              }
+
+              @Override
+              public String findWaitReason(StoredReplica replica) {
+                return null;
+              }
+            },
             settings,
             catchUpBandwidth);
     try {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.raft.RaftGroup;
 import io.twofold.raft.RaftStatus;
+import io.twofold.raft.log.GroupLog;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.storage.DamagedDataException;
@@ -12,9 +13,13 @@ import io.twofold.storage.state.LocalStore;
 import io.twofold.storage.state.StorageResources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,10 +35,12 @@ import org.slf4j.LoggerFactory;
 final class HostedReplica {
   /** Starts the Raft group over an open store. */
   interface GroupFactory {
-    RaftGroup startGroup(LocalStore store);
+    Running startGroup(LocalStore store);
   }
 
-  private record Running(LocalStore store, RaftGroup raft) {}
+  record Running(LocalStore store, RaftGroup raft, GroupLog log) {}
+
+  private record Read(List<byte[]> keys, CompletableFuture<Optional<ReplicaContents>> result) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(HostedReplica.class);
   private static final int RECOVERY_POLL_INTERVAL_MS = 1_000;
@@ -45,9 +52,11 @@ final class HostedReplica {
   private final BooleanSupplier hasPeers;
   private final Executor afterLogSync;
   private final GroupFactory groupFactory;
+  private final List<Read> pendingReads = new ArrayList<>();
   private @Nullable Running running;
   private Cancellable recoveryTimer = () -> {};
   private boolean isStopped;
+  private boolean isSuspended;
   private boolean isAwaitingSpace;
   private boolean hasRepairedOnRequest;
 
@@ -87,6 +96,45 @@ final class HostedReplica {
   void stop() {
     isStopped = true;
     stopGroup();
+    pendingReads.forEach(read -> read.result.complete(Optional.empty()));
+  }
+
+  /** Closes the group and leaves its data readable, or starts the group again. */
+  void setSuspended(boolean suspends) {
+    boolean wasSuspended = isSuspended;
+    isSuspended = suspends;
+    if (running != null && suspends) {
+      running.raft().close();
+    } else if (running != null && wasSuspended) {
+      closeDatabase(
+          () -> {
+            if (!isStopped) {
+              start();
+            }
+          });
+    }
+  }
+
+  /** Completes once the database is open and has been read, or empty if the replica is removed. */
+  CompletableFuture<Optional<ReplicaContents>> readContents(List<byte[]> keys) {
+    Read read = new Read(keys, new CompletableFuture<>());
+    pendingReads.add(read);
+    startRead(read);
+    return read.result;
+  }
+
+  private void startRead(Read read) {
+    if (running != null) {
+      Running source = running;
+      Consumer<ReplicaContents> onRead =
+          contents -> {
+            if (source.equals(running) && pendingReads.remove(read)) {
+              read.result.complete(Optional.of(contents));
+            }
+          };
+      new ContentsReader(source.store, source.raft, source.log, read.keys, onRead)
+          .readContents(() -> startRead(read));
+    }
   }
 
   /**
@@ -112,7 +160,11 @@ final class HostedReplica {
     }
     try {
       LocalStore store = new LocalStore(name, database, loop, resources, this::onStoreFailed);
-      running = new Running(store, groupFactory.startGroup(store));
+      running = groupFactory.startGroup(store);
+      if (isSuspended) {
+        running.raft().close();
+      }
+      pendingReads.forEach(this::startRead);
       recoveryTimer = loop.scheduleRepeating(RECOVERY_POLL_INTERVAL_MS, this::pollRecovery);
     } catch (DamagedDataException e) {
       repair(e);
@@ -125,11 +177,15 @@ final class HostedReplica {
     if (cause instanceof DamagedDataException damage) {
       repair(damage);
     } else if (!isStopped) {
-      stopGroup();
-      databases.close(name);
-      // A starting group takes its whole log as durable.
-      afterLogSync.execute(() -> startLater(cause));
+      closeDatabase(() -> startLater(cause));
     }
+  }
+
+  private void closeDatabase(Runnable onClosed) {
+    stopGroup();
+    databases.close(name);
+    // A starting group takes its whole log as durable.
+    afterLogSync.execute(onClosed);
   }
 
   private void repair(DamagedDataException cause) {

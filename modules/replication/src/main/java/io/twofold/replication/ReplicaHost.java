@@ -22,6 +22,8 @@ import io.twofold.storage.state.StorageResources;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
@@ -99,20 +101,33 @@ public final class ReplicaHost implements AutoCloseable {
             () -> initialVoters.get().size() > 1,
             task -> log.openGroup(shard.code(), loop).whenSynced(task),
             store -> {
+              GroupLog groupLog = log.openGroup(shard.code(), loop);
               RaftGroup raft =
                   startGroup(
                       shard,
                       loop,
                       store,
+                      groupLog,
                       initialVoters.get(),
                       bootstrapPolicy,
                       rollbackCheck,
                       service);
               onStarted.accept(raft);
-              return raft;
+              return new HostedReplica.Running(store, raft, groupLog);
             });
     Invariants.check(replicas.put(shard, replica) == null, "a node runs one replica of a shard");
     replica.start();
+  }
+
+  /** Keeps a started replica from exchanging messages, or restarts it. Called on its loop. */
+  public void setSuspended(ShardId shard, boolean isSuspended) {
+    requireNonNull(replicas.get(shard)).setSuspended(isSuspended);
+  }
+
+  /** Reads a started replica, or completes empty if it is removed first. Called on its loop. */
+  public CompletableFuture<Optional<ReplicaContents>> readContents(
+      ShardId shard, List<byte[]> keys) {
+    return requireNonNull(replicas.get(shard)).readContents(keys);
   }
 
   /** Stops a replica if it runs, and deletes its data in the background. Called on its loop. */
@@ -140,11 +155,12 @@ public final class ReplicaHost implements AutoCloseable {
       ShardId shard,
       EventLoop loop,
       LocalStore store,
+      GroupLog groupLog,
       List<Integer> voters,
       BootstrapPolicy bootstrapPolicy,
       RollbackCheck rollbackCheck,
       LeaderService service) {
-    GroupLog groupLog = log.openGroup(shard.code(), loop);
+
     store.startReclaimer(() -> log.hasReached(DiskLevel.RECLAIMING));
     ShardStateMachine stateMachine =
         new ShardStateMachine(

@@ -6,12 +6,12 @@ import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.raft.CampaignDelay;
 import io.twofold.raft.KnownPlacement;
+import io.twofold.raft.LogSummary;
 import io.twofold.raft.RaftGroup;
 import io.twofold.raft.RaftStatus;
 import io.twofold.raft.StateMachine;
 import io.twofold.raft.StateMachine.SnapshotSink;
 import io.twofold.raft.StateMachine.SnapshotSource;
-import io.twofold.raft.VouchResult;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
@@ -267,8 +267,8 @@ final class ScriptedReplica implements RaftGroup {
   public void addLearners(long version, List<Integer> voters) {}
 
   @Override
-  public VouchResult vouchForDisk(boolean isOriginalDestroyed, long knownTerm) {
-    return VouchResult.ACCEPTED;
+  public LogSummary describeLog() {
+    throw new UnsupportedOperationException();
   }
 
   @Override

@@ -37,6 +37,7 @@ public final class SimulatedCluster {
   private ClusterConfig config;
   private final List<Host> hosts = new ArrayList<>();
   private final Set<Integer> removalNodeIds = new HashSet<>();
+  private final Set<Integer> expelledNodeIds = new HashSet<>();
 
   /** Starts every node. Node ids must be the indexes of {@code config.nodes()}. */
   public SimulatedCluster(SimulatedWorld world, ClusterConfig config, int loopCount) {
@@ -136,8 +137,7 @@ public final class SimulatedCluster {
 
   /** Returns the hosts of each shard's replicas. */
   public List<List<Host>> listReplicaSets() {
-    Host observer =
-        hosts.stream().filter(host -> !isRemovedAndEmpty(host)).findFirst().orElseThrow();
+    Host observer = hosts.stream().filter(host -> !isExcluded(host)).findFirst().orElseThrow();
     return getStatus(observer).shards().stream()
         .map(
             shard ->
@@ -225,8 +225,17 @@ public final class SimulatedCluster {
     removalNodeIds.add(host.id());
   }
 
+  /** Stops using {@code host} as a gateway or an observer. */
+  public void recordExpulsion(Host host) {
+    expelledNodeIds.add(host.id());
+  }
+
+  boolean isExcluded(Host host) {
+    return expelledNodeIds.contains(host.id()) || isRemovedAndEmpty(host);
+  }
+
   private boolean shouldServe(Host host) {
-    return host.machine().isRunning() && !isRemovedAndEmpty(host);
+    return host.machine().isRunning() && !isExcluded(host);
   }
 
   /**

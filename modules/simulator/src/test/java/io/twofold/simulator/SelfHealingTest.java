@@ -335,7 +335,7 @@ class SelfHealingTest {
   }
 
   @Test
-  void statusExplainsAStallAndVouchingEndsIt() {
+  void statusExplainsAStallAndARecoveryEndsIt() {
     start(3);
     getMachine(2).crash(POWER_LOSS);
     getMachine(1).restart(POWER_LOSS);
@@ -344,52 +344,9 @@ class SelfHealingTest {
     assertThat(getStatus(0).shards().getFirst().warnings())
         .contains("node-1: waiting for node-2 to confirm that this disk has lost nothing");
 
-    change(0, new ClusterChange.VouchForDisk("node-1"));
+    change(0, new ClusterChange.Recover(List.of("node-2"), false));
     cluster.waitUntilHealthy();
     assertAllKeysPresent(1);
-  }
-
-  @Test
-  void vouchForAMovedDirectoryIsRefusedUntilTheOriginalIsDestroyed() {
-    start(3);
-    getMachine(2).crash(POWER_LOSS);
-    getMachine(1).moveToNewHost();
-    getMachine(1).start();
-    world.runFor(3_000);
-
-    assertThatThrownBy(() -> change(0, new ClusterChange.VouchForDisk("node-1")))
-        .hasMessageContaining("--original-destroyed");
-    world.runFor(3_000);
-    assertThat(getStatus(0).isHealthy()).isFalse();
-
-    change(0, new ClusterChange.VouchForDisk("node-1", true));
-    cluster.waitUntilHealthy();
-    assertAllKeysPresent(1);
-  }
-
-  /** No replica that answers knows the terms of the previous vouch, but the coordinators do. */
-  @Test
-  void eachVouchContinuesAboveTheTermsThatTheGatewayKnows() {
-    List<List<Role>> roles = new ArrayList<>(Collections.nCopies(3, List.of(Role.COORDINATOR)));
-    roles.addAll(Collections.nCopies(3, List.of(Role.ROW, Role.DOCUMENT)));
-    world = new SimulatedWorld(1);
-    cluster =
-        new SimulatedCluster(
-            world,
-            SimulatedCluster.createConfig(roles, new ShardCounts(2, 2, 2), 3, Settings.DEFAULTS),
-            2);
-    cluster.waitUntilSettled();
-    world.runFor(3_000);
-
-    for (int round = 0; round < 3; round++) {
-      restartWithEmptyDisks(3, 4, 5);
-      world.runFor(3_000);
-      assertThat(getStatus(0).isHealthy()).isFalse();
-      List.of("node-3", "node-4", "node-5")
-          .forEach(name -> change(0, new ClusterChange.VouchForDisk(name)));
-      world.runFor(5_000);
-      assertThat(getStatus(0).shards()).allMatch(shard -> shard.leader() != null);
-    }
   }
 
   @Test
@@ -412,8 +369,8 @@ class SelfHealingTest {
         .hasMessageContaining("repeats the id, name or address of the active node node-1");
     assertThatThrownBy(() -> change(0, new ClusterChange.DrainNodes(List.of("node-1"))))
         .hasMessageContaining("only 2 active coordinator nodes would remain");
-    assertThatThrownBy(() -> change(0, new ClusterChange.VouchForDisk("node-9")))
-        .hasMessageContaining("no member of the cluster is named 'node-9'");
+    assertThatThrownBy(() -> change(0, new ClusterChange.Recover(List.of("node-9"), false)))
+        .hasMessageContaining("no node of the cluster is named 'node-9'");
   }
 
   private void start(int nodeCount) {

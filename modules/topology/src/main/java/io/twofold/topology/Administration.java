@@ -19,10 +19,12 @@ import io.twofold.topology.metadata.SharedSettings;
 import io.twofold.topology.metadata.TokenInvalidator;
 import io.twofold.topology.placement.MemberChanges;
 import io.twofold.topology.placement.ReplicaCount;
+import io.twofold.topology.recovery.RecoveryDriver;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +41,7 @@ public final class Administration {
   private final EventLoop loop;
   private final Topology topology;
   private final PeerDirectory peers;
-  private final VouchChannel vouchChannel;
+  private final RecoveryDriver recoveryDriver;
   private final SharedSettings sharedSettings;
   private final TokenInvalidator tokenInvalidator;
 
@@ -47,18 +49,18 @@ public final class Administration {
       EventLoop loop,
       Topology topology,
       PeerDirectory peers,
-      VouchChannel vouchChannel,
+      RecoveryDriver recoveryDriver,
       SharedSettings sharedSettings) {
     this.loop = loop;
     this.topology = topology;
     this.peers = peers;
-    this.vouchChannel = vouchChannel;
+    this.recoveryDriver = recoveryDriver;
     this.sharedSettings = sharedSettings;
     this.tokenInvalidator = new TokenInvalidator(loop, topology);
   }
 
   /**
-   * Returns a token that follows every acknowledged change. Vouching must work without a metadata
+   * Returns a token that follows every acknowledged change. A recovery must work without a metadata
    * leader, so after a timeout the local version serves, which only makes the token stricter.
    */
   public CompletableFuture<ChangeToken> issueToken() {
@@ -214,6 +216,21 @@ public final class Administration {
 
   /** Completes once the change is recorded. Replicas move afterwards. */
   public CompletableFuture<?> changeCluster(ClusterChange change, @Nullable ChangeToken token) {
+    return change instanceof ClusterChange.Recover
+        ? applyChange(change, token)
+        : runUnlessSalvaged(() -> applyChange(change, token));
+  }
+
+  /** Starts {@code change}, or fails with INVALID if the cluster serves only backups. */
+  public <T> CompletableFuture<T> runUnlessSalvaged(Supplier<CompletableFuture<T>> change) {
+    return topology
+        .findSalvageError()
+        .map(
+            error -> CompletableFuture.<T>failedFuture(new TwofoldException(Status.INVALID, error)))
+        .orElseGet(change);
+  }
+
+  private CompletableFuture<?> applyChange(ClusterChange change, @Nullable ChangeToken token) {
     return switch (change) {
       case ClusterChange.AddNodes(List<ClusterChange.NewNode> nodes) ->
           applyOnce(
@@ -244,20 +261,19 @@ public final class Administration {
               "setting " + key,
               current ->
                   current.withState(sharedSettings.changeSetting(current.state(), key, value)));
-      case ClusterChange.VouchForDisk(String name, boolean isOriginalDestroyed) ->
-          resolveToken(token)
+      case ClusterChange.Recover recover ->
+          CompletableFuture.completedFuture(recover)
               .thenComposeAsync(
-                  known -> {
-                    NodeConfig node =
-                        MemberChanges.getCurrentMember(topology.getMetadata().members(), name)
-                            .node();
-                    if (known.startsDigest() != computeStartsDigest()) {
-                      throw createStaleError(token, "the set of running nodes");
-                    }
-                    return vouchChannel.vouchFor(node, isOriginalDestroyed);
-                  },
+                  _ -> recoveryDriver.recoverCluster(recover, () -> requireSameRunningNodes(token)),
                   loop);
     };
+  }
+
+  /** A delayed recovery must not act on a failure that its sender has not seen. */
+  private void requireSameRunningNodes(@Nullable ChangeToken token) {
+    if (token != null && token.startsDigest() != computeStartsDigest()) {
+      throw createStaleError(token, "the set of running nodes");
+    }
   }
 
   private CompletableFuture<ChangeToken> resolveToken(@Nullable ChangeToken token) {

@@ -22,4 +22,7 @@ public final class ProductVersions {
   public static final int MAX_CLUSTER = 5;
 
   private ProductVersions() {}
+
+  /** The first cluster version in which every shard logs its dependencies (R39). */
+  public static final int FIRST_CLUSTER_WITH_DEPENDENCIES = 5;
 }

@@ -16,20 +16,21 @@ import io.twofold.topology.health.PeerDirectory;
 import io.twofold.topology.identity.NodeIdentity;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.metadata.Member;
-import io.twofold.topology.metadata.MetadataEpochs;
 import io.twofold.topology.placement.ReplicaCount;
 import io.twofold.topology.placement.ShardPlacement;
+import io.twofold.topology.recovery.Epoch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Describes one version of the metadata, with what heartbeats add to it, by node name. */
-final class StatusBuilder {
+public final class StatusBuilder {
   /** How a warning lists nodes, because its author knows only their ids. */
   private static final Pattern NODE_IDS = Pattern.compile("nodes \\[(\\d{1,5}(, \\d{1,5})*)]");
 
@@ -83,7 +84,14 @@ final class StatusBuilder {
                 listStaleDatabases(config, Role.ROW, TopologySettings.ROW_STORE_SERVERS).stream(),
                 listStaleDatabases(config, Role.DOCUMENT, TopologySettings.DOCUMENT_STORE_SERVERS)
                     .stream())
-            .toList());
+            .toList(),
+        describeRecovery());
+  }
+
+  private ClusterStatus.Recovery describeRecovery() {
+    Epoch epoch = identity.getEpoch();
+    return new ClusterStatus.Recovery(
+        epoch.number(), epoch.expelledIds().stream().map(this::getName).toList(), epoch.losses());
   }
 
   private List<ClusterStatus.DatabaseState> listStaleDatabases(
@@ -127,7 +135,8 @@ final class StatusBuilder {
     List<String> warnings = new ArrayList<>(warningsByShard.getOrDefault(shard, List.of()));
     List<Integer> unreachableIds =
         placement.replicas().stream().filter(nodeId -> !peers.isReachable(nodeId)).toList();
-    if (unreachableIds.size() > placement.replicas().size() / 2) {
+    if (unreachableIds.size() > placement.replicas().size() / 2
+        && !identity.getEpoch().isSalvaged()) {
       warnings.addFirst(
           "too few replicas are reachable to elect a leader: start or reconnect "
               + String.join(" or ", getNames(unreachableIds)));
@@ -143,16 +152,12 @@ final class StatusBuilder {
     }
     for (Member member : metadata.members()) {
       // The planner leaves a replica on such a node while it finds no substitute.
-      boolean isEvacuating =
-          member.state() == NodeState.DRAINED || member.state() == NodeState.LEAVING;
+      boolean isEvacuating = member.state() != NodeState.ACTIVE && member.state() != NodeState.DEAD;
       if (isEvacuating && placement.desired().contains(member.id())) {
         warnings.add("no active node can take the replica of " + member.node().name());
       }
     }
-    if (shard.equals(ShardId.METADATA)
-        && MetadataEpochs.isReadOnly(metadata, leaders.getKnownTerm(shard))) {
-      warnings.add(MetadataEpochs.READ_ONLY_REASON);
-    }
+
     if (shard.equals(ShardId.METADATA)
         && identity.isRemoved()
         && leaders.getLiveLeaderNodeId(shard) == ShardRouter.NO_LEADER) {
@@ -180,6 +185,7 @@ final class StatusBuilder {
     Heartbeat heartbeat = peers.findHeartbeat(node.id());
     List<String> warnings =
         new ArrayList<>(heartbeat == null ? List.of() : heartbeat.nodeWarnings());
+    warnings.replaceAll(this::replaceNodeIds);
     identity.findProblem(node.id()).map(this::replaceNodeIds).ifPresent(warnings::addFirst);
     return new ClusterStatus.NodeStatus(
         node.name(),
@@ -205,12 +211,21 @@ final class StatusBuilder {
   }
 
   private String replaceNodeIds(String text) {
+    return replaceNodeIds(text, this::getName);
+  }
+
+  private String getName(int nodeId) {
+    return namesById.getOrDefault(nodeId, "node " + nodeId);
+  }
+
+  /** Replaces each list of node ids in a warning by the nodes' names. */
+  public static String replaceNodeIds(String text, IntFunction<String> names) {
     return NODE_IDS
         .matcher(text)
         .replaceAll(
             match ->
                 Stream.of(match.group(1).split(", "))
-                    .map(id -> namesById.getOrDefault(Integer.valueOf(id), "node " + id))
+                    .map(id -> names.apply(Integer.parseInt(id)))
                     .collect(Collectors.joining(", ")));
   }
 

@@ -3,12 +3,14 @@ package io.twofold.topology;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ClusterStatus;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.NodeState;
 import io.twofold.model.ServedHistory;
 import io.twofold.model.ShardId;
+import io.twofold.model.TransactionError;
+import io.twofold.raft.Expulsion;
 import io.twofold.raft.LogPosition;
 import io.twofold.raft.RollbackCheck;
-import io.twofold.raft.VouchResult;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.LeaderService;
 import io.twofold.replication.ReplicatedStore;
@@ -38,18 +40,22 @@ import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.metadata.Member;
 import io.twofold.topology.metadata.MetadataClient;
 import io.twofold.topology.metadata.MetadataCopy;
-import io.twofold.topology.metadata.MetadataEpochs;
 import io.twofold.topology.metadata.MetadataExchange;
 import io.twofold.topology.metadata.MetadataFile;
 import io.twofold.topology.metadata.MetadataMaintenance;
 import io.twofold.topology.metadata.MetadataService;
 import io.twofold.topology.metadata.SharedSettings;
+import io.twofold.topology.recovery.Epoch;
+import io.twofold.topology.recovery.RecoverableReplicas;
+import io.twofold.topology.recovery.RecoveryDriver;
+import io.twofold.topology.recovery.RecoveryMember;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -70,9 +76,6 @@ public final class Topology {
     /** {@code current} says that the version is no older than any from before the node's start. */
     void onMetadata(ClusterMetadata metadata, boolean current);
 
-    /** Completes with a refusal if any replica refuses. */
-    CompletableFuture<VouchResult> onDiskVouchedFor(boolean isOriginalDestroyed);
-
     boolean hasMetadataReplica();
   }
 
@@ -80,8 +83,7 @@ public final class Topology {
   private static final int METADATA_REQUEST_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 1;
   private static final int METADATA_COPY_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 2;
   private static final int METADATA_RESPONSE_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 3;
-  private static final int VOUCH_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 4;
-  private static final int VOUCH_RESPONSE_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 5;
+
   private static final int SURVEY_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 6;
   private static final int SURVEY_RESPONSE_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 7;
   public static final int LINK_REPORT_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 16;
@@ -102,7 +104,8 @@ public final class Topology {
   private final DatabaseReachability databaseReachability;
   private final LinkMonitor links;
   private final MetadataMaintenance maintenance;
-  private final VouchChannel vouchChannel;
+  private final RecoveryMember recoveryMember;
+  private final RecoveryDriver recoveryDriver;
   private final MetadataSurvey survey;
   private final CommitWatermarks watermarks;
   private final OlderCopyDetector olderCopyDetector;
@@ -156,12 +159,17 @@ public final class Topology {
     this.sharedSettings = sharedSettings;
     ClusterMetadata storedMetadata = MetadataFile.load(runtime.disk());
     identity = new NodeIdentity(runtime, config, sharedSettings, peers, storedMetadata);
-    vouchChannel =
-        new VouchChannel(loop, peers, directory, identity, VOUCH_ADDRESS, VOUCH_RESPONSE_ADDRESS);
+
     watermarks = new CommitWatermarks(runtime, WATERMARK_ADDRESS);
     survey =
         new MetadataSurvey(
-            loop, config, SURVEY_ADDRESS, SURVEY_RESPONSE_ADDRESS, watermarks, this::adoptIfNewer);
+            loop,
+            config,
+            SURVEY_ADDRESS,
+            SURVEY_RESPONSE_ADDRESS,
+            watermarks,
+            nodeId -> getEpoch().expelledIds().contains(nodeId),
+            this::adoptIfNewer);
     olderCopyDetector = new OlderCopyDetector(runtime.nodeId(), watermarks);
     rollbackDetector =
         new RollbackDetector(runtime.nodeId(), survey, olderCopyDetector, this::getMetadata);
@@ -174,17 +182,21 @@ public final class Topology {
     maintenance = new MetadataMaintenance(loop, config, peers, directory, client, identity);
     addressCheck = new AddressCheck(config, runtime.nodeId());
     addressCheck.requireSameAddresses(storedMetadata);
-    administration = new Administration(loop, this, peers, vouchChannel, sharedSettings);
+    recoveryMember =
+        new RecoveryMember(
+            runtime, identity, peers, directory, olderCopyDetector, this::getMetadata);
+    recoveryDriver = new RecoveryDriver(loop, config, identity, peers, this::getMetadata);
+    administration = new Administration(loop, this, peers, recoveryDriver, sharedSettings);
   }
 
   /** Starts the heartbeats. {@code listener} gets the current metadata and each newer version. */
-  public void start(Listener listener) {
+  public void start(Listener listener, RecoverableReplicas replicas) {
     loop.execute(
         () -> {
           this.listener = listener;
           incarnation = loop.random().nextLong();
-          identity.presentIncarnation(incarnation);
-          vouchChannel.listen(incarnation, listener);
+          recoveryDriver.start(replicas);
+          recoveryMember.start(replicas);
           watermarks.listen(nodeId -> !isRemoved(nodeId));
           survey.listen(
               () ->
@@ -213,12 +225,22 @@ public final class Topology {
     return directory;
   }
 
-  /** Returns the highest term in which {@code shard} is known to have had a leader, or 0. */
-  public long getKnownTerm(ShardId shard) {
-    long term = Math.max(directory.getKnownTerm(shard), watermarks.getPosition(shard).term());
-    return shard.equals(ShardId.METADATA)
-        ? Math.max(term, MetadataEpochs.getFirstTerm(getMetadata().version()))
-        : term;
+  public Epoch getEpoch() {
+    return identity.getEpoch();
+  }
+
+  /** Returns why the cluster serves only backups, if it does. */
+  public Optional<TransactionError> findSalvageError() {
+    return getEpoch().isSalvaged()
+        ? Optional.of(new TransactionError(ErrorCode.UNAVAILABLE, ClusterStatus.SALVAGE_WARNING))
+        : Optional.empty();
+  }
+
+  /**
+   * Returns whether {@link #getMetadata} is no older than any version from before the node's start.
+   */
+  public boolean isMetadataCurrent() {
+    return isMetadataCurrent;
   }
 
   /**
@@ -227,6 +249,11 @@ public final class Topology {
   public RollbackCheck createRollbackCheck(ShardId shard, EventLoop replicaLoop) {
     olderCopyDetector.onReplicaStarting(shard);
     return new RollbackCheck() {
+      @Override
+      public Expulsion getExpulsion() {
+        return getEpoch().getExpulsion(shard, runtime.nodeId());
+      }
+
       @Override
       public void onOpened(StoredReplica replica) {
         olderCopyDetector.recordReplica(shard, replica);
@@ -255,9 +282,10 @@ public final class Topology {
 
   /** Returns why this node's replicas must stop, according to its peers, or null. */
   public @Nullable String findStopReason() {
-    return identity.isRemoved()
-        ? "this node was removed from the cluster"
-        : olderCopyDetector.getStopReason();
+    if (identity.isRemoved()) {
+      return "this node was removed from the cluster";
+    }
+    return getEpoch().isSalvaged() ? null : olderCopyDetector.getStopReason();
   }
 
   /** Reports the term and commit index of a shard's only voter, for {@link #findStopReason}. */
@@ -324,24 +352,13 @@ public final class Topology {
     return client.update(change);
   }
 
-  /** Returns whether no copy that a vouch has discarded can still replace {@code metadata}. */
-  public boolean hasStartedEpoch(ClusterMetadata metadata) {
-    return !MetadataEpochs.isReadOnly(metadata, getKnownTerm(ShardId.METADATA));
-  }
-
   public LeaderService createMetadataService() {
-    // An external database refuses a catalog that lacks its changes only by the lower version.
-    boolean skipsCatalogVersions =
-        config.settings().get(TopologySettings.ROW_STORE_SERVERS) == 0
-            && config.settings().get(TopologySettings.DOCUMENT_STORE_SERVERS) == 0;
+
     return store ->
         MetadataService.start(
             store,
             ClusterMetadata.createInitial(config),
-            this::getMetadata,
-            current ->
-                MetadataEpochs.mayStartEpoch(current, peers, createStatusBuilder()::describeShard),
-            skipsCatalogVersions,
+            getEpoch().isSalvaged() ? getMetadata() : null,
             stored -> loop.execute(() -> adoptIfNewer(stored)));
   }
 
@@ -481,6 +498,7 @@ public final class Topology {
 
   private List<String> listNodeWarnings() {
     List<String> warnings = new ArrayList<>(credentialWarnings);
+    recoveryMember.findWarning().ifPresent(warnings::add);
     if (isShortOfSpace) {
       warnings.add("its disk is full: delete or drop data, or add space");
     }
@@ -492,14 +510,12 @@ public final class Topology {
 
   private @Nullable String findSurveyStallReason() {
     return survey.getStallReason(
-        getMetadata(),
-        mayBeNew(ShardId.METADATA),
-        identity.isVouchedFor(),
-        identity.isOriginalDirectory());
+        getMetadata(), mayBeNew(ShardId.METADATA), identity.isOriginalDirectory());
   }
 
   private boolean isRemoved(int nodeId) {
-    return getMetadata().listRemovedNodeIds().contains(nodeId);
+    return getMetadata().listRemovedNodeIds().contains(nodeId)
+        || recoveryMember.refusesNode(nodeId);
   }
 
   /** Reads the metadata shard until that succeeds. No later version can predate this start. */
@@ -545,6 +561,7 @@ public final class Topology {
     identity.exchangeRemovedNodes(getMetadata());
     rollbackDetector.onHeartbeatInterval();
     watermarks.onHeartbeatInterval(getMetadata());
+    recoveryMember.onHeartbeatInterval();
     maintenance.updateIfLeader(getMetadata());
     surveyIfReplicaIsMissing();
   }
@@ -585,18 +602,14 @@ public final class Topology {
         loop.send(member.id(), HEARTBEAT_ADDRESS, heartbeat);
       }
     }
-    // A node whose addition a vouch has discarded must learn that, and delete its replicas.
-    for (int nodeId : peers.listNodeIdsWithMetadata()) {
-      if (nodeId != runtime.nodeId() && !getMetadata().hasMember(nodeId)) {
-        loop.send(nodeId, HEARTBEAT_ADDRESS, heartbeat);
-      }
-    }
+
     onHeartbeat(runtime.nodeId(), heartbeat);
   }
 
   /** Removed nodes that return on old disk images could be all voters that a shard once had. */
   private boolean shouldContactRemovedNodes() {
-    return getMetadata().listRemovedNodeIds().size() >= getMetadata().getMinReplicaCount()
+    return (!getEpoch().expelledIds().isEmpty()
+            || getMetadata().listRemovedNodeIds().size() >= getMetadata().getMinReplicaCount())
         && (getMetadata().getReplicas(ShardId.METADATA).contains(runtime.nodeId())
             || directory.getLiveLeaderNodeId(ShardId.METADATA) == ShardRouter.NO_LEADER);
   }
@@ -607,12 +620,8 @@ public final class Topology {
       // On an old disk image, its terms and metadata versions may belong to a divergent history.
       return;
     }
-    // The ids in a catalog of an earlier epoch may denote other stores at the sender's leaders.
-    if (MetadataEpochs.getEpoch(heartbeat.metadataVersion())
-        <= MetadataEpochs.getEpoch(getMetadata().version())) {
-      for (Heartbeat.Leadership leadership : heartbeat.leaderships()) {
-        directory.onAnnouncement(senderNodeId, leadership);
-      }
+    for (Heartbeat.Leadership leadership : heartbeat.leaderships()) {
+      directory.onAnnouncement(senderNodeId, leadership);
     }
     if (heartbeat.metadataVersion() > getMetadata().version() && !hasRequestedMetadata) {
       hasRequestedMetadata = true;

@@ -115,6 +115,7 @@ public final class StatusCommand implements Callable<Integer> {
     }
     List<String> lines = new ArrayList<>(List.of(text.format(), ""));
     lines.add("cluster version: " + status.clusterVersion());
+    lines.addAll(RecoverCommand.describeRecovery(status.recovery()));
     status.settings().forEach((key, value) -> lines.add(key + ": " + value));
     for (ClusterStatus.NodeStatus node : status.nodes()) {
       node.warnings().forEach(warning -> lines.add("WARNING " + node.name() + ": " + warning));

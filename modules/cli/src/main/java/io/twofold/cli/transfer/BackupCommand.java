@@ -63,6 +63,9 @@ public final class BackupCommand implements Callable<Integer> {
               (copiedCount, shardCount) ->
                   progress.report(() -> "copied " + copiedCount + " of " + shardCount + " shards"));
       ExportDirectory.reportUnfinishedImports(manifest.catalog());
+      if (manifest.salvage() != null) {
+        System.err.println(manifest.salvage().describeLosses());
+      }
       output.print(describeBackup(manifest));
     }
     return 0;
@@ -75,6 +78,9 @@ public final class BackupCommand implements Callable<Integer> {
     fields.put("documents", manifest.countEntries(Role.DOCUMENT));
     fields.put("outcomes", manifest.countEntries(Role.COORDINATOR));
     fields.put("backup_bytes", manifest.files().stream().mapToLong(DataFile::byteCount).sum());
+    if (manifest.salvage() != null) {
+      fields.put("losses", manifest.salvage().losses());
+    }
     return fields;
   }
 }

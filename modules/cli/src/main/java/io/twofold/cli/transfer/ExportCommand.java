@@ -11,10 +11,12 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.twofold.backup.Backup;
 import io.twofold.backup.OutputDirectory;
 import io.twofold.cli.OutputOption;
+import io.twofold.configuration.CommandException;
 import io.twofold.model.Catalog;
 import io.twofold.server.json.JsonOutput;
 import io.twofold.server.json.ReplyJson;
 import io.twofold.server.json.SchemaJson;
+import io.twofold.snapshot.cut.Salvage;
 import io.twofold.storage.Directories;
 import io.twofold.transfer.ExportDirectory;
 import io.twofold.transfer.LineCounts;
@@ -53,6 +55,12 @@ public final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Backup backup = Backup.open(backupDirectory);
+    Salvage salvage = backup.getManifest().salvage();
+    if (salvage != null) {
+      throw new CommandException(
+          salvage.describeLosses()
+              + "\nAn export would not record that. Restore it with --accept-loss, and export a backup of the new cluster.");
+    }
     try (var _ = OutputDirectory.claim(directory)) {
       writeFiles(backup);
     }

@@ -12,6 +12,7 @@ import io.twofold.configuration.DataDirectory;
 import io.twofold.configuration.credentials.DatabaseUrls;
 import io.twofold.localcluster.LocalCluster;
 import io.twofold.runtime.process.Ports;
+import io.twofold.snapshot.cut.Salvage;
 import io.twofold.storage.Directories;
 import io.twofold.storage.RocksStorageEngine;
 import io.twofold.storage.StorageEngine;
@@ -52,6 +53,12 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "The new local cluster's directory, which must be absent or empty.")
   private @Nullable Path directory;
 
+  @Option(
+      names = "--accept-loss",
+      description =
+          "Restore a backup of a salvaged cluster, which may lack transactions or hold parts of them.")
+  private boolean acceptsLoss;
+
   @Mixin private LayoutOptions layout;
 
   @ArgGroup(exclusive = false)
@@ -76,6 +83,7 @@ public final class RestoreCommand implements Callable<Integer> {
       ClusterConfig config = layout.createLayout(Ports::findFreeRange).createConfig();
       ConfigFile.validate(config);
       backup = Backup.open(backupDirectory);
+      requireAcceptedLoss(backup.getManifest().salvage(), config);
       DatabaseUrls urls = layout.getDatabases().getUrls();
       checkRestore(backup, urls);
       try (var _ = OutputDirectory.claim(directory)) {
@@ -86,6 +94,7 @@ public final class RestoreCommand implements Callable<Integer> {
       ClusterConfig config = node.readConfig();
       NodeConfig self = ConfigFile.getNode(config, node.getName());
       backup = Backup.open(backupDirectory);
+      requireAcceptedLoss(backup.getManifest().salvage(), config);
       checkRestore(backup, DatabaseUrls.readBeside(node.getFile(), config.settings()));
       restoreNode(backup, config, self, node.getDataDirectory());
     } else {
@@ -93,6 +102,18 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     output.print(BackupCommand.describeBackup(backup.getManifest()));
     return 0;
+  }
+
+  private void requireAcceptedLoss(@Nullable Salvage salvage, ClusterConfig config) {
+    if (salvage != null && !acceptsLoss) {
+      throw new CommandException(
+          salvage.describeLosses() + "\nRestore an earlier backup, or add --accept-loss.");
+    }
+    if (salvage != null && salvage.clusterId().equals(config.clusterId())) {
+      throw new CommandException(
+          "cluster_id is still %s, that of the salvaged cluster, whose clients may know transactions that the backup lacks. Write a new configuration with `twofold init`"
+              .formatted(config.clusterId()));
+    }
   }
 
   private void checkRestore(Backup backup, DatabaseUrls urls) throws IOException {

@@ -6,6 +6,7 @@ import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
+import io.twofold.runtime.Message;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * or that a later leader exists.
  */
 final class FencingToken {
-  private static final byte[] KEY = {DocumentFormat.FENCE_KEYSPACE};
+  static final byte[] KEY = {DocumentFormat.FENCE_KEYSPACE};
   private static final int FORMAT_VERSION = 1;
 
   /** Lets a batch without writes start before the log has the one before it. */
@@ -27,6 +28,24 @@ final class FencingToken {
   private long durableMax;
   private long lastIssued;
 
+  /** The stored value. */
+  record Range(long min, long max) implements Message {
+    static Range decode(byte[] stored) {
+      ByteReader reader = new ByteReader(stored);
+      int formatVersion = reader.readByte();
+      if (formatVersion != FORMAT_VERSION) {
+        throw new DecodingException(
+            "fence has format version " + formatVersion + ", expected " + FORMAT_VERSION);
+      }
+      return new Range(Versions.decode(reader), Versions.decode(reader));
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      Versions.encode(max, Versions.encode(min, writer.writeByte(FORMAT_VERSION)));
+    }
+  }
+
   FencingToken(ReplicatedStore log) {
     this.log = log;
     this.lastIssued = Versions.getFirstVersion(log.term());
@@ -37,14 +56,11 @@ final class FencingToken {
         KEY,
         stored -> {
           if (stored != null) {
-            ByteReader reader = new ByteReader(stored);
-            int formatVersion = reader.readByte();
-            if (formatVersion != FORMAT_VERSION) {
-              throw new DecodingException(
-                  "fence has format version " + formatVersion + ", expected " + FORMAT_VERSION);
-            }
-            min = Versions.decode(reader);
-            max = Versions.decode(reader);
+            Range range = Range.decode(stored);
+            min = range.min;
+            max = range.max;
+            // Only a salvaged shard can have adopted the fence of a later term.
+            skipReserved();
           }
           onRecovered.run();
         });
@@ -89,8 +105,7 @@ final class FencingToken {
     long reserved = lastIssued + RESERVED_COUNT;
     min = acknowledged;
     max = reserved;
-    ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION);
-    log.put(KEY, Versions.encode(max, Versions.encode(min, writer)).toByteArray());
+    log.put(KEY, new Range(min, max).toBytes());
     log.whenDurable(
         () -> {
           durableMax = reserved;

@@ -13,6 +13,7 @@ import io.twofold.replication.LeaderService;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.replication.external.ExternalStore;
+import io.twofold.replication.external.FenceAccess;
 import io.twofold.replication.external.OldestWriteTime;
 import io.twofold.rowstore.RowStore;
 import io.twofold.runtime.EventLoop;
@@ -231,6 +232,23 @@ public final class ExternalRows implements ExternalStore {
     return submit(
         server.database(),
         () -> server.database().readCatalogVersion(foundingId.get()),
+        server.prober());
+  }
+
+  public FenceAccess getFences() {
+    return new RowFences(this::readFence);
+  }
+
+  private CompletableFuture<Long> readFence(ShardId shard) {
+    DatabaseWorkers server = servers.get(shard.index() % servers.size());
+    return submit(
+        server.database(),
+        () -> {
+          try (RowDatabase.FlushBarrier barrier =
+              server.database().openFlushBarrier(foundingId.get())) {
+            return barrier.readFences().getOrDefault(shard.index(), 0L);
+          }
+        },
         server.prober());
   }
 

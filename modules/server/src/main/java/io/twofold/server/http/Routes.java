@@ -150,6 +150,7 @@ final class Routes {
         "/v1/status",
         call -> respond(call.openSession().getStatus(), StatusJson::encodeCluster));
     add("PATCH", "/v1/cluster/settings", Routes::changeSetting);
+    add("POST", "/v1/cluster/recover", Routes::recoverCluster);
     add("GET", "/v1/locate", call -> respond(locate(call), StatusJson::encodeShard));
     add("GET", "/v1/inspection", call -> respond(call.openSession().inspect(), RecordJson::encode));
     add("GET", "/health", Routes::getHealth);
@@ -296,6 +297,13 @@ final class Routes {
     return call.openSession()
         .submit(id, () -> new Request.GetOutcome(id))
         .thenApply(Response::ofOutcome);
+  }
+
+  private static CompletableFuture<Response> recoverCluster(HttpCall call) {
+    return respond(
+        call.openSession()
+            .changeCluster(StatusJson.readRecover(call.parseBody()), call.findChangeToken()),
+        StatusJson::encodeRecovery);
   }
 
   private static CompletableFuture<Response> createTable(HttpCall call) {

@@ -1,7 +1,10 @@
 package io.twofold.server.json;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.Role;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -16,6 +19,7 @@ public final class StatusJson {
           json.writeBooleanField("healthy", status.isHealthy());
           json.writeBooleanField("settled", status.isSettled());
           json.writeNumberField("cluster_version", status.clusterVersion());
+          writeRecoveryFields(json, status.recovery());
           json.writeObjectFieldStart("settings");
           for (Map.Entry<String, String> setting : status.settings().entrySet()) {
             json.writeStringField(setting.getKey(), setting.getValue());
@@ -26,6 +30,25 @@ public final class StatusJson {
           JsonOutput.writeArrayField(
               json, "databases", status.listDatabases(), StatusJson::encodeDatabase);
         });
+  }
+
+  public static ClusterChange.Recover readRecover(JsonInput input) {
+    JsonFields fields = input.asObject().allowOnly("expel", "salvage");
+    List<JsonInput> names = fields.find("expel").map(JsonInput::asList).orElse(List.of());
+    return new ClusterChange.Recover(
+        names.stream().map(JsonInput::asString).toList(), fields.getBooleanOrFalse("salvage"));
+  }
+
+  public static JsonOutput encodeRecovery(ClusterStatus status) {
+    return JsonOutput.ofObject(json -> writeRecoveryFields(json, status.recovery()));
+  }
+
+  private static void writeRecoveryFields(JsonGenerator json, ClusterStatus.Recovery recovery)
+      throws IOException {
+    json.writeNumberField("epoch", recovery.epoch());
+    JsonOutput.writeStringsField(json, "expelled_nodes", recovery.expelledNodes());
+    json.writeBooleanField("salvaged", recovery.isSalvaged());
+    JsonOutput.writeStringsField(json, "losses", recovery.losses());
   }
 
   public static JsonOutput encodeHealth(ClusterStatus status) {
@@ -40,6 +63,9 @@ public final class StatusJson {
           JsonOutput.writeStringsField(json, "full_nodes", status.listFullNodes());
           JsonOutput.writeStringsField(
               json, "full_shards", status.listFullShards().stream().map(String::valueOf).toList());
+          if (status.recovery().isSalvaged()) {
+            json.writeBooleanField("salvaged", true);
+          }
           if (!status.listDatabases().isEmpty()) {
             JsonOutput.writeStringsField(
                 json,

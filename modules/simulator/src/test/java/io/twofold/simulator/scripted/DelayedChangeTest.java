@@ -124,15 +124,15 @@ final class DelayedChangeTest extends ScriptedCluster {
   }
 
   @Test
-  void delayedVouchDoesNotCoverALaterStart() {
+  void delayedRecoveryDoesNotActOnALaterFailure() {
     startCluster(StoreKind.ROWS);
     ClusterService service = getGateway().node().cluster();
-    ClusterChange vouch = new ClusterChange.VouchForDisk(getLeader(first.shard()).config().name());
     ChangeToken token = waitFor(service.issueChangeToken());
-    waitFor(service.changeCluster(vouch, token));
-    restartNodes(Role.ROW);
+    Host host = pauseLeader(first.shard());
 
-    assertRefused(service.changeCluster(vouch, token), Status.INVALID);
+    assertRefused(
+        service.changeCluster(new ClusterChange.Recover(List.of(host.toString()), true), token),
+        Status.INVALID);
   }
 
   @Test

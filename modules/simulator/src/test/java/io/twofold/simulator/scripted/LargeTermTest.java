@@ -3,22 +3,21 @@ package io.twofold.simulator.scripted;
 import static io.twofold.simulator.scripted.Messages.matchEndpoint;
 import static io.twofold.simulator.scripted.Messages.matchReceiver;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twofold.model.ClusterChange;
 import io.twofold.model.ShardId;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.ByteWriter;
-import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Envelope;
 import io.twofold.simulation.Interceptor;
 import java.util.Arrays;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Terms beyond the bits that lock tokens and delivery numbers keep of them, as after vouches. */
+/**
+ * Terms beyond the bits that lock tokens and delivery numbers keep of them, as in data of release
+ * 0.4.0.
+ */
 final class LargeTermTest extends ScriptedCluster {
   private static final int TERM_NOTICE_KIND = 4;
 
@@ -45,28 +44,6 @@ final class LargeTermTest extends ScriptedCluster {
         }
       }
     }
-  }
-
-  @Test
-  void vouchIsRefusedOnceTheTermsAreExhausted() {
-    startCluster(StoreKind.ROWS);
-    raiseTerm(first.shard(), 1L << 24);
-    world.getNode(3).crash(CrashMode.POWER_LOSS);
-    world.getNode(4).restart(CrashMode.POWER_LOSS);
-    world.runFor(3_000);
-
-    assertThatThrownBy(
-            () ->
-                waitFor(
-                    getGateway()
-                        .node()
-                        .cluster()
-                        .changeCluster(new ClusterChange.VouchForDisk("node-4"))))
-        .hasMessageContaining("too many vouches");
-
-    world.getNode(3).start();
-    cluster.waitUntilSettled();
-    commit(first.increment());
   }
 
   /**

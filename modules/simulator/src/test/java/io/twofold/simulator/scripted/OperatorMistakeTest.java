@@ -164,17 +164,6 @@ class OperatorMistakeTest extends ScriptedCluster {
   }
 
   @Test
-  void vouchingForEmptyReplicasRecoversFromTheSurvivor() {
-    restartAfter(Host::eraseDisk, 3, 4);
-
-    changeCluster(new ClusterChange.VouchForDisk("node-3"));
-    changeCluster(new ClusterChange.VouchForDisk("node-4"));
-
-    cluster.waitUntilSettled();
-    assertCommitIsIntact();
-  }
-
-  @Test
   void clusterOfEmptyDirectoriesIsFoundedOnlyOnRequest() throws IOException {
     restartAfter(Host::eraseDisk, IntStream.range(0, 9).toArray());
     new BootstrapRequest(getHost(0).machine().disk()).write(getWallClockMs() - 1);

@@ -7,20 +7,16 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
-import io.twofold.model.Operation;
 import io.twofold.model.Reply;
-import io.twofold.model.Result;
 import io.twofold.model.Role;
-import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.replication.Endpoint;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
+import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,7 +25,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
 /** Nodes that reboot on old images of their data directories. */
-final class OutdatedDirectoryTest extends ScriptedCluster {
+final class OutdatedDirectoryTest extends RecoverableCluster {
   private static final List<Role> ROLES = List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT);
 
   @Test
@@ -143,7 +139,8 @@ final class OutdatedDirectoryTest extends ScriptedCluster {
 
   @ParameterizedTest
   @CsvSource({"false, 0", "false, 60", "true, 0", "true, 60"})
-  void electedOlderCopyStaysStoppedUntilAVouch(boolean movesAllRoles, int commitCountOnCopy) {
+  void electedOlderCopyStaysStoppedUntilASalvage(boolean movesAllRoles, int commitCountOnCopy)
+      throws IOException {
     nodeRoles = List.of(ROLES);
     replicationFactor = 1;
     startCluster(StoreKind.ROWS);
@@ -167,13 +164,7 @@ final class OutdatedDirectoryTest extends ScriptedCluster {
     assertThat(tryReadCounts(first)).isEmpty();
     assertThat(tryReadCounts(second)).isEmpty();
 
-    // The added node lacks the copy's commits to the shard that moved there.
-    for (Host host : commitCountOnCopy == 0 ? List.of(founder) : cluster.hosts()) {
-      waitFor(
-          founder.node().cluster().changeCluster(new ClusterChange.VouchForDisk(host.toString())));
-    }
-    cluster.waitUntilHealthy();
-    restartNodes(Role.ROW);
+    salvageAndRestore();
     assertThat(tryReadCounts(first, second)).hasSize(2);
   }
 
@@ -192,61 +183,17 @@ final class OutdatedDirectoryTest extends ScriptedCluster {
   }
 
   @Test
-  void vouchForAnOlderCopyPreservesLaterMovesAndMetadata() {
+  void salvageOfAnOlderCopyKeepsTheShardThatHasMoved() throws IOException {
     addRowNodeAndRollBackFounder();
     Host founder = cluster.hosts().getFirst();
-    Host rowHost = cluster.hosts().getLast();
+
     founder.setClusterConfig(cluster.config());
     cluster.hosts().forEach(host -> host.machine().start());
     world.runFor(5_000);
 
-    waitFor(
-        founder.node().cluster().changeCluster(new ClusterChange.VouchForDisk(founder.toString())));
-    cluster.waitUntilHealthy();
-    cluster.changeSchema(new SchemaChange.CreateCollection("notes"));
-    rowHost.machine().restart(CrashMode.POWER_LOSS);
-    world.runFor(5_000);
+    salvageAndRestore();
 
-    cluster.waitUntilHealthy();
-    Tally moved = getLeader(first.shard()).equals(rowHost) ? first : second;
-    assertThat(readCounts(moved)).containsExactly(1L);
-  }
-
-  @Test
-  void collectionCreatedAfterAVouchSurvivesTheReturnOfANodeWithDiscardedMetadata() {
-    nodeRoles = Collections.nCopies(3, ROLES);
-    startCluster(StoreKind.ROWS);
-    Host erasedHost = cluster.hosts().get(0);
-    Host laggingHost = cluster.hosts().get(1);
-    Host returningHost = cluster.hosts().get(2);
-    laggingHost.machine().crash(CrashMode.PROCESS_KILL);
-    world.runFor(2_000);
-    cluster.changeSchema(new SchemaChange.CreateCollection("lost_a"));
-    cluster.changeSchema(new SchemaChange.CreateCollection("lost_b"));
-    world.runFor(1_000);
-    returningHost.machine().crash(CrashMode.PROCESS_KILL);
-    erasedHost.machine().crash(CrashMode.PROCESS_KILL);
-    erasedHost.eraseDisk();
-    erasedHost.machine().start();
-    laggingHost.machine().start();
-    world.runFor(5_000);
-    waitFor(
-        laggingHost
-            .node()
-            .cluster()
-            .changeCluster(new ClusterChange.VouchForDisk(erasedHost.toString())));
-    cluster.waitUntilHealthy();
-    cluster.changeSchema(new SchemaChange.CreateCollection("invoices"));
-    commit(new Operation.DocumentInsert("invoices", "key", "25"));
-
-    returningHost.machine().start();
-    world.runFor(10_000);
-
-    List<String> collectionsWithDocument =
-        Stream.of("invoices", "lost_a", "lost_b")
-            .filter(name -> isDocumentReadable(name, "key"))
-            .toList();
-    assertSoftly(softly -> softly.assertThat(collectionsWithDocument).containsExactly("invoices"));
+    assertThat(readCounts(first, second)).containsExactlyInAnyOrder(0L, 1L);
   }
 
   @ParameterizedTest
@@ -344,27 +291,6 @@ final class OutdatedDirectoryTest extends ScriptedCluster {
     world.runFor(5_000);
 
     assertThat(tryReadCounts(first, document)).isEmpty();
-  }
-
-  @Test
-  void vouchAcceptsTheOlderCopyOfAnOnlyReplicaPermanently() {
-    startUnreplicatedCluster();
-    Host rowHost = getLeader(first.shard());
-    Host.Image image = rowHost.takeImage();
-    restartNodes(Role.ROW);
-    world.runFor(1_000);
-    rebootOnImage(rowHost, image);
-
-    waitFor(
-        getGateway()
-            .node()
-            .cluster()
-            .changeCluster(new ClusterChange.VouchForDisk(rowHost.toString())));
-    cluster.waitUntilHealthy();
-    commit(first.increment());
-    restartNodes(Role.ROW);
-
-    assertThat(readCounts(first)).containsExactly(1L);
   }
 
   @Test
@@ -518,6 +444,14 @@ final class OutdatedDirectoryTest extends ScriptedCluster {
     return document;
   }
 
+  private void salvageAndRestore() throws IOException {
+    assertThat(salvageWithout()).isNotEmpty();
+    takeBackup("salvaged");
+    restoreDisks(List.of());
+    startAllNodes();
+    world.runFor(8_000);
+  }
+
   private void startClusterWithTwoDrainedNodes() {
     nodeRoles = Collections.nCopies(5, ROLES);
     startCluster(StoreKind.ROWS);
@@ -567,33 +501,5 @@ final class OutdatedDirectoryTest extends ScriptedCluster {
     world.runFor(5_000);
     founders.forEach(host -> host.restoreImage(images.get(host.id())));
     return founders;
-  }
-
-  private void rebootOnImage(Host host, Host.Image image) {
-    host.machine().crash(CrashMode.POWER_LOSS);
-    host.restoreImage(image);
-    host.machine().start();
-    world.runFor(5_000);
-  }
-
-  /** Returns an empty list if the cluster refuses the read. */
-  private List<Long> tryReadCounts(Tally... tallies) {
-    Operation[] reads = Stream.of(tallies).map(Tally::read).toArray(Operation[]::new);
-    return call(createOneShot(createId(), 2_000, reads)).results().stream()
-        .map(Tally::parseCount)
-        .toList();
-  }
-
-  private boolean isDocumentReadable(String collection, String key) {
-    Operation read = new Operation.DocumentGet(collection, key, "", false);
-    return call(createOneShot(createId(), 2_000, read)).results().stream()
-        .anyMatch(Result.Document.class::isInstance);
-  }
-
-  private String getWarnings(Host host, ShardId shard) {
-    return waitFor(host.node().cluster().getStatus()).shards().stream()
-        .filter(status -> status.shard().equals(shard))
-        .flatMap(status -> status.warnings().stream())
-        .collect(Collectors.joining("; "));
   }
 }

@@ -10,6 +10,7 @@ import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Message;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -28,6 +29,7 @@ public final class BackupDriver {
   private final ViewClient client;
   private final CutScheduler scheduler;
   private final Supplier<String> historyId;
+  private final Supplier<Optional<Salvage>> salvage;
   private final Function<OutcomeBatch, CompletableFuture<List<String>>> outcomeImporter;
   private final Function<DriverRequest.SetImports, CompletableFuture<Void>> importRecorder;
 
@@ -36,12 +38,14 @@ public final class BackupDriver {
       ViewClient client,
       Supplier<String> historyId,
       CutScheduler scheduler,
+      Supplier<Optional<Salvage>> salvage,
       Function<OutcomeBatch, CompletableFuture<List<String>>> outcomeImporter,
       Function<DriverRequest.SetImports, CompletableFuture<Void>> importRecorder) {
     this.loop = loop;
     this.client = client;
     this.scheduler = scheduler;
     this.historyId = historyId;
+    this.salvage = salvage;
     this.outcomeImporter = outcomeImporter;
     this.importRecorder = importRecorder;
   }
@@ -63,12 +67,7 @@ public final class BackupDriver {
       case DriverRequest.TakeCut _ ->
           scheduler
               .requestCut(new Lease(loop.random().nextLong(), loop.getLimit(LEASE_MS), true))
-              .thenApply(
-                  cut ->
-                      new ByteWriter()
-                          .writeRaw(cut.toBytes())
-                          .writeString(historyId.get())
-                          .toByteArray());
+              .thenApply(this::encodeCut);
       case DriverRequest.Call call ->
           relayCall(appendCallId(call), loop.nowMs() + MAX_CALL_TIMEOUT_MS)
               .thenApply(body -> new ShardResponse(null, body.array()))
@@ -89,6 +88,15 @@ public final class BackupDriver {
         yield CompletableFuture.completedFuture(new byte[0]);
       }
     };
+  }
+
+  private byte[] encodeCut(Cut cut) {
+    ByteWriter writer = new ByteWriter();
+    cut.encode(writer);
+    return writer
+        .writeString(historyId.get())
+        .writeOptional(salvage.get().orElse(null), Salvage::encode)
+        .toByteArray();
   }
 
   /** Appends a random id to a READ, by which its replica recognizes the resends of one call. */

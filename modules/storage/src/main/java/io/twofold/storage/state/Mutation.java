@@ -2,6 +2,7 @@ package io.twofold.storage.state;
 
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Lookup;
@@ -62,6 +63,16 @@ final class Mutation {
         case PUT_TRANSIENT, DELETE_TRANSIENT -> {}
       }
     }
+  }
+
+  /** Returns the value of an affected key after this write. An absent value is empty. */
+  byte[] applyTo(byte[] previous) {
+    return switch (getType()) {
+      case PUT, PUT_TRANSIENT -> value.toByteArray();
+      case APPEND ->
+          new ByteWriter().writeRaw(previous).writeRaw(value.toByteArray()).toByteArray();
+      case DELETE, DELETE_TRANSIENT, DELETE_RANGE -> new byte[0];
+    };
   }
 
   KeyRange getRange() {

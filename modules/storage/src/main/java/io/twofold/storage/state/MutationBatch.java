@@ -5,6 +5,8 @@ import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Invariants;
 import io.twofold.storage.KeyRange;
+import io.twofold.storage.memory.Key;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +63,28 @@ public final class MutationBatch {
   /** Returns the log entry. */
   public byte[] encode() {
     return BatchCodec.encode(writer);
+  }
+
+  /**
+   * Applies a log entry to the values of {@code keys}, which are not transient. An absent value is
+   * empty.
+   */
+  public static void applyToValues(byte[] entry, List<byte[]> keys, List<byte[]> values) {
+    ByteReader reader = BatchCodec.decode(entry, new byte[BatchCodec.getMutationBytes(entry)], 0);
+    List<Key> wrappedKeys = keys.stream().map(Key::of).toList();
+    Mutation mutation = new Mutation();
+    while (reader.hasRemaining()) {
+      mutation.decode(reader);
+      for (int index = 0; index < keys.size(); index++) {
+        boolean isAffected =
+            mutation.getType() == Mutation.Type.DELETE_RANGE
+                ? mutation.getRange().contains(keys.get(index))
+                : mutation.key.contentEquals(wrappedKeys.get(index));
+        if (isAffected) {
+          values.set(index, mutation.applyTo(values.get(index)));
+        }
+      }
+    }
   }
 
   /** As {@link #encode}. No write may follow before {@link #clear}. */

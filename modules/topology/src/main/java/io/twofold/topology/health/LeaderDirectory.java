@@ -63,25 +63,6 @@ public final class LeaderDirectory implements ShardRouter {
     return leaders.get(shard.code()).term;
   }
 
-  public List<Long> listKnownTerms() {
-    return shards.stream().map(this::getKnownTerm).toList();
-  }
-
-  /** Forgets the leaders that another node's {@link #listKnownTerms} shows to be replaced. */
-  public void mergeKnownTerms(List<Long> terms) {
-    for (int index = 0; index < shards.size(); index++) {
-      ShardId shard = shards.get(index);
-      Leader known = leaders.get(shard.code());
-      if (terms.get(index) > known.term) {
-        Availability availability =
-            known.availability == Availability.AVAILABLE
-                ? Availability.ELECTING
-                : known.availability;
-        leaders.set(shard.code(), new Leader(NO_LEADER, terms.get(index), availability));
-      }
-    }
-  }
-
   public void onHeartbeatInterval() {
     for (ShardId shard : shards) {
       if (getKnownTerm(shard) > 0) {

@@ -75,18 +75,6 @@ public final class PeerDirectory {
         .toList();
   }
 
-  /** Returns the reachable nodes that have any metadata, in ascending order. */
-  public List<Integer> listNodeIdsWithMetadata() {
-    return peers.keySet().stream()
-        .filter(
-            nodeId -> {
-              Heartbeat heartbeat = findHeartbeat(nodeId);
-              return heartbeat != null && heartbeat.metadataVersion() > 0;
-            })
-        .sorted()
-        .toList();
-  }
-
   public boolean isReachable(int nodeId) {
     return findHeartbeat(nodeId) != null;
   }

@@ -11,6 +11,7 @@ import io.twofold.topology.NodeConfig;
 import io.twofold.topology.ProductVersions;
 import io.twofold.topology.metadata.SharedSettings;
 import io.twofold.topology.placement.ReplicaCount;
+import io.twofold.topology.recovery.Epoch;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,9 +29,14 @@ import java.util.stream.Collectors;
  * @param backupId the backup from which the cluster was restored, or {@link #NONE}. Data of release
  *     0.1.0 may have a mark here instead, which {@link ClusterIdentityFile} sets.
  * @param clusterVersion the highest that the directory's node has heard of
+ * @param epoch the result of the latest recovery that the directory has joined
  */
 public record ClusterIdentity(
-    Map<String, String> parameters, String foundingId, String backupId, int clusterVersion) {
+    Map<String, String> parameters,
+    String foundingId,
+    String backupId,
+    int clusterVersion,
+    Epoch epoch) {
   public static final String NONE = "none";
 
   /** Stands for the founding id of data that release 0.1.0 wrote. */
@@ -49,6 +55,8 @@ public record ClusterIdentity(
   private static final String UPGRADE_ID_PREFIX = "upgrade id ";
   private static final String NO_UPGRADE_ID = "not set";
   private static final String CLUSTER_VERSION_KEY = "cluster_version";
+  private static final String EPOCH_ID_KEY = "epoch";
+  private static final String EPOCH_KEY = "epoch_record";
 
   static ClusterIdentity createEmpty(ClusterConfig config, SharedSettings sharedSettings) {
     Map<String, String> parameters = new TreeMap<>();
@@ -62,7 +70,7 @@ public record ClusterIdentity(
     for (Setting<?> setting : sharedSettings.fixed()) {
       parameters.put(setting.key(), config.settings().getText(setting));
     }
-    return new ClusterIdentity(parameters, NONE, NONE, ProductVersions.NO_CLUSTER);
+    return new ClusterIdentity(parameters, NONE, NONE, ProductVersions.NO_CLUSTER, Epoch.FIRST);
   }
 
   /** Summarizes what the first placement is derived from. */
@@ -137,18 +145,49 @@ public record ClusterIdentity(
 
   public ClusterIdentity withFounding(String newFoundingId, int newClusterVersion) {
     return new ClusterIdentity(
-        parameters, newFoundingId, backupId, Math.max(clusterVersion, newClusterVersion));
+        parameters, newFoundingId, backupId, Math.max(clusterVersion, newClusterVersion), epoch);
   }
 
   ClusterIdentity withBackup(String newBackupId) {
-    return new ClusterIdentity(parameters, foundingId, newBackupId, clusterVersion);
+    return new ClusterIdentity(parameters, foundingId, newBackupId, clusterVersion, epoch);
+  }
+
+  ClusterIdentity withEpoch(Epoch newEpoch) {
+    return new ClusterIdentity(parameters, foundingId, backupId, clusterVersion, newEpoch);
+  }
+
+  /**
+   * Returns the epoch of {@code peer} if it is later, and of this directory's cluster or an
+   * adoptable one.
+   */
+  Optional<Epoch> findLaterEpoch(PeerIdentity peer) {
+    return Optional.of(parseEpoch(peer))
+        .filter(
+            other ->
+                other.number() > epoch.number()
+                    && (withEpoch(other).listRequirements().equals(peer.requirements())
+                        || findAdoptable(peer).isPresent()));
+  }
+
+  private Epoch parseEpoch(PeerIdentity peer) {
+    String text = peer.attributes().get(EPOCH_KEY);
+    if (text == null) {
+      return Epoch.FIRST;
+    }
+    return formatEpochId().equals(peer.requirements().get(EPOCH_ID_KEY))
+        ? epoch
+        : Epoch.parseText(text);
+  }
+
+  private String formatEpochId() {
+    return epoch.number() + "/" + Long.toHexString(epoch.id());
   }
 
   public ClusterIdentity withUpgradeId(String upgradeId) {
     return withBackup(UPGRADE_ID_PREFIX + upgradeId);
   }
 
-  public PeerIdentity toIdentity(Map<String, String> nodeAttributes) {
+  private Map<String, String> listRequirements() {
     Map<String, String> requirements = new TreeMap<>(parameters);
     if (isFounded()) {
       requirements.remove(ReplicaCount.KEY);
@@ -160,9 +199,17 @@ public record ClusterIdentity(
     requirements.put(
         UPGRADE_ID_KEY,
         hasUpgradeId ? backupId.substring(UPGRADE_ID_PREFIX.length()) : NO_UPGRADE_ID);
+    requirements.put(EPOCH_ID_KEY, formatEpochId());
+    return requirements;
+  }
+
+  public PeerIdentity toIdentity(Map<String, String> nodeAttributes) {
     Map<String, String> attributes = new TreeMap<>(nodeAttributes);
+    if (epoch.number() > 0) {
+      attributes.put(EPOCH_KEY, epoch.toText());
+    }
     attributes.put(CLUSTER_VERSION_KEY, Integer.toString(clusterVersion));
-    return new PeerIdentity(requirements, attributes);
+    return new PeerIdentity(listRequirements(), attributes);
   }
 
   /**
@@ -210,7 +257,8 @@ public record ClusterIdentity(
         upgradeId.equals(NO_UPGRADE_ID)
             ? peer.requirements().getOrDefault(BACKUP_KEY, NONE)
             : UPGRADE_ID_PREFIX + upgradeId,
-        Integer.parseInt(peer.attributes().getOrDefault(CLUSTER_VERSION_KEY, "0")));
+        Integer.parseInt(peer.attributes().getOrDefault(CLUSTER_VERSION_KEY, "0")),
+        parseEpoch(peer));
   }
 
   /** Describes each key that has different values in the two maps, or returns an empty string. */

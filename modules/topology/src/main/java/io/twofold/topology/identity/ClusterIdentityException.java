@@ -6,7 +6,7 @@ import java.io.IOException;
 public final class ClusterIdentityException extends IOException {
   private static final long serialVersionUID = 1;
 
-  ClusterIdentityException(String message) {
+  public ClusterIdentityException(String message) {
     super(message);
   }
 }

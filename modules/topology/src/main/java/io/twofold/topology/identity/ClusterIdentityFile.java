@@ -14,6 +14,7 @@ import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.metadata.MetadataFile;
 import io.twofold.topology.metadata.SharedSettings;
 import io.twofold.topology.placement.ReplicaCount;
+import io.twofold.topology.recovery.Epoch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -29,9 +30,10 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterIdentityFile {
   /**
    * Every version starts with the cluster version that a reader must support. Version 1 has no
-   * other; in version 2 the cluster's own follows, which is lower during an upgrade.
+   * other; in version 2 the cluster's own follows, which is lower during an upgrade. Version 3 ends
+   * with the epoch.
    */
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   /** Written by the operator while release 0.1.0 still runs on the directory. */
   public static final String UPGRADE_ID_PATH = "upgrade-id";
@@ -122,15 +124,18 @@ public final class ClusterIdentityFile {
     }
     file.write(
         writer ->
-            writer
-                .writeByte(FORMAT_VERSION)
-                .writeVarint(
-                    Math.max(clusterIdentity.clusterVersion(), ProductVersions.MAX_CLUSTER))
-                .writeVarint(clusterIdentity.clusterVersion())
-                .writeVarint(nodeId)
-                .writeStringMap(clusterIdentity.parameters())
-                .writeString(clusterIdentity.foundingId())
-                .writeString(clusterIdentity.backupId()));
+            clusterIdentity
+                .epoch()
+                .encode(
+                    writer
+                        .writeByte(FORMAT_VERSION)
+                        .writeVarint(
+                            Math.max(clusterIdentity.clusterVersion(), ProductVersions.MAX_CLUSTER))
+                        .writeVarint(clusterIdentity.clusterVersion())
+                        .writeVarint(nodeId)
+                        .writeStringMap(clusterIdentity.parameters())
+                        .writeString(clusterIdentity.foundingId())
+                        .writeString(clusterIdentity.backupId())));
     if (clusterIdentity.isFounded()) {
       new BootstrapRequest(disk).delete();
     }
@@ -152,7 +157,11 @@ public final class ClusterIdentityFile {
     requireEqual("the node's id", reader.readVarintAsInt(), nodeId);
     ClusterIdentity stored =
         new ClusterIdentity(
-            reader.readStringMap(), reader.readString(), reader.readString(), clusterVersion);
+            reader.readStringMap(),
+            reader.readString(),
+            reader.readString(),
+            clusterVersion,
+            formatVersion < 3 ? Epoch.FIRST : Epoch.decode(reader));
     if (!stored.isFounded() && stored.backupId().equals(ClusterIdentity.NONE)) {
       // The directory holds no data yet, so a corrected configuration may differ from the first.
       return emptyClusterIdentity;
@@ -165,7 +174,8 @@ public final class ClusterIdentityFile {
 
     return emptyClusterIdentity
         .withBackup(stored.backupId())
-        .withFounding(stored.foundingId(), clusterVersion);
+        .withFounding(stored.foundingId(), clusterVersion)
+        .withEpoch(stored.epoch());
   }
 
   private boolean isWrittenByEarlierRelease() throws IOException {

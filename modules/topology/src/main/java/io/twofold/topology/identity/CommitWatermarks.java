@@ -89,12 +89,11 @@ public final class CommitWatermarks implements Message {
 
   /**
    * Returns a committed position whose index this directory has reused in a later term, or null.
-   * The log's end {@code last} shows a vouch that no stored position does yet. Thread-safe.
+   * Thread-safe.
    */
-  @Nullable LogPosition findOverwrittenPosition(ShardId shard, LogPosition last) {
+  @Nullable LogPosition findOverwrittenPosition(ShardId shard) {
     return watermarks
         .getOrDefault(shard, Watermark.NONE)
-        .withPosition(last)
         .findConflict(firstLocalCommits.getOrDefault(shard, LogPosition.ORIGIN));
   }
 

@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +35,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>a majority of the shard's nodes hold a replica, so that empty ones cannot form a quorum; or
- *   <li>every node has answered or an operator has vouched, and the cluster is new or some node of
- *       the shard holds a replica.
+ *   <li>every node has answered, and the cluster is new or some node of the shard holds a replica.
  * </ul>
  *
  * <p>A new cluster awaits only its founders if the directory is known to be no copy.
@@ -60,6 +60,7 @@ public final class MetadataSurvey {
   private final int requestAddress;
   private final RpcClient client;
   private final CommitWatermarks watermarks;
+  private final IntPredicate isExpelled;
   private final Consumer<ClusterMetadata> observer;
 
   /** For each node that has answered, whether it holds a replica. */
@@ -74,8 +75,10 @@ public final class MetadataSurvey {
       int requestAddress,
       int responseAddress,
       CommitWatermarks watermarks,
+      IntPredicate isExpelled,
       Consumer<ClusterMetadata> observer) {
     this.watermarks = watermarks;
+    this.isExpelled = isExpelled;
     this.observer = observer;
     this.loop = loop;
     this.config = config;
@@ -142,10 +145,8 @@ public final class MetadataSurvey {
 
   /** Returns why no replica may be created yet, or null. {@code metadata} is the newest copy. */
   public @Nullable String getStallReason(
-      ClusterMetadata metadata,
-      boolean mayBeNew,
-      boolean isVouchedFor,
-      boolean isOriginalDirectory) {
+      ClusterMetadata metadata, boolean mayBeNew, boolean isOriginalDirectory) {
+
     List<Integer> replicas = metadata.getReplicas(ShardId.METADATA);
     long holderCount = replicas.stream().filter(id -> answers.getOrDefault(id, false)).count();
     if (holderCount > replicas.size() / 2) {
@@ -155,7 +156,7 @@ public final class MetadataSurvey {
     if (mayBeNew && isOriginalDirectory) {
       silentNodeIds.retainAll(metadata.listCurrentMemberIds());
     }
-    if (!silentNodeIds.isEmpty() && !(isVouchedFor && holderCount > 0)) {
+    if (!silentNodeIds.isEmpty()) {
       return describeSilence(silentNodeIds);
     }
     return holderCount > 0 || mayBeNew
@@ -188,6 +189,7 @@ public final class MetadataSurvey {
         nodes.put(member.id(), member.node());
       }
     }
+    nodes.keySet().removeIf(isExpelled::test);
     return List.copyOf(nodes.values());
   }
 

@@ -17,6 +17,7 @@ import io.twofold.topology.metadata.ClusterState;
 import io.twofold.topology.metadata.SharedSettings;
 import io.twofold.topology.migration.LegacyConfirmation;
 import io.twofold.topology.migration.LegacyHistory;
+import io.twofold.topology.recovery.Epoch;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -26,7 +27,9 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,12 +50,6 @@ public final class NodeIdentity {
   /** A handshake is all that reaches a removed node whose certificate is revoked. */
   private static final String REMOVED_NODES_KEY = "removed_nodes";
 
-  /** The {@code Heartbeat#incarnation} of a node that started without a cluster identity. */
-  private static final String INCARNATION_KEY = "incarnation";
-
-  /** Followed by a node id. The value is that node's incarnation for which an operator vouched. */
-  private static final String VOUCH_KEY_PREFIX = "vouch.";
-
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final ClusterConfig config;
@@ -69,7 +66,7 @@ public final class NodeIdentity {
   private final boolean isOriginalDirectory;
 
   private boolean isWorkerBusy;
-  private boolean isVouchedFor;
+
   private volatile boolean isRemoved;
   private volatile ClusterIdentity clusterIdentity;
   private volatile boolean hasBootstrapRequest;
@@ -128,41 +125,56 @@ public final class NodeIdentity {
     return isOriginalDirectory;
   }
 
-  /** Lets a vouch name this start of a node that exchanges no heartbeats yet. */
-  public void presentIncarnation(long incarnation) {
-    if (!clusterIdentity.isFounded()) {
-      presentAttribute(INCARNATION_KEY, Long.toString(incarnation));
-    }
+  public Epoch getEpoch() {
+    return clusterIdentity.epoch();
   }
 
   /**
-   * Lets the peer {@code nodeId} take this node's cluster identity without a second opinion.
-   * Returns the peer's incarnation, or null unless it waits for a cluster identity.
+   * Returns the earliest epoch after this node's that a trusted peer presents, unless one expels
+   * this node.
    */
-  public @Nullable Long presentVouch(int nodeId) {
-    PeerIdentity peer = runtime.getPeerIdentities().get(nodeId);
-    String incarnation =
-        peer != null && clusterIdentity.isFounded() && clusterIdentity.isJoining(peer)
-            ? peer.attributes().get(INCARNATION_KEY)
-            : null;
-    if (incarnation == null) {
-      return null;
-    }
-    presentAttribute(VOUCH_KEY_PREFIX + nodeId, incarnation);
-    return Long.valueOf(incarnation);
+  public Optional<Epoch> findLaterEpoch(IntPredicate isTrusted) {
+    return streamLaterEpochs(isTrusted)
+        .min(Comparator.comparingLong(Epoch::number))
+        .filter(_ -> clusterIdentity.hasFoundingId() && !isExpelled());
   }
 
-  public void recordVouch() {
-    isVouchedFor = true;
+  /** Starts to store {@code epoch}. The caller repeats this until {@link #getEpoch} returns it. */
+  public void storeEpoch(Epoch epoch) {
+    ClusterIdentity next = clusterIdentity.withEpoch(epoch);
+    runOnWorker(() -> store(next));
   }
 
-  /** Returns whether an operator has vouched for this start of the node. */
-  public boolean isVouchedFor() {
-    return isVouchedFor;
+  public boolean isStoring() {
+    return isWorkerBusy;
+  }
+
+  /** Returns whether a node has last presented this node's cluster identity. */
+  public boolean matchesPeer(int nodeId) {
+    return findIdentity(nodeId).filter(clusterIdentity.toIdentity(Map.of())::matches).isPresent();
+  }
+
+  private boolean isExpelled() {
+    return streamLaterEpochs(nodeId -> !getEpoch().expelledIds().contains(nodeId))
+        .anyMatch(epoch -> epoch.expelledIds().contains(runtime.nodeId()));
+  }
+
+  private Stream<Epoch> streamLaterEpochs(IntPredicate isTrusted) {
+    ClusterIdentity own = clusterIdentity;
+    return runtime.getPeerIdentities().entrySet().stream()
+        .flatMap(
+            peer ->
+                own
+                    .findLaterEpoch(peer.getValue())
+                    .filter(_ -> isTrusted.test(peer.getKey()))
+                    .stream());
   }
 
   /** Presents the nodes that {@code metadata} shows as removed, and learns whether this one is. */
   public void exchangeRemovedNodes(ClusterMetadata metadata) {
+    if (isExpelled()) {
+      isRemoved = true;
+    }
     List<Integer> removedIds = metadata.listRemovedNodeIds();
     if (!removedIds.isEmpty()) {
       presentAttribute(
@@ -224,9 +236,10 @@ public final class NodeIdentity {
               .toList();
       if (!offers.isEmpty()) {
         // A removed node neither rejoins nor bootstraps a second cluster.
-        if (runtime.getPeerIdentities().values().stream()
-            .noneMatch(
-                peer -> isRemovedBy(peer) && clusterIdentity.findAdoptable(peer).isPresent())) {
+        if (!isExpelled()
+            && runtime.getPeerIdentities().values().stream()
+                .noneMatch(
+                    peer -> isRemovedBy(peer) && clusterIdentity.findAdoptable(peer).isPresent())) {
           chooseClusterIdentity(offers).ifPresent(chosen -> runOnWorker(() -> store(chosen)));
         }
       } else if (!clusterIdentity.isFounded()
@@ -280,6 +293,10 @@ public final class NodeIdentity {
   /** Returns why this node has no cluster identity, or why it refuses the peer {@code nodeId}. */
   public Optional<String> findProblem(int nodeId) {
     boolean isSelf = nodeId == runtime.nodeId();
+    if (isSelf && isExpelled()) {
+      return Optional.of(
+          "stopped: this node was expelled by `cluster recover`. To use its machine again, add it as a new node with an empty data directory");
+    }
     if (isSelf && (diskFailure != null || !clusterIdentity.isFounded())) {
       return Optional.of(requireNonNullElseGet(diskFailure, this::describeWait));
     }
@@ -318,7 +335,7 @@ public final class NodeIdentity {
     return hasBootstrapRequest
         ? "waiting for nodes %s to found the cluster".formatted(listMissingFounderIds())
         : ("waiting to hear from the cluster, because the data directory belongs to none. If it should hold data,"
-            + " check that its volume is mounted. If the disk was replaced and other nodes are lost, vouch for it."
+            + " check that its volume is mounted. If the disk was replaced and other nodes are lost, see `twofold cluster recover`."
             + " If the cluster is new, run `twofold cluster found` on "
             + config.nodes().getFirst().name());
   }
@@ -331,13 +348,19 @@ public final class NodeIdentity {
 
   /**
    * Chooses the cluster identity of most peers. One peer may run on a foreign directory, so an
-   * empty directory follows a single peer only once it has heard every founder, or after a vouch.
+   * empty directory follows a single peer only once it has heard every founder that is not
+   * expelled.
    */
   private Optional<ClusterIdentity> chooseClusterIdentity(List<ClusterIdentity> offers) {
     boolean hasHeardAll =
-        config.getFoundingNodes().stream().allMatch(node -> findIdentity(node.id()).isPresent());
-    boolean trustsOnePeer =
-        hasHeardAll || clusterIdentity.isFounded() || isVouchedFor || isVouchPresented();
+        config.getFoundingNodes().stream()
+            .map(NodeConfig::id)
+            .allMatch(
+                nodeId ->
+                    findIdentity(nodeId).isPresent()
+                        || offers.stream()
+                            .allMatch(offer -> offer.epoch().expelledIds().contains(nodeId)));
+    boolean trustsOnePeer = hasHeardAll || clusterIdentity.isFounded();
     int minCount =
         Math.max(
             offers.size() / 2 + 1, trustsOnePeer ? 1 : Math.min(2, config.replicationFactor()));
@@ -348,15 +371,9 @@ public final class NodeIdentity {
                         .filter(other -> other.foundingId().equals(offer.foundingId()))
                         .count()
                     >= minCount)
-        .max(Comparator.comparingInt(ClusterIdentity::clusterVersion));
-  }
-
-  private boolean isVouchPresented() {
-    return runtime.getPeerIdentities().values().stream()
-        .map(peer -> peer.attributes().get(VOUCH_KEY_PREFIX + runtime.nodeId()))
-        .anyMatch(
-            incarnation ->
-                incarnation != null && incarnation.equals(attributes.get(INCARNATION_KEY)));
+        .max(
+            Comparator.comparingLong((ClusterIdentity offer) -> offer.epoch().number())
+                .thenComparingInt(ClusterIdentity::clusterVersion));
   }
 
   private Optional<String> findUpgradeWaitReason() {

@@ -118,11 +118,26 @@ public final class OlderCopyDetector {
     return compareWithWatermark(shard, replica == null ? LogPosition.ORIGIN : replica.last());
   }
 
+  public LogPosition getWatermark(ShardId shard) {
+    return watermarks.getPosition(shard);
+  }
+
+  /**
+   * Describes a committed entry whose index this directory has reused in a later term, or returns
+   * null.
+   */
+  public @Nullable String findOverwrite(ShardId shard) {
+    LogPosition overwritten = watermarks.findOverwrittenPosition(shard);
+    return overwritten == null
+        ? null
+        : "the data directory is an older copy: its log of %s lacks the committed %s"
+            .formatted(shard, overwritten);
+  }
+
   private @Nullable String compareWithWatermark(ShardId shard, LogPosition last) {
-    LogPosition overwritten = watermarks.findOverwrittenPosition(shard, last);
-    if (overwritten != null) {
-      return "the data directory is an older copy: its log of %s lacks the committed %s"
-          .formatted(shard, overwritten);
+    String overwrite = findOverwrite(shard);
+    if (overwrite != null) {
+      return overwrite;
     }
     LogPosition watermark = watermarks.getPosition(shard);
     return last.reaches(watermark)

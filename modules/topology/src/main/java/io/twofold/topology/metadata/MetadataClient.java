@@ -200,10 +200,7 @@ public final class MetadataClient {
 
   private TwofoldException createTimeoutError(Status status) {
     String message = "no leader of the metadata shard answered";
-    if (MetadataEpochs.isReadOnly(
-        localMetadata.get(), router.getLeaderTerm(Endpoint.METADATA, ShardId.METADATA))) {
-      message += "; " + MetadataEpochs.READ_ONLY_REASON;
-    }
+
     return new TwofoldException(status, new TransactionError(ErrorCode.UNAVAILABLE, message));
   }
 

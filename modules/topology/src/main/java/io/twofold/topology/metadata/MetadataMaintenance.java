@@ -7,6 +7,7 @@ import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.health.LeaderDirectory;
 import io.twofold.topology.health.PeerDirectory;
 import io.twofold.topology.identity.NodeIdentity;
+import io.twofold.topology.placement.MemberChanges;
 import io.twofold.topology.placement.Rebalancer;
 
 /**
@@ -41,13 +42,18 @@ public final class MetadataMaintenance {
 
   public void updateIfLeader(ClusterMetadata known) {
     boolean isLeader = leaders.getLiveLeaderNodeId(ShardId.METADATA) == loop.nodeId();
-    if (isLeader && !isUpdating && !takeStep(known).equals(known)) {
+    if (isLeader
+        && !isUpdating
+        && !identity.getEpoch().isSalvaged()
+        && !takeStep(known).equals(known)) {
       isUpdating = true;
       client.update(this::takeStep).whenCompleteAsync((_, _) -> isUpdating = false, loop);
     }
   }
 
-  private ClusterMetadata takeStep(ClusterMetadata current) {
+  private ClusterMetadata takeStep(ClusterMetadata previous) {
+    ClusterMetadata current =
+        MemberChanges.removeExpelledNodes(previous, identity.getEpoch().expelledIds());
     return rebalancer.takeStep(current.withState(identity.computeNextState(current)));
   }
 }

@@ -83,13 +83,17 @@ public final class MemberChanges {
     }
   }
 
-  /** Returns the member named {@code name}, unless it has been removed. */
-  public static Member getCurrentMember(List<Member> members, String name) {
-    Member member = getMember(members, name);
-    if (member.state() == NodeState.REMOVED) {
-      throw createError(name + " has been removed from the cluster");
-    }
-    return member;
+  /** Removes expelled nodes at once. Their replicas move as soon as other nodes can take them. */
+  public static ClusterMetadata removeExpelledNodes(
+      ClusterMetadata metadata, Set<Integer> expelledIds) {
+    return metadata.withMembers(
+        metadata.members().stream()
+            .map(
+                member ->
+                    expelledIds.contains(member.id())
+                        ? member.withState(NodeState.REMOVED)
+                        : member)
+            .toList());
   }
 
   static Member getMember(List<Member> members, String name) {

@@ -131,7 +131,7 @@ class ClusterIdentityTest {
       assertThat(file.open(null)).isEqualTo(EMPTY.withFounding("id", 2));
 
       ByteReader contents = stored.read();
-      assertThat(contents.readByte()).as("format version").isEqualTo(2);
+      assertThat(contents.readByte()).as("format version").isEqualTo(3);
       assertThat(contents.readVarintAsInt()).isEqualTo(ProductVersions.MAX_CLUSTER);
       assertThat(file.open(null)).isEqualTo(EMPTY.withFounding("id", 2));
     }

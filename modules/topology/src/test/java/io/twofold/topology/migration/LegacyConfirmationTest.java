@@ -6,6 +6,7 @@ import io.twofold.raft.log.LogSample;
 import io.twofold.runtime.PeerIdentity;
 import io.twofold.topology.ProductVersions;
 import io.twofold.topology.identity.ClusterIdentity;
+import io.twofold.topology.recovery.Epoch;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,7 +22,11 @@ class LegacyConfirmationTest {
   private static final List<Integer> NODE_IDS = IntStream.range(0, 9).boxed().toList();
   private static final ClusterIdentity EMPTY =
       new ClusterIdentity(
-          Map.of(), ClusterIdentity.NONE, ClusterIdentity.NONE, ProductVersions.NO_CLUSTER);
+          Map.of(),
+          ClusterIdentity.NONE,
+          ClusterIdentity.NONE,
+          ProductVersions.NO_CLUSTER,
+          Epoch.FIRST);
   private static final LogSample OWN = createSample(8, 1);
   private static final LogSample FOREIGN = createSample(8, 2);
 

@@ -1,0 +1,17 @@
+package io.twofold.topology.recovery;
+
+import io.twofold.model.ShardId;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A node's replicas and external databases, as a recovery uses them. Called on the first loop. */
+public interface RecoverableReplicas {
+  /** Stops every replica, or restarts them under the node's current epoch. */
+  void setSuspended(boolean isSuspended);
+
+  /** Describes every replica on the node's disk. Completes on any thread. */
+  CompletableFuture<List<ReplicaReport>> describeReplicas();
+
+  /** Reads a shard's fence from its external database, or is 0 for a built-in store. */
+  CompletableFuture<Long> readDatabaseFence(ShardId shard);
+}

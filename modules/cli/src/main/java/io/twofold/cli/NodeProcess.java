@@ -14,11 +14,14 @@ import io.twofold.node.Node;
 import io.twofold.postgres.PostgresDatabase;
 import io.twofold.raft.log.SharedLog;
 import io.twofold.rowstore.external.RowDatabase;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.system.JvmMemory;
 import io.twofold.runtime.system.SystemRuntime;
 import io.twofold.server.ApiServer;
 import io.twofold.server.ServerOptions;
 import io.twofold.storage.Directories;
 import io.twofold.storage.RocksStorageEngine;
+import io.twofold.storage.StorageSettings;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
 import io.twofold.topology.identity.ClusterIdentityFile;
@@ -70,7 +73,9 @@ record NodeProcess(
             meters,
             config.settings(),
             security.certificate());
-    SystemRuntime runtime = SystemRuntime.start(options);
+    MemoryPlan memory =
+        JvmMemory.planProcess(config.settings(), StorageSettings.sumNativeBytes(config.settings()));
+    SystemRuntime runtime = SystemRuntime.start(options, memory);
     MachineLoad load = MachineLoadSampler.start(options.isLoopback(), runtime::setCpuPercent);
     CompletableFuture<?> prefetch = prefetchFiles(dataDirectory.resolve(SharedLog.DIRECTORY));
     new DataDirectory(dataDirectory, config, self).activateBootstrapRequest(runtime.disk());
@@ -92,7 +97,12 @@ record NodeProcess(
     // A read that overlapped a direct write could leave the old bytes in the page cache.
     prefetch.join();
     Node node =
-        Node.start(runtime, engine, createDatabases(security.databaseUrls(), config), config, load);
+        Node.start(
+            runtime,
+            engine,
+            createDatabases(security.databaseUrls(), config, memory),
+            config,
+            load);
     ApiServer server =
         ApiServer.start(
             new ServerOptions(
@@ -113,7 +123,8 @@ record NodeProcess(
     return new NodeProcess(runtime, engine, node, server, security.credentials());
   }
 
-  static ExternalDatabases createDatabases(DatabaseUrls urls, ClusterConfig config) {
+  static ExternalDatabases createDatabases(
+      DatabaseUrls urls, ClusterConfig config, MemoryPlan memory) {
     return new ExternalDatabases(
         urls.rowStores().stream()
             .<RowDatabase>map(url -> new PostgresDatabase(url, config.clusterId()))
@@ -123,7 +134,8 @@ record NodeProcess(
             : foundingId ->
                 new MongoStore(
                     urls.documentStores(),
-                    new MongoStore.Owner(config.clusterId(), foundingId, config.shardCounts())));
+                    new MongoStore.Owner(config.clusterId(), foundingId, config.shardCounts()),
+                    memory));
   }
 
   /**

@@ -10,6 +10,7 @@ import io.twofold.model.Request;
 import io.twofold.node.ExternalDatabases;
 import io.twofold.node.MachineLoad;
 import io.twofold.node.Node;
+import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.Settings;
 import io.twofold.runtime.process.Ports;
@@ -64,7 +65,10 @@ final class RelocatedCluster implements AutoCloseable {
     for (int index = 0; index < runtimes.size(); index++) {
       NodeRuntime runtime = redirectPeerPorts(runtimes.get(index));
       ExternalDatabases databases =
-          NodeProcess.createDatabases(DatabaseUrls.readBeside(configFile, settings), config);
+          NodeProcess.createDatabases(
+              DatabaseUrls.readBeside(configFile, settings),
+              config,
+              MemoryPlan.createSimulated(Settings.DEFAULTS));
       nodes.add(Node.start(runtime, engines.get(index), databases, config, MachineLoad.NONE));
     }
   }

@@ -438,11 +438,11 @@ final class InteractiveTransaction extends Transaction {
       return true;
     }
     TransactionError error =
-        coordinator.attemptMemory.reserveBytes(attempt, reservedBytes, missingBytes);
+        coordinator.attemptMemory.reserveBytes(
+            attempt, startTimeMs, reservedBytes, missingBytes, /* favorsOldest= */ false);
     if (error == null) {
       reservedBytes += missingBytes;
-    } else if (error.code() == ErrorCode.TOO_LARGE) {
-      abort(error);
+
     } else {
       onRefused(error);
     }

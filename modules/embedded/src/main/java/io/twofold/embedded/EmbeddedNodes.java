@@ -5,6 +5,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.twofold.node.ExternalDatabases;
 import io.twofold.node.MachineLoad;
 import io.twofold.node.Node;
+import io.twofold.runtime.system.JvmMemory;
 import io.twofold.runtime.system.SystemDisk;
 import io.twofold.runtime.system.SystemRuntime;
 import io.twofold.server.ApiServer;
@@ -68,7 +69,8 @@ public final class EmbeddedNodes implements AutoCloseable {
                 directory,
                 1,
                 meters,
-                config.settings()));
+                config.settings()),
+            JvmMemory.planEmbeddedNode(config.settings(), config.nodes().size()));
     Node node;
     try {
       node = Node.start(runtime, engine, ExternalDatabases.NONE, config, MachineLoad.NONE);

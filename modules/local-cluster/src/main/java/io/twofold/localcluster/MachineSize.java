@@ -3,11 +3,11 @@ package io.twofold.localcluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.sun.management.OperatingSystemMXBean;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.system.JvmMemory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.MatchResult;
@@ -28,15 +28,13 @@ public record MachineSize(int coreCount, long memoryBytes) {
 
   private static final int MAX_LOOP_COUNT = 16;
   private static final long MAX_HEAP_MIB = 2 << 10;
-  private static final long MIN_HEAP_MIB = 384;
+  private static final long MIN_HEAP_MIB = MemoryPlan.MIN_DEFAULT_HEAP_BYTES >> 20;
 
   /** With fewer cores, touching every heap page delays a start by many seconds. */
   private static final int MIN_CORES_TO_PRE_TOUCH = 8;
 
   public static MachineSize detect() {
-    return new MachineSize(
-        Runtime.getRuntime().availableProcessors(),
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+    return new MachineSize(Runtime.getRuntime().availableProcessors(), JvmMemory.getMachineBytes());
   }
 
   /** Returns the loops of each of {@code nodeCount} nodes on this machine. */

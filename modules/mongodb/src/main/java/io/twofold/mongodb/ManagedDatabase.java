@@ -9,6 +9,7 @@ import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.Registration.ManagedCollection;
+import io.twofold.runtime.MemoryPlan;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -62,8 +63,8 @@ final class ManagedDatabase {
   private final ForeignWriteDetector detector;
   private final Map<Integer, FlushSession> flushSessions = new ConcurrentHashMap<>();
   private final Map<Integer, IndexRestrictions> indexesByCollectionId = new ConcurrentHashMap<>();
-  private final Semaphore replyPermits = ReadLimiter.createReplyPermits();
-  private final Semaphore slowReplyPermits = ReadLimiter.createReplyPermits();
+  private final Semaphore replyPermits;
+  private final Semaphore slowReplyPermits;
   private final Map<Integer, ReadLimiter> slowReadLimiters = new ConcurrentHashMap<>();
   private volatile @Nullable Registration verified;
   private volatile @Nullable UpdateFailure updateFailure;
@@ -74,7 +75,10 @@ final class ManagedDatabase {
       MongoConnection connection,
       MongoStore.Owner owner,
       int serverIndex,
-      List<Integer> shardIndexes) {
+      List<Integer> shardIndexes,
+      MemoryPlan memory) {
+    this.replyPermits = ReadLimiter.createReplyPermits(memory);
+    this.slowReplyPermits = ReadLimiter.createReplyPermits(memory);
     this.connection = connection;
     this.owner = owner;
     this.serverIndex = serverIndex;

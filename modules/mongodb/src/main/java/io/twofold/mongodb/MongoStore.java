@@ -14,6 +14,7 @@ import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
+import io.twofold.runtime.MemoryPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +44,7 @@ public final class MongoStore implements DocumentDatabases {
       Executors.newCachedThreadPool(Thread.ofPlatform().name("mongodb-", 0).daemon().factory());
 
   /** Connects lazily. Throws {@link IllegalArgumentException} if a URL is invalid. */
-  public MongoStore(List<String> urls, Owner owner) {
+  public MongoStore(List<String> urls, Owner owner, MemoryPlan memory) {
     this.owner = owner;
     int shardCount = owner.shardCounts().document();
     for (int serverIndex = 0; serverIndex < urls.size(); serverIndex++) {
@@ -52,7 +53,7 @@ public final class MongoStore implements DocumentDatabases {
               .boxed()
               .toList();
       MongoConnection connection = MongoConnection.open(urls.get(serverIndex));
-      databases.add(new ManagedDatabase(connection, owner, serverIndex, shardIndexes));
+      databases.add(new ManagedDatabase(connection, owner, serverIndex, shardIndexes, memory));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.twofold.mongodb;
 
 import io.twofold.document.external.StoredDocument;
+import io.twofold.runtime.MemoryPlan;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.bson.RawBsonDocument;
@@ -9,9 +10,6 @@ import org.bson.RawBsonDocument;
 final class ReadLimiter {
   /** The BSON size of the documents that one read returns, unless it returns only one. */
   static final int MAX_READ_BYTES = 4 << 20;
-
-  /** A reply has up to 16 MiB, and the driver's buffer is as large. */
-  private static final long HEAP_BYTES_PER_REPLY = 256 << 20;
 
   /** One permit for each byte of BSON, whose decoding takes several times its size. */
   private static final Semaphore DECODING_PERMITS = new Semaphore(MAX_READ_BYTES, true);
@@ -24,9 +22,8 @@ final class ReadLimiter {
     this.replyPermits = replyPermits;
   }
 
-  static Semaphore createReplyPermits() {
-    long count = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_REPLY;
-    return new Semaphore(Math.clamp(count, 2, Integer.MAX_VALUE), true);
+  static Semaphore createReplyPermits(MemoryPlan memory) {
+    return new Semaphore(Math.max(2, memory.getTransferCount()), true);
   }
 
   /** Runs a task that holds one reply at a time. */

@@ -18,6 +18,8 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -194,7 +196,8 @@ final class MongoAvailabilityTest {
     stores.add(
         new MongoStore(
             List.of(url),
-            new MongoStore.Owner("cluster", () -> "founding", new ShardCounts(1, 1, 1))));
+            new MongoStore.Owner("cluster", () -> "founding", new ShardCounts(1, 1, 1)),
+            MemoryPlan.createSimulated(Settings.DEFAULTS)));
     return stores.getLast();
   }
 

@@ -38,6 +38,8 @@ import io.twofold.replication.ValueCache;
 import io.twofold.replication.external.ForwardingStore;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.Settings;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -85,7 +87,8 @@ abstract class MongoStoreContract extends DocumentStoreContract {
   ExternalDocumentStore external;
   ClusterStatus.DatabaseState state;
 
-  final ByteBudget budget = new ByteBudget(96 << 20);
+  final ByteBudget budget =
+      MemoryPlan.createSimulated(Settings.DEFAULTS.with("buffer_budget", "96MiB")).participants();
 
   @BeforeAll
   static void startServer(@TempDir Path directory) {
@@ -104,7 +107,7 @@ abstract class MongoStoreContract extends DocumentStoreContract {
             awaitEachCall(),
             () -> catalog,
             worker,
-            new BodyWindows(),
+            new BodyWindows(MemoryPlan.createSimulated(Settings.DEFAULTS)),
             budget,
             attachment -> Objects.checkIndex(attachment.length, 2));
     ExternalDocumentStore opened = external;
@@ -566,7 +569,13 @@ abstract class MongoStoreContract extends DocumentStoreContract {
     Catalog recreated =
         new Catalog(3, 3, Map.of(), Map.of("trips", new Catalog.DocumentCollection(2, "trips")));
     try (MongoConnection connection = MongoConnection.open(server.getUrl(database.getName()))) {
-      new ManagedDatabase(connection, createOwner(1), 0, List.of(0)).applyCatalog(recreated);
+      new ManagedDatabase(
+              connection,
+              createOwner(1),
+              0,
+              List.of(0),
+              MemoryPlan.createSimulated(Settings.DEFAULTS))
+          .applyCatalog(recreated);
     }
 
     List<Document> answers = new ArrayList<>();
@@ -633,7 +642,10 @@ abstract class MongoStoreContract extends DocumentStoreContract {
   }
 
   final MongoStore createStore(int shardCount) {
-    return new MongoStore(List.of(server.getUrl(database.getName())), createOwner(shardCount));
+    return new MongoStore(
+        List.of(server.getUrl(database.getName())),
+        createOwner(shardCount),
+        MemoryPlan.createSimulated(Settings.DEFAULTS));
   }
 
   private static MongoStore.Owner createOwner(int shardCount) {

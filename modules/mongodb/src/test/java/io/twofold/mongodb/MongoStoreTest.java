@@ -19,6 +19,8 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -489,6 +491,8 @@ final class MongoStoreTest {
 
   private static MongoStore createStore(String foundingId, String... urls) {
     return new MongoStore(
-        List.of(urls), new MongoStore.Owner("cluster", () -> foundingId, new ShardCounts(1, 1, 2)));
+        List.of(urls),
+        new MongoStore.Owner("cluster", () -> foundingId, new ShardCounts(1, 1, 2)),
+        MemoryPlan.createSimulated(Settings.DEFAULTS));
   }
 }

@@ -34,9 +34,9 @@ import io.twofold.rowstore.RowBinder;
 import io.twofold.rowstore.RowStore;
 import io.twofold.rowstore.external.ExternalRowSettings;
 import io.twofold.rowstore.external.ExternalRows;
-import io.twofold.runtime.BufferBudgets;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
+import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.Setting;
 import io.twofold.runtime.system.RuntimeSettings;
@@ -143,7 +143,8 @@ public final class Node implements AutoCloseable {
             topology.getRouter(),
             () -> topology.getMetadata().catalog(),
             config.settings(),
-            runtime.meters());
+            runtime.meters(),
+            runtime.getMemoryPlan(config.settings()));
     rowStore = new RowStore(context);
     externalRows =
         databases.rows().isEmpty()
@@ -241,7 +242,8 @@ public final class Node implements AutoCloseable {
     documentServices = new DocumentServices(context, runtime.createWorker("document-parser", 2));
     replicaHost = ReplicaHost.open(runtime, engine, config.settings(), this::getRedundancy);
     viewResources =
-        new ViewResources(snapshotWorker, replicaHost::isShortOfSpace, runtime.meters());
+        new ViewResources(
+            snapshotWorker, replicaHost::isShortOfSpace, context.budgets(), runtime.meters());
     replicas =
         new LocalReplicas(
             runtime, replicaHost, topology, this::createService, viewResources::hasOpenViews);
@@ -267,7 +269,7 @@ public final class Node implements AutoCloseable {
     return gateway;
   }
 
-  public BufferBudgets budgets() {
+  public MemoryPlan budgets() {
     return context.budgets();
   }
 

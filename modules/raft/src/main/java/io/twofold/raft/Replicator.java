@@ -5,9 +5,9 @@ import io.twofold.raft.RaftMessage.AppendReply;
 import io.twofold.raft.RaftMessage.Rejection;
 import io.twofold.raft.RaftMessage.SnapshotReply;
 import io.twofold.raft.log.LogEntry;
-import io.twofold.runtime.HeapFootprint;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
+import io.twofold.runtime.MemoryPool;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,8 +22,10 @@ final class Replicator {
 
   /** For each node and peer: the fragmented appends that are being read or await their reply. */
   private static final InternalLimit MAX_LARGE_APPEND_BYTES =
-      new InternalLimit(
-          "raft_large_append_bytes", HeapFootprint.divideHeap(16, Integer.MAX_VALUE), 4 << 10);
+      InternalLimit.ofPlan(
+          "raft_large_append_bytes",
+          plan -> plan.getCapacityBytes(MemoryPool.LOG_BACKLOG),
+          4 << 10);
 
   /** The most committed data that a peer with critical disk space gets to restore a quorum. */
   private static final long MAX_CRITICAL_BACKLOG_BYTES = 8 << 20;

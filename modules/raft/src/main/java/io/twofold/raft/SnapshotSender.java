@@ -3,7 +3,6 @@ package io.twofold.raft;
 import io.twofold.raft.RaftMessage.SnapshotChunk;
 import io.twofold.raft.RaftMessage.SnapshotReply;
 import io.twofold.raft.StateMachine.SnapshotSource;
-import io.twofold.runtime.HeapFootprint;
 import io.twofold.runtime.InternalLimit;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +14,8 @@ final class SnapshotSender {
    * chunk can be a prepare record of 32 MiB, so each transfer needs 256 MiB of heap.
    */
   private static final InternalLimit MAX_TRANSFER_COUNT =
-      new InternalLimit("snapshot_transfer_count", HeapFootprint.divideHeap(256 << 20, 3), 1);
+      InternalLimit.ofPlan(
+          "snapshot_transfer_count", plan -> Math.min(plan.getTransferCount(), 3), 1);
 
   /** A late reply more often means a busy peer than a lost chunk, so the resends back off. */
   private static final int MAX_BACKOFF_EXPONENT = 2;

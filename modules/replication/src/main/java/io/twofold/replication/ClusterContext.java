@@ -3,7 +3,7 @@ package io.twofold.replication;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.model.Catalog;
 import io.twofold.model.ShardCounts;
-import io.twofold.runtime.BufferBudgets;
+import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.Settings;
 import java.util.function.Supplier;
 
@@ -18,13 +18,14 @@ public record ClusterContext(
     Supplier<Catalog> catalog,
     Settings settings,
     MeterRegistry meters,
-    BufferBudgets budgets) {
+    MemoryPlan budgets) {
+  /** Creates the context of a simulated shard, with a memory plan of its own. */
   public ClusterContext(
       ShardCounts shardCounts,
       ShardRouter router,
       Supplier<Catalog> catalog,
       Settings settings,
       MeterRegistry meters) {
-    this(shardCounts, router, catalog, settings, meters, BufferBudgets.create(settings, meters));
+    this(shardCounts, router, catalog, settings, meters, MemoryPlan.createSimulated(settings));
   }
 }

@@ -96,6 +96,18 @@ public final class TransientLog {
         });
   }
 
+  /** As {@link #recover(ObjLongConsumer, Runnable)}, for records that can be large. */
+  public void recover(
+      InheritedMemory memory, ObjLongConsumer<Entry> visitor, Runnable onRecovered) {
+    memory.scanRecords(
+        new byte[] {keyspace},
+        new byte[] {(byte) (keyspace + 1)},
+        entries -> {
+          restore(entries, visitor);
+          onRecovered.run();
+        });
+  }
+
   /**
    * Adds a record and returns its handle.
    *

@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommandExecutor {
   private static final byte[] NO_RESULT = CommandResults.EMPTY;
-  private static final long MAX_LOCKED_BYTES = 256 << 20;
 
   private final RowParticipant participant;
   private final ReplicatedStore store;
@@ -104,7 +103,7 @@ final class CommandExecutor {
     boolean isKept = branch.reserveResult(result.length);
     requireWithinLimit(branch.getResultBytes(), Limits.MAX_RESULT_BYTES, "results");
     requireWithinLimit(branch.writtenBytes, Limits.MAX_REQUEST_BYTES, "written rows");
-    requireWithinLimit(measureLockedBytes(branch), MAX_LOCKED_BYTES, "locked rows");
+
     if (!reserveLockedBytes(branch)) {
       return false;
     }
@@ -118,7 +117,11 @@ final class CommandExecutor {
 
   /** Returns false if that has ended the request for lack of memory. */
   private static boolean reserveLockedBytes(RowBranch branch) {
-    long missingBytes = measureLockedBytes(branch) + branch.changeBytes - branch.getDataBytes();
+    long missingBytes =
+        measureLockedBytes(branch)
+            + branch.changeBytes
+            + branch.paddingBytes
+            - branch.getDataBytes();
     return missingBytes <= 0 || branch.reserveData(missingBytes);
   }
 
@@ -274,7 +277,7 @@ final class CommandExecutor {
 
   private static void acceptRow(RowBranch branch, RowHold hold, byte @Nullable [] storedRow) {
     hold.getRow().load(storedRow);
-    branch.addLoadedBytes(hold, storedRow == null ? 0 : storedRow.length);
+    branch.addLoadedBytes(hold, RowHold.estimateHeapBytes(storedRow));
   }
 
   /** Runs a command under a shared or exclusive lock. */
@@ -316,8 +319,10 @@ final class CommandExecutor {
     }
     branch.writtenBytes +=
         afterImage.length + (hold.isWriting() ? -hold.measureOwnRow() : key.length);
+    branch.paddingBytes -= hold.measurePadding();
     hold.discardWrite();
     hold.afterImage = afterImage;
+    branch.paddingBytes += hold.measurePadding();
     rowMemory.unloadLargeRow(branch, hold);
     return NO_RESULT;
   }

@@ -41,19 +41,7 @@ final class LockedRowMemory {
     LockedRow row = hold.getRow();
     if (row.isShared()
         && (hold.loadedBytes != 0 || hold.afterImage != null || row.chargedBytes != 0)) {
-      byte[] value = row.getValue();
-      setCharge(row, value == null ? 0 : value.length);
-    }
-  }
-
-  /**
-   * Charges the lock for the row of a recovered {@code hold}. The charges end above the level that
-   * refuses large requests, and below the one that refuses small ones.
-   */
-  void chargeRecoveredRow(RowHold hold) {
-    int missingBytes = hold.measureOwnRow() - hold.getRow().chargedBytes;
-    if (missingBytes > 0 && account.tryReserve(missingBytes, ByteBudget.Priority.MEDIUM)) {
-      hold.getRow().chargedBytes += missingBytes;
+      setCharge(row, RowHold.estimateHeapBytes(row.getValue()));
     }
   }
 

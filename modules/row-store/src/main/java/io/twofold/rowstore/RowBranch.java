@@ -1,5 +1,6 @@
 package io.twofold.rowstore;
 
+import io.twofold.replication.InheritedMemory;
 import io.twofold.replication.TransientLog;
 import io.twofold.runtime.ByteKey;
 import io.twofold.transaction.Branch;
@@ -27,10 +28,16 @@ final class RowBranch extends Branch implements Runnable {
   int writtenBytes;
 
   /** The bytes of the rows that it has loaded. */
-  int loadedBytes;
+  long loadedBytes;
 
   /** The sum of {@link RowHold#measureChange}. */
   int changeBytes;
+
+  /** The sum of {@link RowHold#measurePadding}. */
+  int paddingBytes;
+
+  /** What recovery has counted for it in the shard's {@link InheritedMemory}. */
+  int inheritedBytes;
 
   /** Whether it waits for a read of a row. */
   boolean isWaitingForRow;

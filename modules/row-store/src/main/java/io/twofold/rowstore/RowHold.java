@@ -3,6 +3,7 @@ package io.twofold.rowstore;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.rowstore.format.RowEditor;
+import io.twofold.runtime.HeapFootprint;
 import io.twofold.transaction.lock.Hold;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,10 @@ final class RowHold extends Hold {
 
   /** This row's part of {@link RowBranch#loadedBytes}. */
   int loadedBytes;
+
+  static int estimateHeapBytes(byte @Nullable [] row) {
+    return row == null ? 0 : (int) HeapFootprint.estimateBytes(row.length);
+  }
 
   LockedRow getRow() {
     return (LockedRow) getLock();
@@ -76,6 +81,11 @@ final class RowHold extends Hold {
       byteCount += BYTES_PER_RESERVATION;
     }
     return byteCount;
+  }
+
+  /** Returns the heap that the after-image occupies beyond its length. */
+  int measurePadding() {
+    return afterImage == null ? 0 : estimateHeapBytes(afterImage) - afterImage.length;
   }
 
   void discardWrite() {

@@ -4,6 +4,7 @@ import io.twofold.model.Catalog;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.DurabilityQueue;
+import io.twofold.replication.InheritedMemory;
 import io.twofold.replication.LargeWriteQueue;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.TransientLog;
@@ -46,6 +47,7 @@ final class RowParticipant implements Participant<RowBranch> {
   private final DurabilityQueue<RowBranch> preparing;
   private final WrittenCatalogVersion writtenCatalogVersion;
   private final LockedRowMemory rowMemory;
+  private final InheritedMemory inheritedMemory;
   private final WriteApplier applier;
   private final CommitQueue commitQueue;
   private final LargeWriteQueue largeWrites;
@@ -74,6 +76,7 @@ final class RowParticipant implements Participant<RowBranch> {
     this.scannedRanges =
         new ScannedRanges(store.loop(), server.getLockTable(), server.getBranches());
     this.rowMemory = new LockedRowMemory(store, context.budgets().participants());
+    this.inheritedMemory = new InheritedMemory(store, context.budgets());
     this.executor = new CommandExecutor(this, restrictions);
     this.applier = new WriteApplier(store, restrictions);
     this.commitQueue = new CommitQueue(store, this::applyCommit);
@@ -187,7 +190,7 @@ final class RowParticipant implements Participant<RowBranch> {
           isRecovered = true;
           onRecovered.run();
         };
-    new RowRecovery(this, restrictions, server, onRestored).start(prepareLog);
+    new RowRecovery(this, restrictions, server, inheritedMemory, onRestored).start(prepareLog);
   }
 
   @Override
@@ -294,6 +297,9 @@ final class RowParticipant implements Participant<RowBranch> {
   private void endBranch(RowBranch branch) {
     for (RowHold hold = branch.getFirstRowHold(); hold != null; hold = hold.getNextHold()) {
       rowMemory.transferCharge(hold);
+    }
+    if (branch.inheritedBytes > 0) {
+      inheritedMemory.releaseBytes(branch.inheritedBytes);
     }
     branch.end();
   }

@@ -2,13 +2,17 @@ package io.twofold.rowstore;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.replication.InheritedMemory;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.TransientLog;
 import io.twofold.rowstore.format.EncodedValues;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
+import io.twofold.transaction.Branch;
 import io.twofold.transaction.ParticipantServer;
 import io.twofold.transaction.lock.LockMode;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Restores the prepared attempts of earlier leaders, with their locks and reservations (R11). */
@@ -16,17 +20,24 @@ final class RowRecovery {
   private final RowParticipant participant;
   private final StoreRestrictions restrictions;
   private final ParticipantServer<RowBranch> server;
+  private final InheritedMemory memory;
   private final Runnable onRecovered;
+
+  /** Each reads a row again that the shard could not keep before its admission. */
+  private final List<Runnable> deferredReads = new ArrayList<>();
+
   private int pendingReadCount;
 
   RowRecovery(
       RowParticipant participant,
       StoreRestrictions restrictions,
       ParticipantServer<RowBranch> server,
+      InheritedMemory memory,
       Runnable onRecovered) {
     this.participant = participant;
     this.restrictions = restrictions;
     this.server = server;
+    this.memory = memory;
     this.onRecovered = onRecovered;
   }
 
@@ -34,6 +45,7 @@ final class RowRecovery {
     pendingReadCount = 2;
     participant.getWrittenCatalogVersion().recover(this::onReadDone);
     prepareLog.recover(
+        memory,
         this::restoreBranch,
         () -> {
           participant.listTableIdsInUse().stream()
@@ -63,6 +75,7 @@ final class RowRecovery {
             requireNonNull(
                 server.getLockTable().acquire(branch, key, stored.mode(), () -> {}),
                 "the locks of prepared attempts conflict");
+    countBytes(branch, Branch.BYTES_PER_LOCK);
     hold.afterImage = stored.afterImage();
     hold.firstReservation = stored.firstReservation();
     if (hold.afterImage != null) {
@@ -77,15 +90,25 @@ final class RowRecovery {
       if (pinned != null) {
         restoreReservations(branch, hold, pinned.value(), pinned.alteredVersion());
       } else {
-        participant
-            .getStore()
-            .get(
-                key,
-                storedRow ->
-                    restoreReservations(
-                        branch, hold, storedRow, participant.getAlteredVersion(hold.getRow())));
+        readRow(branch, hold);
       }
     }
+  }
+
+  private void readRow(RowBranch branch, RowHold hold) {
+    participant
+        .getStore()
+        .get(
+            hold.getRow().getKey(),
+            storedRow -> {
+              if (memory.mayLoadMore() || hold.getRow().isLoaded()) {
+                restoreReservations(
+                    branch, hold, storedRow, participant.getAlteredVersion(hold.getRow()));
+              } else {
+                deferredReads.add(() -> readRow(branch, hold));
+                onReadDone();
+              }
+            });
   }
 
   /**
@@ -99,7 +122,10 @@ final class RowRecovery {
     Reservation next = hold.firstReservation;
     hold.firstReservation = null;
     row.unloadIfOlder(alteredVersion, hold);
-    row.load(storedRow);
+    if (!row.isLoaded()) {
+      row.load(storedRow);
+      branch.addLoadedBytes(hold, RowHold.estimateHeapBytes(storedRow));
+    }
     byte[] value = row.getValue();
     EncodedValues columns =
         value == null ? new EncodedValues() : new EncodedValues().wrapRow(value);
@@ -127,12 +153,26 @@ final class RowRecovery {
   /** Counts the row of {@code hold} toward the node's budget and the size of the commit. */
   private void accountForWrite(RowBranch branch, RowHold hold) {
     branch.writtenBytes += hold.getRow().getKey().length + hold.measureOwnRow();
-    participant.getRowMemory().chargeRecoveredRow(hold);
+    countBytes(branch, hold.loadedBytes + RowHold.estimateHeapBytes(hold.afterImage));
+  }
+
+  private void countBytes(RowBranch branch, int byteCount) {
+    branch.inheritedBytes += byteCount;
+    memory.addBytes(byteCount);
   }
 
   private void onReadDone() {
-    if (--pendingReadCount == 0) {
+    if (--pendingReadCount > 0) {
+      return;
+    }
+    if (deferredReads.isEmpty()) {
+      memory.finishLoading();
       onRecovered.run();
+    } else {
+      List<Runnable> reads = List.copyOf(deferredReads);
+      deferredReads.clear();
+      pendingReadCount = reads.size();
+      memory.awaitAdmission(() -> reads.forEach(Runnable::run));
     }
   }
 }

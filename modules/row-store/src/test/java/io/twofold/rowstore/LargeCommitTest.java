@@ -13,18 +13,22 @@ import io.twofold.model.Result;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TransactionError;
 import io.twofold.rowstore.RowShardFixture.Transaction;
+import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteWindow;
 import io.twofold.runtime.HeapFootprint;
+import io.twofold.runtime.MemoryPool;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.store.SimulatedStore;
 import io.twofold.transaction.ParticipantRequest.Commit;
 import io.twofold.transaction.ParticipantResponse.Committed;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Adds to large rows, whose prepares are a few bytes and whose commits log whole rows. */
 class LargeCommitTest {
@@ -87,7 +91,8 @@ class LargeCommitTest {
   void largeWritesWaitWhileAnotherShardFillsTheWindowAndSmallOnesDoNot() {
     Transaction voted = shard.begin().prepare(putLargeDepot(0));
     ByteWindow.Share otherShard = shard.budgets.largeWrites().openShare(Runnable::run, 1);
-    assertThat(otherShard.tryReserve(Integer.MAX_VALUE)).isTrue();
+    assertThat(otherShard.tryReserve(shard.budgets.getCapacityBytes(MemoryPool.LARGE_WRITES)))
+        .isTrue();
     long initialBytes = shard.store.getWrittenBytes();
 
     sendCommits(List.of(voted));
@@ -108,9 +113,11 @@ class LargeCommitTest {
   void recoveredPrepareCountsAgainstTheBudgetAndItsCommitWaitsForTheWindow() {
     Transaction voted = shard.begin().prepare(putLargeDepot(0));
     shard.failOver();
-    assertThat(shard.budgets.participants().getUsedBytes()).isGreaterThan(NOTE_BYTES);
+    ByteBudget inherited = shard.budgets.getBudget(MemoryPool.INHERITED);
+    assertThat(inherited.getUsedBytes()).isGreaterThan(NOTE_BYTES);
     ByteWindow.Share otherShard = shard.budgets.largeWrites().openShare(Runnable::run, 1);
-    assertThat(otherShard.tryReserve(Integer.MAX_VALUE)).isTrue();
+    assertThat(otherShard.tryReserve(shard.budgets.getCapacityBytes(MemoryPool.LARGE_WRITES)))
+        .isTrue();
 
     sendCommits(List.of(voted));
     shard.world.runFor(100);
@@ -120,12 +127,10 @@ class LargeCommitTest {
     shard.world.runFor(100);
     assertThat(voted.listResponses(Committed.class)).isNotEmpty();
     assertThat(shard.budgets.participants().getUsedBytes()).isZero();
+    assertThat(inherited.getUsedBytes()).isZero();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "limits5-2: a row counts by its length, not by its heap regions",
-      withExceptions = AssertionError.class)
   void preparedRowCountsTheHeapThatItOccupies() {
     int noteBytes = 520 << 10;
 
@@ -139,6 +144,38 @@ class LargeCommitTest {
 
     assertThat(shard.budgets.participants().getUsedBytes())
         .isGreaterThanOrEqualTo(HeapFootprint.estimateBytes(noteBytes));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaderWithManyPreparedRowsWaitsWhileOtherShardsFillThePool(boolean isAdd) {
+    IntStream.range(0, 10).forEach(id -> shard.commit(putLargeDepot(id)));
+    Transaction voted =
+        shard
+            .begin()
+            .prepare(createOperations(10, id -> isAdd ? addStock(id, 1) : putLargeDepot(id)));
+    shard.world.runFor(100);
+    List<ByteWindow.Share> otherShards = new ArrayList<>();
+    shard.memoryOccupier =
+        plan -> {
+          otherShards.add(plan.getWindow(MemoryPool.INHERITED).openShare(Runnable::run));
+          assertThat(otherShards.getFirst().tryReserve(Integer.MAX_VALUE)).isTrue();
+        };
+
+    shard.failOver();
+    sendCommits(List.of(voted));
+    shard.world.runFor(1_000);
+    assertThat(voted.listResponses(Committed.class)).isEmpty();
+
+    otherShards.getFirst().close();
+    shard.world.runFor(50);
+    ByteBudget inherited = shard.budgets.getBudget(MemoryPool.INHERITED);
+    assertThat(inherited.getUsedBytes()).isBetween(10L * NOTE_BYTES, 11L << 20);
+    sendCommits(List.of(voted));
+    shard.world.runFor(100);
+    assertThat(voted.listResponses(Committed.class)).isNotEmpty();
+    assertThat(shard.listPrepareRecords()).isEmpty();
+    assertThat(inherited.getUsedBytes()).isZero();
   }
 
   @Test

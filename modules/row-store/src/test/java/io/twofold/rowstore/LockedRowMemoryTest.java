@@ -13,6 +13,7 @@ import io.twofold.model.TableSchema;
 import io.twofold.rowstore.RowShardFixture.Transaction;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteWindow;
+import io.twofold.runtime.MemoryPool;
 import io.twofold.runtime.Settings;
 import io.twofold.transaction.ParticipantRequest.Commit;
 import java.util.List;
@@ -116,7 +117,8 @@ class LockedRowMemoryTest {
             shard.begin().prepare(addStock(0, 1)),
             shard.begin().prepare(putDepot(1, NOTE_BYTES)));
     shard.failOver();
-    assertThat(countChargedRows()).isEqualTo(2);
+    assertThat(shard.budgets.getBudget(MemoryPool.INHERITED).getUsedBytes() / NOTE_BYTES)
+        .isEqualTo(2);
     ByteWindow.Share otherShard = fillWriteWindow();
 
     inherited.forEach(
@@ -152,7 +154,7 @@ class LockedRowMemoryTest {
 
   private ByteWindow.Share fillWriteWindow() {
     ByteWindow.Share share = shard.budgets.largeWrites().openShare(Runnable::run, 1);
-    assertThat(share.tryReserve(Integer.MAX_VALUE)).isTrue();
+    assertThat(share.tryReserve(shard.budgets.getCapacityBytes(MemoryPool.LARGE_WRITES))).isTrue();
     return share;
   }
 

@@ -19,9 +19,9 @@ import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.replication.ShardRouter;
 import io.twofold.replication.TransientLog;
 import io.twofold.rowstore.format.RowKeys;
-import io.twofold.runtime.BufferBudgets;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.SimulatedNode;
@@ -39,6 +39,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** One row shard on a simulated node, driven by a scripted coordinator on another. */
@@ -58,7 +59,11 @@ final class RowShardFixture implements ShardRouter {
   StoreRestrictions restrictions = StoreRestrictions.NONE;
 
   SimulatedStore store;
-  BufferBudgets budgets;
+  MemoryPlan budgets;
+
+  /** Takes memory on behalf of the node's other shards before each leader starts. */
+  Consumer<MemoryPlan> memoryOccupier = _ -> {};
+
   private final RowBinder binder = new RowBinder(SHARD_COUNTS);
   private final SimulatedNode shardNode;
   private final EventLoop coordinatorLoop;
@@ -82,6 +87,7 @@ final class RowShardFixture implements ShardRouter {
               ClusterContext context =
                   new ClusterContext(SHARD_COUNTS, this, () -> catalog, settings, runtime.meters());
               budgets = context.budgets();
+              memoryOccupier.accept(budgets);
               new RowStore(context).start(store, restrictions);
             });
     world.runFor(5);

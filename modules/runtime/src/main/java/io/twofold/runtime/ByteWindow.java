@@ -5,14 +5,16 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
  * Limits the bytes of a node's work in progress. Unlike a {@link ByteBudget} it refuses nothing:
  * work past the limit waits. The last reservation may exceed a limit, so one of any size is
- * admitted. Thread-safe.
+ * admitted once the window is empty. Any other must also fit the {@link SharedHeap}. Thread-safe.
  */
 public final class ByteWindow {
+  private final ByteBudget budget;
   private final long limitBytes;
 
   /** The shares with a waiter that only the node's limit holds back. They take turns. */
@@ -20,10 +22,42 @@ public final class ByteWindow {
 
   private long reservedBytes;
 
+  /** The work of {@link #runBlocking}. */
+  public interface Task<E extends Exception> {
+    void run() throws E;
+  }
+
   private record Waiter(long byteCount, Runnable onReserved) {}
 
-  public ByteWindow(long limitBytes) {
+  /** Creates a window whose bytes count toward {@code budget}. */
+  public ByteWindow(ByteBudget budget, long limitBytes) {
+    this.budget = budget;
     this.limitBytes = limitBytes;
+  }
+
+  /** Opens a part of half the window, so that one stalled shard does not stop the others. */
+  public Share openShare(Executor executor) {
+    return openShare(executor, limitBytes / 2);
+  }
+
+  /**
+   * Blocks the calling worker until {@code byteCount} is reserved, and runs {@code task} with it.
+   */
+  public <E extends Exception> void runBlocking(long byteCount, Task<E> task) throws E {
+    Share share = openShare(Runnable::run);
+    CompletableFuture<Boolean> admission = new CompletableFuture<>();
+    share.reserveBytes(byteCount, () -> admission.complete(true));
+    admission.join();
+    try {
+      task.run();
+    } finally {
+      share.close();
+    }
+  }
+
+  private boolean hasCapacity(long byteCount) {
+    return reservedBytes == 0
+        || (reservedBytes < limitBytes && byteCount <= budget.getFreeHeapBytes());
   }
 
   /** Opens one shard's part of the window. Its waiters continue on {@code executor}. */
@@ -34,7 +68,8 @@ public final class ByteWindow {
   /** Returns the tasks that resume the admitted waiters, to be run without the lock. */
   private synchronized List<Runnable> admitWaiters() {
     List<Runnable> tasks = new ArrayList<>();
-    while (reservedBytes < limitBytes && !readyShares.isEmpty()) {
+    while (!readyShares.isEmpty()
+        && hasCapacity(readyShares.getFirst().waiters.getFirst().byteCount)) {
       Share share = readyShares.removeFirst();
       Waiter waiter = share.waiters.removeFirst();
       share.addBytes(waiter.byteCount);
@@ -63,7 +98,7 @@ public final class ByteWindow {
             !isClosed
                 && readyShares.isEmpty()
                 && shareBytes < shareLimitBytes
-                && reservedBytes < limitBytes;
+                && hasCapacity(byteCount);
         if (hasCapacity) {
           addBytes(byteCount);
         }
@@ -86,6 +121,14 @@ public final class ByteWindow {
       onReserved.run();
     }
 
+    /** Counts bytes that admitted work turns out to need. */
+    public void forceReserve(long byteCount) {
+      synchronized (ByteWindow.this) {
+        addBytes(isClosed ? 0 : byteCount);
+      }
+    }
+
+    /** Also admits the waiters for which other pools have freed the heap meanwhile. */
     public void releaseBytes(long byteCount) {
       synchronized (ByteWindow.this) {
         addBytes(isClosed ? 0 : -byteCount);
@@ -107,6 +150,7 @@ public final class ByteWindow {
     private void addBytes(long deltaBytes) {
       shareBytes += deltaBytes;
       reservedBytes += deltaBytes;
+      budget.addBytes(deltaBytes);
       if (!waiters.isEmpty() && shareBytes < shareLimitBytes) {
         readyShares.add(this);
       }

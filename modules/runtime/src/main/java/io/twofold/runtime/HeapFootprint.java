@@ -22,9 +22,4 @@ public final class HeapFootprint {
         ? arrayBytes
         : Math.ceilDiv(objectBytes, REGION_BYTES) * REGION_BYTES;
   }
-
-  /** Returns the maximum heap size in bytes over {@code divisor}, from 1 to {@code maxValue}. */
-  public static int divideHeap(int divisor, int maxValue) {
-    return Math.clamp(Runtime.getRuntime().maxMemory() / divisor, 1, maxValue);
-  }
 }

@@ -30,6 +30,9 @@ public interface NodeRuntime {
 
   MeterRegistry meters();
 
+  /** Returns the node's one plan. {@code settings} are those that the node was started with. */
+  MemoryPlan getMemoryPlan(Settings settings);
+
   /**
    * Creates an executor for blocking work. With one thread, tasks run in submission order. A task
    * that throws stops the node. Results return through {@link EventLoop#execute}.

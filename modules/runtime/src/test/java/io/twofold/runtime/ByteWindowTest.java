@@ -7,7 +7,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class ByteWindowTest {
-  private final ByteWindow window = new ByteWindow(10);
+  private final ByteWindow window =
+      new ByteWindow(MemoryPlan.createSimulated(Settings.DEFAULTS).getBudget(MemoryPool.SCANS), 10);
   private final ByteWindow.Share first = window.openShare(Runnable::run, 5);
   private final ByteWindow.Share second = window.openShare(Runnable::run, 5);
   private final List<String> grants = new ArrayList<>();

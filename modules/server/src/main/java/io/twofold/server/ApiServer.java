@@ -3,8 +3,9 @@ package io.twofold.server;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.twofold.coordinator.gateway.CallService;
 import io.twofold.model.ClusterService;
-import io.twofold.runtime.BufferBudgets;
+import io.twofold.runtime.MemoryPlan;
 import io.twofold.server.access.GuardedServices;
+import io.twofold.server.access.LargeRequests;
 import io.twofold.server.access.RequestTimer;
 import io.twofold.server.grpc.GrpcServer;
 import io.twofold.server.http.HttpServer;
@@ -25,12 +26,17 @@ public final class ApiServer implements AutoCloseable {
       ServerOptions options,
       CallService transactions,
       ClusterService cluster,
-      BufferBudgets budgets,
+      MemoryPlan budgets,
       PrometheusMeterRegistry meters)
       throws IOException {
     GuardedServices services =
         new GuardedServices(
-            options.authenticator(), transactions, new RequestTimer(meters), cluster, budgets);
+            options.authenticator(),
+            transactions,
+            new RequestTimer(meters),
+            cluster,
+            budgets,
+            new LargeRequests(budgets));
     // Loading this code later, under load, would invalidate much of what has been compiled.
     var _ = meters.scrape();
     GrpcServer grpc = GrpcServer.start(options, services);

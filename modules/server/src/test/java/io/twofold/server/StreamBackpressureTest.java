@@ -28,6 +28,7 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
 import io.twofold.runtime.ByteBudget;
+import io.twofold.runtime.MemoryPool;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -333,6 +334,52 @@ class StreamBackpressureTest {
         .isEqualTo(Proto.Reply.Status.COMMITTED);
     assertThat(cluster.received).hasSize(1);
     assertThat(budget.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void oversizeRequestIsInvalidOnEveryCall() {
+    Request oversize =
+        new Request.OneShot(
+            "id", Collections.nCopies(3, Operations.putDocument("c", "k", "1".repeat(15 << 20))));
+    Proto.TransactRequest request = RequestWire.toProto(oversize).getTransact();
+    TwofoldGrpc.TwofoldBlockingStub stub = TwofoldGrpc.newBlockingStub(channel);
+
+    assertThat(stub.transact(request).getError().getCode()).isEqualTo("TOO_LARGE");
+    assertThatThrownBy(
+            () ->
+                stub.transactBatch(
+                    Proto.TransactBatchRequest.newBuilder().addTransactions(request).build()))
+        .hasMessageContaining("exceeds the limit");
+    ClientCallStreamObserver<Proto.RequestBatch> stream = openStream();
+    stream.request(Integer.MAX_VALUE);
+    stream.onNext(createBatch(oversize, 1));
+    waitUntil("the reply has arrived", () -> !replies.isEmpty());
+    assertThat(replies.remove().getReply().getError().getCode()).isEqualTo("TOO_LARGE");
+    assertThat(cluster.budgets.requests().getUsedBytes()).isZero();
+  }
+
+  @Test
+  void unreadPingsAndTheInputBehindThemAreReservedUntilTheyAreRead() {
+    channel.shutdownNow();
+    channel =
+        NettyChannelBuilder.forAddress("127.0.0.1", cluster.servers.getFirst().getGrpcPort())
+            .usePlaintext()
+            .flowControlWindow(100)
+            .build();
+    ClientCallStreamObserver<Proto.RequestBatch> stream = openStream();
+    ByteBudget uploads = cluster.budgets.getBudget(MemoryPool.UPLOADS);
+
+    IntStream.range(0, 6_000).forEach(_ -> stream.onNext(Proto.RequestBatch.getDefaultInstance()));
+
+    waitUntil("the unread input is reserved", () -> uploads.getUsedBytes() > 20_000);
+    assertThat(cluster.budgets.replies().getUsedBytes()).isBetween(30_000L, 40_000L);
+    stream.request(Integer.MAX_VALUE);
+    stream.onNext(createBatch(new Request.Resolve("id"), 1));
+    waitUntil("the reply has arrived", () -> !replies.isEmpty());
+    waitForRoundTrip();
+    waitUntil(
+        "all is freed",
+        () -> uploads.getUsedBytes() + cluster.budgets.replies().getUsedBytes() == 0);
   }
 
   /** Returns once the connection's I/O thread has handled everything that was sent before. */

@@ -24,8 +24,8 @@ import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
-import io.twofold.runtime.BufferBudgets;
-import io.twofold.runtime.ByteBudget;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.Settings;
 import io.twofold.server.access.Authenticator;
 import java.io.IOException;
 import java.util.List;
@@ -52,8 +52,8 @@ final class StubCluster implements ClusterService, AutoCloseable {
   final Map<Integer, Integer> advertisedPorts = new ConcurrentHashMap<>();
   volatile Function<Received, CompletableFuture<Reply>> script =
       call -> replyWith(Status.COMMITTED);
-  final BufferBudgets budgets =
-      new BufferBudgets(new ByteBudget(96 << 20), new ByteBudget(0), new ByteBudget(96 << 20));
+  final MemoryPlan budgets =
+      MemoryPlan.createSimulated(Settings.DEFAULTS.with("buffer_budget", "96MiB"));
   volatile Authenticator authenticator = Authenticator.TRUST_ALL;
   volatile int leaderIndex;
   volatile boolean isSaturated;

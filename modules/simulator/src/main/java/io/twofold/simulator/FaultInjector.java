@@ -4,9 +4,9 @@ import io.twofold.checker.workload.Workload;
 import io.twofold.model.ClusterService;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
-import io.twofold.runtime.BufferBudgets;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.Cancellable;
+import io.twofold.runtime.MemoryPlan;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.SimulatedNode;
 import io.twofold.simulation.SimulatedWorld;
@@ -172,7 +172,7 @@ final class FaultInjector {
     if (!host.machine().isRunning()) {
       return () -> {};
     }
-    BufferBudgets budgets = host.node().budgets();
+    MemoryPlan budgets = host.node().budgets();
     ByteBudget budget =
         choices.pick(List.of(budgets.requests(), budgets.participants(), budgets.replies()));
     // The limit of a priority is a whole percentage of the capacity.

@@ -1,6 +1,8 @@
 package io.twofold.storage;
 
 import io.twofold.runtime.Setting;
+import io.twofold.runtime.Settings;
+import io.twofold.runtime.system.JvmMemory;
 import java.util.List;
 import java.util.function.Function;
 
@@ -30,6 +32,12 @@ public final class StorageSettings {
 
   private StorageSettings() {}
 
+  public static long sumNativeBytes(Settings settings) {
+    return settings.get(MEMTABLE_MEMORY)
+        + settings.get(READ_CACHE_MEMORY)
+        + settings.get(BLOCK_CACHE_MEMORY);
+  }
+
   private static Setting<Long> declareMemoryLimit(
       String key, String defaultValue, String description) {
     Function<String, Long> sizeParser = Setting.ofSize(key, defaultValue, description).parser();
@@ -39,7 +47,7 @@ public final class StorageSettings {
         description + " A size, or a percentage of the maximum heap size.",
         text ->
             text.matches("\\d{1,3}%")
-                ? Runtime.getRuntime().maxMemory() / 100 * Long.parseLong(text.replace("%", ""))
+                ? JvmMemory.getHeapBytes() / 100 * Long.parseLong(text.replace("%", ""))
                 : sizeParser.apply(text));
   }
 }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.MemoryPool;
 import io.twofold.runtime.Settings;
 import io.twofold.runtime.process.Waiting;
 import io.twofold.storage.CheckpointWriter.RecordType;
@@ -258,7 +260,10 @@ class RocksStorageEngineTest {
     memtable.put(Key.of(new byte[] {2}), new ByteSlice());
 
     try (CheckpointWriter writer = database.beginUpdate(List.of(), false)) {
-      memtable.writeTo(writer, List.of(new byte[0], new byte[] {1, 0, 0, 0, 9}, new byte[0]));
+      memtable.writeTo(
+          writer,
+          List.of(new byte[0], new byte[] {1, 0, 0, 0, 9}, new byte[0]),
+          MemoryPlan.createSimulated(Settings.DEFAULTS).getWindow(MemoryPool.CHECKPOINTS));
       writer.commit();
     }
 

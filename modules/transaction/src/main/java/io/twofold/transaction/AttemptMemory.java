@@ -13,13 +13,12 @@ import org.jspecify.annotations.Nullable;
  * Charges what the attempts of one shard leader hold to the node's budget for open transactions.
  *
  * <p>An attempt's large reservations on all shards of the node count together. So one that is alone
- * may use most of the budget, and one that no retry could fit is TOO_LARGE, not OVERLOADED.
+ * may use most of the budget. A refusal is never final, however large the attempt: that sum depends
+ * on which shards the node leads, and its limit on the node's heap and settings (R31).
  */
 public final class AttemptMemory {
   /** Over half of {@link Priority#LOW}, so that only one attempt at a time reaches it. */
   private static final int DOMINANT_PERCENT = 40;
-
-  private static final int MAX_ATTEMPT_PERCENT = 80;
 
   final TransactionError exhaustionError;
 
@@ -33,36 +32,39 @@ public final class AttemptMemory {
     this.shard = shard;
     this.budget = budget;
     this.account = budget.openAccount();
-    this.exhaustionError =
-        new TransactionError(
-            ErrorCode.OVERLOADED,
-            "open transactions fill buffer_budget on the leader of shard " + shard);
+    this.exhaustionError = createError(budget.describeShortage());
   }
 
-  /** Adds {@code byteCount} to the attempt's {@code heldBytes}, or returns why it cannot. */
+  /**
+   * Adds {@code byteCount} to the attempt's {@code heldBytes}, or returns why it cannot.
+   *
+   * @param favorsOldest whether the oldest large attempt gets the memory that the others leave. All
+   *     nodes choose the same one, so of many concurrent reads at least that one keeps its results.
+   */
   public @Nullable TransactionError reserveBytes(
-      AttemptRef attempt, long heldBytes, long byteCount) {
+      AttemptRef attempt, long startTimeMs, long heldBytes, long byteCount, boolean favorsOldest) {
     long totalBytes = heldBytes + byteCount;
     if (totalBytes <= ByteBudget.SMALL_BUFFER_BYTES) {
       return account.tryReserve(byteCount, Priority.HIGH) ? null : exhaustionError;
     }
-    long nodeBytes = recordReservation(attempt.attempt(), totalBytes);
-    long percentBytes = budget.getCapacityBytes() / 100;
-    Priority priority =
-        nodeBytes > DOMINANT_PERCENT * percentBytes ? Priority.DOMINANT : Priority.LOW;
-    boolean isTooLarge = nodeBytes > MAX_ATTEMPT_PERCENT * percentBytes;
-    if (!isTooLarge && account.tryReserve(byteCount, priority)) {
+    AttemptId id = attempt.attempt();
+    long nodeBytes = recordReservation(id, startTimeMs, totalBytes);
+    boolean isDominant = nodeBytes > budget.getCapacityBytes() / 100 * DOMINANT_PERCENT;
+    if (account.tryReserve(byteCount, isDominant ? Priority.DOMINANT : Priority.LOW)
+        || (favorsOldest
+            && budget.isOldestOwner(id, startTimeMs)
+            && account.tryReserve(byteCount, Priority.DOMINANT))) {
       return null;
     }
-    recordReservation(attempt.attempt(), heldBytes);
-    return isTooLarge ? createTooLargeError() : exhaustionError;
+    recordReservation(id, startTimeMs, heldBytes);
+    return createError(budget.describeShortage(nodeBytes, Priority.DOMINANT));
   }
 
   /** Returns {@code byteCount} of the attempt's {@code heldBytes} to the budget. */
   public void releaseBytes(AttemptRef attempt, long heldBytes, long byteCount) {
     account.release(byteCount);
     if (heldBytes > ByteBudget.SMALL_BUFFER_BYTES) {
-      recordReservation(attempt.attempt(), heldBytes - byteCount);
+      recordReservation(attempt.attempt(), 0, heldBytes - byteCount);
     }
   }
 
@@ -70,24 +72,23 @@ public final class AttemptMemory {
   public void close() {
     isClosed = true;
     account.close();
-    largeReservations.forEach((attempt, byteCount) -> budget.addOwnedBytes(attempt, -byteCount));
+    largeReservations.forEach((attempt, byteCount) -> budget.addOwnedBytes(attempt, 0, -byteCount));
     largeReservations.clear();
   }
 
   /** Returns the sum of the attempt's large reservations on the node. */
-  private long recordReservation(AttemptId attempt, long totalBytes) {
+  private long recordReservation(AttemptId attempt, long startTimeMs, long totalBytes) {
     long largeBytes = isClosed || totalBytes <= ByteBudget.SMALL_BUFFER_BYTES ? 0 : totalBytes;
     Long previousBytes =
         largeBytes == 0
             ? largeReservations.remove(attempt)
             : largeReservations.put(attempt, largeBytes);
-    return budget.addOwnedBytes(attempt, largeBytes - (previousBytes == null ? 0 : previousBytes));
+    return budget.addOwnedBytes(
+        attempt, startTimeMs, largeBytes - (previousBytes == null ? 0 : previousBytes));
   }
 
-  private TransactionError createTooLargeError() {
+  private TransactionError createError(String shortage) {
     return new TransactionError(
-        ErrorCode.TOO_LARGE,
-        "the transaction's locks and writes exceed %d%% of buffer_budget (%d bytes) on the leader of shard %s"
-            .formatted(MAX_ATTEMPT_PERCENT, budget.getCapacityBytes(), shard));
+        ErrorCode.OVERLOADED, "on the leader of shard " + shard + ", " + shortage);
   }
 }

@@ -243,7 +243,7 @@ public abstract class Branch extends LockOwner implements AttemptRef {
     return dataBytes + (content == null ? 0 : content.reservedBytes);
   }
 
-  /** Reserves memory until the attempt ends, or refuses or rejects the running request. */
+  /** Reserves memory until the attempt ends, or refuses the running request. */
   public final boolean reserveData(long byteCount) {
     return getRunner().memory.reserveData(this, byteCount);
   }
@@ -282,7 +282,7 @@ public abstract class Branch extends LockOwner implements AttemptRef {
 
   /** Returns whether {@link #reserveResult} has returned false in the running request. */
   public final boolean hasDiscardedResults() {
-    return content != null && content.reservedBytes < content.resultBytes;
+    return content != null && content.hasDiscardedResults;
   }
 
   /** Keeps the current command's result, which is empty for a write, and moves to the next. */

@@ -1,10 +1,11 @@
 package io.twofold.transaction;
 
-import io.twofold.model.ErrorCode;
 import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.HeapFootprint;
+import java.util.Collections;
 
 /**
  * Charges the attempts of one participant to the node's budget.
@@ -27,11 +28,16 @@ final class BranchMemory {
   }
 
   boolean reserveData(Branch branch, long byteCount) {
-    TransactionError error = account.reserveBytes(branch, branch.getHeldBytes(), byteCount);
+    TransactionError error =
+        account.reserveBytes(
+            branch,
+            branch.startTimeMs,
+            branch.getHeldBytes(),
+            byteCount,
+            /* favorsOldest= */ false);
     if (error == null) {
       branch.dataBytes += byteCount;
-    } else if (error.code() == ErrorCode.TOO_LARGE) {
-      branch.reject(error);
+
     } else {
       branch.refuse(error);
     }
@@ -45,12 +51,25 @@ final class BranchMemory {
 
   boolean reserveResult(Branch branch, long byteCount) {
     ReplyContent content = branch.getOrCreateContent();
-    boolean isKept =
-        content.reservedBytes == content.resultBytes
-            && account.reserveBytes(branch, branch.getHeldBytes(), byteCount) == null;
+    long heapBytes = HeapFootprint.estimateBytes(byteCount);
     content.resultBytes += byteCount;
-    content.reservedBytes += isKept ? byteCount : 0;
-    return isKept;
+    if (content.hasDiscardedResults) {
+      return false;
+    }
+    if (account.reserveBytes(
+            branch, branch.startTimeMs, branch.getHeldBytes(), heapBytes, /* favorsOldest= */ true)
+        == null) {
+      content.reservedBytes += heapBytes;
+      return true;
+    }
+    // The earlier results are useless now, and their memory may let another attempt complete.
+    content.hasDiscardedResults = true;
+    account.releaseBytes(branch, branch.getHeldBytes(), content.reservedBytes);
+    content.reservedBytes = 0;
+    if (content.results != null) {
+      Collections.fill(content.results, CommandResults.EMPTY);
+    }
+    return false;
   }
 
   /** Limits for how long the results of the Execute that was just answered stay in memory. */
@@ -76,6 +95,7 @@ final class BranchMemory {
       account.releaseBytes(branch, branch.getHeldBytes(), content.reservedBytes);
       content.reservedBytes = 0;
       content.resultBytes = 0;
+      content.hasDiscardedResults = false;
       content.results = null;
       if (content.expiry != null) {
         content.expiry.cancel();

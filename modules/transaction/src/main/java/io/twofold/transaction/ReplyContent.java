@@ -12,10 +12,11 @@ final class ReplyContent {
   /** Null while all results are empty, and once they are released. */
   @Nullable List<byte[]> results;
 
-  /** The size of the results. If less is reserved, some were discarded. */
+  /** The size of the results, with the discarded ones. */
   long resultBytes;
 
   long reservedBytes;
+  boolean hasDiscardedResults;
 
   /** See {@link ParticipantResponse.Executed#deferredBytes}. */
   long deferredBytes;

@@ -2,6 +2,8 @@ package io.twofold.experiments;
 
 import io.twofold.experiments.CheckinRecords.Workload;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.MemoryPool;
 import io.twofold.runtime.Settings;
 import io.twofold.storage.Checkpoint;
 import io.twofold.storage.CheckpointWriter;
@@ -114,7 +116,10 @@ public final class CheckpointBenchmark {
     }
     checkpointNanos -= ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     try (CheckpointWriter writer = database.beginUpdate(List.of(), false)) {
-      memtable.writeTo(writer, highestKeys);
+      memtable.writeTo(
+          writer,
+          highestKeys,
+          MemoryPlan.createSimulated(Settings.DEFAULTS).getWindow(MemoryPool.CHECKPOINTS));
       writer.put(new byte[] {(byte) KeyRange.RESERVED_KEYSPACE}, new byte[300]);
       writer.commit();
     }

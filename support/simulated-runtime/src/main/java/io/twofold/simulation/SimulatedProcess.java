@@ -9,10 +9,12 @@ import io.twofold.runtime.Disk;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
+import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.MessageGroup;
 import io.twofold.runtime.MessageHandler;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.PeerIdentity;
+import io.twofold.runtime.Settings;
 import io.twofold.runtime.SyncMarker;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -44,6 +46,7 @@ final class SimulatedProcess implements NodeRuntime {
   private final Map<Integer, PeerIdentity> peerIdentities = new TreeMap<>();
   private PeerIdentity identity = PeerIdentity.UNSET;
   private @Nullable List<Runnable> workerResults;
+  private @Nullable MemoryPlan memory;
   private boolean stopped;
   private boolean paused;
 
@@ -85,6 +88,14 @@ final class SimulatedProcess implements NodeRuntime {
   @Override
   public SyncMarker syncMarker() {
     return node.syncMarker();
+  }
+
+  @Override
+  public MemoryPlan getMemoryPlan(Settings settings) {
+    if (memory == null) {
+      memory = MemoryPlan.createSimulated(settings);
+    }
+    return memory;
   }
 
   @Override

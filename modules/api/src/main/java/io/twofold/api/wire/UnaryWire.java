@@ -27,8 +27,10 @@ public final class UnaryWire {
         });
   }
 
-  public static InputStream encodeReply(Reply reply) {
+  /** {@code resultBytes} is the estimated size of the encoded results. */
+  public static InputStream encodeReply(Reply reply, long resultBytes) {
     WireWriter writer = new WireWriter(128);
+    writer.reserveForResults(resultBytes);
     ReplyWire.write(writer, reply);
     return writer.toStream();
   }

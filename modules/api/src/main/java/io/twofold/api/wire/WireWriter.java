@@ -41,6 +41,13 @@ public final class WireWriter {
     return size;
   }
 
+  /** Grows once for results of an estimated size, where doubling could take three times as much. */
+  public void reserveForResults(long resultBytes) {
+    if (resultBytes > Batcher.TARGET_MESSAGE_BYTES) {
+      reserve((int) resultBytes + MAX_HEADER_BYTES * Limits.MAX_OPERATIONS);
+    }
+  }
+
   public byte[] toByteArray() {
     return Arrays.copyOf(buffer, size);
   }

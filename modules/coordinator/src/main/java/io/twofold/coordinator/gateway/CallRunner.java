@@ -57,7 +57,8 @@ final class CallRunner {
         new CatalogRefresher(timerLoop, context.catalog(), catalogFetcher, responder, this::rerun);
     this.idChecker = new IdChecker(timerLoop, context, router, responder, refresher);
     this.replyDecoder =
-        new ReplyDecoder(timerLoop, binder, new ResultWorker(worker), responder, refresher);
+        new ReplyDecoder(
+            timerLoop, binder, new ResultWorker(worker, context.budgets()), responder, refresher);
     this.nextCallId = new AtomicInteger(timerLoop.random().nextInt());
   }
 
@@ -150,7 +151,7 @@ final class CallRunner {
   /** Reserves what binding adds to the request's own bytes, which its port has reserved (R31). */
   private void reserveExpansion(ClientCall call, boolean isStep, long partBytes) {
     long expansionBytes = partBytes - call.getEncodedRequest().length;
-    if (!call.tryGrowReservation(context.budgets().requests(), expansionBytes)) {
+    if (!call.tryReserveExpansion(context.budgets(), expansionBytes)) {
       // To a step, RETRY would say that its attempt has ended (R14).
       throw new TwofoldException(
           isStep ? Status.UNKNOWN : Status.RETRY,

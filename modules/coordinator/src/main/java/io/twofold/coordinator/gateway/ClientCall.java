@@ -9,7 +9,9 @@ import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Status;
-import io.twofold.runtime.ByteBudget;
+import io.twofold.runtime.ByteBudget.Priority;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.RequestMemory;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -26,10 +28,14 @@ public abstract class ClientCall extends RoutedCall {
   private int queuedMs;
   private boolean isAnswered;
 
-  /** The budget of {@link #reservedBytes}, or null if there are none. */
-  private @Nullable ByteBudget budget;
+  /** The reservation that the port has opened, or else null until the call needs one. */
+  private @Nullable RequestMemory memory;
 
-  private long reservedBytes;
+  /** What the call holds in {@link #memory} for its commands, beyond its request's bytes. */
+  private int expansionBytes;
+
+  /** What the call holds in {@link #memory} for its results. */
+  private int resultBytes;
 
   // The state of the CallRunner.
   @Nullable CallRunner runner;
@@ -52,6 +58,12 @@ public abstract class ClientCall extends RoutedCall {
   /** {@code encodedRequest} is the message {@code Request}, which may be malformed. */
   protected ClientCall(byte[] encodedRequest) {
     this.encodedRequest = encodedRequest;
+  }
+
+  /** Creates a call whose port has reserved {@code encodedRequest} in {@code memory}. */
+  protected ClientCall(byte[] encodedRequest, RequestMemory memory) {
+    this.encodedRequest = encodedRequest;
+    this.memory = memory;
   }
 
   /** Receives the reply, once, on any thread. It must not block. */
@@ -130,39 +142,85 @@ public abstract class ClientCall extends RoutedCall {
   public final void complete(Reply reply) {
     if (!isAnswered) {
       isAnswered = true;
-      releaseReservation();
+      releaseExpansion();
       onReply(reply);
+      releaseResults();
     }
   }
 
   final void completeWithCommit() {
     if (!isAnswered) {
       isAnswered = true;
-      releaseReservation();
+      releaseExpansion();
+      releaseResults();
       onCommit();
     }
   }
 
-  /**
-   * Holds at least {@code totalBytes} of {@code requestBudget} until the reply, or returns false.
-   */
-  final boolean tryGrowReservation(ByteBudget requestBudget, long totalBytes) {
-    if (totalBytes <= reservedBytes) {
+  /** Holds at least {@code totalBytes} for the commands until the reply, or returns false. */
+  final boolean tryReserveExpansion(MemoryPlan plan, long totalBytes) {
+    if (totalBytes <= expansionBytes) {
       return true;
     }
     if (isAnswered
-        || !requestBudget.tryReserve(
-            totalBytes - reservedBytes, ByteBudget.Priority.ofValidatedSize(totalBytes))) {
+        || !getOrOpenMemory(plan)
+            .request()
+            .tryReserve(totalBytes - expansionBytes, Priority.ofAdmittedSize(totalBytes))) {
       return false;
     }
-    budget = requestBudget;
-    reservedBytes = totalBytes;
+    expansionBytes = (int) totalBytes;
     return true;
   }
 
-  private void releaseReservation() {
-    if (budget != null) {
-      budget.release(reservedBytes);
+  /**
+   * Holds {@code totalBytes} for results that have arrived and await decoding, or returns false.
+   */
+  final boolean tryReserveResults(MemoryPlan plan, long totalBytes) {
+    getOrOpenMemory(plan);
+    return !isAnswered && tryResizeResults(totalBytes, Priority.ofAdmittedSize(totalBytes));
+  }
+
+  /**
+   * Passes {@code totalBytes} for the reply on to the port, which releases them once they are sent,
+   * or returns false. For {@link #onReply} of a call whose port has opened its reservation.
+   */
+  protected final boolean tryHandOverResults(long totalBytes, Priority priority) {
+    if (!tryResizeResults(totalBytes, priority)) {
+      return false;
+    }
+    resultBytes = 0;
+    return true;
+  }
+
+  private boolean tryResizeResults(long totalBytes, Priority priority) {
+    RequestMemory.Stage stage = requireNonNull(memory).reply();
+    if (totalBytes <= resultBytes) {
+      stage.release(resultBytes - totalBytes);
+    } else if (!stage.tryReserve(totalBytes - resultBytes, priority)) {
+      return false;
+    }
+    resultBytes = (int) totalBytes;
+    return true;
+  }
+
+  private RequestMemory getOrOpenMemory(MemoryPlan plan) {
+    if (memory == null) {
+      memory = new RequestMemory(plan);
+    }
+    return memory;
+  }
+
+  private void releaseExpansion() {
+    if (expansionBytes > 0) {
+      requireNonNull(memory).request().release(expansionBytes);
+    }
+  }
+
+  /** Releases the memory of results that no reply carries. */
+  protected final void releaseResults() {
+    if (resultBytes > 0) {
+      requireNonNull(memory).reply().release(resultBytes);
+      resultBytes = 0;
     }
   }
 

@@ -74,7 +74,7 @@ final class ForwardedRequestMemory {
     SharedWork shared = sharedWorks.getOrDefault(received, received);
     long unsharedBytes = messageBytes - countSharedBytes(work);
     long byteCount = unsharedBytes + (shared.referenceCount == 0 ? shared.byteCount : 0);
-    if (!budget.tryReserve(byteCount, ByteBudget.Priority.ofValidatedSize(byteCount))) {
+    if (!budget.tryReserve(byteCount, ByteBudget.Priority.ofAdmittedSize(byteCount))) {
       return null;
     }
     if (shared.referenceCount++ == 0) {

@@ -2,9 +2,9 @@ package io.twofold.coordinator.gateway;
 
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.ShardResult;
+import io.twofold.runtime.MemoryPlan;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,35 +13,26 @@ import org.jspecify.annotations.Nullable;
 final class ResultWorker {
   private static final int MAX_SMALL_BYTES = 16 << 10;
 
-  /** Bounds the memory of waiting results. Beyond it, the loop that received one decodes it. */
-  private static final int MAX_QUEUED_BYTES = 32 << 20;
-
   private final Executor worker;
-  private final Semaphore queueBytes = new Semaphore(MAX_QUEUED_BYTES);
+  private final MemoryPlan memory;
 
-  ResultWorker(Executor worker) {
+  ResultWorker(Executor worker, MemoryPlan memory) {
+    this.memory = memory;
     this.worker = worker;
   }
 
-  /** Runs {@code decoder} on the worker if the results are large, else as {@code call} chooses. */
+  /**
+   * Runs {@code decoder} on the worker if the results are large, else as {@code call} chooses.
+   * Results that the node has no memory to queue are decoded at once.
+   */
   void runDecoder(ClientCall call, CoordinatorReply reply, Runnable decoder) {
     int byteCount = countResultBytes(reply.results());
-    if (byteCount == 0 || !queueBytes.tryAcquire(byteCount)) {
+    if (byteCount == 0 || !call.tryReserveResults(memory, byteCount)) {
       decoder.run();
-      return;
-    }
-    Runnable task =
-        () -> {
-          try {
-            decoder.run();
-          } finally {
-            queueBytes.release(byteCount);
-          }
-        };
-    if (byteCount <= MAX_SMALL_BYTES) {
-      call.runDecoder(task);
+    } else if (byteCount <= MAX_SMALL_BYTES) {
+      call.runDecoder(decoder);
     } else {
-      worker.execute(task);
+      worker.execute(decoder);
     }
   }
 

@@ -36,7 +36,7 @@ public final class DocumentServices {
   public DocumentServices(ClusterContext context, Executor executor) {
     this.executor = executor;
     this.context = context;
-    this.windows = new BodyWindows(context.budgets().largeWrites());
+    this.windows = new BodyWindows(context.budgets());
     this.pacer = new WritePacer(context.settings().get(DocumentSettings.LARGE_WRITE_RATE));
     this.placement = context.settings().get(DocumentSettings.PLACEMENT);
   }

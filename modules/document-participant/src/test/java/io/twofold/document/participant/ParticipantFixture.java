@@ -3,7 +3,6 @@ package io.twofold.document.participant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.model.Catalog;
@@ -15,8 +14,8 @@ import io.twofold.model.ShardId;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
-import io.twofold.runtime.BufferBudgets;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.simulation.store.SimulatedStore;
@@ -63,7 +62,7 @@ abstract class ParticipantFixture {
   final MemoryDocumentStore store;
   final DocumentBinder binder = new DocumentBinder(SHARD_COUNTS);
   final List<ParticipantResponse> responses = new ArrayList<>();
-  final BufferBudgets budgets = BufferBudgets.create(Settings.DEFAULTS, new SimpleMeterRegistry());
+  final MemoryPlan budgets = MemoryPlan.createSimulated(Settings.DEFAULTS);
   Catalog catalog = Catalog.EMPTY.apply(new SchemaChange.CreateCollection(TRIPS));
 
   /** The node of the participant to which requests go. */

@@ -1,6 +1,8 @@
 package io.twofold.document.store;
 
 import io.twofold.runtime.ByteWindow;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.MemoryPool;
 
 /**
  * Limits the bodies that all document shards of a node have in memory. A small patch can rewrite a
@@ -15,26 +17,11 @@ public record BodyWindows(
     ByteWindow smallRewrites,
     ByteWindow largeRewrites,
     ByteWindow largeWrites) {
-  /** Above one document, so that a stalled shard does not stop the others. */
-  private static final int DEFAULT_WINDOW_BYTES = 24 << 20;
-
-  public BodyWindows() {
-    this(DEFAULT_WINDOW_BYTES);
-  }
-
-  public BodyWindows(ByteWindow largeWrites) {
-    this(DEFAULT_WINDOW_BYTES, largeWrites);
-  }
-
-  BodyWindows(long windowBytes) {
-    this(windowBytes, new ByteWindow(windowBytes));
-  }
-
-  private BodyWindows(long windowBytes, ByteWindow largeWrites) {
+  public BodyWindows(MemoryPlan memory) {
     this(
-        new ByteWindow(windowBytes),
-        new ByteWindow(windowBytes),
-        new ByteWindow(windowBytes),
-        largeWrites);
+        memory.createWindow(MemoryPool.DOCUMENT_BODIES),
+        memory.createWindow(MemoryPool.DOCUMENT_BODIES),
+        memory.createWindow(MemoryPool.DOCUMENT_BODIES),
+        memory.largeWrites());
   }
 }

@@ -11,7 +11,11 @@ import io.twofold.model.ShardId;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.external.ForwardingStore;
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteWindow;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.MemoryPool;
+import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.simulation.store.SimulatedStore;
 import java.util.ArrayList;
@@ -34,7 +38,8 @@ final class BodyRewriteTest {
 
   private final SimulatedWorld world = new SimulatedWorld(1);
   private final EventLoop loop = world.addNode(1, _ -> {}).loop();
-  private final BodyWindows windows = new BodyWindows(6 << 20);
+  private final BodyWindows windows =
+      new BodyWindows(createWindow(), createWindow(), createWindow(), createWindow());
   private NavigableMap<ByteKey, byte[]> durableRecords = new TreeMap<>();
   private DocumentStore store;
   private long readBytes;
@@ -267,5 +272,11 @@ final class BodyRewriteTest {
     call.accept(results::add);
     world.runUntil("the call is answered", 1_000_000, () -> !results.isEmpty());
     return results.getFirst();
+  }
+
+  private static ByteWindow createWindow() {
+    return new ByteWindow(
+        MemoryPlan.createSimulated(Settings.DEFAULTS).getBudget(MemoryPool.DOCUMENT_BODIES),
+        6 << 20);
   }
 }

@@ -14,6 +14,8 @@ import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.simulation.store.SimulatedStore;
 import java.util.ArrayList;
@@ -50,7 +52,11 @@ public abstract class DocumentStoreContract {
     return await(
         callback ->
             ReplicatedDocumentStore.open(
-                records, worker, new WritePacer(1 << 30), new BodyWindows(), callback));
+                records,
+                worker,
+                new WritePacer(1 << 30),
+                new BodyWindows(MemoryPlan.createSimulated(Settings.DEFAULTS)),
+                callback));
   }
 
   @BeforeEach

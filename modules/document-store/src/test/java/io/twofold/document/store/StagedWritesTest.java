@@ -13,6 +13,8 @@ import io.twofold.replication.ShardView;
 import io.twofold.replication.external.ForwardingStore;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.simulation.store.SimulatedStore;
 import java.util.ArrayList;
@@ -73,7 +75,11 @@ final class StagedWritesTest {
         await(
             callback ->
                 ReplicatedDocumentStore.open(
-                    delayed, worker, new WritePacer(1 << 30), new BodyWindows(), callback));
+                    delayed,
+                    worker,
+                    new WritePacer(1 << 30),
+                    new BodyWindows(MemoryPlan.createSimulated(Settings.DEFAULTS)),
+                    callback));
   }
 
   @Test

@@ -1,8 +1,8 @@
 package io.twofold.raft.log;
 
 import io.twofold.runtime.EventLoop;
-import io.twofold.runtime.HeapFootprint;
 import io.twofold.runtime.InternalLimit;
+import io.twofold.runtime.MemoryPool;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,8 +23,8 @@ final class SharedGroupLog implements GroupLog {
   private static final long RELOCATION_RETRY_DELAY_MS = 250;
 
   private static final InternalLimit MAX_BACKLOG_BYTES =
-      new InternalLimit(
-          "log_backlog_bytes", HeapFootprint.divideHeap(16, Integer.MAX_VALUE), 4 << 10);
+      InternalLimit.ofPlan(
+          "log_backlog_bytes", plan -> plan.getCapacityBytes(MemoryPool.LOG_BACKLOG), 4 << 10);
 
   private record SyncWaiter(long writeNumber, Runnable callback) {}
 

@@ -3,6 +3,7 @@ package io.twofold.raft.log;
 import io.micrometer.core.instrument.Counter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Invariants;
+import io.twofold.runtime.MemoryPool;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.Settings;
 import java.io.IOException;
@@ -54,7 +55,9 @@ public final class SharedLog implements AutoCloseable {
     this.reader = new EntryReader(runtime, log.chain());
     this.relocationCounter = runtime.meters().counter("twofold.log.relocations");
     this.cacheSize =
-        Math.min(settings.get(LogSettings.CACHE_SIZE), Runtime.getRuntime().maxMemory() / 16);
+        Math.min(
+            settings.get(LogSettings.CACHE_SIZE),
+            runtime.getMemoryPlan(settings).getCapacityBytes(MemoryPool.LOG_CACHE));
     runtime.meters().gauge("twofold.log.size.bytes", space, SpaceManager::getLogSize);
   }
 

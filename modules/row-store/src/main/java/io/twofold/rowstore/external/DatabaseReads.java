@@ -100,8 +100,7 @@ final class DatabaseReads {
       RowCache cache,
       PendingTables pendingTables) {
     this.store = store;
-    this.scanShare =
-        link.workers().scanWindow().openShare(link.loop(), DatabaseWorkers.SCAN_WINDOW_BYTES / 2);
+    this.scanShare = link.workers().scanWindow().openShare(link.loop());
     store.onClose(scanShare::close);
     this.link = link;
     this.loop = link.loop();

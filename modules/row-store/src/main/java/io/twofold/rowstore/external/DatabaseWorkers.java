@@ -1,6 +1,8 @@
 package io.twofold.rowstore.external;
 
 import io.twofold.runtime.ByteWindow;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.MemoryPool;
 import io.twofold.runtime.NodeRuntime;
 import java.util.concurrent.Executor;
 
@@ -18,16 +20,15 @@ record DatabaseWorkers(
     Executor viewReaders,
     Executor writers,
     Executor prober) {
-  static final int SCAN_WINDOW_BYTES = 48 << 20;
 
   private static final int THREAD_COUNT = 3;
 
-  static DatabaseWorkers create(NodeRuntime runtime, RowDatabase database) {
+  static DatabaseWorkers create(NodeRuntime runtime, MemoryPlan memory, RowDatabase database) {
     return new DatabaseWorkers(
         database,
         new TableInspections(database),
         new CatalogApplier(database, runtime.createWorker("row-database-ddl", 1)),
-        new ByteWindow(SCAN_WINDOW_BYTES),
+        memory.createWindow(MemoryPool.DATABASE_SCANS),
         runtime.createWorker("row-database-reader", THREAD_COUNT),
         runtime.createWorker("row-database-scanner", THREAD_COUNT),
         runtime.createWorker("row-database-view", THREAD_COUNT),

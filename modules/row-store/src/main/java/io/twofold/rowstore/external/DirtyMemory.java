@@ -2,6 +2,7 @@ package io.twofold.rowstore.external;
 
 import io.twofold.replication.ClusterContext;
 import io.twofold.runtime.ByteBudget;
+import io.twofold.runtime.MemoryPool;
 
 /**
  * Limits the heap that the dirty sets of a node's row shards occupy together. Thread-safe.
@@ -11,7 +12,6 @@ import io.twofold.runtime.ByteBudget;
  * budget, so that blocked flushes refuse no read.
  */
 final class DirtyMemory {
-  private static final int BUDGET_BYTES_PER_DIRTY_BYTE = 4;
 
   private final ByteBudget budget;
 
@@ -19,9 +19,7 @@ final class DirtyMemory {
   private final long shardShareBytes;
 
   DirtyMemory(ClusterContext context) {
-    budget =
-        new ByteBudget(
-            context.budgets().participants().getCapacityBytes() / BUDGET_BYTES_PER_DIRTY_BYTE);
+    budget = context.budgets().getBudget(MemoryPool.UNFLUSHED_ROWS);
     shardShareBytes = budget.getCapacityBytes() / context.shardCounts().row();
   }
 
@@ -31,6 +29,6 @@ final class DirtyMemory {
 
   /** Returns whether a shard may grow its dirty set to {@code shardBytes}. */
   boolean hasCapacity(long shardBytes) {
-    return shardBytes <= shardShareBytes || budget.getUsedBytes() < budget.getCapacityBytes();
+    return shardBytes <= shardShareBytes || budget.getFreeBytes() > 0;
   }
 }

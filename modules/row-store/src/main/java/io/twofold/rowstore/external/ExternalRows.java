@@ -64,7 +64,9 @@ public final class ExternalRows implements ExternalStore {
     this.foundingId = foundingId;
     this.monitor = monitor;
     this.servers =
-        databases.stream().map(database -> DatabaseWorkers.create(runtime, database)).toList();
+        databases.stream()
+            .map(database -> DatabaseWorkers.create(runtime, context.budgets(), database))
+            .toList();
     this.dirtyMemory = new DirtyMemory(context);
     this.schemaWorker = runtime.createWorker("row-database-schema", 1);
     this.attachmentWorker = runtime.createWorker("row-database-attachment", 1);

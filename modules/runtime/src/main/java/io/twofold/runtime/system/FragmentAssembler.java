@@ -8,11 +8,11 @@ import org.jspecify.annotations.Nullable;
 /** Joins the {@link Fragments} that arrive on one connection. */
 final class FragmentAssembler {
   private final Int2ObjectOpenHashMap<Fragments> incompleteByStream = new Int2ObjectOpenHashMap<>();
-  private final IncomingMessageBudget budget;
+  private final IncomingMessages budget;
   private final LongSupplier clockNs;
   private boolean isSenderSaturated;
 
-  FragmentAssembler(IncomingMessageBudget budget, LongSupplier clockNs) {
+  FragmentAssembler(IncomingMessages budget, LongSupplier clockNs) {
     this.budget = budget;
     this.clockNs = clockNs;
   }

@@ -3,6 +3,9 @@ package io.twofold.runtime.system;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
+import io.twofold.runtime.ByteBudget;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.MemoryPool;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 
@@ -33,14 +36,19 @@ final class FragmentQueue {
   /** A series of bulk transfers ends once none has advanced in a saturated queue for this long. */
   private static final long MAX_BULK_GAP_NS = MILLISECONDS.toNanos(500);
 
+  /** What a queue may hold of each kind however full the node is, and however empty. */
+  private static final int MIN_QUEUED_BYTES = 1 << 20;
+
+  private static final int MAX_QUEUED_BYTES = 72 << 20;
+
   private record Entry(Fragments fragments, long sequence) {}
 
   /** The streams that are not empty, the next to be served first. */
   private final Int2ObjectLinkedOpenHashMap<ArrayDeque<Entry>> streams =
       new Int2ObjectLinkedOpenHashMap<>();
 
-  private final FragmentBudget.Share runMemory;
-  private final FragmentBudget.Share largeMessageMemory;
+  private final ByteBudget.Account runMemory;
+  private final ByteBudget.Account largeMessageMemory;
 
   private long nextSequence;
   private long startedRunBytes;
@@ -52,9 +60,9 @@ final class FragmentQueue {
   private long completedBulkCount;
   private boolean isBulkSeriesLong;
 
-  FragmentQueue(FragmentBudget runBudget, FragmentBudget largeMessageBudget) {
-    runMemory = runBudget.openShare();
-    largeMessageMemory = largeMessageBudget.openShare();
+  FragmentQueue(MemoryPlan plan) {
+    runMemory = plan.getBudget(MemoryPool.OUTGOING_RUNS).openAccount();
+    largeMessageMemory = plan.getBudget(MemoryPool.OUTGOING_MESSAGES).openAccount();
   }
 
   boolean isEmpty() {
@@ -71,9 +79,10 @@ final class FragmentQueue {
 
   /** Queues a run or a large message, or returns false if too many wait. */
   boolean offer(Fragments fragments, long nowNs) {
-    if (!getMemory(fragments).tryReserve(fragments.estimateHeapBytes())) {
+    if (!getMemory(fragments).isWithinFairShare(MIN_QUEUED_BYTES, MAX_QUEUED_BYTES)) {
       return false;
     }
+    getMemory(fragments).forceReserve(fragments.estimateHeapBytes());
     if (isEmpty()) {
       lastEmptyTimeNs = nowNs;
     }
@@ -113,7 +122,7 @@ final class FragmentQueue {
         }
         if (fragments.getRemainingBytes() == 0) {
           stream.removeFirst();
-          getMemory(fragments).releaseBytes(fragments.estimateHeapBytes());
+          getMemory(fragments).release(fragments.estimateHeapBytes());
           if (isBulkRun) {
             startedRunBytes -= fragments.estimateHeapBytes();
             // The waiting runs of other streams start first.
@@ -140,8 +149,8 @@ final class FragmentQueue {
 
   void clear() {
     streams.clear();
-    runMemory.releaseAllBytes();
-    largeMessageMemory.releaseAllBytes();
+    runMemory.releaseAll();
+    largeMessageMemory.releaseAll();
     startedRunBytes = 0;
     ordinaryRunBytes = 0;
   }
@@ -172,7 +181,7 @@ final class FragmentQueue {
     ordinaryRunBytes += fragments.isRun && !isBulk(fragments) ? byteCount : 0;
   }
 
-  private FragmentBudget.Share getMemory(Fragments fragments) {
+  private ByteBudget.Account getMemory(Fragments fragments) {
     return fragments.isRun ? runMemory : largeMessageMemory;
   }
 }

@@ -49,7 +49,7 @@ final class Fragments {
   private int segmentOffset;
 
   /** The budget that counts this received message, if any. */
-  private @Nullable IncomingMessageBudget budget;
+  private @Nullable IncomingMessages budget;
 
   private long firstFragmentTimeNs;
   private long lastFragmentTimeNs;
@@ -84,7 +84,7 @@ final class Fragments {
       @Nullable Fragments previous,
       int stream,
       ByteReader fragment,
-      IncomingMessageBudget budget,
+      IncomingMessages budget,
       long nowNs) {
     long id = fragment.readLong();
     int address = fragment.readInt();
@@ -107,7 +107,7 @@ final class Fragments {
     if (offset == 0) {
       message =
           new Fragments(id, address, stream != LARGE_MESSAGE_STREAM, new ArrayList<>(), length);
-      if (!message.isRun && length > IncomingMessageBudget.MAX_UNCOUNTED_BYTES) {
+      if (!message.isRun && length > IncomingMessages.MAX_UNCOUNTED_BYTES) {
         if (!budget.tryReserve(message, nowNs)) {
           return null;
         }
@@ -161,6 +161,11 @@ final class Fragments {
   /** A run is one array, whereas a large message has segments of any size. */
   long estimateHeapBytes() {
     return isRun ? HeapFootprint.estimateBytes(length) : length;
+  }
+
+  /** Returns the length, or 0 if {@link IncomingMessages} counts the message. */
+  int getUncountedBytes() {
+    return budget == null ? length : 0;
   }
 
   int getRemainingBytes() {

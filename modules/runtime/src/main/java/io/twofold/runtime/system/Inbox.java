@@ -1,8 +1,11 @@
 package io.twofold.runtime.system;
 
+import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.HeapFootprint;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.MemoryPool;
 import io.twofold.runtime.MessageGroup;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -19,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Inbox {
   private static final int MAX_BYTES = 128 << 20;
+
+  /** What an inbox may hold however full the node is, so that a busy loop loses no message. */
+  private static final int MIN_BYTES = 4 << 20;
 
   /** Only a chunk with a single message is larger. */
   private static final int MAX_CHUNK_BYTES = HeapFootprint.MAX_SINGLE_REGION_BYTES;
@@ -42,8 +48,6 @@ final class Inbox {
 
   /** The runs between those of {@link #draining} and those of {@link #filling}. */
   private final ArrayDeque<byte[]> chunks = new ArrayDeque<>();
-
-  private long chunkBytes;
 
   /** The calls of {@link #takeChunk}. */
   private long takenChunkCount;
@@ -72,23 +76,16 @@ final class Inbox {
 
   private @Nullable LargeMessage drainingLarge;
 
-  /** The chunks can occupy twice this, in regions that they fill by half. */
-  private final long maxRunBytes;
+  /** Counts the chunks, and the large messages that no other pool counts. */
+  private final ByteBudget.Account memory;
 
-  private final long maxLargeMessageBytes;
-
-  Inbox() {
-    this(Runtime.getRuntime().maxMemory());
-  }
-
-  Inbox(long heapBytes) {
-    maxRunBytes = Math.min(MAX_BYTES, heapBytes / 24);
-    maxLargeMessageBytes = Math.clamp(heapBytes / 8, MAX_BYTES / 2, MAX_BYTES);
+  Inbox(MemoryPlan plan) {
+    memory = plan.getBudget(MemoryPool.INBOXES).openAccount();
   }
 
   /** Adds a run of messages, or returns false if the inbox is full. */
   synchronized boolean offer(int senderNodeId, int address, byte[] source, int offset, int length) {
-    if (chunkBytes + filling.size() > maxRunBytes) {
+    if (!memory.isWithinFairShare(MIN_BYTES, MAX_BYTES)) {
       return false;
     }
     int start = offset;
@@ -112,10 +109,11 @@ final class Inbox {
   }
 
   synchronized boolean offer(int senderNodeId, Fragments message) {
-    if (largeMessages.stream().mapToLong(large -> large.fragments.length).sum()
-        > maxLargeMessageBytes) {
+    long byteCount = message.getUncountedBytes();
+    if (byteCount > 0 && !memory.isWithinFairShare(MIN_BYTES, MAX_BYTES)) {
       return false;
     }
+    memory.forceReserve(byteCount);
     long chunkCount = takenChunkCount + chunks.size() + (filling.size() > 0 ? 1 : 0);
     largeMessages.add(new LargeMessage(senderNodeId, message, chunkCount));
     isEmpty = false;
@@ -136,7 +134,7 @@ final class Inbox {
   private void closeChunk() {
     if (filling.size() > 0) {
       chunks.add(filling.toByteArray());
-      chunkBytes += filling.size();
+      memory.forceReserve(HeapFootprint.estimateBytes(filling.size()));
       filling.truncate(0);
     }
   }
@@ -248,7 +246,7 @@ final class Inbox {
       filling = draining;
       draining = full;
     } else {
-      chunkBytes -= chunk.length;
+      memory.release(HeapFootprint.estimateBytes(chunk.length));
       draining.writeRaw(chunk);
     }
     takenChunkCount++;
@@ -256,6 +254,9 @@ final class Inbox {
     LargeMessage large = largeMessages.peek();
     boolean isLargeDue = large != null && large.precedingChunkCount <= takenChunkCount;
     drainingLarge = isLargeDue ? largeMessages.poll() : null;
+    if (drainingLarge != null) {
+      memory.release(drainingLarge.fragments.getUncountedBytes());
+    }
     isEmpty = largeMessages.isEmpty() && chunks.isEmpty() && filling.size() == 0;
   }
 }

@@ -22,6 +22,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.MemoryPlan;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -55,12 +56,8 @@ final class PeerTransport {
   private final PeerAdmission admission;
   private final ChannelGroup channels;
   private final FlushScheduler scheduler;
-  private final FragmentBudget runBudget =
-      FragmentBudget.createForRuns(Runtime.getRuntime().maxMemory());
-  private final FragmentBudget largeMessageBudget =
-      FragmentBudget.createForLargeMessages(Runtime.getRuntime().maxMemory());
-  private final IncomingMessageBudget incomingBudget =
-      new IncomingMessageBudget(Runtime.getRuntime().maxMemory());
+  private final MemoryPlan memory;
+  private final IncomingMessages incomingMessages;
 
   private final Counter frameCounter;
   private final Counter byteCounter;
@@ -70,8 +67,11 @@ final class PeerTransport {
   private volatile Set<Integer> blockedNodeIds = Set.of();
   private @Nullable LoopThread owner;
 
-  PeerTransport(SystemRuntime.Options options, AddressTable addresses, Executor resolver) {
+  PeerTransport(
+      SystemRuntime.Options options, MemoryPlan memory, AddressTable addresses, Executor resolver) {
     this.options = options;
+    this.memory = memory;
+    this.incomingMessages = new IncomingMessages(memory);
     this.addresses = addresses;
     this.resolver = resolver;
     this.admission = new PeerAdmission(options.clusterId(), options.nodeId());
@@ -223,7 +223,7 @@ final class PeerTransport {
   }
 
   FragmentAssembler createAssembler() {
-    return new FragmentAssembler(incomingBudget, LoopThread::readClockNs);
+    return new FragmentAssembler(incomingMessages, LoopThread::readClockNs);
   }
 
   /** Delivers a batch, and returns whether it has fragments. */
@@ -266,10 +266,7 @@ final class PeerTransport {
 
   PeerLink getOrCreateLink(int nodeId) {
     return links.computeIfAbsent(
-        nodeId,
-        _ ->
-            new PeerLink(
-                this, options.nodeId(), nodeId, new FragmentQueue(runBudget, largeMessageBudget)));
+        nodeId, _ -> new PeerLink(this, options.nodeId(), nodeId, new FragmentQueue(memory)));
   }
 
   private ChannelInitializer<Channel> createInitializer(@Nullable PeerLink dialingLink) {

@@ -4,6 +4,7 @@ import io.twofold.runtime.Setting;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.LongUnaryOperator;
 
 /** The settings of the production runtime. */
 public final class RuntimeSettings {
@@ -48,11 +49,12 @@ public final class RuntimeSettings {
               + " absent or on a disk, a restarted node must hear from all other replicas.",
           Path::of);
 
-  public static final Setting<Long> BUFFER_BUDGET =
+  /** Maps the heap size to the budget, both in bytes. */
+  public static final Setting<LongUnaryOperator> BUFFER_BUDGET =
       new Setting<>(
           "buffer_budget",
           "auto",
-          "Memory for each of a node's requests, open transactions and unsent replies: at least 96MiB, or auto for an eighth of the heap.",
+          "Memory for each of a node's requests, open transactions and unsent replies: at least 96MiB, or auto for an eighth of the heap and at least 128MiB. Together they must also fit the heap.",
           RuntimeSettings::parseBufferBudget);
 
   public static final List<Setting<?>> ALL =
@@ -66,6 +68,9 @@ public final class RuntimeSettings {
 
   /** The largest request or result must fit the half that large buffers may use. */
   private static final long MIN_BUFFER_BUDGET_BYTES = 96 << 20;
+
+  /** The commands of the largest request, and its rows at twice their length, fit 90% of this. */
+  private static final long MIN_AUTO_BUFFER_BUDGET_BYTES = 128 << 20;
 
   /** At lower rates, heartbeats wait for a frame until their links count as cut. */
   private static final int MIN_FRAMES_PER_SECOND = 100;
@@ -83,14 +88,14 @@ public final class RuntimeSettings {
     return OptionalInt.of(framesPerSecond);
   }
 
-  private static long parseBufferBudget(String text) {
+  private static LongUnaryOperator parseBufferBudget(String text) {
     if (text.equals("auto")) {
-      return Math.max(MIN_BUFFER_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 8);
+      return heapBytes -> Math.max(MIN_AUTO_BUFFER_BUDGET_BYTES, heapBytes / 8);
     }
     long byteCount = Setting.parseSize(text);
     if (byteCount < MIN_BUFFER_BUDGET_BYTES) {
       throw new IllegalArgumentException("expected auto or at least 96MiB");
     }
-    return byteCount;
+    return _ -> byteCount;
   }
 }

@@ -6,7 +6,9 @@ import io.micrometer.core.instrument.Timer;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
+import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.MessageGroup;
 import io.twofold.runtime.MessageHandler;
@@ -43,8 +45,9 @@ final class SystemEventLoop implements EventLoop {
   private final AddressTable addresses;
   private final Outbox outbox;
   private final Timer longIterationTimer;
-  private final Inbox urgentInbox = new Inbox();
-  private final Inbox inbox = new Inbox();
+  private final Inbox urgentInbox;
+  private final Inbox inbox;
+  private final MemoryPlan memory;
   private final Inbox.Receiver receiver = new Dispatcher();
   // Each producer bounds its own tasks by admission control; refusing one would lose a callback.
   private final Queue<Runnable> tasks = new MpscUnboundedArrayQueue<>(1024);
@@ -72,11 +75,24 @@ final class SystemEventLoop implements EventLoop {
    */
   private @Nullable Thread runningThread;
 
-  SystemEventLoop(int nodeId, AddressTable addresses, Outbox outbox, Timer longIterationTimer) {
+  SystemEventLoop(
+      int nodeId,
+      MemoryPlan memory,
+      AddressTable addresses,
+      Outbox outbox,
+      Timer longIterationTimer) {
     this.nodeId = nodeId;
+    this.memory = memory;
+    this.urgentInbox = new Inbox(memory);
+    this.inbox = new Inbox(memory);
     this.addresses = addresses;
     this.outbox = outbox;
     this.longIterationTimer = longIterationTimer;
+  }
+
+  @Override
+  public int getLimit(InternalLimit limit) {
+    return limit.getValue(memory);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.twofold.runtime.Disk;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.PeerIdentity;
 import io.twofold.runtime.Setting;
@@ -94,6 +95,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   }
 
   private final Options options;
+  private final MemoryPlan memory;
   private final Consumer<Throwable> haltHandler;
   private final SyncMarker syncMarker;
   private final SystemDisk disk;
@@ -106,7 +108,10 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   private int peerPort;
   private volatile boolean closed;
 
-  private SystemRuntime(Options options, Consumer<Throwable> haltHandler) throws IOException {
+  private SystemRuntime(Options options, MemoryPlan memory, Consumer<Throwable> haltHandler)
+      throws IOException {
+    this.memory = memory;
+    memory.registerMeters(options.meters);
     this.options = options;
     this.haltHandler = haltHandler;
     this.syncMarker =
@@ -115,14 +120,14 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     disk.lock();
     Counter dropCounter = options.meters.counter("twofold.network.drops");
     AddressTable addresses = new AddressTable(dropCounter);
-    this.transport = new PeerTransport(options, addresses, createWorker("resolver", 2));
+    this.transport = new PeerTransport(options, memory, addresses, createWorker("resolver", 2));
     Timer longIterationTimer = options.meters.timer("twofold.loop.long.iterations");
     // When one of three replicas fails, the follower loops take over half of its leaderships.
     int followerLoopCount = Math.ceilDiv(options.loopCount, 2);
     for (int i = 0; i < options.loopCount + followerLoopCount; i++) {
       Outbox outbox = new Outbox(options.nodeId, addresses, transport, dropCounter);
       SystemEventLoop loop =
-          new SystemEventLoop(options.nodeId, addresses, outbox, longIterationTimer);
+          new SystemEventLoop(options.nodeId, memory, addresses, outbox, longIterationTimer);
       FunctionCounter.builder(
               "twofold.loop.busy.seconds", loop, measured -> measured.getBusyNs() / 1e9)
           .tag("loop", Integer.toString(i))
@@ -141,14 +146,24 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   }
 
   /** Starts a runtime whose {@link #halt} ends the process with {@link #HALT_EXIT_STATUS}. */
+  public static SystemRuntime start(Options options, MemoryPlan memory) throws IOException {
+    return start(options, memory, _ -> Runtime.getRuntime().halt(HALT_EXIT_STATUS));
+  }
+
+  /** As {@link #start(Options, MemoryPlan)}, for the only node in an application's process. */
   public static SystemRuntime start(Options options) throws IOException {
-    return start(options, _ -> Runtime.getRuntime().halt(HALT_EXIT_STATUS));
+    return start(options, JvmMemory.planEmbeddedNode(options.settings, 1));
   }
 
   /** Starts a runtime whose {@link #halt} stops its loops and then calls {@code haltHandler}. */
   public static SystemRuntime start(Options options, Consumer<Throwable> haltHandler)
       throws IOException {
-    SystemRuntime runtime = new SystemRuntime(options, haltHandler);
+    return start(options, JvmMemory.planEmbeddedNode(options.settings, 1), haltHandler);
+  }
+
+  private static SystemRuntime start(
+      Options options, MemoryPlan memory, Consumer<Throwable> haltHandler) throws IOException {
+    SystemRuntime runtime = new SystemRuntime(options, memory, haltHandler);
     runtime.scheduler.getThreads().forEach(loopThread -> loopThread.thread.start());
     try {
       runtime.peerPort = runtime.transport.listen();
@@ -204,6 +219,11 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   @Override
   public SyncMarker syncMarker() {
     return syncMarker;
+  }
+
+  @Override
+  public MemoryPlan getMemoryPlan(Settings settings) {
+    return memory;
   }
 
   @Override

@@ -8,6 +8,8 @@ import io.netty.buffer.Unpooled;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.Settings;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -25,9 +27,7 @@ class FragmentQueueTest {
 
   private static final long HEAP_BYTES = 384 << 20;
 
-  private final FragmentBudget runBudget = FragmentBudget.createForRuns(HEAP_BYTES);
-  private final FragmentBudget largeMessageBudget =
-      FragmentBudget.createForLargeMessages(HEAP_BYTES);
+  private final MemoryPlan memory = new MemoryPlan(HEAP_BYTES, Settings.DEFAULTS);
   private final FragmentQueue queue = createQueue();
 
   @Test
@@ -114,8 +114,7 @@ class FragmentQueueTest {
       assertThat(offerRun(address, 1_000_000)).isTrue();
     }
     offerRun(30, 20_000);
-    FragmentAssembler assembler =
-        new FragmentAssembler(new IncomingMessageBudget(Long.MAX_VALUE), () -> 0);
+    FragmentAssembler assembler = new FragmentAssembler(new IncomingMessages(memory), () -> 0);
     Set<Integer> incompleteStreams = new HashSet<>();
     List<Integer> addresses = new ArrayList<>();
 
@@ -144,7 +143,7 @@ class FragmentQueueTest {
   }
 
   private FragmentQueue createQueue() {
-    return new FragmentQueue(runBudget, largeMessageBudget);
+    return new FragmentQueue(memory);
   }
 
   private static int fillQueue(FragmentQueue target, Fragments fragments) {
@@ -166,8 +165,7 @@ class FragmentQueueTest {
 
   /** Drains the queue, and returns the lengths of its elements in the order of their arrival. */
   private List<Integer> receiveLengths() {
-    FragmentAssembler assembler =
-        new FragmentAssembler(new IncomingMessageBudget(Long.MAX_VALUE), () -> 0);
+    FragmentAssembler assembler = new FragmentAssembler(new IncomingMessages(memory), () -> 0);
     List<Integer> lengths = new ArrayList<>();
     drainQueue(
         fragment -> {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.Settings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -15,7 +17,7 @@ import org.junit.jupiter.api.Test;
 final class InboxLimitTest {
   @Test
   void undrainedInboxTakesASmallPartOfTheHeap() {
-    Inbox inbox = new Inbox(546L << 20);
+    Inbox inbox = new Inbox(new MemoryPlan(546L << 20, Settings.DEFAULTS));
     byte[] run = new byte[1 << 20];
 
     long acceptedCount =
@@ -27,7 +29,7 @@ final class InboxLimitTest {
   /** The reusable views of each shard keep the array of its last message reachable. */
   @Test
   void burstsAreDeliveredInOrderFromAFewSmallArrays() {
-    Inbox inbox = new Inbox(384L << 20);
+    Inbox inbox = new Inbox(new MemoryPlan(384L << 20, Settings.DEFAULTS));
     Set<byte[]> arrays = Collections.newSetFromMap(new IdentityHashMap<>());
     List<Integer> numbers = new ArrayList<>();
 
@@ -47,7 +49,7 @@ final class InboxLimitTest {
 
   @Test
   void largeMessageFollowsEarlierRunsAndIsNotStarvedByLaterOnes() {
-    Inbox inbox = new Inbox(384L << 20);
+    Inbox inbox = new Inbox(new MemoryPlan(384L << 20, Settings.DEFAULTS));
     List<Integer> numbers = new ArrayList<>();
     offerMessages(inbox, 0, 10);
     byte[] large = new ByteWriter().writeInt(-1).toByteArray();

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.MessageGroup;
+import io.twofold.runtime.Settings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class InboxTest {
   @Test
   void runContinuesInTheNextSlice() {
-    Inbox inbox = new Inbox();
+    Inbox inbox = new Inbox(MemoryPlan.createSimulated(Settings.DEFAULTS));
     ByteWriter run = new ByteWriter();
     IntStream.range(0, 200).forEach(number -> run.writeInt(Integer.BYTES).writeInt(number));
     inbox.offer(7, 9, run.array(), 0, run.size());
@@ -33,7 +35,7 @@ class InboxTest {
 
   @Test
   void eachMessageIsPreloadedOnceWithItsGroupBeforeItIsDelivered() {
-    Inbox inbox = new Inbox();
+    Inbox inbox = new Inbox(MemoryPlan.createSimulated(Settings.DEFAULTS));
     ByteWriter run = new ByteWriter();
     IntStream.range(0, 100).forEach(number -> run.writeInt(Integer.BYTES).writeInt(number));
     inbox.offer(7, 1, run.array(), 0, run.size());
@@ -65,7 +67,7 @@ class InboxTest {
 
   @Test
   void sendersShareAnAddressesGroupAndKeepTheirOrder() {
-    Inbox inbox = new Inbox();
+    Inbox inbox = new Inbox(MemoryPlan.createSimulated(Settings.DEFAULTS));
     List<List<Integer>> sent = new ArrayList<>();
     for (int runNumber = 0; runNumber < 12; runNumber++) {
       int sender = runNumber % 3;
@@ -101,7 +103,7 @@ class InboxTest {
 
   @Test
   void backlogIsDeliveredInSlicesAndInOrder() {
-    Inbox inbox = new Inbox();
+    Inbox inbox = new Inbox(MemoryPlan.createSimulated(Settings.DEFAULTS));
     List<Integer> addresses = new ArrayList<>();
     Runnable drainSlice = () -> inbox.drainTo((_, address, _) -> addresses.add(address), 0);
     byte[] run = new ByteWriter().writeInt(3).writeRaw(new byte[3]).toByteArray();

@@ -12,6 +12,7 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.PeerIdentity;
 import io.twofold.runtime.Settings;
@@ -298,7 +299,8 @@ class SystemRuntimeTest {
     Fragments first = Fragments.wrap(ADDRESS, List.of(ByteSlice.of(payload)), payload.length);
     Fragments second = Fragments.wrap(ADDRESS, List.of(ByteSlice.of(payload)), payload.length);
     FragmentAssembler assembler =
-        new FragmentAssembler(new IncomingMessageBudget(Long.MAX_VALUE), () -> 0);
+        new FragmentAssembler(
+            new IncomingMessages(MemoryPlan.createSimulated(Settings.DEFAULTS)), () -> 0);
     assembler.addFragment(takeFragment(first));
     takeFragment(second);
 
@@ -413,7 +415,7 @@ class SystemRuntimeTest {
 
   @Test
   void dropsMessagesForALoopThatIsStuck() {
-    Inbox inbox = new Inbox();
+    Inbox inbox = new Inbox(MemoryPlan.createSimulated(Settings.DEFAULTS));
     byte[] payload = new byte[8 << 20];
     byte[] run = new ByteWriter().writeInt(payload.length).writeRaw(payload).toByteArray();
 

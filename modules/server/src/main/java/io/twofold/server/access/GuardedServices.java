@@ -2,7 +2,8 @@ package io.twofold.server.access;
 
 import io.twofold.coordinator.gateway.CallService;
 import io.twofold.model.ClusterService;
-import io.twofold.runtime.BufferBudgets;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.RequestMemory;
 import org.jspecify.annotations.Nullable;
 
 /** The node's services, and the authenticator that guards them. */
@@ -11,14 +12,14 @@ public record GuardedServices(
     CallService transactions,
     RequestTimer timer,
     ClusterService cluster,
-    BufferBudgets budgets) {
+    MemoryPlan budgets,
+    LargeRequests largeRequests) {
   /**
    * Returns the services as one caller may use them, or throws {@link TwofoldException}.
    *
-   * @param replyBuffer is charged with the results of the session's replies
+   * @param memory the reservation of the caller's exchange or gRPC call
    */
-  public Session openSession(@Nullable String authorization, ClientBuffer replyBuffer) {
-    return new Session(
-        this, new Grant(authenticator, authorization), new ResultLimits(replyBuffer, null));
+  public Session openSession(@Nullable String authorization, RequestMemory memory) {
+    return new Session(this, new Grant(authenticator, authorization), memory, null);
   }
 }

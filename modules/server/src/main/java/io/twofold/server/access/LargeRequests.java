@@ -1,9 +1,11 @@
 package io.twofold.server.access;
 
+import io.twofold.runtime.ByteWindow;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.MemoryPool;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /**
@@ -18,17 +20,14 @@ public final class LargeRequests {
           Math.max(2, Runtime.getRuntime().availableProcessors() / 4),
           Thread.ofPlatform().name("large-request-", 0).daemon().factory());
 
-  /** Decoding takes up to eight times a request's size, and may use a third of the heap. */
-  private static final int MAX_DECODING_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 24, 1, Integer.MAX_VALUE);
+  private final ByteWindow window;
 
-  /** One permit for each byte of the requests on the workers. A larger request runs alone. */
-  private static final Semaphore DECODING_PERMITS = new Semaphore(MAX_DECODING_BYTES, true);
-
-  private LargeRequests() {}
+  public LargeRequests(MemoryPlan memory) {
+    window = memory.getWindow(MemoryPool.DECODING);
+  }
 
   /** Starts {@code call} at once, or on a worker if its request has many bytes. */
-  public static void start(SessionCall call) {
+  public void start(SessionCall call) {
     if (call.getEncodedRequest().length <= MAX_INLINE_BYTES) {
       call.start();
     } else {
@@ -37,24 +36,14 @@ public final class LargeRequests {
   }
 
   /** Runs {@code starter} at once, or on a worker if its request has many bytes. */
-  public static <T> CompletableFuture<T> start(
-      int byteCount, Supplier<CompletableFuture<T>> starter) {
+  public <T> CompletableFuture<T> start(int byteCount, Supplier<CompletableFuture<T>> starter) {
     return byteCount <= MAX_INLINE_BYTES
         ? starter.get()
         : CompletableFuture.supplyAsync(starter, task -> runOnWorker(byteCount, task))
             .thenCompose(started -> started);
   }
 
-  private static void runOnWorker(int byteCount, Runnable task) {
-    int permitCount = Math.min(byteCount, MAX_DECODING_BYTES);
-    WORKERS.execute(
-        () -> {
-          DECODING_PERMITS.acquireUninterruptibly(permitCount);
-          try {
-            task.run();
-          } finally {
-            DECODING_PERMITS.release(permitCount);
-          }
-        });
+  private void runOnWorker(int byteCount, Runnable task) {
+    WORKERS.execute(() -> window.runBlocking(byteCount, task::run));
   }
 }

@@ -17,6 +17,7 @@ import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteBudget;
+import io.twofold.runtime.RequestMemory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -36,12 +37,24 @@ public final class Session {
 
   private final GuardedServices services;
   private final Grant grant;
-  private final ResultLimits resultLimits;
+  final RequestMemory memory;
 
-  Session(GuardedServices services, Grant grant, ResultLimits resultLimits) {
+  /** For transactions that share one reply, the size of their results so far. */
+  final @Nullable AtomicLong batchBytes;
+
+  Session(
+      GuardedServices services,
+      Grant grant,
+      RequestMemory memory,
+      @Nullable AtomicLong batchBytes) {
     this.services = services;
     this.grant = grant;
-    this.resultLimits = resultLimits;
+    this.memory = memory;
+    this.batchBytes = batchBytes;
+  }
+
+  public LargeRequests getLargeRequests() {
+    return services.largeRequests();
   }
 
   /** Decodes and submits a request. The future completes normally, with INVALID for bad input. */
@@ -49,7 +62,7 @@ public final class Session {
     try {
       byte[] encoded = RequestWire.encode(decoder.get());
       // A large request is bound in a task of its own, when its JSON is no longer reachable.
-      return LargeRequests.start(encoded.length, () -> submitEncoded(encoded));
+      return getLargeRequests().start(encoded.length, () -> submitEncoded(encoded));
     } catch (RuntimeException e) {
       return CompletableFuture.completedFuture(createFailureReply(id, e));
     }
@@ -97,7 +110,7 @@ public final class Session {
       if (isReader) {
         call.markPreemptible();
       }
-      if (resultLimits.batchBytes() != null) {
+      if (batchBytes != null) {
         call.markBatched();
       }
       services.transactions().start(call);
@@ -108,10 +121,6 @@ public final class Session {
 
   RequestTimer getTimer() {
     return services.timer();
-  }
-
-  Reply reserveResults(SessionCall call, Reply reply, long byteCount) {
-    return resultLimits.reserveResults(call, reply, byteCount);
   }
 
   public static Reply createFailureReply(@Nullable String id, RuntimeException failure) {
@@ -128,11 +137,10 @@ public final class Session {
       List<T> transactions, BiFunction<Session, T, CompletableFuture<Reply>> submitter) {
     Limits.requireBatchSize(transactions.size());
     long replyBytes = (long) BYTES_PER_BATCH_REPLY * transactions.size();
-    if (!resultLimits.buffer().tryReserve(replyBytes, ByteBudget.Priority.ofSize(replyBytes))) {
-      throw createOverloadError(false);
+    if (!memory.reply().tryReserve(replyBytes, ByteBudget.Priority.ofSize(replyBytes))) {
+      throw Refusals.createOverloadError(false, memory.reply().getBudget().describeShortage());
     }
-    Session batchSession =
-        new Session(services, grant, new ResultLimits(resultLimits.buffer(), new AtomicLong()));
+    Session batchSession = new Session(services, grant, memory, new AtomicLong());
     List<CompletableFuture<Reply>> replies =
         transactions.stream()
             .map(transaction -> submitter.apply(batchSession, transaction))
@@ -180,19 +188,6 @@ public final class Session {
 
   public CompletableFuture<Inspection> inspect() {
     return services.cluster().inspect();
-  }
-
-  /**
-   * Returns the refusal of a request that does not fit the node's budget.
-   *
-   * @param hasHandle whether it is a step, to which RETRY would say that its attempt has ended
-   *     (R14)
-   */
-  public static TwofoldException createOverloadError(boolean hasHandle) {
-    return new TwofoldException(
-        hasHandle ? Status.UNKNOWN : Status.RETRY,
-        new TransactionError(
-            ErrorCode.OVERLOADED, "unanswered requests fill the node's buffer_budget"));
   }
 
   /** Throws an INVALID {@link TwofoldException} unless the caller has {@code required}. */

@@ -1,16 +1,30 @@
 package io.twofold.server.access;
 
 import io.twofold.coordinator.gateway.ClientCall;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
 import io.twofold.model.Reply;
+import io.twofold.model.Status;
+import io.twofold.model.TransactionError;
+import io.twofold.runtime.ByteBudget.Priority;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A call of a {@link Session}, which times it and limits its results. */
 public abstract class SessionCall extends ClientCall {
+  private static final TransactionError BATCH_FULL =
+      new TransactionError(
+          ErrorCode.TOO_LARGE,
+          "the results of the batch exceed "
+              + Limits.MAX_BATCH_RESULT_BYTES
+              + " bytes; send this transaction in a smaller batch or alone");
+
   private final Session session;
   private final long startNanos;
-  private long reservedResultBytes;
+  private int reservedResultBytes;
 
   protected SessionCall(Session session, byte[] encodedRequest) {
-    super(encodedRequest);
+    super(encodedRequest, session.memory);
     this.session = session;
     this.startNanos = session.getTimer().start();
   }
@@ -32,12 +46,51 @@ public abstract class SessionCall extends ClientCall {
   protected final void onReply(Reply reply) {
     stopTimer();
     long byteCount = ResultSizes.estimateByteCount(reply);
-    Reply limitedReply = session.reserveResults(this, reply, byteCount);
-    reservedResultBytes = limitedReply.results().isEmpty() ? 0 : byteCount;
+    Reply limitedReply = byteCount == 0 ? reply : reserveResults(reply, byteCount);
+    releaseResults();
     sendReply(limitedReply);
   }
 
-  /** Returns the {@link ResultSizes} of the reply, which the session's buffer is charged for. */
+  /**
+   * Returns {@code reply}, or what replaces it if its {@code byteCount} of results do not fit their
+   * batch or the node. A read can run again, and a write in a batch commits only with results that
+   * a resend repeats.
+   */
+  private Reply reserveResults(Reply reply, long byteCount) {
+    if (session.batchBytes != null && !tryAddToBatch(session.batchBytes, byteCount)) {
+      return isReadOnly()
+          ? Reply.ofError(reply.id(), Status.INVALID, BATCH_FULL)
+          : omitResults(reply);
+    }
+    boolean isRepeatable =
+        byteCount <= Limits.MAX_STORED_RESULT_BYTES
+            || reply.status() == Status.ACTIVE
+            || isReadOnly();
+    Priority priority = isRepeatable ? Priority.ofAdmittedSize(byteCount) : Priority.HIGH;
+    if (tryHandOverResults(byteCount, priority)) {
+      reservedResultBytes = (int) byteCount;
+      return reply;
+    }
+    if (!isRepeatable) {
+      return omitResults(reply);
+    }
+    String shortage = session.memory.reply().getBudget().describeShortage(byteCount, priority);
+    return Refusals.createOverloadReply(reply.id(), !isReadOnly(), shortage);
+  }
+
+  private static boolean tryAddToBatch(AtomicLong batchBytes, long byteCount) {
+    long limit = Limits.MAX_BATCH_RESULT_BYTES;
+    long usedBytes =
+        batchBytes.getAndUpdate(used -> used + byteCount <= limit ? used + byteCount : used);
+    return usedBytes + byteCount <= limit;
+  }
+
+  private static Reply omitResults(Reply reply) {
+    return new Reply(
+        reply.id(), reply.status(), List.of(), null, reply.duplicate(), true, null, null);
+  }
+
+  /** Returns the {@link ResultSizes} of the reply, which the session's reservation holds. */
   protected final long getReservedResultBytes() {
     return reservedResultBytes;
   }

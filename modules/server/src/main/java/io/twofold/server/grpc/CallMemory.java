@@ -7,32 +7,34 @@ import io.grpc.Grpc;
 import io.grpc.ServerStreamTracer;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.twofold.runtime.ByteBudget;
-import io.twofold.server.access.ClientBuffer;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.RequestMemory;
+import io.twofold.server.access.SlowClientGuard;
 import java.net.SocketAddress;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The buffers of one call: the message that is arriving, and the replies that are not yet sent. */
+/** Carries the {@link RequestMemory} of one call through gRPC's events, on its I/O thread. */
 final class CallMemory extends ServerStreamTracer {
-  static final Context.Key<ClientBuffer> REPLY_BUFFER = Context.key("reply buffer");
   static final Context.Key<CallMemory> CURRENT = Context.key("call memory");
 
+  final RequestMemory reservation;
+  final SlowClientGuard replyGuard;
+  private final SlowClientGuard uploadGuard;
   private final ClientConnections connections;
-  private final ClientBuffer uploadBuffer;
-  private final ClientBuffer replyBuffer;
   private @Nullable SocketAddress client;
   private long uploadedBytes;
   private LongConsumer uploadObserver = _ -> {};
+  private boolean hasStarted;
 
-  CallMemory(
-      ClientConnections connections,
-      ByteBudget uploads,
-      ByteBudget replies,
-      ScheduledExecutorService ioThread) {
+  CallMemory(ClientConnections connections, MemoryPlan plan, ScheduledExecutorService ioThread) {
     this.connections = connections;
-    this.uploadBuffer = new ClientBuffer(uploads, ioThread, this::disconnect);
-    this.replyBuffer = new ClientBuffer(replies, ioThread, this::disconnect);
+    this.reservation = new RequestMemory(plan);
+    this.uploadGuard = new SlowClientGuard(reservation.upload(), ioThread, this::disconnect);
+    this.replyGuard = new SlowClientGuard(reservation.reply(), ioThread, this::disconnect);
   }
 
   /** Returns the call's connection, unless another call uses it too. */
@@ -45,9 +47,17 @@ final class CallMemory extends ServerStreamTracer {
     uploadObserver = observer;
   }
 
+  /** Runs a unary request, which stays reserved until it ends, even if its client leaves. */
+  <T> CompletableFuture<T> runRequest(Supplier<CompletableFuture<T>> starter) {
+    hasStarted = true;
+    return CompletableFuture.completedFuture(starter)
+        .thenCompose(Supplier::get)
+        .whenComplete((_, _) -> reservation.request().close());
+  }
+
   @Override
   public Context filterContext(Context context) {
-    return context.withValues(REPLY_BUFFER, replyBuffer, CURRENT, this);
+    return context.withValue(CURRENT, this);
   }
 
   @Override
@@ -60,32 +70,41 @@ final class CallMemory extends ServerStreamTracer {
   public void inboundWireSize(long byteCount) {
     uploadedBytes += byteCount;
     uploadObserver.accept(uploadedBytes);
-    if (!uploadBuffer.tryGrowTo(uploadedBytes, ByteBudget.Priority.ofSize(uploadedBytes))) {
-      uploadBuffer.close();
+    if (!reservation
+        .upload()
+        .tryGrowTo(uploadedBytes, ByteBudget.Priority.ofAdmittedSize(uploadedBytes))) {
+      reservation.upload().close();
       disconnect();
     } else if (uploadedBytes > ByteBudget.SMALL_BUFFER_BYTES) {
-      uploadBuffer.awaitClient();
+      uploadGuard.awaitClient();
     }
   }
 
   @Override
   public void inboundMessageRead(int sequenceNumber, long wireSize, long uncompressedSize) {
-    uploadBuffer.release(uploadedBytes);
+    reservation.upload().release(uploadedBytes);
+    uploadGuard.stopWaiting();
     uploadedBytes = 0;
     uploadObserver.accept(0);
   }
 
   @Override
   public void streamClosed(io.grpc.Status status) {
-    uploadBuffer.close();
-    replyBuffer.close();
+    uploadGuard.stopWaiting();
+    replyGuard.stopWaiting();
+    reservation.upload().close();
+    reservation.reply().close();
+    if (!hasStarted) {
+      reservation.request().close();
+    }
     if (client != null) {
       connections.removeCall(client);
     }
     uploadObserver.accept(0);
   }
 
-  private void disconnect() {
+  /** Closes the call's connection, which alone frees its unsent messages. */
+  void disconnect() {
     connections.disconnect(client);
   }
 }

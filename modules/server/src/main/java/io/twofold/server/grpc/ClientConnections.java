@@ -3,32 +3,35 @@ package io.twofold.server.grpc;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
 import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
-import io.grpc.netty.shaded.io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.grpc.netty.shaded.io.netty.channel.ServerChannel;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.twofold.runtime.ByteBudget;
+import io.twofold.runtime.ByteBudget.Priority;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.MemoryPool;
 import io.twofold.runtime.system.ConnectionLimit;
 import java.net.SocketAddress;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The open connections. Ending a gRPC call frees no unsent message, but closing its socket does.
- */
+/** The open connections and their calls, which count toward the pool of connections. */
 final class ClientConnections extends ChannelInboundHandlerAdapter {
+  /** The heap of an idle connection with TLS. */
+  static final int BYTES_PER_CONNECTION = 8 << 10;
+
   /** Above the memory of an open call without its messages. */
-  private static final int BYTES_PER_CALL = 4 << 10;
+  static final int BYTES_PER_CALL = 4 << 10;
 
-  private final Map<SocketAddress, Channel> channelsByClient = new ConcurrentHashMap<>();
-  private final Map<SocketAddress, Integer> callCountsByClient = new ConcurrentHashMap<>();
+  private final Map<SocketAddress, ClientConnection> connectionsByClient = new HashMap<>();
+  private final ByteBudget budget;
+  private final ByteBudget uploads;
 
-  private final long maxCallCount;
-  private int callCount;
-
-  /** {@code callMemoryBytes} limits the open calls of all connections together. */
-  ClientConnections(long callMemoryBytes) {
-    this.maxCallCount = callMemoryBytes / BYTES_PER_CALL;
+  ClientConnections(MemoryPlan plan) {
+    budget = plan.getBudget(MemoryPool.CONNECTIONS);
+    uploads = plan.getBudget(MemoryPool.UPLOADS);
   }
 
   /** Returns a listening channel whose connections this object will know. */
@@ -38,67 +41,74 @@ final class ClientConnections extends ChannelInboundHandlerAdapter {
     return listener;
   }
 
-  /** Counts an open call. Past the limit, disconnects the client that has the most. */
+  /** Counts an open call. If it does not fit, disconnects the client that has the most. */
   synchronized void addCall(SocketAddress client) {
-    callCountsByClient.merge(client, 1, Integer::sum);
-    if (++callCount > maxCallCount) {
-      Map.Entry<SocketAddress, Integer> largest =
-          Collections.max(callCountsByClient.entrySet(), Map.Entry.comparingByValue());
-      callCount -= largest.getValue();
-      callCountsByClient.remove(largest.getKey());
-      disconnect(largest.getKey());
+    ClientConnection connection = connectionsByClient.get(client);
+    if (connection == null) {
+      return;
+    }
+    connection.callCount.incrementAndGet();
+    if (!budget.tryReserve(BYTES_PER_CALL, Priority.MEDIUM)) {
+      budget.forceReserve(BYTES_PER_CALL);
+      disconnect(
+          Collections.max(
+                  connectionsByClient.entrySet(),
+                  Comparator.comparingInt(entry -> entry.getValue().callCount.get()))
+              .getKey());
     }
   }
 
   synchronized void removeCall(SocketAddress client) {
-    if (callCountsByClient.containsKey(client)) {
-      callCount--;
-      callCountsByClient.computeIfPresent(client, (_, count) -> count == 1 ? null : count - 1);
+    ClientConnection connection = connectionsByClient.get(client);
+    if (connection != null && connection.callCount.get() > 0) {
+      connection.callCount.decrementAndGet();
+      budget.release(BYTES_PER_CALL);
     }
   }
 
   /** Returns the client's connection if it has exactly one open call. */
-  @Nullable Channel findUnshared(SocketAddress client) {
-    return callCountsByClient.getOrDefault(client, 0) == 1 ? channelsByClient.get(client) : null;
+  synchronized @Nullable Channel findUnshared(SocketAddress client) {
+    ClientConnection connection = connectionsByClient.get(client);
+    return connection != null && connection.callCount.get() == 1 ? connection.channel : null;
   }
 
-  void disconnect(@Nullable SocketAddress client) {
-    Channel channel = client == null ? null : channelsByClient.get(client);
-    if (channel != null) {
-      // From the head of the pipeline, because HTTP/2 would first wait for the open calls.
-      channel
-          .eventLoop()
-          .execute(
-              () -> {
-                if (channel.isOpen()) {
-                  channel.pipeline().firstContext().close();
-                }
-              });
+  synchronized void disconnect(@Nullable SocketAddress client) {
+    ClientConnection connection = connectionsByClient.get(client);
+    if (client != null && connection != null) {
+      removeConnection(client, connection);
+      connection.disconnect();
     }
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     Channel channel = (Channel) accepted;
-    // gRPC has a relocated copy of Netty, which cannot use ConnectionLimit as a handler.
-    if (channelsByClient.size() >= ConnectionLimit.MAX_CONNECTIONS_PER_PORT) {
+    SocketAddress client = channel.remoteAddress();
+    ClientConnection connection = new ClientConnection(channel, uploads);
+    if (!tryAddConnection(client, connection)) {
       channel.unsafe().closeForcibly();
       return;
     }
-    SocketAddress client = channel.remoteAddress();
-    channelsByClient.put(client, channel);
-    channel.pipeline().addFirst(new ReadGate());
+    channel.pipeline().addFirst(connection);
     context.fireChannelRead(accepted);
-    channel.closeFuture().addListener(_ -> channelsByClient.remove(client, channel));
+    channel.closeFuture().addListener(_ -> removeConnection(client, connection));
   }
 
-  /** Lets a connection be paused. HTTP/2 would otherwise keep reading without auto-read. */
-  private static final class ReadGate extends ChannelOutboundHandlerAdapter {
-    @Override
-    public void read(ChannelHandlerContext context) {
-      if (context.channel().config().isAutoRead()) {
-        context.read();
-      }
+  /** A connection outranks a call, so that a client with many calls cannot lock out the others. */
+  private synchronized boolean tryAddConnection(SocketAddress client, ClientConnection connection) {
+    // gRPC has a relocated copy of Netty, which cannot use ConnectionLimit as a handler.
+    if (connectionsByClient.size() >= ConnectionLimit.MAX_CONNECTIONS_PER_PORT
+        || connectionsByClient.containsKey(client)
+        || !budget.tryReserve(BYTES_PER_CONNECTION, Priority.HIGH)) {
+      return false;
+    }
+    connectionsByClient.put(client, connection);
+    return true;
+  }
+
+  private synchronized void removeConnection(SocketAddress client, ClientConnection connection) {
+    if (connectionsByClient.remove(client, connection)) {
+      budget.release(BYTES_PER_CONNECTION + (long) BYTES_PER_CALL * connection.callCount.get());
     }
   }
 }

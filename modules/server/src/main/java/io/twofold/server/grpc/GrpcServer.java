@@ -24,7 +24,6 @@ import io.grpc.util.CertificateUtils;
 import io.twofold.api.Batcher;
 import io.twofold.api.GrpcErrors;
 import io.twofold.model.TwofoldException;
-import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.system.NodeCertificate;
 import io.twofold.server.ServerOptions;
 import io.twofold.server.access.GuardedServices;
@@ -50,9 +49,6 @@ public final class GrpcServer implements AutoCloseable {
   private static final int MAX_IO_THREADS = 8;
   private static final int MAX_CALLS_PER_CONNECTION = 4096;
 
-  /** Partly received messages have no other copy yet, and lie outside the heap. */
-  private static final int UPLOAD_BUDGET_FACTOR = 4;
-
   /** Referenced here because java.util.logging drops an unreferenced logger with its filter. */
   private static final Logger TRANSPORT_LOGGER =
       Logger.getLogger(NettyServerBuilder.class.getPackageName() + ".NettyServerHandler");
@@ -71,10 +67,7 @@ public final class GrpcServer implements AutoCloseable {
     ioThreads =
         new MultiThreadIoEventLoopGroup(
             threadCount, new DefaultThreadFactory("grpc", true), NioIoHandler.newFactory());
-    ClientConnections connections =
-        new ClientConnections(services.budgets().requests().getCapacityBytes());
-    ByteBudget replies = services.budgets().replies();
-    ByteBudget uploads = new ByteBudget(UPLOAD_BUDGET_FACTOR * replies.getCapacityBytes());
+    ClientConnections connections = new ClientConnections(services.budgets());
     server =
         NettyServerBuilder.forAddress(
                 new InetSocketAddress(options.bindHost(), options.grpcPort()), credentials)
@@ -86,7 +79,7 @@ public final class GrpcServer implements AutoCloseable {
                   @Override
                   public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
                     return new CallMemory(
-                        connections, uploads, replies, GrpcService.findCurrentThread(ioThreads));
+                        connections, services.budgets(), GrpcService.findCurrentThread(ioThreads));
                   }
                 })
             .directExecutor()
@@ -97,10 +90,8 @@ public final class GrpcServer implements AutoCloseable {
             .keepAliveTime(1, TimeUnit.MINUTES)
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true)
-            .addService(
-                new GrpcService(ioThreads, services.budgets().requests(), services.transactions())
-                    .createDefinition())
-            .intercept(new UploadAdmission(services.budgets().requests()))
+            .addService(new GrpcService(ioThreads, services.transactions()).createDefinition())
+            .intercept(new UploadAdmission())
             .intercept(new SessionInterceptor(services))
             .intercept(new IdentityInterceptor(new IdentityCheck(options.history())))
             .build();
@@ -171,7 +162,8 @@ public final class GrpcServer implements AutoCloseable {
         ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
       Session session;
       try {
-        session = services.openSession(headers.get(AUTHORIZATION), CallMemory.REPLY_BUFFER.get());
+        session =
+            services.openSession(headers.get(AUTHORIZATION), CallMemory.CURRENT.get().reservation);
       } catch (TwofoldException e) {
         return refuseCall(call, e);
       }

@@ -25,15 +25,18 @@ import io.twofold.model.ChangeToken;
 import io.twofold.model.Reply;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteBudget;
-import io.twofold.server.access.ClientBuffer;
-import io.twofold.server.access.LargeRequests;
+import io.twofold.runtime.RequestMemory;
+import io.twofold.server.access.Refusals;
+import io.twofold.server.access.ResultSizes;
 import io.twofold.server.access.Session;
 import java.io.InputStream;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Maps each call of {@code twofold.proto} to the caller's {@link Session}. */
 final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
@@ -41,13 +44,13 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
   private static final int MAX_UNRESERVED_MESSAGE_BYTES = 1 << 10;
 
   private final EventLoopGroup ioThreads;
-  private final ByteBudget requestBudget;
+
   private final CallService service;
   private final Map<EventExecutor, StreamScheduler> schedulers = new ConcurrentHashMap<>();
 
-  GrpcService(EventLoopGroup ioThreads, ByteBudget requestBudget, CallService service) {
+  GrpcService(EventLoopGroup ioThreads, CallService service) {
     this.service = service;
-    this.requestBudget = requestBudget;
+
     this.ioThreads = ioThreads;
   }
 
@@ -89,7 +92,10 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
             ServerCalls.asyncUnaryCall(
                 (request, observer) ->
                     respond(
-                        observer, session -> submit(session, request), UnaryWire::encodeReply)));
+                        observer,
+                        session -> submit(session, request, reserveRequest(request.length, 1)),
+                        reply ->
+                            UnaryWire.encodeReply(reply, ResultSizes.estimateByteCount(reply)))));
       }
     }
     return method;
@@ -98,7 +104,15 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
   private void submitBatch(byte[] batch, StreamObserver<InputStream> observer) {
     respond(
         observer,
-        session -> session.submitBatch(UnaryWire.splitBatch(batch), this::submit),
+        session -> {
+          List<byte[]> requests = UnaryWire.splitBatch(batch);
+          if (Refusals.isTooLarge(batch.length)) {
+            throw Refusals.createTooLargeError();
+          }
+          String shortage = reserveRequest(batch.length, requests.size());
+          return session.submitBatch(
+              requests, (member, request) -> submit(member, request, shortage));
+        },
         UnaryWire::encodeBatchReply);
   }
 
@@ -172,20 +186,28 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
         (ServerCallStreamObserver<InputStream>) observer,
         GrpcServer.SESSION.get(),
         schedulers.computeIfAbsent(
-            findCurrentThread(ioThreads), ioThread -> new StreamScheduler(ioThread, service)),
-        requestBudget);
+            findCurrentThread(ioThreads), ioThread -> new StreamScheduler(ioThread, service)));
   }
 
-  private CompletableFuture<Reply> submit(Session session, byte[] request) {
-    long byteCount = RequestStream.estimateMemoryBytes(request.length);
-    if (!requestBudget.tryReserve(byteCount, ByteBudget.Priority.ofRequestSize(byteCount))) {
-      return CompletableFuture.completedFuture(createOverloadReply(request));
-    }
-    return LargeRequests.start(request.length, () -> session.submitEncoded(request))
-        .whenComplete((_, _) -> requestBudget.release(byteCount));
+  /** Fits the current call's reservation to its complete message, or returns why it cannot. */
+  private static @Nullable String reserveRequest(int messageBytes, int transactionCount) {
+    RequestMemory.Stage memory = CallMemory.CURRENT.get().reservation.request();
+    long byteCount = RequestStream.estimateMemoryBytes(messageBytes, transactionCount);
+    ByteBudget.Priority priority = ByteBudget.Priority.ofRequestSize(byteCount);
+    return memory.tryResize(byteCount, priority)
+        ? null
+        : memory.getBudget().describeShortage(byteCount, priority);
   }
 
-  private static Reply createOverloadReply(byte[] encodedRequest) {
+  /** Runs {@code request}, unless it is too large or there is a {@code shortage} of memory. */
+  private static CompletableFuture<Reply> submit(
+      Session session, byte[] request, @Nullable String shortage) {
+    return shortage != null || Refusals.isTooLarge(request.length)
+        ? CompletableFuture.completedFuture(createRefusal(request, shortage))
+        : session.getLargeRequests().start(request.length, () -> session.submitEncoded(request));
+  }
+
+  private static Reply createRefusal(byte[] encodedRequest, @Nullable String shortage) {
     RequestView request;
     try {
       request = RequestView.open(encodedRequest);
@@ -194,7 +216,10 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
     }
     boolean isTransact = request.kind() == RequestView.Kind.TRANSACT;
     TwofoldException refusal =
-        Session.createOverloadError(!isTransact && request.kind() != RequestView.Kind.BEGIN);
+        shortage == null || Refusals.isTooLarge(encodedRequest.length)
+            ? Refusals.createTooLargeError()
+            : Refusals.createOverloadError(
+                !isTransact && request.kind() != RequestView.Kind.BEGIN, shortage);
     return Reply.ofError(
         isTransact ? request.id().toOptionalString() : null,
         refusal.getStatus(),
@@ -208,11 +233,11 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
       Function<T, P> encoder) {
     // With a handler set, a reply to a cancelled call is dropped instead of throwing.
     ((ServerCallStreamObserver<P>) observer).setOnCancelHandler(() -> {});
-    ClientBuffer replyBuffer = CallMemory.REPLY_BUFFER.get();
-    CompletableFuture.completedFuture(GrpcServer.SESSION.get())
-        .thenCompose(call)
+    CallMemory memory = CallMemory.CURRENT.get();
+    memory
+        .runRequest(() -> call.apply(GrpcServer.SESSION.get()))
         .thenApplyAsync(
-            encoder.andThen(response -> reserveMessage(replyBuffer, response)),
+            encoder.andThen(response -> reserveMessage(memory.reservation.reply(), response)),
             findCurrentThread(ioThreads))
         .whenComplete(
             (response, failure) -> {
@@ -220,7 +245,7 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
                 observer.onNext(response);
                 observer.onCompleted();
                 if (!isBackupPage(response)) {
-                  replyBuffer.awaitClient();
+                  memory.replyGuard.awaitClient();
                 }
               } else {
                 observer.onError(GrpcErrors.toGrpc(Session.toTwofoldException(failure)));
@@ -229,14 +254,15 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
   }
 
   /** Charges a generated message, such as the catalog. Results are charged already. */
-  private static <P> P reserveMessage(ClientBuffer replyBuffer, P response) {
+  private static <P> P reserveMessage(RequestMemory.Stage memory, P response) {
     int byteCount = response instanceof MessageLite message ? message.getSerializedSize() : 0;
     ByteBudget.Priority priority =
         isBackupPage(response)
             ? ByteBudget.Priority.HIGH
-            : ByteBudget.Priority.ofRepeatableReplySize(byteCount);
-    if (byteCount > MAX_UNRESERVED_MESSAGE_BYTES && !replyBuffer.tryReserve(byteCount, priority)) {
-      throw Session.createOverloadError(true);
+            : ByteBudget.Priority.ofAdmittedSize(byteCount);
+    if (byteCount > MAX_UNRESERVED_MESSAGE_BYTES && !memory.tryReserve(byteCount, priority)) {
+      throw Refusals.createOverloadError(
+          true, memory.getBudget().describeShortage(byteCount, priority));
     }
     return response;
   }

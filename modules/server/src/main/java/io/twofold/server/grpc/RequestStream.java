@@ -12,8 +12,7 @@ import io.twofold.model.Reply;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.HeapFootprint;
-import io.twofold.server.access.ClientBuffer;
-import io.twofold.server.access.LargeRequests;
+import io.twofold.server.access.Refusals;
 import io.twofold.server.access.Session;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -38,14 +37,26 @@ final class RequestStream implements StreamObserver<InputStream> {
   /** The most that a stream keeps between two batches, which no budget is charged for. */
   private static final int IDLE_BUFFER_BYTES = 1024;
 
-  private static final Reply TRANSACTION_REFUSAL = createRefusal(false);
-  private static final Reply STEP_REFUSAL = createRefusal(true);
+  /** The heap of a queued message beyond its bytes. */
+  private static final int MESSAGE_OVERHEAD_BYTES = 256;
+
+  /** Lets a stream answer briefly while the pool of replies is full. */
+  private static final int MAX_UNRESERVED_BYTES = 2 << 10;
+
+  /** Reading pauses while more than this awaits the socket. */
+  private static final int MAX_UNSENT_BYTES = 32 << 10;
 
   private final ServerCallStreamObserver<InputStream> sender;
   final Session session;
   final StreamScheduler scheduler;
-  private final ByteBudget.Account requestMemory;
-  private final ClientBuffer replyBuffer = CallMemory.REPLY_BUFFER.get();
+  private final CallMemory memory = CallMemory.CURRENT.get();
+
+  /**
+   * Counts the requests' own bytes on this thread, so that most of them touch no shared counter.
+   */
+  private final ByteBudget.Account requestMemory =
+      memory.reservation.request().getBudget().openAccount();
+
   private final StreamWindow window = new StreamWindow();
   private final WireWriter batch = new WireWriter(IDLE_BUFFER_BYTES, IDLE_BUFFER_BYTES);
   private @Nullable List<Integer> sentShardIndexes;
@@ -58,10 +69,15 @@ final class RequestStream implements StreamObserver<InputStream> {
   /** Whether a partly received batch has grown since the last report to the client. */
   private boolean hasUploadProgress;
 
-  /** The results in {@link #batch}, for which {@link #replyBuffer} is charged. */
+  /** The results in {@link #batch}, for which {@link #memory} is charged. */
   private long batchResultBytes;
 
-  private long unreadReplyBytes;
+  /** The messages since the socket last had none left to write, with their overhead. */
+  private long unsentBytes;
+
+  /** The part of {@link #unsentBytes} that {@link #memory} is not charged for. */
+  private long unreservedBytes;
+
   private long batchArrivalNanos;
   private boolean hasUnflushedAnswers;
   private boolean isReading;
@@ -69,23 +85,18 @@ final class RequestStream implements StreamObserver<InputStream> {
   private boolean isClosed;
 
   private RequestStream(
-      ServerCallStreamObserver<InputStream> sender,
-      Session session,
-      StreamScheduler scheduler,
-      ByteBudget requestBudget) {
+      ServerCallStreamObserver<InputStream> sender, Session session, StreamScheduler scheduler) {
     this.sender = sender;
     this.session = session;
     this.scheduler = scheduler;
-    requestMemory = requestBudget.openAccount();
   }
 
   static RequestStream open(
-      ServerCallStreamObserver<InputStream> sender,
-      Session session,
-      StreamScheduler scheduler,
-      ByteBudget requestBudget) {
-    RequestStream stream = new RequestStream(sender, session, scheduler, requestBudget);
+      ServerCallStreamObserver<InputStream> sender, Session session, StreamScheduler scheduler) {
+    RequestStream stream = new RequestStream(sender, session, scheduler);
     sender.disableAutoRequest();
+    // The stream is ready only once all of its messages are written, and their memory is free.
+    sender.setOnReadyThreshold(1);
     sender.setOnReadyHandler(stream::onReady);
     sender.setOnCancelHandler(stream::close);
     CallMemory.CURRENT
@@ -119,10 +130,10 @@ final class RequestStream implements StreamObserver<InputStream> {
           ErrorCode.TOO_LARGE, "a batch has more than " + MAX_IN_FLIGHT_REQUESTS + " requests");
     }
     boolean startsTransaction = RequestWire.startsTransaction(requests, offset, length);
-    if (!tryAdmit(length, startsTransaction)) {
+    if (Refusals.isTooLarge(length) || !tryAdmit(length, startsTransaction)) {
       batchRefusalCount++;
       window.onPassed();
-      StreamWire.addReply(batch, tag, startsTransaction ? TRANSACTION_REFUSAL : STEP_REFUSAL);
+      StreamWire.addReply(batch, tag, createRefusal(length, !startsTransaction));
       sendBatchIfFull();
       return;
     }
@@ -134,13 +145,13 @@ final class RequestStream implements StreamObserver<InputStream> {
       scheduler.startTransaction(call);
     } else {
       window.onPassed();
-      LargeRequests.start(call);
+      session.getLargeRequests().start(call);
     }
   }
 
   /** Keeps room for lock holders to finish while the waiters for their locks fill the stream. */
   private boolean tryAdmit(int requestBytes, boolean startsTransaction) {
-    long byteCount = estimateMemoryBytes(requestBytes);
+    long byteCount = estimateMemoryBytes(requestBytes, 1);
     ByteBudget.Priority priority = ByteBudget.Priority.ofRequestSize(byteCount);
     if (!startsTransaction) {
       return requestMemory.tryReserve(byteCount, priority);
@@ -151,13 +162,22 @@ final class RequestStream implements StreamObserver<InputStream> {
             priority == ByteBudget.Priority.HIGH ? ByteBudget.Priority.MEDIUM : priority);
   }
 
-  static long estimateMemoryBytes(int requestBytes) {
-    return HeapFootprint.estimateBytes((long) requestBytes + REQUEST_OVERHEAD_BYTES);
+  static long estimateMemoryBytes(int messageBytes, int requestCount) {
+    return HeapFootprint.estimateBytes(messageBytes + (long) REQUEST_OVERHEAD_BYTES * requestCount);
   }
 
-  private static Reply createRefusal(boolean hasHandle) {
-    TwofoldException cause = Session.createOverloadError(hasHandle);
-    return Reply.ofError(null, cause.getStatus(), cause.getError());
+  /** A refusal under overload must be cheap, so it builds no exception. */
+  private Reply createRefusal(int requestBytes, boolean hasHandle) {
+    if (Refusals.isTooLarge(requestBytes)) {
+      return Session.createFailureReply(null, Refusals.createTooLargeError());
+    }
+    String shortage =
+        memory
+            .reservation
+            .request()
+            .getBudget()
+            .describeShortage(requestBytes, ByteBudget.Priority.ofRequestSize(requestBytes));
+    return Refusals.createOverloadReply(null, hasHandle, shortage);
   }
 
   @Override
@@ -190,7 +210,7 @@ final class RequestStream implements StreamObserver<InputStream> {
   void addAnswer(StreamCall call) {
     hasUnflushedAnswers = true;
     inFlightCount--;
-    requestMemory.release(estimateMemoryBytes(call.requestBytes));
+    requestMemory.release(estimateMemoryBytes(call.requestBytes, 1));
     if (!isClosed) {
       batchResultBytes += call.encodeReply(batch);
       sendBatchIfFull();
@@ -219,17 +239,24 @@ final class RequestStream implements StreamObserver<InputStream> {
   }
 
   private void onReady() {
-    releaseSentReplies();
+    if (sender.isReady()) {
+      releaseSentReplies();
+    }
     resumeReading();
   }
 
   private void releaseSentReplies() {
-    replyBuffer.release(unreadReplyBytes);
-    unreadReplyBytes = 0;
+    memory.reservation.reply().release(unsentBytes - unreservedBytes);
+    memory.replyGuard.stopWaiting();
+    unsentBytes = 0;
+    unreservedBytes = 0;
   }
 
   private void resumeReading() {
-    if (!isReading && !isClosed && sender.isReady() && inFlightCount < MAX_IN_FLIGHT_REQUESTS) {
+    if (!isReading
+        && !isClosed
+        && unsentBytes <= MAX_UNSENT_BYTES
+        && inFlightCount < MAX_IN_FLIGHT_REQUESTS) {
       isReading = true;
       sender.request(1);
     }
@@ -238,7 +265,10 @@ final class RequestStream implements StreamObserver<InputStream> {
   private void tick() {
     scheduler.tick();
     List<Integer> shardIndexes = scheduler.service.listLedShardIndexes();
-    if (!sender.isReady()) {
+    if (unsentBytes > 0) {
+      memory.replyGuard.awaitClient();
+    }
+    if (unsentBytes > MAX_UNSENT_BYTES) {
       return;
     }
     if (!shardIndexes.equals(sentShardIndexes)) {
@@ -260,20 +290,21 @@ final class RequestStream implements StreamObserver<InputStream> {
     if (isClosed) {
       return;
     }
-    long framingBytes = Math.max(0, batch.size() - batchResultBytes);
-    unreadReplyBytes += batchResultBytes;
+    long framingBytes = Math.max(0, batch.size() - batchResultBytes) + MESSAGE_OVERHEAD_BYTES;
+
+    unsentBytes += batchResultBytes + framingBytes;
+    unreservedBytes += framingBytes;
     batchResultBytes = 0;
+    if (unreservedBytes > MAX_UNRESERVED_BYTES) {
+      if (memory.reservation.reply().tryReserve(unreservedBytes, ByteBudget.Priority.HIGH)) {
+        unreservedBytes = 0;
+      } else {
+        close();
+        memory.disconnect();
+        return;
+      }
+    }
     batch.sendTo(sender);
-    if (sender.isReady()) {
-      releaseSentReplies();
-      return;
-    }
-    if (replyBuffer.tryReserve(framingBytes, ByteBudget.Priority.HIGH)) {
-      unreadReplyBytes += framingBytes;
-    } else {
-      abort(io.grpc.Status.RESOURCE_EXHAUSTED, "unsent replies fill the node's buffer_budget");
-    }
-    replyBuffer.awaitClient();
   }
 
   private void abort(io.grpc.Status status, String reason) {
@@ -283,6 +314,7 @@ final class RequestStream implements StreamObserver<InputStream> {
 
   private void close() {
     isClosed = true;
+    memory.replyGuard.awaitClient();
     if (ticker != null) {
       ticker.cancel(false);
     }

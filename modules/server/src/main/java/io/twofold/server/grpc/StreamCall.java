@@ -37,6 +37,7 @@ final class StreamCall extends SessionCall {
       StreamWire.addCommit(batch, tag, getId(), getOperationCount());
       return 0;
     }
+    batch.reserveForResults(getReservedResultBytes());
     StreamWire.addReply(batch, tag, reply);
     return getReservedResultBytes();
   }

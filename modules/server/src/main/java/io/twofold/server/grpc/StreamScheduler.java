@@ -7,7 +7,6 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Reply;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
-import io.twofold.server.access.LargeRequests;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -153,7 +152,7 @@ final class StreamScheduler implements Batcher.Sink<StreamCall> {
       } else {
         call.stream.onDequeued(waitedNanos);
         call.setQueuedMs((int) TimeUnit.NANOSECONDS.toMillis(waitedNanos));
-        LargeRequests.start(call);
+        call.stream.session.getLargeRequests().start(call);
       }
     }
   }

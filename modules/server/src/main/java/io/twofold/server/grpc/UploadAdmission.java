@@ -10,7 +10,8 @@ import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.twofold.api.GrpcErrors;
 import io.twofold.model.Limits;
 import io.twofold.runtime.ByteBudget;
-import io.twofold.server.access.Session;
+import io.twofold.runtime.RequestMemory;
+import io.twofold.server.access.Refusals;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A call that is alone on its connection first waits unread, so that its client cannot resend in
  * a tight loop.
  */
-record UploadAdmission(ByteBudget requestBudget) implements ServerInterceptor {
+final class UploadAdmission implements ServerInterceptor {
   /** A smaller request is received whole, and gets its refusal as an ordinary reply. */
   private static final int MIN_CHECKED_BYTES = ByteBudget.MIN_BULK_BYTES;
 
@@ -35,30 +36,29 @@ record UploadAdmission(ByteBudget requestBudget) implements ServerInterceptor {
     if (!call.getMethodDescriptor().getType().clientSendsOneMessage()) {
       return listener;
     }
-    Upload<Q> upload = new Upload<>(call, listener, requestBudget);
+    Upload<Q> upload = new Upload<>(call, listener);
     upload.memory.observeUpload(upload::onProgress);
     return upload;
   }
 
   private static final class Upload<Q> extends SimpleForwardingServerCallListener<Q> {
     private final ServerCall<Q, ?> call;
-    private final ByteBudget budget;
+
     private final CallMemory memory = CallMemory.CURRENT.get();
     private @Nullable Channel pausedConnection;
-    private long reservedBytes;
+    private final RequestMemory.Stage request = memory.reservation.request();
     private boolean isRefused;
 
-    Upload(ServerCall<Q, ?> call, ServerCall.Listener<Q> listener, ByteBudget budget) {
+    Upload(ServerCall<Q, ?> call, ServerCall.Listener<Q> listener) {
       super(listener);
       this.call = call;
-      this.budget = budget;
     }
 
     void onProgress(long receivedBytes) {
       if (receivedBytes == 0) {
-        endUpload();
+        resumeReading();
       } else if (Math.min(receivedBytes, Limits.MAX_REQUEST_BYTES)
-              > Math.max(MIN_CHECKED_BYTES, reservedBytes)
+              > Math.max(MIN_CHECKED_BYTES, request.getByteCount())
           && !isRefused
           && pausedConnection == null
           && !tryReserve()) {
@@ -73,11 +73,12 @@ record UploadAdmission(ByteBudget requestBudget) implements ServerInterceptor {
       }
     }
 
-    /** The final size is unknown, so this reserves a document's worth at a time. */
+    /**
+     * The final size is unknown, so this reserves a document's worth at a time. The complete
+     * request keeps the part that it needs.
+     */
     private boolean tryReserve() {
-      boolean isReserved = budget.tryReserve(Limits.MAX_DOCUMENT_BYTES, ByteBudget.Priority.BULK);
-      reservedBytes += isReserved ? Limits.MAX_DOCUMENT_BYTES : 0;
-      return isReserved;
+      return request.tryReserve(Limits.MAX_DOCUMENT_BYTES, ByteBudget.Priority.BULK);
     }
 
     private void awaitBudget(Channel connection, int remainingMs) {
@@ -96,16 +97,12 @@ record UploadAdmission(ByteBudget requestBudget) implements ServerInterceptor {
 
     private void refuse() {
       isRefused = true;
-      StatusRuntimeException refusal = GrpcErrors.toGrpc(Session.createOverloadError(true));
+      StatusRuntimeException refusal =
+          GrpcErrors.toGrpc(
+              Refusals.createOverloadError(
+                  true, request.getBudget(), request.getByteCount() + Limits.MAX_DOCUMENT_BYTES));
       call.close(refusal.getStatus(), refusal.getTrailers());
-      endUpload();
-    }
-
-    private void endUpload() {
-      if (reservedBytes > 0) {
-        budget.release(reservedBytes);
-        reservedBytes = 0;
-      }
+      request.close();
       resumeReading();
     }
 

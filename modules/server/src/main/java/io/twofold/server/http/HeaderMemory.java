@@ -10,14 +10,17 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteBudget;
-import io.twofold.server.access.ClientBuffer;
-import io.twofold.server.access.Session;
+import io.twofold.runtime.RequestMemory;
+import io.twofold.server.access.Refusals;
+import io.twofold.server.access.SlowClientGuard;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Charges one connection's request lines, headers and trailers to the node's budget while they are
- * decoded (R31). It precedes the decoder in the pipeline, and runs on the connection's thread.
+ * Charges one connection's request lines, headers and trailers to the pool of connections while
+ * they are decoded (R31). It precedes the decoder in the pipeline, and runs on the connection's
+ * thread.
  */
 final class HeaderMemory extends ChannelInboundHandlerAdapter {
   /** Enough for an ordinary request. The limit on connections bounds the sum. */
@@ -26,8 +29,8 @@ final class HeaderMemory extends ChannelInboundHandlerAdapter {
   private static final int BYTES_PER_HEADER = 160;
   private static final int BYTES_PER_REQUEST = 768;
 
-  private final ByteBudget budget;
-  private @Nullable ClientBuffer buffer;
+  private final RequestMemory.Stage memory;
+  private @Nullable SlowClientGuard guard;
   private long reservedBytes;
 
   /** The bytes outside bodies since the last read from which the decoder produced a message. */
@@ -46,17 +49,18 @@ final class HeaderMemory extends ChannelInboundHandlerAdapter {
   private boolean isExhausted;
 
   HeaderMemory(ByteBudget budget) {
-    this.budget = budget;
+    memory = new RequestMemory.Stage(budget);
   }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    buffer = new ClientBuffer(budget, context.executor(), context::close);
+    guard = new SlowClientGuard(memory, context.executor(), context::close);
   }
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
-    requireNonNull(buffer).close();
+    requireNonNull(guard).stopWaiting();
+    memory.close();
   }
 
   @Override
@@ -116,19 +120,28 @@ final class HeaderMemory extends ChannelInboundHandlerAdapter {
     return isExhausted;
   }
 
-  /** Sets whether only the client can free the memory. See {@link ClientBuffer#awaitClient}. */
+  /** Returns whether large headers have grown buffers that only closing the connection frees. */
+  boolean holdsMemory() {
+    return reservedBytes > 0;
+  }
+
+  /** Sets whether only the client can free the memory. */
   void setAwaitingClient(boolean isAwaiting) {
-    if (reservedBytes > 0 && isAwaiting) {
-      requireNonNull(buffer).awaitClient();
-    } else if (reservedBytes > 0) {
-      requireNonNull(buffer).stopWaiting();
+    if (holdsMemory() && isAwaiting) {
+      requireNonNull(guard).awaitClient();
+    } else {
+      requireNonNull(guard).stopWaiting();
     }
+  }
+
+  TwofoldException createError(boolean hasHandle) {
+    return Refusals.createOverloadError(hasHandle, memory.getBudget().describeShortage());
   }
 
   private void reserveHeader(int byteCount) {
     pendingHeaderBytes += byteCount;
     if (!tryUpdateReservation()) {
-      throw Session.createOverloadError(false);
+      throw createError(false);
     }
   }
 
@@ -137,10 +150,10 @@ final class HeaderMemory extends ChannelInboundHandlerAdapter {
     long totalBytes =
         Math.max(0, 2 * maxInputBytes + pendingHeaderBytes + requestBytes - UNRESERVED_BYTES);
     if (totalBytes < reservedBytes) {
-      requireNonNull(buffer).release(reservedBytes - totalBytes);
+      memory.release(reservedBytes - totalBytes);
+      requireNonNull(guard).stopWaiting();
     } else if (totalBytes > reservedBytes
-        && (isExhausted
-            || !requireNonNull(buffer).tryGrowTo(totalBytes, ByteBudget.Priority.MEDIUM))) {
+        && (isExhausted || !memory.tryGrowTo(totalBytes, ByteBudget.Priority.MEDIUM))) {
       isExhausted = true;
       return false;
     }

@@ -8,7 +8,7 @@ import io.twofold.model.ChangeToken;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TwofoldException;
-import io.twofold.server.access.ClientBuffer;
+import io.twofold.runtime.RequestMemory;
 import io.twofold.server.access.GuardedServices;
 import io.twofold.server.access.Session;
 import io.twofold.server.json.JsonInput;
@@ -30,10 +30,10 @@ record HttpCall(
     QueryStringDecoder uri,
     String name,
     byte[] body,
-    ClientBuffer replyBuffer) {
+    RequestMemory memory) {
   /** Authenticates the caller, or throws {@link TwofoldException}. */
   Session openSession() {
-    return services.openSession(authorization, replyBuffer);
+    return services.openSession(authorization, memory);
   }
 
   /** Parses the body as JSON whatever its content type, so that plain {@code curl -d} works. */

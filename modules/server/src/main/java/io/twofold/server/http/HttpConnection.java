@@ -20,15 +20,15 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
-import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.TwofoldException;
-import io.twofold.runtime.BufferBudgets;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.HeapFootprint;
-import io.twofold.server.access.ClientBuffer;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.RequestMemory;
 import io.twofold.server.access.LargeRequests;
-import io.twofold.server.access.Session;
+import io.twofold.server.access.Refusals;
+import io.twofold.server.access.SlowClientGuard;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -48,7 +48,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
-  /** The longest pause within a body, and between the requests of a client without a token. */
+  /**
+   * The longest pause within a body, and between the requests of a client that has no token or
+   * whose headers hold memory.
+   */
   private static final int READ_TIMEOUT_SECONDS = 15;
 
   private static final int MAX_UNRESERVED_BODY_BYTES = 2 * Limits.MAX_RESULT_BYTES;
@@ -57,7 +60,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final class Exchange {
     final HttpRequest request;
     final long headerBytes;
-    final ClientBuffer bodyBuffer;
+    final RequestMemory memory;
+    final SlowClientGuard uploadGuard;
 
     /** Has small blocks, because one doubling array can take twice the size of the body. */
     ByteArrayBuilder body = new ByteArrayBuilder();
@@ -65,16 +69,22 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     boolean keepAlive;
     @Nullable Response refusal;
 
-    Exchange(HttpRequest request, long headerBytes, ClientBuffer bodyBuffer) {
+    Exchange(
+        HttpRequest request,
+        long headerBytes,
+        RequestMemory memory,
+        ChannelHandlerContext context) {
       this.headerBytes = headerBytes;
-      this.bodyBuffer = bodyBuffer;
+      this.memory = memory;
+      this.uploadGuard = new SlowClientGuard(memory.request(), context.executor(), context::close);
       this.request = request;
       keepAlive = HttpUtil.isKeepAlive(request);
     }
   }
 
   private final Routes routes;
-  private final BufferBudgets budgets;
+  private final MemoryPlan budgets;
+  private final LargeRequests largeRequests;
   private final HeaderMemory headerMemory;
   private final Queue<Exchange> waitingExchanges = new ArrayDeque<>();
   private @Nullable Exchange receiving;
@@ -84,10 +94,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean isDiscardingInput;
   private @Nullable Future<?> readTimer;
 
-  HttpConnection(Routes routes, BufferBudgets budgets, HeaderMemory headerMemory) {
+  HttpConnection(Routes routes, MemoryPlan budgets, HeaderMemory headerMemory) {
     this.headerMemory = headerMemory;
     this.routes = routes;
     this.budgets = budgets;
+    this.largeRequests = new LargeRequests(budgets);
   }
 
   @Override
@@ -103,7 +114,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void closeIfSilent(ChannelHandlerContext context) {
-    if (!hasProgressed && !isResponding && (receiving != null || !isAuthenticated)) {
+    if (!hasProgressed
+        && !isResponding
+        && (receiving != null || !isAuthenticated || headerMemory.holdsMemory())) {
       context.close();
     }
     hasProgressed = isResponding;
@@ -116,7 +129,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     long headerBytes = headerMemory.recordMessage(message);
     if (message instanceof HttpRequest request) {
-      receiving = new Exchange(request, headerBytes, createBuffer(context, budgets.requests()));
+      receiving = new Exchange(request, headerBytes, new RequestMemory(budgets), context);
     }
     Exchange exchange = receiving;
     if (exchange == null) {
@@ -126,7 +139,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (headerMemory.isExhausted()) {
       isDiscardingInput = true;
       exchange.keepAlive = false;
-      exchange.refusal = createOverloadResponse(exchange.request);
+      exchange.refusal =
+          Response.ofFailure(headerMemory.createError(Routes.hasHandle(exchange.request)));
     } else if (message.decoderResult().isFailure()) {
       exchange.keepAlive = false;
       exchange.refusal =
@@ -142,7 +156,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       if (exchange.refusal != null) {
         releaseBody(exchange);
       }
-      exchange.bodyBuffer.stopWaiting();
+      exchange.uploadGuard.stopWaiting();
       waitingExchanges.add(exchange);
       respondToNext(context);
     }
@@ -152,7 +166,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   public void channelReadComplete(ChannelHandlerContext context) {
     headerMemory.setAwaitingClient(!isResponding);
     if (receiving != null) {
-      receiving.bodyBuffer.awaitClient();
+      receiving.uploadGuard.awaitClient();
     }
   }
 
@@ -187,10 +201,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private static void reserveBody(Exchange exchange, long totalBytes) {
     if (totalBytes > Limits.MAX_REQUEST_BYTES) {
-      exchange.refusal = createTooLargeResponse();
-    } else if (!exchange.bodyBuffer.tryGrowTo(
-        HeapFootprint.estimateBytes(totalBytes), ByteBudget.Priority.ofRequestSize(totalBytes))) {
-      exchange.refusal = createOverloadResponse(exchange.request);
+      exchange.refusal = Response.ofFailure(Refusals.createTooLargeError());
+    } else if (!exchange
+        .memory
+        .request()
+        .tryGrowTo(
+            HeapFootprint.estimateBytes(totalBytes),
+            ByteBudget.Priority.ofRequestSize(totalBytes))) {
+      exchange.refusal =
+          Response.ofFailure(
+              Refusals.createOverloadError(
+                  Routes.hasHandle(exchange.request),
+                  exchange.memory.request().getBudget(),
+                  totalBytes));
     }
   }
 
@@ -202,32 +225,29 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     isResponding = true;
-    ClientBuffer replyBuffer = createBuffer(context, budgets.replies());
+
     byte[] body = exchange.body.toByteArray();
     exchange.body = new ByteArrayBuilder(0);
     CompletableFuture<Response> response =
         exchange.refusal != null
             ? CompletableFuture.completedFuture(exchange.refusal)
-            : LargeRequests.start(
-                body.length, () -> routes.handle(exchange.request, body, replyBuffer));
+            : largeRequests.start(
+                body.length, () -> routes.handle(exchange.request, body, exchange.memory));
     response
-        .thenAcceptAsync(
-            result -> write(context, exchange, result, replyBuffer), context.executor())
+        .thenAcceptAsync(result -> write(context, exchange, result), context.executor())
         .exceptionally(
             failure -> {
-              replyBuffer.close();
+              exchange.memory.close();
               exceptionCaught(context, failure);
               return null;
             });
   }
 
-  private void write(
-      ChannelHandlerContext context,
-      Exchange exchange,
-      Response response,
-      ClientBuffer replyBuffer) {
+  private void write(ChannelHandlerContext context, Exchange exchange, Response response) {
     releaseBody(exchange);
-    ByteBuf body = encodeBody(context, response, replyBuffer);
+    RequestMemory.Stage replyMemory = exchange.memory.reply();
+    SlowClientGuard guard = new SlowClientGuard(replyMemory, context.executor(), context::close);
+    ByteBuf body = encodeBody(context, response, replyMemory);
     int bodyBytes = body.readableBytes();
     FullHttpResponse message =
         new DefaultFullHttpResponse(
@@ -246,7 +266,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             .writeAndFlush(message)
             .addListener(
                 written -> {
-                  replyBuffer.close();
+                  guard.stopWaiting();
+                  exchange.memory.close();
                   headerMemory.releaseRequest(exchange.headerBytes);
                   if (written.isSuccess() && exchange.keepAlive) {
                     isResponding = false;
@@ -257,10 +278,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 });
     if (!write.isDone()) {
       // Results are reserved already. This covers schemas, metrics and what JSON adds.
-      if (!tryReserveBody(replyBuffer, bodyBytes)) {
+      if (!tryReserveBody(replyMemory, bodyBytes)) {
         context.close();
       }
-      replyBuffer.awaitClient();
+      guard.awaitClient();
     }
   }
 
@@ -268,22 +289,22 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
    * Escapes can make the JSON of one legal reply exceed the budget, so it counts as most of that.
    * Only a reply with results, which are reserved already, may not be repeatable.
    */
-  private boolean tryReserveBody(ClientBuffer replyBuffer, int byteCount) {
-    return replyBuffer.tryGrowTo(
-        Math.min(byteCount, budgets.replies().getCapacityBytes() * 3 / 4),
-        replyBuffer.isEmpty()
-            ? ByteBudget.Priority.ofRepeatableReplySize(byteCount)
+  private boolean tryReserveBody(RequestMemory.Stage replyMemory, int byteCount) {
+    return replyMemory.tryGrowTo(
+        Math.min(byteCount, budgets.replies().getLimitBytes(ByteBudget.Priority.MEDIUM)),
+        replyMemory.getByteCount() == 0
+            ? ByteBudget.Priority.ofAdmittedSize(byteCount)
             : ByteBudget.Priority.HIGH);
   }
 
   /** Encodes into the buffer that the socket sends, which lies outside the heap. */
   private ByteBuf encodeBody(
-      ChannelHandlerContext context, Response response, ClientBuffer replyBuffer) {
+      ChannelHandlerContext context, Response response, RequestMemory.Stage replyMemory) {
     ByteBuf body =
         new CompositeByteBuf(context.alloc(), true, Integer.MAX_VALUE) {
           @Override
           public CompositeByteBuf capacity(int byteCount) {
-            if (byteCount > MAX_UNRESERVED_BODY_BYTES && !tryReserveBody(replyBuffer, byteCount)) {
+            if (byteCount > MAX_UNRESERVED_BODY_BYTES && !tryReserveBody(replyMemory, byteCount)) {
               throw new IllegalStateException("unsent replies fill the node's buffer_budget");
             }
             return super.capacity(byteCount);
@@ -327,22 +348,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void releaseBody(Exchange exchange) {
-    exchange.bodyBuffer.close();
+    exchange.uploadGuard.stopWaiting();
+    exchange.memory.request().close();
     exchange.body = new ByteArrayBuilder(0);
-  }
-
-  private static ClientBuffer createBuffer(ChannelHandlerContext context, ByteBudget budget) {
-    return new ClientBuffer(budget, context.executor(), context::close);
-  }
-
-  private static Response createTooLargeResponse() {
-    return Response.ofFailure(
-        TwofoldException.invalid(
-            ErrorCode.TOO_LARGE,
-            "the request body is over the limit of " + Limits.MAX_REQUEST_BYTES + " bytes"));
-  }
-
-  private static Response createOverloadResponse(HttpRequest request) {
-    return Response.ofFailure(Session.createOverloadError(Routes.hasHandle(request)));
   }
 }

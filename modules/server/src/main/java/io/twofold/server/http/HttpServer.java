@@ -18,7 +18,9 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.twofold.model.Limits;
-import io.twofold.runtime.BufferBudgets;
+import io.twofold.runtime.ByteBudget;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.MemoryPool;
 import io.twofold.runtime.system.ConnectionLimit;
 import io.twofold.runtime.system.NodeCertificate;
 import io.twofold.server.ServerOptions;
@@ -35,6 +37,9 @@ public final class HttpServer implements AutoCloseable {
   private static final int MAX_IO_THREADS = 4;
   private static final int MAX_HEADER_BYTES = 16 << 10;
 
+  /** The heap of an idle connection with TLS. */
+  private static final int BYTES_PER_CONNECTION = 4 << 10;
+
   /** Reading pauses while a pipelined request waits, so this bounds the decoded requests too. */
   private static final int MAX_READ_BYTES = 16 << 10;
 
@@ -43,12 +48,11 @@ public final class HttpServer implements AutoCloseable {
 
   private final EventLoopGroup ioThreads;
   private final ChannelFuture binding;
-  private final BufferBudgets budgets;
+  private final MemoryPlan budgets;
   private final Routes routes;
   private final @Nullable NodeCertificate certificate;
 
-  private HttpServer(ServerOptions options, Routes routes, BufferBudgets budgets)
-      throws IOException {
+  private HttpServer(ServerOptions options, Routes routes, MemoryPlan budgets) throws IOException {
     this.budgets = budgets;
     this.routes = routes;
     this.certificate = options.certificate();
@@ -113,6 +117,12 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private void accept(SocketChannel channel) {
+    ByteBudget connections = budgets.getBudget(MemoryPool.CONNECTIONS);
+    if (!connections.tryReserve(BYTES_PER_CONNECTION, ByteBudget.Priority.MEDIUM)) {
+      channel.close();
+      return;
+    }
+    channel.closeFuture().addListener(_ -> connections.release(BYTES_PER_CONNECTION));
     if (certificate != null) {
       channel.pipeline().addLast(certificate.getHttpContext().newHandler(channel.alloc()));
     }
@@ -120,8 +130,8 @@ public final class HttpServer implements AutoCloseable {
   }
 
   /** Returns the handlers of one connection that follow TLS. */
-  static ChannelHandler[] createHandlers(Routes routes, BufferBudgets budgets) {
-    HeaderMemory headerMemory = new HeaderMemory(budgets.requests());
+  static ChannelHandler[] createHandlers(Routes routes, MemoryPlan budgets) {
+    HeaderMemory headerMemory = new HeaderMemory(budgets.getBudget(MemoryPool.CONNECTIONS));
     return new ChannelHandler[] {
       new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
       headerMemory,

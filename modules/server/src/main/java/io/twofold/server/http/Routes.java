@@ -17,7 +17,7 @@ import io.twofold.model.Result;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
-import io.twofold.server.access.ClientBuffer;
+import io.twofold.runtime.RequestMemory;
 import io.twofold.server.access.GuardedServices;
 import io.twofold.server.access.IdentityCheck;
 import io.twofold.server.access.Permission;
@@ -171,9 +171,9 @@ final class Routes {
   }
 
   /** Returns a future that always completes normally. */
-  CompletableFuture<Response> handle(HttpRequest request, byte[] body, ClientBuffer replyBuffer) {
+  CompletableFuture<Response> handle(HttpRequest request, byte[] body, RequestMemory memory) {
     return CompletableFuture.completedFuture(request)
-        .thenCompose(_ -> dispatch(request, body, replyBuffer))
+        .thenCompose(_ -> dispatch(request, body, memory))
         .exceptionally(Response::ofFailure)
         .thenApply(response -> response.withHeaders(identityCheck.getResponseHeaders()));
   }
@@ -183,7 +183,7 @@ final class Routes {
   }
 
   private CompletableFuture<Response> dispatch(
-      HttpRequest request, byte[] body, ClientBuffer replyBuffer) {
+      HttpRequest request, byte[] body, RequestMemory memory) {
     guard.check(request.headers());
     identityCheck.checkRequest(request.headers()::get, false);
     QueryStringDecoder uri = decodeUri(request.uri());
@@ -212,7 +212,7 @@ final class Routes {
             uri,
             isNamed ? named.group(2) : "",
             body,
-            replyBuffer));
+            memory));
   }
 
   private static QueryStringDecoder decodeUri(String text) {

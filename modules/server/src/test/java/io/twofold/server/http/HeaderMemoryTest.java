@@ -9,8 +9,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.twofold.model.ServedHistory;
-import io.twofold.runtime.BufferBudgets;
 import io.twofold.runtime.ByteBudget;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.MemoryPool;
 import io.twofold.runtime.Settings;
 import io.twofold.server.access.Authenticator;
 import io.twofold.server.access.GuardedServices;
@@ -23,30 +24,31 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** What a connection holds outside bodies counts toward {@code buffer_budget}. */
+/** What a connection holds outside bodies counts toward the pool of connections. */
 final class HeaderMemoryTest {
   private static final String REQUEST_LINE = "POST /none HTTP/1.1\r\n";
   private static final String MANY_HEADERS = "a:b\r\n".repeat(1_500);
 
   private final PrometheusMeterRegistry meters =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-  private final BufferBudgets budgets = BufferBudgets.create(Settings.DEFAULTS, meters);
-  private final ByteBudget.Account otherRequests = budgets.requests().openAccount();
+  private final MemoryPlan budgets = MemoryPlan.createSimulated(Settings.DEFAULTS);
+  private final ByteBudget.Account otherConnections =
+      budgets.getBudget(MemoryPool.CONNECTIONS).openAccount();
   private final EmbeddedChannel channel =
       new EmbeddedChannel(
           HttpServer.createHandlers(
               new Routes(
                   new OriginGuard("localhost", true),
                   new IdentityCheck(() -> new ServedHistory("cluster", "history", null)),
-                  new GuardedServices(Authenticator.TRUST_ALL, null, null, null, budgets),
+                  new GuardedServices(Authenticator.TRUST_ALL, null, null, null, budgets, null),
                   meters),
               budgets));
 
   @AfterEach
   void closeAndAssertNothingIsReserved() {
     channel.finishAndReleaseAll();
-    otherRequests.close();
-    assertThat(budgets.requests().getUsedBytes()).isZero();
+    otherConnections.close();
+    assertThat(budgets.getBudget(MemoryPool.CONNECTIONS).getUsedBytes()).isZero();
   }
 
   static Stream<String> listIncompleteRequests() {
@@ -61,9 +63,10 @@ final class HeaderMemoryTest {
   @MethodSource("listIncompleteRequests")
   void incompleteRequestIsReservedUntilOthersAreRefused(String input) {
     sendText(input);
-    assertThat(budgets.requests().getUsedBytes()).isGreaterThan(input.length());
+    assertThat(budgets.getBudget(MemoryPool.CONNECTIONS).getUsedBytes())
+        .isGreaterThan(input.length());
 
-    assertThat(otherRequests.tryReserve(Long.MAX_VALUE / 2, ByteBudget.Priority.HIGH)).isFalse();
+    assertThat(otherConnections.tryReserve(Long.MAX_VALUE / 2, ByteBudget.Priority.HIGH)).isFalse();
     channel.advanceTimeBy(4, TimeUnit.SECONDS);
     channel.runPendingTasks();
 
@@ -73,7 +76,7 @@ final class HeaderMemoryTest {
   @ParameterizedTest
   @CsvSource({"/v1/transactions, RETRY", "/v1/transactions/handle/commit, UNKNOWN"})
   void headersThatDoNotFitAreOverloaded(String path, String status) {
-    otherRequests.forceReserve(budgets.requests().getCapacityBytes());
+    otherConnections.forceReserve(budgets.getBudget(MemoryPool.CONNECTIONS).getCapacityBytes());
 
     assertThat(sendText("POST " + path + " HTTP/1.1\r\n" + MANY_HEADERS))
         .contains("OVERLOADED", status);
@@ -82,7 +85,7 @@ final class HeaderMemoryTest {
 
   @Test
   void pipelinedRequestsAreAnsweredUpToTheFirstThatDoesNotFit() {
-    otherRequests.forceReserve(budgets.requests().getCapacityBytes());
+    otherConnections.forceReserve(budgets.getBudget(MemoryPool.CONNECTIONS).getCapacityBytes());
 
     assertThat(sendText((REQUEST_LINE + "\r\n").repeat(100)))
         .startsWith("HTTP/1.1 404")
@@ -92,12 +95,28 @@ final class HeaderMemoryTest {
 
   @Test
   void ordinaryHeadersNeedNoBudget() {
-    otherRequests.forceReserve(budgets.requests().getCapacityBytes());
+    otherConnections.forceReserve(budgets.getBudget(MemoryPool.CONNECTIONS).getCapacityBytes());
 
     for (int index = 0; index < 50; index++) {
       assertThat(sendText(REQUEST_LINE + "accept-encoding: gzip, deflate\r\n".repeat(20) + "\r\n"))
           .startsWith("HTTP/1.1 404");
     }
+  }
+
+  @Test
+  void idleConnectionWithLargeHeadersHoldsNoRequestMemoryAndIsClosed() {
+    assertThat(
+            sendText(
+                REQUEST_LINE + "host: localhost\r\ncookie: " + "a".repeat(15_000) + "\r\n\r\n"))
+        .startsWith("HTTP/1.1 404");
+    assertThat(budgets.requests().getUsedBytes()).isZero();
+
+    for (int round = 0; round < 2; round++) {
+      channel.advanceTimeBy(16, TimeUnit.SECONDS);
+      channel.runPendingTasks();
+    }
+
+    assertThat(channel.isOpen()).isFalse();
   }
 
   @Test

@@ -8,7 +8,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.twofold.model.ServedHistory;
-import io.twofold.runtime.BufferBudgets;
+import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.Settings;
 import io.twofold.server.access.Authenticator;
 import io.twofold.server.access.GuardedServices;
@@ -26,12 +26,12 @@ class HttpTimeoutTest {
   })
   void silentConnectionStaysOpenOnlyAfterACompleteRequest(String lines, boolean staysOpen) {
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    BufferBudgets budgets = BufferBudgets.create(Settings.DEFAULTS, meters);
+    MemoryPlan budgets = MemoryPlan.createSimulated(Settings.DEFAULTS);
     Routes routes =
         new Routes(
             new OriginGuard("localhost", true),
             new IdentityCheck(() -> new ServedHistory("cluster", "history", null)),
-            new GuardedServices(Authenticator.TRUST_ALL, null, null, null, budgets),
+            new GuardedServices(Authenticator.TRUST_ALL, null, null, null, budgets, null),
             meters);
     EmbeddedChannel channel = new EmbeddedChannel(HttpServer.createHandlers(routes, budgets));
 

@@ -18,8 +18,9 @@ import io.twofold.replication.ShardView;
 import io.twofold.replication.external.OldestWriteTime;
 import io.twofold.rowstore.format.RowCodec;
 import io.twofold.rowstore.format.RowKeys;
-import io.twofold.runtime.ByteWindow;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.MemoryPool;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedNode;
 import io.twofold.simulation.SimulatedWorld;
@@ -72,7 +73,7 @@ class ExternalRowStoreTest {
             database,
             new TableInspections(database),
             new CatalogApplier(database, Runnable::run),
-            new ByteWindow(DatabaseWorkers.SCAN_WINDOW_BYTES),
+            MemoryPlan.createSimulated(Settings.DEFAULTS).createWindow(MemoryPool.DATABASE_SCANS),
             Runnable::run,
             Runnable::run,
             heldViewCalls::add,

@@ -13,8 +13,8 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
-import io.twofold.runtime.BufferBudgets;
 import io.twofold.runtime.ByteBudget;
+import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.Settings;
 import io.twofold.runtime.system.RuntimeSettings;
 import java.util.Collections;
@@ -141,18 +141,20 @@ final class BufferAccountingTest {
   }
 
   @Test
-  void transactionThatCanNeverFitIsTooLargeAndReleasesEverything() {
+  void transactionThatDoesNotFitThisNodeKeepsItsIdOpenAndReleasesEverything() {
     createTableWithDefaults();
     node.cluster.changeSchema(new SchemaChange.CreateCollection("c"));
     String handle = beginWith("writer", createRowPuts(3_200, Map.of()));
     List<Operation> puts =
         Collections.nCopies(
-            20, new Operation.DocumentPut("c", "k", '"' + "x".repeat(1_000_000) + '"'));
+            30, new Operation.DocumentPut("c", "k", '"' + "x".repeat(1_000_000) + '"'));
 
     Reply reply = node.call(new Request.Execute(handle, 2, puts, 0));
 
-    assertThat(reply.status()).isEqualTo(Status.ABORTED);
-    assertThat(reply.error().code()).isEqualTo(ErrorCode.TOO_LARGE);
+    assertThat(reply.status()).isEqualTo(Status.RETRY);
+    assertThat(reply.error().code()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(reply.error().message()).contains("raise the node's buffer_budget");
+    assertThat(node.call(new Request.GetOutcome("writer")).status()).isEqualTo(Status.UNDECIDED);
     node.world.runFor(1_000);
     assertThat(sumReservedBytes()).isZero();
   }
@@ -286,7 +288,7 @@ final class BufferAccountingTest {
   }
 
   private long sumReservedBytes() {
-    BufferBudgets budgets = node.getHost().node().budgets();
+    MemoryPlan budgets = node.getHost().node().budgets();
     return Stream.of(budgets.requests(), budgets.participants(), budgets.replies())
         .mapToLong(ByteBudget::getUsedBytes)
         .sum();

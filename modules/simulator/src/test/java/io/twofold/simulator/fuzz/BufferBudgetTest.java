@@ -15,7 +15,7 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
-import io.twofold.runtime.BufferBudgets;
+import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.Settings;
 import io.twofold.runtime.system.RuntimeSettings;
 import java.util.ArrayList;
@@ -37,7 +37,7 @@ final class BufferBudgetTest {
 
   private final OneNodeCluster node =
       new OneNodeCluster(1, Settings.DEFAULTS.with(RuntimeSettings.BUFFER_BUDGET.key(), "96MiB"));
-  private final BufferBudgets budgets = node.getHost().node().budgets();
+  private final MemoryPlan budgets = node.getHost().node().budgets();
 
   @BeforeEach
   void createData() {

@@ -92,7 +92,7 @@ final class ViewReader {
     this.shard = shard;
     this.view = view;
     this.worker = resources.worker();
-    this.readShare = resources.readWindow().openShare(loop, ViewResources.READ_WINDOW_BYTES / 2);
+    this.readShare = resources.readWindow().openShare(loop);
     this.memory = budget.openAccount();
     this.inDoubtResolution =
         switch (shard.role()) {

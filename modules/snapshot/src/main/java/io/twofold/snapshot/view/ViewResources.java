@@ -3,6 +3,8 @@ package io.twofold.snapshot.view;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteWindow;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.MemoryPool;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -25,13 +27,13 @@ public record ViewResources(
     AtomicLong pinnedBytes,
     Map<ShardId, Integer> viewCounts,
     AtomicBoolean isWarm) {
-  static final int READ_WINDOW_BYTES = 64 << 20;
 
-  public ViewResources(Executor worker, BooleanSupplier isShortOfSpace, MeterRegistry meters) {
+  public ViewResources(
+      Executor worker, BooleanSupplier isShortOfSpace, MemoryPlan memory, MeterRegistry meters) {
     this(
         worker,
         isShortOfSpace,
-        new ByteWindow(READ_WINDOW_BYTES),
+        memory.getWindow(MemoryPool.VIEW_READS),
         new AtomicLong(),
         new ConcurrentHashMap<>(),
         new AtomicBoolean());

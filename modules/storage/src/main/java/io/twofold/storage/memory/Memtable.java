@@ -3,6 +3,7 @@ package io.twofold.storage.memory;
 import static io.twofold.storage.memory.RecordArena.NONE;
 
 import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.ByteWindow;
 import io.twofold.runtime.Invariants;
 import io.twofold.storage.CheckpointWriter;
 import io.twofold.storage.KeyRange;
@@ -179,8 +180,9 @@ public final class Memtable {
    *
    * @param highestKeys for each keyspace, a key that no stored key exceeds
    */
-  public void writeTo(CheckpointWriter writer, List<byte[]> highestKeys) throws IOException {
-    new MemtableWriter(arena, writer).writeRecords(getVisibleAddresses(), highestKeys);
+  public void writeTo(CheckpointWriter writer, List<byte[]> highestKeys, ByteWindow window)
+      throws IOException {
+    new MemtableWriter(arena, writer, window).writeRecords(getVisibleAddresses(), highestKeys);
   }
 
   private int[] getVisibleAddresses() {

@@ -3,14 +3,13 @@ package io.twofold.storage.memory;
 import static io.twofold.storage.memory.RecordArena.NONE;
 
 import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.ByteWindow;
 import io.twofold.runtime.ByteWriter;
-import io.twofold.runtime.HeapFootprint;
 import io.twofold.storage.CheckpointWriter;
 import io.twofold.storage.CheckpointWriter.RecordType;
 import io.twofold.storage.KeyRange;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 
 /** Passes a frozen memtable's records to a {@link CheckpointWriter} in key order. */
 final class MemtableWriter {
@@ -19,16 +18,12 @@ final class MemtableWriter {
   /** Nothing merges the files of tails, so small ones would add up to too many files. */
   private static final int MIN_TAIL_KEY_COUNT = 1 << 18;
 
-  /** A longer record needs {@link #LARGE_RECORD_PERMITS}. */
+  /** A longer record waits for {@link #window}. */
   private static final int MAX_SMALL_RECORD_BYTES = 4 << 20;
-
-  private static final int MAX_LARGE_RECORD_BYTES = HeapFootprint.divideHeap(16, Integer.MAX_VALUE);
-
-  /** One permit for each byte that writers have copied to the heap. A longer record is alone. */
-  private static final Semaphore LARGE_RECORD_PERMITS = new Semaphore(MAX_LARGE_RECORD_BYTES, true);
 
   private final RecordArena arena;
   private final CheckpointWriter writer;
+  private final ByteWindow window;
   private final int[] preloadedAddresses = new int[PRELOAD_COUNT];
   private final ByteWriter record = new ByteWriter();
   private final ByteSlice key = new ByteSlice();
@@ -37,7 +32,8 @@ final class MemtableWriter {
   @SuppressWarnings("UnusedVariable") // See Preloader.
   private long preloadChecksum;
 
-  MemtableWriter(RecordArena arena, CheckpointWriter writer) {
+  MemtableWriter(RecordArena arena, CheckpointWriter writer, ByteWindow window) {
+    this.window = window;
     this.arena = arena;
     this.writer = writer;
   }
@@ -101,15 +97,13 @@ final class MemtableWriter {
           type, key.wrap(arena.getKey(newestAddress)), arena.wrapValue(newestAddress));
       return;
     }
-    int permitCount = Math.min(end, MAX_LARGE_RECORD_BYTES);
-    LARGE_RECORD_PERMITS.acquireUninterruptibly(permitCount);
+    int length = end;
     try {
-      writeRecord(type, newestAddress, new byte[end], end);
+      window.runBlocking(length, () -> writeRecord(type, newestAddress, new byte[length], length));
     } finally {
       // Neither view may keep the large array reachable.
       key.wrap(record);
       value.wrap(record);
-      LARGE_RECORD_PERMITS.release(permitCount);
     }
   }
 

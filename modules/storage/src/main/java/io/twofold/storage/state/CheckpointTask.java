@@ -3,7 +3,6 @@ package io.twofold.storage.state;
 import io.twofold.storage.CheckpointWriter;
 import io.twofold.storage.Database;
 import io.twofold.storage.memory.Memtable;
-import io.twofold.storage.memory.SlabPool;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -17,7 +16,7 @@ import java.util.List;
  */
 record CheckpointTask(
     Database database,
-    SlabPool pool,
+    StorageResources resources,
     KeyFilters filters,
     CheckpointHeader previous,
     List<Memtable> memtables,
@@ -37,7 +36,7 @@ record CheckpointTask(
         retained.add(memtable);
       }
       if (memtables.size() != 1) {
-        retained.add(Memtable.merge(pool, memtables));
+        retained.add(Memtable.merge(resources.getPool(), memtables));
       }
       return writeMemtable(retained.getLast());
     } finally {
@@ -48,7 +47,7 @@ record CheckpointTask(
   private SharedCheckpoint writeMemtable(Memtable memtable) throws IOException {
     CheckpointWriter update = database.beginUpdate(memtable.getDeletedRanges(), mayDropFiles);
     try (HeaderWriter writer = new HeaderWriter(update, previous, filters::addStoredKey)) {
-      memtable.writeTo(writer, previous.highestKeys());
+      memtable.writeTo(writer, previous.highestKeys(), resources.getCheckpointWindow());
       CheckpointHeader header = writer.writeHeader(metadata, transientKeyspaces);
       writer.commit();
       return new SharedCheckpoint(database.openCheckpoint(), header);

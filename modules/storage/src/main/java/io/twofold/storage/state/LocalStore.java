@@ -381,7 +381,7 @@ public final class LocalStore {
     CheckpointTask task =
         new CheckpointTask(
             database,
-            resources.getPool(),
+            resources,
             filters,
             checkpoint.getHeader(),
             memtables.listFrozen(),

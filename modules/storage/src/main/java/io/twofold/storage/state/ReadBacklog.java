@@ -5,14 +5,18 @@ import java.util.List;
 
 /** Keeps a node's readers from producing results faster than its loops take them. Thread-safe. */
 final class ReadBacklog {
-  private static final long MAX_BYTES = 16 << 20;
+  private final long capacityBytes;
 
   private List<Runnable> retries = new ArrayList<>();
   private long byteCount;
 
+  ReadBacklog(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
   /** Returns whether the backlog is full. If so, {@code retry} runs once it has shrunk. */
   synchronized boolean deferIfFull(Runnable retry) {
-    boolean isFull = byteCount >= MAX_BYTES;
+    boolean isFull = byteCount >= capacityBytes;
     if (isFull) {
       retries.add(retry);
     }
@@ -23,7 +27,7 @@ final class ReadBacklog {
     List<Runnable> dueRetries;
     synchronized (this) {
       byteCount += deltaBytes;
-      if (byteCount >= MAX_BYTES / 2 || retries.isEmpty()) {
+      if (byteCount >= capacityBytes / 2 || retries.isEmpty()) {
         return;
       }
       dueRetries = retries;

@@ -2,6 +2,8 @@ package io.twofold.storage.state;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.runtime.ByteWindow;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.MemoryPool;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.Settings;
 import io.twofold.storage.StorageSettings;
@@ -37,10 +39,8 @@ public final class StorageResources {
   /** Keeps a cache within its record addresses, even if each record has a block to itself. */
   private static final long MAX_CACHE_SHARE_BYTES = 3L << 30;
 
-  private static final long SCAN_WINDOW_BYTES = 32 << 20;
-
-  private final ReadBacklog readBacklog = new ReadBacklog();
-  private final ByteWindow scanWindow = new ByteWindow(SCAN_WINDOW_BYTES);
+  private final ReadBacklog readBacklog;
+  private final MemoryPlan memory;
   private final Executor appliers;
   private final Executor readers;
   private final Executor overflowReaders;
@@ -72,6 +72,8 @@ public final class StorageResources {
     compactor = runtime.createWorker("storage-compactor", 1);
     pool = new SlabPool(runtime.createWorker("storage-allocator", 1));
     meters = runtime.meters();
+    memory = runtime.getMemoryPlan(settings);
+    readBacklog = new ReadBacklog(memory.getCapacityBytes(MemoryPool.DISK_READS));
     memtableBudget = settings.get(StorageSettings.MEMTABLE_MEMORY);
     cacheBudget = settings.get(StorageSettings.READ_CACHE_MEMORY);
     meters.gauge("twofold.storage.memtable.bytes", memtableBytes);
@@ -132,7 +134,11 @@ public final class StorageResources {
 
   /** Opens a store's part of the memory for the pages that scans are filling. */
   ByteWindow.Share openScanShare(Executor loop) {
-    return scanWindow.openShare(loop, SCAN_WINDOW_BYTES / 2);
+    return memory.getWindow(MemoryPool.SCANS).openShare(loop);
+  }
+
+  ByteWindow getCheckpointWindow() {
+    return memory.getWindow(MemoryPool.CHECKPOINTS);
   }
 
   Executor getScanners() {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.MemoryPool;
 import io.twofold.runtime.Settings;
 import io.twofold.storage.Checkpoint;
 import io.twofold.storage.Database;
@@ -40,7 +42,10 @@ class LargeValueCopiesTest {
       Database database = engine.openDatabase("shard");
       try (HeaderWriter writer = HeaderWriter.beginFirstCheckpoint(database)) {
         long initialBytes = getAllocatedBytes();
-        memtable.writeTo(writer, CheckpointHeader.EMPTY.highestKeys());
+        memtable.writeTo(
+            writer,
+            CheckpointHeader.EMPTY.highestKeys(),
+            MemoryPlan.createSimulated(Settings.DEFAULTS).getWindow(MemoryPool.CHECKPOINTS));
         assertThat(getAllocatedBytes() - initialBytes).isLessThan(VALUE_BYTES);
         writer.commitWithMetadata(new byte[1]);
       }

@@ -3,8 +3,10 @@ package io.twofold.topology.health;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.runtime.Disk;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.PeerIdentity;
+import io.twofold.runtime.Settings;
 import io.twofold.runtime.SyncMarker;
 import io.twofold.topology.Topology;
 import java.util.List;
@@ -70,6 +72,11 @@ public final class RelayingRuntime implements NodeRuntime {
   @Override
   public SyncMarker syncMarker() {
     return runtime.syncMarker();
+  }
+
+  @Override
+  public MemoryPlan getMemoryPlan(Settings settings) {
+    return runtime.getMemoryPlan(settings);
   }
 
   @Override

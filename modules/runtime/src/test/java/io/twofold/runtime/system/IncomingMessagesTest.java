@@ -7,17 +7,20 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.Settings;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Two connections to a node whose budget takes one message. */
-final class IncomingMessageBudgetTest {
-  private static final byte[] PAYLOAD = new byte[IncomingMessageBudget.MAX_UNCOUNTED_BYTES + 1];
+final class IncomingMessagesTest {
+  private static final byte[] PAYLOAD = new byte[13 << 20];
 
   private long nowNs;
-  private final IncomingMessageBudget budget = new IncomingMessageBudget(1 << 20);
+  private final MemoryPlan memory = new MemoryPlan(MemoryPlan.MIN_HEAP_BYTES, Settings.DEFAULTS);
+  private final IncomingMessages budget = new IncomingMessages(memory);
   private final FragmentAssembler first = new FragmentAssembler(budget, () -> nowNs);
   private final FragmentAssembler second = new FragmentAssembler(budget, () -> nowNs);
   private final Fragments started = createMessage(PAYLOAD);
@@ -31,7 +34,7 @@ final class IncomingMessageBudgetTest {
   void messageCountsFromItsFirstFragmentUntilItIsHandled() {
     assertThat(isReceived(PAYLOAD, second)).isFalse();
     assertThat(isReceived(new byte[100], second)).isTrue();
-    Inbox inbox = new Inbox();
+    Inbox inbox = new Inbox(memory);
     inbox.offer(0, transferBytes(started, PAYLOAD.length, first));
     assertThat(isReceived(PAYLOAD, second)).isFalse();
 
@@ -54,7 +57,7 @@ final class IncomingMessageBudgetTest {
 
   @Test
   void slowMessageIsKeptAndLeavesRoomForOneMore() {
-    nowNs += IncomingMessageBudget.STALL_TIMEOUT_NS;
+    nowNs += IncomingMessages.STALL_TIMEOUT_NS;
     transferBytes(started, 100, first);
 
     assertThat(isReceived(PAYLOAD, second)).isTrue();
@@ -64,16 +67,16 @@ final class IncomingMessageBudgetTest {
 
   @Test
   void secondSlowMessageCounts() {
-    nowNs += IncomingMessageBudget.STALL_TIMEOUT_NS / 3;
+    nowNs += IncomingMessages.STALL_TIMEOUT_NS / 3;
     transferBytes(createMessage(PAYLOAD), 100, second);
-    nowNs += IncomingMessageBudget.STALL_TIMEOUT_NS / 3;
+    nowNs += IncomingMessages.STALL_TIMEOUT_NS / 3;
 
     assertThat(isReceived(PAYLOAD, new FragmentAssembler(budget, () -> nowNs))).isFalse();
   }
 
   @Test
   void stalledMessageIsDiscarded() {
-    nowNs += IncomingMessageBudget.STALL_TIMEOUT_NS;
+    nowNs += IncomingMessages.STALL_TIMEOUT_NS;
 
     assertThat(isReceived(PAYLOAD, second)).isTrue();
     assertThat(transferBytes(started, PAYLOAD.length, first)).isNull();

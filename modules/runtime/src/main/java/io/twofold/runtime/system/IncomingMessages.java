@@ -2,15 +2,19 @@ package io.twofold.runtime.system;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.twofold.runtime.ByteBudget;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.MemoryPool;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Limits the large messages that a node receives from all peers, from their first fragment until
- * their handler has returned. The last message may exceed the limit. A refused one is lost, and its
- * sender repeats it. Only the thread that receives fragments may reserve; any thread may release.
+ * Admits the large messages that a node receives from all peers, from their first fragment until
+ * their handler has returned. A message that is alone is always admitted. A refused one is lost,
+ * and its sender repeats it. Only the thread that receives fragments may reserve; any thread may
+ * release.
  */
-final class IncomingMessageBudget {
+final class IncomingMessages {
   static final int MAX_UNCOUNTED_BYTES = 4 << 20;
 
   /** A sender can abandon a message without closing the connection. */
@@ -19,11 +23,11 @@ final class IncomingMessageBudget {
   /** One message that takes this long is exempt, so that a slow link does not block the others. */
   private static final long SLOW_TRANSFER_NS = SECONDS.toNanos(1);
 
-  private final long capacityBytes;
+  private final ByteBudget budget;
   private final List<Fragments> messages = new ArrayList<>();
 
-  IncomingMessageBudget(long heapBytes) {
-    capacityBytes = heapBytes / 16;
+  IncomingMessages(MemoryPlan plan) {
+    budget = plan.getBudget(MemoryPool.INCOMING_MESSAGES);
   }
 
   /**
@@ -32,7 +36,8 @@ final class IncomingMessageBudget {
    */
   synchronized boolean tryReserve(Fragments message, long nowNs) {
     for (Fragments earlier : List.copyOf(messages)) {
-      if (earlier.getStallDurationNs(nowNs) >= STALL_TIMEOUT_NS && countBytes() >= capacityBytes) {
+      if (earlier.getStallDurationNs(nowNs) >= STALL_TIMEOUT_NS
+          && message.length > budget.getFreeBytes()) {
         earlier.discard();
       }
     }
@@ -42,14 +47,16 @@ final class IncomingMessageBudget {
             .mapToInt(earlier -> earlier.length)
             .max()
             .orElse(0);
-    return countBytes() - exemptBytes < capacityBytes && messages.add(message);
+    if (budget.getUsedBytes() > exemptBytes && message.length > budget.getFreeBytes()) {
+      return false;
+    }
+    budget.forceReserve(message.length);
+    return messages.add(message);
   }
 
   synchronized void release(Fragments message) {
-    messages.remove(message);
-  }
-
-  private long countBytes() {
-    return messages.stream().mapToLong(message -> message.length).sum();
+    if (messages.remove(message)) {
+      budget.release(message.length);
+    }
   }
 }

@@ -1,0 +1,293 @@
+package io.twofold.experiments.limits;
+
+import static io.twofold.client.Operations.getRow;
+
+import io.twofold.client.TwofoldClient;
+import io.twofold.experiments.limits.RawClient.Answer;
+import io.twofold.experiments.limits.SizeLimits.Limit;
+import io.twofold.model.Limits;
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.Status;
+import io.twofold.model.TransactionError;
+import io.twofold.model.TwofoldException;
+import io.twofold.runtime.process.Signal;
+import io.twofold.runtime.process.Waiting;
+import io.twofold.runtime.system.ConnectionLimit;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.regex.Pattern;
+
+/**
+ * Sends requests just below, at and above each documented limit, from many clients, over each
+ * protocol with TLS, to three nodes with all roles. It then holds locks, connections and unread
+ * replies, and mixes the large requests while nodes fail.
+ *
+ * <p>It exits with 1 if a node ends, a final answer is wrong, or a case gets no final answer.
+ *
+ * <p>Arguments: a {@code bin/twofold}, a new directory, the base port, the nodes' JVM options, and
+ * optionally a regular expression that selects cases.
+ */
+public final class LimitsSweep {
+  private static final int CLIENT_COUNT = 32;
+  private static final Duration CASE_DURATION = Duration.ofSeconds(3);
+  private static final Duration MIXED_DURATION = Duration.ofSeconds(45);
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(40);
+  private static final int BACKOFF_MS = 500;
+  private static final int IDLE_MS = 5_000;
+
+  /** A little over 256 MiB, at 256 bytes a lock. */
+  private static final int LOCK_COUNT = 1_050_000;
+
+  private interface ClientTask {
+    void run(int clientIndex, Tally tally) throws Exception;
+  }
+
+  private interface IdleTask {
+    void run(IdleClients clients) throws Exception;
+  }
+
+  private final TlsCluster cluster;
+  private final Pattern selection;
+  private final Queue<String> failures = new ConcurrentLinkedQueue<>();
+  private String caseName = "";
+  private long caseStartNanos;
+
+  private LimitsSweep(TlsCluster cluster, Pattern selection) {
+    this.cluster = cluster;
+    this.selection = selection;
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    LimitsSweep sweep;
+    try (TlsCluster cluster =
+        new TlsCluster(
+            Path.of(arguments[0]),
+            Path.of(arguments[1]),
+            Integer.parseInt(arguments[2]),
+            arguments[3])) {
+      sweep = new LimitsSweep(cluster, Pattern.compile(arguments.length > 4 ? arguments[4] : ""));
+      cluster.startNodes();
+      sweep.awaitHealth();
+      try (TwofoldClient client = cluster.connectClient()) {
+        SizeLimits.loadData(client);
+      }
+      sweep.runSizeCases();
+      sweep.runIdleCases();
+      sweep.runMixedCases();
+    }
+    sweep.failures.stream().distinct().forEach(failure -> System.out.println("FAILED " + failure));
+    System.exit(sweep.failures.isEmpty() ? 0 : 1);
+  }
+
+  private void runSizeCases() throws Exception {
+    for (Limit limit : SizeLimits.ALL) {
+      for (Protocol protocol : Protocol.values()) {
+        String name = limit.name() + " " + protocol.name().toLowerCase(Locale.ROOT);
+        runCase(
+            name + " below and at",
+            (index, tally) ->
+                sendRequests(limit, protocol, index, -(index % 2), CASE_DURATION, tally));
+        runCase(
+            name + " above",
+            (index, tally) -> sendRequests(limit, protocol, index, 1, Duration.ZERO, tally));
+      }
+    }
+    runCase("locks", this::acquireLocks);
+  }
+
+  private void runIdleCases() throws Exception {
+    int connectionCount = ConnectionLimit.MAX_CONNECTIONS_PER_PORT / CLIENT_COUNT + 1;
+    for (int paddingBytes : new int[] {0, 15_000}) {
+      runIdleCase(
+          "connections, " + paddingBytes + " header bytes",
+          clients -> {
+            for (int index = 0; index < connectionCount; index++) {
+              clients.openGrpcConnection();
+              clients.openHttpConnection("tail0", paddingBytes);
+            }
+          });
+    }
+    runIdleCase("unread http", clients -> clients.openHttpConnection("full", 0));
+    runIdleCase("unread large replies", clients -> clients.openUnreadStreams(2, "half", 2));
+    runIdleCase("unread small replies", clients -> clients.openUnreadStreams(1_000, "small", 1));
+    runIdleCase("unread tiny replies", clients -> clients.openUnreadStreams(50, "tail0", 200));
+  }
+
+  private void runMixedCases() throws Exception {
+    List<Limit> writes = List.of(SizeLimits.WRITTEN_ROWS, SizeLimits.REQUEST, SizeLimits.DOCUMENT);
+    runMixedCase("mixed", SizeLimits.ALL, false);
+    runMixedCase("faults, updates", List.of(SizeLimits.WRITTEN_ROWS), true);
+    runMixedCase("faults, writes", writes, true);
+    runMixedCase("faults, all", SizeLimits.ALL, true);
+  }
+
+  private void runMixedCase(String name, List<Limit> limits, boolean hasFaults) throws Exception {
+    runCase(
+        name,
+        (index, tally) -> {
+          if (hasFaults && index == 0) {
+            injectFaults();
+          } else {
+            Protocol protocol = Protocol.values()[index / limits.size() % Protocol.values().length];
+            Limit limit = limits.get((index + index / 9) % limits.size());
+            sendRequests(limit, protocol, index, 0, MIXED_DURATION, tally);
+          }
+        });
+  }
+
+  private void runIdleCase(String name, IdleTask task) throws Exception {
+    CyclicBarrier allOpened = new CyclicBarrier(CLIENT_COUNT);
+    runCase(
+        name,
+        (_, tally) -> {
+          try (IdleClients clients = new IdleClients(cluster, tally)) {
+            task.run(clients);
+            allOpened.await();
+            Thread.sleep(IDLE_MS);
+          }
+        });
+  }
+
+  private void runCase(String name, ClientTask task) throws Exception {
+    if (!selection.matcher(name).find()) {
+      return;
+    }
+    caseName = name;
+    caseStartNanos = System.nanoTime();
+    Tally tally = new Tally();
+    List<Callable<Integer>> clients = new ArrayList<>();
+    for (int index = 0; index < CLIENT_COUNT; index++) {
+      int clientIndex = index;
+      clients.add(
+          () -> {
+            task.run(clientIndex, tally);
+            return clientIndex;
+          });
+    }
+    try (ExecutorService threads = Executors.newFixedThreadPool(CLIENT_COUNT)) {
+      for (Future<Integer> client : threads.invokeAll(clients)) {
+        client.get();
+      }
+    }
+    System.out.printf(
+        "%-36s %3d s %5d MiB  %s%n",
+        name, getCaseDuration().toSeconds(), cluster.measurePeakResidentMib(), tally);
+    tally.printMessages();
+    awaitHealth();
+  }
+
+  /** Sends requests for {@code duration}, and beyond it until any client has a final answer. */
+  private void sendRequests(
+      Limit limit, Protocol protocol, int clientIndex, int excess, Duration duration, Tally tally)
+      throws Exception {
+    String expected = excess > 0 ? limit.refusal() : "COMMITTED";
+    try (RawClient client = new RawClient(cluster, clientIndex)) {
+      byte[] request = null;
+      do {
+        request = request == null ? limit.encodeRequest(protocol, clientIndex, excess) : request;
+        Answer answer = client.sendRequest(protocol, request);
+        tally.addAnswer(answer.toString(), answer.isFinal() ? "" : answer.message());
+        if (answer.isFinal()) {
+          request = null;
+          if (!answer.toString().equals(expected)) {
+            addFailure("expected " + expected + ", got " + answer + ": " + answer.message());
+          }
+        } else {
+          Thread.sleep(BACKOFF_MS);
+        }
+      } while (!hasElapsed(tally.hasAnswer(expected) ? duration : PROGRESS_TIMEOUT));
+    }
+    if (!tally.hasAnswer(expected)) {
+      addFailure("no client got " + expected);
+    }
+  }
+
+  /** Locks absent rows of one shard until it is refused, which must not be final. */
+  private void acquireLocks(int clientIndex, Tally tally) {
+    try (TwofoldClient client = cluster.connectClient()) {
+      Reply reply = client.call(new Request.Begin("locks" + clientIndex, 60_000, null));
+      String handle = String.valueOf(reply.handle());
+      int lockCount = 0;
+      for (int step = 1; reply.status() == Status.ACTIVE && lockCount < LOCK_COUNT; step++) {
+        int firstIndex = lockCount;
+        List<Operation> reads =
+            SizeLimits.listOperations(
+                Limits.MAX_OPERATIONS,
+                index ->
+                    getRow(
+                        SizeLimits.TABLE,
+                        SizeLimits.createKey(1_000 + clientIndex, firstIndex + index)));
+        reply = client.call(new Request.Execute(handle, step, reads, 0));
+        lockCount += reads.size();
+      }
+      TransactionError error = reply.error();
+      tally.addAnswer(
+          reply.status() + " after " + lockCount / 100_000 + "00k",
+          error == null ? "" : error.message());
+      if (reply.status() == Status.ABORTED) {
+        addFailure("lock " + lockCount + " got " + error);
+      }
+      client.call(new Request.Abandon(handle));
+    }
+  }
+
+  private void injectFaults() throws Exception {
+    for (int round = 0; !hasElapsed(MIXED_DURATION); round++) {
+      int nodeIndex = round % TlsCluster.HOSTS.size();
+      Thread.sleep(8_000);
+      if (round % 2 == 0) {
+        cluster.signalNode(nodeIndex, Signal.STOP);
+        Thread.sleep(3_000);
+        cluster.signalNode(nodeIndex, Signal.CONT);
+      } else {
+        cluster.restartNode(nodeIndex, 2_000);
+      }
+    }
+  }
+
+  private void awaitHealth() throws Exception {
+    for (int attempt = 0; attempt < 40; attempt++) {
+      int endedCount = cluster.restartEndedNodes();
+      if (endedCount > 0) {
+        addFailure(endedCount + " of the nodes ended");
+        System.out.println(endedCount + " of the nodes ENDED");
+      }
+      if (Waiting.waitUntil(Duration.ofSeconds(3), this::isHealthy)) {
+        return;
+      }
+    }
+    throw new IllegalStateException("the cluster is not healthy after the case " + caseName);
+  }
+
+  private boolean isHealthy() {
+    try (TwofoldClient client = cluster.connectClient()) {
+      return client.await(client.getStatus()).isHealthy();
+    } catch (TwofoldException _) {
+      return false;
+    }
+  }
+
+  private void addFailure(String description) {
+    failures.add(caseName + ": " + description);
+  }
+
+  private Duration getCaseDuration() {
+    return Duration.ofNanos(System.nanoTime() - caseStartNanos);
+  }
+
+  private boolean hasElapsed(Duration duration) {
+    return getCaseDuration().compareTo(duration) >= 0;
+  }
+}

@@ -15,5 +15,4 @@ Letting the file override the metadata was rejected: the copy would still dial m
 
 **Cost.** A file whose addresses were edited without effect, or a single node whose ports were changed, must return to the stored addresses, which the error names.
 
-**What remains.** A copy under an unchanged file presents the same handshake as the original, and is accepted. A fix would have to dial the member's address back before it
-accepts a connection, and was not tried. `SystemRuntimeTest.ignoresACopyOfARunningPeer` is expected to fail.
+A copy under an unchanged file is refused by [the address probe](../copied-nodes.md).

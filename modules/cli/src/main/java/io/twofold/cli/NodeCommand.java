@@ -11,6 +11,7 @@ import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,9 @@ final class NodeCommand implements Callable<Integer> {
               .orElseThrow(() -> new CommandException("process " + ownerPid + " has exited"));
       Thread.ofPlatform().daemon().name("owner-monitor").start(() -> haltAfterExit(owner));
     }
+    // A peer that returns under a new IP address is refused until its name resolves to that (R42).
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
     InterruptCore.excludeFromAffinity();
     ClusterConfig config = node.readConfig();
     NodeConfig self = ConfigFile.getNode(config, node.getName());

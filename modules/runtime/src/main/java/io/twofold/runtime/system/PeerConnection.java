@@ -10,6 +10,10 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.twofold.runtime.ByteReader;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +24,20 @@ import org.slf4j.LoggerFactory;
  * One end of a connection between two nodes. The dialer sends a {@link Handshake}, the other end
  * answers with its own, and then both send batches if {@link PeerAdmission} allows it. An empty
  * frame is a heartbeat.
+ *
+ * <p>The answering end believes nothing until an {@link AddressProbe} has found the dialer's
+ * process at its node's address (R42).
  */
 final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
+  private static final String DECODER_NAME = "frames";
   private static final long HEARTBEAT_INTERVAL_MS = 1_000;
 
   /** TCP's own retransmission timer can grow to minutes during a partition. */
-  private static final long SILENCE_TIMEOUT_MS = 4_000;
+  static final long SILENCE_TIMEOUT_MS = 4_000;
+
+  /** Limits the rate at which a refused dialer causes probes. */
+  private static final long REFUSAL_DELAY_MS = 500;
 
   /** The channel event after which a connection repeats its admission check. */
   static final Object ADMISSION_CHANGED = new Object();
@@ -36,6 +47,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private final @Nullable PeerLink dialingLink;
   private final FragmentWindow fragmentWindow = new FragmentWindow();
   private final FragmentAssembler fragmentAssembler;
+
+  /** Those that were read before reading paused for the probe. */
+  private final Queue<ByteBuf> unverifiedFrames = new ArrayDeque<>();
+
   private @Nullable PeerLink link;
   private @Nullable Handshake peerHandshake;
 
@@ -45,9 +60,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         .pipeline()
         .addLast(
             new IdleStateHandler(
-                SILENCE_TIMEOUT_MS, HEARTBEAT_INTERVAL_MS, 0, TimeUnit.MILLISECONDS),
-            Frames.createDecoder(),
-            new PeerConnection(transport, channel, dialingLink));
+                SILENCE_TIMEOUT_MS, HEARTBEAT_INTERVAL_MS, 0, TimeUnit.MILLISECONDS))
+        .addLast(DECODER_NAME, Frames.createDecoder())
+        .addLast(new PeerConnection(transport, channel, dialingLink));
   }
 
   private PeerConnection(PeerTransport transport, Channel channel, @Nullable PeerLink dialingLink) {
@@ -90,6 +105,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
       onFrameReceived(link, transport.readBody(frame));
       return;
     }
+    if (peerHandshake != null) {
+      unverifiedFrames.add(frame.retain());
+      return;
+    }
     if (hasRevokedCertificate()) {
       transport.countRejection();
       context.close();
@@ -98,17 +117,86 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     peerHandshake = Handshake.decode(transport.readBody(frame));
     transport
         .getAdmission()
-        .onHandshake(peerHandshake, transport.isConnected(peerHandshake.senderNodeId()));
-    if (dialingLink == null) {
-      // A refused peer gets the answer too, from which it learns what differs.
-      sendHandshake(peerHandshake.senderNodeId());
+        .requireOwnNode(peerHandshake, transport.isConnected(peerHandshake.senderNodeId()));
+    if (dialingLink != null) {
+      reportDifferentAddress(peerHandshake);
+      onPeerVerified(peerHandshake);
+      return;
     }
-    if (transport.getAdmission().admits(peerHandshake)) {
-      link = transport.getOrCreateLink(peerHandshake.senderNodeId());
-      link.addConnection(this);
-    } else {
+    // A refused peer gets the answer too, from which it learns what differs.
+    sendHandshake(peerHandshake.senderNodeId());
+    if (peerHandshake.isProbe()) {
       context.close();
+    } else {
+      verifyDialer(peerHandshake);
     }
+  }
+
+  private void verifyDialer(Handshake handshake) {
+    PeerLink dialerLink = transport.getOrCreateLink(handshake.senderNodeId());
+    // A node that was added during this one's absence knows its own address, and so does its copy.
+    InetSocketAddress storedAddress = dialerLink.getAddress();
+    InetSocketAddress address = storedAddress != null ? storedAddress : handshake.senderAddress();
+    if (address == null || dialerLink.isVerified(handshake.processId())) {
+      onPeerVerified(handshake);
+      return;
+    }
+    channel.config().setAutoRead(false);
+    AddressProbe.fetchProcessId(
+        transport,
+        handshake.senderNodeId(),
+        address,
+        processId -> onProbeEnded(handshake, address, processId));
+  }
+
+  private void onProbeEnded(
+      Handshake handshake, InetSocketAddress address, OptionalLong processId) {
+    if (!processId.equals(OptionalLong.of(handshake.processId()))) {
+      logRejection(
+          "it claims to be node %d, but %s at that node's address %s"
+              .formatted(
+                  handshake.senderNodeId(),
+                  processId.isPresent() ? "another process runs" : "does not answer",
+                  AddressProbe.formatAddress(address)));
+      channel.eventLoop().schedule(() -> channel.close(), REFUSAL_DELAY_MS, TimeUnit.MILLISECONDS);
+      return;
+    }
+    onPeerVerified(handshake);
+    while (link != null && !unverifiedFrames.isEmpty()) {
+      // Through the pipeline, which releases the frame and reports a failure.
+      channel.pipeline().context(DECODER_NAME).fireChannelRead(unverifiedFrames.remove());
+    }
+    channel.config().setAutoRead(true);
+  }
+
+  private void onPeerVerified(Handshake handshake) {
+    PeerLink peerLink = transport.getOrCreateLink(handshake.senderNodeId());
+    peerLink.setVerifiedProcessId(handshake.processId());
+    transport.getAdmission().recordIdentity(handshake, peerLink.isConnected());
+    if (channel.isOpen() && transport.getAdmission().admits(handshake)) {
+      link = peerLink;
+      peerLink.addConnection(this);
+    } else {
+      channel.close();
+    }
+  }
+
+  private void reportDifferentAddress(Handshake answer) {
+    InetSocketAddress expectedAddress = answer.targetAddress();
+    InetSocketAddress ownAddress = transport.findAddress(answer.targetNodeId());
+    if (expectedAddress != null && ownAddress != null && !expectedAddress.equals(ownAddress)) {
+      logRejection(
+          "node %d expects this node at %s, but its file has %s"
+              .formatted(
+                  answer.senderNodeId(),
+                  AddressProbe.formatAddress(expectedAddress),
+                  AddressProbe.formatAddress(ownAddress)));
+    }
+  }
+
+  private void logRejection(String cause) {
+    transport.countRejection();
+    transport.getRejectionLog().logRejection(channel.remoteAddress(), cause, System.nanoTime());
   }
 
   private void onFrameReceived(PeerLink source, ByteReader body) {
@@ -135,6 +223,8 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     fragmentAssembler.close();
+    unverifiedFrames.forEach(ByteBuf::release);
+    unverifiedFrames.clear();
     if (link != null) {
       link.removeConnection(this);
     }
@@ -162,10 +252,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     if (!(cause instanceof IOException)) {
-      transport.countRejection();
-      transport
-          .getRejectionLog()
-          .logRejection(channel.remoteAddress(), cause.toString(), System.nanoTime());
+      logRejection(cause.toString());
     } else if (link != null) {
       LOG.info("Lost the connection with node {}: {}", link.getPeerNodeId(), cause.getMessage());
     }
@@ -182,6 +269,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void sendHandshake(int peerNodeId) {
     send(
-        Frames.begin(0).writeBytes(transport.getAdmission().createHandshake(peerNodeId).toBytes()));
+        Frames.begin(0)
+            .writeBytes(transport.createHandshake(peerNodeId, /* isProbe= */ false).toBytes()));
   }
 }

@@ -7,6 +7,7 @@ import io.twofold.runtime.ByteWriter;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ final class PeerLink implements FlushScheduler.Link {
   /** The established connections, best first. */
   private final ArrayDeque<PeerConnection> connections = new ArrayDeque<>();
 
+  private OptionalLong verifiedProcessId = OptionalLong.empty();
   private boolean dialing;
   private long backoffNs;
   private long failureTimeNs;
@@ -63,6 +65,19 @@ final class PeerLink implements FlushScheduler.Link {
   /** Sets the unresolved address to dial. */
   void setAddress(InetSocketAddress newAddress) {
     address = newAddress;
+  }
+
+  @Nullable InetSocketAddress getAddress() {
+    return address;
+  }
+
+  /** Returns whether {@code processId} was the last to answer at the peer's address. */
+  boolean isVerified(long processId) {
+    return verifiedProcessId.equals(OptionalLong.of(processId));
+  }
+
+  void setVerifiedProcessId(long processId) {
+    verifiedProcessId = OptionalLong.of(processId);
   }
 
   /** Queues runs, and returns false if any is dropped because too many wait. */
@@ -177,7 +192,7 @@ final class PeerLink implements FlushScheduler.Link {
   }
 
   /** Called when a dialed connection has failed or, however much later, closed. */
-  void onDialEnded() {
+  private void onDialEnded() {
     dialing = false;
     if (connections.isEmpty()) {
       backoffNs = Math.clamp(2 * backoffNs, MIN_BACKOFF_NS, MAX_BACKOFF_NS);
@@ -233,7 +248,8 @@ final class PeerLink implements FlushScheduler.Link {
       discardFrame();
     } else {
       dialing = true;
-      transport.dial(target, this);
+      transport.dial(
+          target, channel -> PeerConnection.install(transport, channel, this), this::onDialEnded);
     }
   }
 }

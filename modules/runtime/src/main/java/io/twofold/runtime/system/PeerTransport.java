@@ -33,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,7 +98,9 @@ final class PeerTransport {
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .handler(new ConnectionLimit())
-            .childHandler(createInitializer(null))
+            .childHandler(
+                createInitializer(
+                    /* isDialing= */ false, channel -> PeerConnection.install(this, channel, null)))
             .bind(options.bindHost(), options.peerPort())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -182,28 +185,41 @@ final class PeerTransport {
     pendingLinks.add(link);
   }
 
-  /** Connects after resolving {@code address} on another thread, because a resolver may block. */
-  void dial(InetSocketAddress address, PeerLink link) {
+  @Nullable InetSocketAddress findAddress(int nodeId) {
+    PeerLink link = links.get(nodeId);
+    return link == null ? null : link.getAddress();
+  }
+
+  Handshake createHandshake(int targetNodeId, boolean isProbe) {
+    return admission.createHandshake(targetNodeId, this::findAddress, isProbe);
+  }
+
+  /**
+   * Connects after resolving {@code address} on another thread, because a resolver may block.
+   *
+   * @param onEnded runs on the network thread when the connection has failed or closed
+   */
+  void dial(InetSocketAddress address, Consumer<Channel> handlerInstaller, Runnable onEnded) {
     Bootstrap bootstrap =
         new Bootstrap()
             .group(ioLoop)
             .channel(NioSocketChannel.class)
             .disableResolver()
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-            .handler(createInitializer(link));
+            .handler(createInitializer(/* isDialing= */ true, handlerInstaller));
     resolver.execute(
         () ->
             bootstrap
                 .connect(new InetSocketAddress(address.getHostString(), address.getPort()))
-                .addListener((ChannelFuture attempt) -> onDialCompleted(attempt, link)));
+                .addListener((ChannelFuture attempt) -> onDialCompleted(attempt, onEnded)));
   }
 
-  private void onDialCompleted(ChannelFuture attempt, PeerLink link) {
+  private void onDialCompleted(ChannelFuture attempt, Runnable onEnded) {
     if (attempt.isSuccess()) {
-      attempt.channel().closeFuture().addListener(_ -> link.onDialEnded());
+      attempt.channel().closeFuture().addListener(_ -> onEnded.run());
     } else if (!ioLoop.isShuttingDown()) {
       // A failure to create the socket is reported on one of Netty's global threads.
-      ioLoop.execute(link::onDialEnded);
+      ioLoop.execute(onEnded);
     }
   }
 
@@ -269,7 +285,8 @@ final class PeerTransport {
         nodeId, _ -> new PeerLink(this, options.nodeId(), nodeId, new FragmentQueue(memory)));
   }
 
-  private ChannelInitializer<Channel> createInitializer(@Nullable PeerLink dialingLink) {
+  private ChannelInitializer<Channel> createInitializer(
+      boolean isDialing, Consumer<Channel> handlerInstaller) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -278,15 +295,13 @@ final class PeerTransport {
         NodeCertificate certificate = options.certificate();
         if (certificate != null) {
           SslContext tls =
-              dialingLink == null
-                  ? certificate.getPeerServerContext()
-                  : certificate.getPeerClientContext();
+              isDialing ? certificate.getPeerClientContext() : certificate.getPeerServerContext();
           SslHandler handler = tls.newHandler(channel.alloc());
           // A silent peer never takes the closing alert, and the link must move on without it.
           handler.setCloseNotifyFlushTimeoutMillis(1);
           channel.pipeline().addLast(handler);
         }
-        PeerConnection.install(PeerTransport.this, channel, dialingLink);
+        handlerInstaller.accept(channel);
       }
     };
   }

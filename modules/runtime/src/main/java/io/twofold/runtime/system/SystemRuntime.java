@@ -265,7 +265,27 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
 
   @Override
   public void setPeerAddress(int nodeId, String host, int port) {
+    if (nodeId == options.nodeId && transport.findAddress(nodeId) == null) {
+      haltIfCopy(InetSocketAddress.createUnresolved(host, port));
+    }
     transport.setPeerAddress(nodeId, host, port);
+  }
+
+  /** Peers would refuse a copy anyway (R42). This tells its operator why. */
+  private void haltIfCopy(InetSocketAddress ownAddress) {
+    AddressProbe.fetchProcessId(
+        transport,
+        options.nodeId,
+        ownAddress,
+        processId -> {
+          if (processId.isPresent()
+              && processId.getAsLong() != transport.getAdmission().getProcessId()) {
+            String message =
+                "node %d already runs at %s, so this process is a copy of it; to copy a cluster, use backup and restore"
+                    .formatted(options.nodeId, AddressProbe.formatAddress(ownAddress));
+            loops().getFirst().execute(() -> halt(new IllegalStateException(message)));
+          }
+        });
   }
 
   @Override

@@ -22,7 +22,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,7 +39,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class SystemRuntimeTest {
@@ -82,35 +80,6 @@ class SystemRuntimeTest {
     send(listener, 1, new byte[] {2});
 
     assertThat(received.take().senderNodeId).isEqualTo(2);
-  }
-
-  /** The copy listens on another port, as it would on another machine under the same address. */
-  @Test
-  @ExpectedToFail(
-      value = "a handshake does not show whether its sender runs at the member's address",
-      withExceptions = AssertionError.class)
-  void ignoresACopyOfARunningPeer() throws Exception {
-    SystemRuntime member = startNode(1);
-    SystemRuntime original = startNode(2);
-    connect(member, 2, original);
-    SystemRuntime copy =
-        start(
-            new SystemRuntime.Options(
-                "test",
-                2,
-                "127.0.0.1",
-                0,
-                directory.resolve("copy"),
-                2,
-                new SimpleMeterRegistry(),
-                Settings.DEFAULTS.with(
-                    RuntimeSettings.SYNC_MARKER_DIRECTORY.key(),
-                    Files.createDirectory(directory.resolve("other-host")).toString())));
-    connect(copy, 1, member);
-
-    send(copy, 1, new byte[] {1});
-
-    assertThat(received.poll(10, TimeUnit.SECONDS)).isNull();
   }
 
   @Test

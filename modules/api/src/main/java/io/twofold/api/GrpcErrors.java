@@ -40,7 +40,10 @@ public final class GrpcErrors {
     trailers.put(
         ERROR_KEY,
         ReplyWire.encode(
-            Reply.ofError(null, exception.getStatus(), new TransactionError(code, message))));
+            Reply.ofError(
+                null,
+                exception.getStatus(),
+                new TransactionError(code, message, exception.getError().operationIndex()))));
     io.grpc.Status status =
         switch (code) {
           case UNAUTHENTICATED -> io.grpc.Status.UNAUTHENTICATED;

@@ -6,7 +6,6 @@ import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.SchemaChange;
-import io.twofold.model.StoreImport;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.model.WeakCache;
@@ -70,15 +69,8 @@ public final class SchemaProtos {
     catalog.importedCatalogs().forEach(imported -> proto.addImportedCatalogs(toProto(imported)));
     catalog
         .imports()
-        .forEach(
-            (storeKey, state) ->
-                proto
-                    .addImportsBuilder()
-                    .setStoreKey(storeKey)
-                    .setRunDigest(state.runDigest())
-                    .setRunVersion(state.runVersion())
-                    .setWriting(state.isWriting())
-                    .setCheckVersion(state.checkVersion()));
+        .listRecords()
+        .forEach(record -> proto.addImports(ImportProtos.toProto(record)));
     for (Catalog.PendingChange pending : catalog.pendingChanges()) {
       proto
           .addPendingChangesBuilder()
@@ -182,16 +174,6 @@ public final class SchemaProtos {
           collection.getName(),
           new Catalog.DocumentCollection(collection.getId(), collection.getName()));
     }
-    Map<String, StoreImport> imports = new LinkedHashMap<>();
-    for (Proto.Catalog.StoreImport state : proto.getImportsList()) {
-      imports.put(
-          state.getStoreKey(),
-          new StoreImport(
-              state.getRunDigest(),
-              state.getRunVersion(),
-              state.getWriting(),
-              state.getCheckVersion()));
-    }
     return new Catalog(
         proto.getVersion(),
         proto.getNextId(),
@@ -205,7 +187,7 @@ public final class SchemaProtos {
                     new Catalog.PendingChange(
                         pending.getVersion(), fromProto(pending.getChange()), pending.getStoreId()))
             .toList(),
-        imports);
+        ImportProtos.decodeImportLog(proto));
   }
 
   private static TableSchema fromProto(Proto.TableSchema proto, boolean isStored) {

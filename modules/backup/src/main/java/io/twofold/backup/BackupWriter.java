@@ -28,6 +28,7 @@ import java.util.function.UnaryOperator;
 public final class BackupWriter {
   private final CutReader reader;
   private final Cut cut;
+  private final ImportFilter importFilter;
   private final Path directory;
   private final Progress progress;
 
@@ -43,6 +44,7 @@ public final class BackupWriter {
   private BackupWriter(CutReader reader, Path directory, Progress progress) {
     this.reader = reader;
     this.cut = reader.getCut();
+    this.importFilter = new ImportFilter(reader.readCatalog());
     this.directory = directory;
     this.progress = progress;
   }
@@ -69,7 +71,7 @@ public final class BackupWriter {
 
   private Manifest writeFiles(Executor executor) throws IOException {
     // A restored cluster has none of the feed's entries, and must accept none of its cursors.
-    Catalog catalog = reader.readCatalog().withFeedId(Catalog.NO_FEED);
+    Catalog catalog = importFilter.getCatalog().withFeedId(Catalog.NO_FEED);
     for (ViewAddress view : cut.views()) {
       if (view.shard().role() == Role.COORDINATOR) {
 
@@ -125,12 +127,13 @@ public final class BackupWriter {
     ShardId shard = view.shard();
 
     try (DataFileWriter file = new DataFileWriter(directory, shard)) {
+      EntryHandler handler = importFilter.filterEntries(shard.role(), file::write);
       switch (shard.role()) {
-        case ROW -> reader.readKeyspace(view, RowKeys.ROW_KEYSPACE, file::write);
-        case DOCUMENT -> reader.readKeyspace(view, DocumentFormat.BODY_KEYSPACE, file::write);
+        case ROW -> reader.readKeyspace(view, RowKeys.ROW_KEYSPACE, handler);
+        case DOCUMENT -> reader.readKeyspace(view, DocumentFormat.BODY_KEYSPACE, handler);
         case COORDINATOR -> {
-          reader.readKeyspace(view, CoordinatorKeys.TIMED_OUTCOME, file::write);
-          reader.readKeyspace(view, CoordinatorKeys.PERMANENT_OUTCOME, file::write);
+          reader.readKeyspace(view, CoordinatorKeys.TIMED_OUTCOME, handler);
+          reader.readKeyspace(view, CoordinatorKeys.PERMANENT_OUTCOME, handler);
         }
         case METADATA -> throw new IllegalStateException("a cut has no view of " + shard);
       }

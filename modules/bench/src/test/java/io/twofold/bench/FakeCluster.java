@@ -7,6 +7,7 @@ import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.ImportStep;
 import io.twofold.model.Inspection;
 import io.twofold.model.Operation;
 import io.twofold.model.Operation.DocumentAppend;
@@ -149,6 +150,11 @@ final class FakeCluster implements TransactionService, ClusterService {
 
   @Override
   public CompletableFuture<ClusterStatus.ShardStatus> locate(Target target) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<ImportStep.Response> runImportStep(ImportStep step) {
     throw new UnsupportedOperationException();
   }
 }

@@ -26,7 +26,7 @@ class ClusterWaiterTest {
 
   @Test
   void waitContinuesUntilANodeListens(@TempDir Path directory) throws IOException {
-    try (EmbeddedCluster cluster = ImportedOutcomeTest.startCluster(directory)) {
+    try (EmbeddedCluster cluster = ImportFixtures.startCluster(directory)) {
       Supplier<TwofoldClient> connector =
           () -> {
             if (connectCount.incrementAndGet() < 3) {

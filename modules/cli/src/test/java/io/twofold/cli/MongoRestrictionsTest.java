@@ -227,23 +227,28 @@ final class MongoRestrictionsTest {
   }
 
   @Test
-  void reloadIsComparedInTheSpellingThatMongoDbStores() throws IOException {
-    try (EmbeddedCluster source = ImportedOutcomeTest.startCluster(directory.resolve("source"));
+  void abortedImportLeavesTheCollectionEmptyForAnother() throws IOException {
+    try (EmbeddedCluster source = ImportFixtures.startCluster(directory.resolve("source"));
         EmbeddedCluster target = startCluster(database.getName())) {
       source.getService().changeSchema(new SchemaChange.CreateCollection("c")).join();
       source.commit(
           "setup",
           Operations.putDocument("c", "k", "{\"city\":\"Orl\\u00e9ans\",\"n\":1e2}"),
           Operations.putDocument("c", "scalar", "\"\\/\""));
-      Path first = ImportedOutcomeTest.exportCluster(source, directory.resolve("first"));
-      Path second = ImportedOutcomeTest.exportCluster(source, directory.resolve("second"));
-      Path third = ImportedOutcomeTest.exportCluster(source, directory.resolve("third"));
-      ImportedOutcomeTest.runImport(target, first).assertSuccess();
+      Path first = ImportFixtures.exportCluster(source, directory.resolve("first"));
+      Path stopping = ImportFixtures.exportCluster(source, directory.resolve("stopping"));
+      Files.writeString(
+          stopping.resolve("collections/d.jsonl"), "{\"key\":\"k\",\"value\":1}\n".repeat(2));
+      ImportFixtures.runImport(target, stopping).assertFailure("d.jsonl, line 2");
+      waitUntil(() -> database.getCollection("c").countDocuments() == 2);
 
-      ImportedOutcomeTest.runImport(target, second, "--replace").assertSuccess();
+      ImportFixtures.runImport(target, "--abort").assertSuccess();
 
-      target.commit("later", Operations.putDocument("c", "k", "{\"city\":\"Orléans\",\"n\":100}"));
-      ImportedOutcomeTest.runImport(target, third, "--replace").assertFailure("could undo");
+      waitUntil(() -> database.getCollection("c").countDocuments() == 0);
+      ImportFixtures.runImport(target, first).assertSuccess();
+      waitUntil(() -> database.getCollection("c").countDocuments() == 2);
+      ImportFixtures.runImport(target, stopping, "--replace")
+          .assertFailure("collection c is not empty");
     }
   }
 

@@ -8,6 +8,7 @@ import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import io.grpc.netty.shaded.io.netty.util.concurrent.EventExecutor;
+import io.twofold.api.ImportProtos;
 import io.twofold.api.InspectionProtos;
 import io.twofold.api.Requests;
 import io.twofold.api.SchemaProtos;
@@ -20,6 +21,7 @@ import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.ImportStep;
 import io.twofold.model.Inspection;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
@@ -320,6 +322,13 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
             TwofoldGrpc.getExchangeBackupMessageMethod(),
             Proto.BackupMessage.newBuilder().setPayload(ByteString.copyFrom(message)).build())
         .thenApply(answer -> answer.getPayload().toByteArray());
+  }
+
+  @Override
+  public CompletableFuture<ImportStep.Response> runImportStep(ImportStep step) {
+    return unaryCaller
+        .callWithLargeMessage(TwofoldGrpc.getRunImportStepMethod(), ImportProtos.toProto(step))
+        .thenApply(ImportProtos::fromProto);
   }
 
   @Override

@@ -124,7 +124,7 @@ public final class Coordinator {
     term = store.term();
     table = new TransactionTable(loop, term);
     seenIds = new SeenIds(loop::getLimit);
-    decisionLog = new DecisionLog(store, decisionGate, retentionPolicy);
+    decisionLog = new DecisionLog(store, decisionGate, retentionPolicy, context.catalog());
     writeGroups = new WriteGroups(loop, context.meters());
     deadlockHistory = new DeadlockHistory(loop);
     minCatalogVersion = new MinCatalogVersion(store, context.catalog());

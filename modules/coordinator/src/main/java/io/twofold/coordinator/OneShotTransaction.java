@@ -150,6 +150,9 @@ final class OneShotTransaction extends Transaction {
 
   @Override
   long appendToFeed(long commitTimeMs) {
+    if (work.isOmittedFromFeed()) {
+      return 0;
+    }
     long stamp =
         coordinator.feed.append(
             attempt.getParticipantStamp(),

@@ -34,6 +34,10 @@ public record Work(
     byte[] feedWrites)
     implements Message {
   public static final byte[] NO_FEED_WRITES = {};
+
+  /** The {@link #feedWrites} of an import's batch. No protobuf message starts with a zero. */
+  private static final byte[] OMITTED_FEED_WRITES = {0};
+
   public static final int NO_GROUP = 0;
 
   /** The bit of a {@link #groupKey} whose requests write other documents after their shared one. */
@@ -94,6 +98,16 @@ public record Work(
 
   public Work withStoreIds(List<Integer> newStoreIds) {
     return new Work(catalogVersion, fingerprint, writes, parts, newStoreIds, groupKey, feedWrites);
+  }
+
+  /** Returns a copy that commits alone, and without an entry in the feed (R55). */
+  public Work omitFromFeed() {
+    return new Work(
+        catalogVersion, fingerprint, writes, parts, storeIds, NO_GROUP, OMITTED_FEED_WRITES);
+  }
+
+  boolean isOmittedFromFeed() {
+    return Arrays.equals(feedWrites, OMITTED_FEED_WRITES);
   }
 
   /** Like {@link #equals}, but compares the arrays by their contents. */

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * One version of the tables and collections, by name.
@@ -20,7 +21,7 @@ import java.util.regex.Pattern;
  * @param importedCatalogs the catalogs of the clusters whose outcomes were imported, newest first
  * @param feedId drawn when the change feed is enabled, or {@link #NO_FEED}
  * @param pendingChanges the changes that the feed may not have yet, oldest first
- * @param imports the latest import of an export into each store; see {@link StoreImport} for keys
+ * @param imports the imports of exports, with their locks
  */
 public record Catalog(
     long version,
@@ -30,7 +31,7 @@ public record Catalog(
     List<Catalog> importedCatalogs,
     long feedId,
     List<PendingChange> pendingChanges,
-    Map<String, StoreImport> imports) {
+    ImportLog imports) {
   public static final long NO_FEED = 0;
 
   public static final Catalog EMPTY = new Catalog(0, 1, Map.of(), Map.of());
@@ -134,7 +135,6 @@ public record Catalog(
     tables = Collections.unmodifiableMap(new LinkedHashMap<>(tables));
     collections = Collections.unmodifiableMap(new LinkedHashMap<>(collections));
     importedCatalogs = List.copyOf(importedCatalogs);
-    imports = Collections.unmodifiableMap(new LinkedHashMap<>(imports));
   }
 
   public Catalog(
@@ -142,7 +142,7 @@ public record Catalog(
       int nextId,
       Map<String, Table> tables,
       Map<String, DocumentCollection> collections) {
-    this(version, nextId, tables, collections, List.of(), NO_FEED, List.of(), Map.of());
+    this(version, nextId, tables, collections, List.of(), NO_FEED, List.of(), ImportLog.EMPTY);
   }
 
   /** Returns the ids of the tables and collections for which a binding to {@code since} holds. */
@@ -150,32 +150,48 @@ public record Catalog(
     Set<Integer> ids = new HashSet<>();
     tables.values().stream()
         .filter(table -> table.alteredVersion <= since)
-        .filter(table -> !isLockedAfter(StoreImport.getTableKey(table.schema.name()), since))
+        .filter(table -> !isLockedAfter(StoreName.ofTable(table.schema.name()), since))
         .forEach(table -> ids.add(table.id));
     collections.values().stream()
-        .filter(collection -> !isLockedAfter(StoreImport.getCollectionKey(collection.name), since))
+        .filter(collection -> !isLockedAfter(StoreName.ofCollection(collection.name), since))
         .forEach(collection -> ids.add(collection.id));
     return ids;
   }
 
-  private boolean isLockedAfter(String storeKey, long since) {
-    return getImport(storeKey).getLockVersion() > since;
+  private boolean isLockedAfter(StoreName store, long since) {
+    return imports.findLockHolder(store).filter(holder -> holder.token() > since).isPresent();
   }
 
-  public StoreImport getImport(String storeKey) {
-    return imports.getOrDefault(storeKey, StoreImport.NONE);
+  public List<StoreName> listStores() {
+    return Stream.concat(
+            tables.keySet().stream().map(StoreName::ofTable),
+            collections.keySet().stream().map(StoreName::ofCollection))
+        .toList();
   }
 
-  /** Returns the keys of the stores that an import has begun to write and has not finished. */
-  public List<String> listUnfinishedImports() {
-    return imports.keySet().stream().filter(storeKey -> getImport(storeKey).isWriting()).toList();
+  /**
+   * Returns a version whose feed, if it has one, reports that {@code stores} hold data that it
+   * lacks. The feed orders changes by their versions, so each store takes one.
+   */
+  public Catalog withUnrecordedData(List<StoreName> stores) {
+    if (!hasFeed()) {
+      return this;
+    }
+    long newVersion = version;
+    List<PendingChange> changes = new ArrayList<>(pendingChanges);
+    for (StoreName store : stores) {
+      SchemaChange attachment =
+          store.isTable()
+              ? new SchemaChange.AttachTable(store.name())
+              : new SchemaChange.AttachCollection(store.name());
+      changes.add(new PendingChange(++newVersion, attachment, store.getId(this)));
+    }
+    return new Catalog(
+        newVersion, nextId, tables, collections, importedCatalogs, feedId, changes, imports);
   }
 
-  /** Returns the next version, or this one if {@link #imports} has all of {@code changes}. */
-  public Catalog withImports(Map<String, StoreImport> changes) {
-    Map<String, StoreImport> newImports = new LinkedHashMap<>(imports);
-    newImports.putAll(changes);
-    newImports.values().removeIf(StoreImport.NONE::equals);
+  /** Returns the next version, or this one if it has {@code newImports}. */
+  public Catalog withImports(ImportLog newImports) {
     return newImports.equals(imports)
         ? this
         : new Catalog(
@@ -312,20 +328,9 @@ public record Catalog(
    * Returns the next version, or this one if it already has the change; throws if it is invalid.
    */
   public Catalog apply(SchemaChange change) {
-    // An import locks a store before it creates it, and a drop also ends that lock.
-    String absentStoreKey = null;
-    if (change instanceof SchemaChange.DropTable drop && !tables.containsKey(drop.name())) {
-      absentStoreKey = StoreImport.getTableKey(drop.name());
-    } else if (change instanceof SchemaChange.DropCollection drop
-        && !collections.containsKey(drop.name())) {
-      absentStoreKey = StoreImport.getCollectionKey(drop.name());
-    }
-    if (absentStoreKey != null && imports.containsKey(absentStoreKey)) {
-      return withImports(Map.of(absentStoreKey, StoreImport.NONE));
-    }
     Map<String, Table> newTables = new LinkedHashMap<>(tables);
     Map<String, DocumentCollection> newCollections = new LinkedHashMap<>(collections);
-    Map<String, StoreImport> newImports = new LinkedHashMap<>(imports);
+    ImportLog newImports = imports;
     int storeId = 0;
     if (change instanceof SchemaChange.CreateTable create) {
       storeId = nextId;
@@ -338,6 +343,8 @@ public record Catalog(
       requireValidName(create.name(), "collection");
       newCollections.putIfAbsent(create.name(), new DocumentCollection(nextId, create.name()));
     } else if (change instanceof SchemaChange.ColumnChange alter) {
+      // The rest of an export might not fit the changed table.
+      imports.requireUnlocked(StoreName.ofTable(alter.table()));
       storeId = getTable(alter.table()).id;
       newTables.put(alter.table(), ColumnChanges.apply(this, alter));
     } else if (change instanceof SchemaChange.AttachTable attach) {
@@ -354,9 +361,9 @@ public record Catalog(
               table.checkedColumns));
     } else if (change instanceof SchemaChange.DropTable drop) {
       newTables.remove(getTable(drop.name()).schema.name());
-      newImports.remove(StoreImport.getTableKey(drop.name()));
+      newImports = imports.withDroppedStore(StoreName.ofTable(drop.name()));
     } else if (change instanceof SchemaChange.DropCollection drop) {
-      newImports.remove(StoreImport.getCollectionKey(drop.name()));
+      newImports = imports.withDroppedStore(StoreName.ofCollection(drop.name()));
       newCollections.remove(getCollection(drop.name()).name);
     }
     // This follows the creation, and only tells the feed's readers that documents exist.

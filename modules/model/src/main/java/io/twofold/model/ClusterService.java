@@ -46,4 +46,7 @@ public interface ClusterService {
 
   /** Passes one message of the {@code backup} command to a node and returns its answer. */
   CompletableFuture<byte[]> exchangeBackupMessage(byte[] message);
+
+  /** Runs one step of the {@code import} command's load of an export. */
+  CompletableFuture<ImportStep.Response> runImportStep(ImportStep step);
 }

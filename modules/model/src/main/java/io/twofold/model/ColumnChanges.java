@@ -27,21 +27,11 @@ final class ColumnChanges {
     if (change instanceof SchemaChange.AddColumn add) {
       return changes.addColumn(add.column());
     } else if (change instanceof SchemaChange.RenameColumn rename) {
-      requireNoImport(catalog, change.table());
       return changes.renameColumn(rename.column(), rename.newName());
     } else if (change instanceof SchemaChange.DropColumn drop) {
-      requireNoImport(catalog, change.table());
       return changes.dropColumn(drop.column());
     }
     return changes.setBounds((SchemaChange.SetBounds) change);
-  }
-
-  /** An unfinished import could not write the rest of its rows, whose columns have names. */
-  private static void requireNoImport(Catalog catalog, String tableName) {
-    String storeKey = StoreImport.getTableKey(tableName);
-    if (catalog.getImport(storeKey).isLocked()) {
-      throw TwofoldException.unavailable(StoreImport.describeLock(storeKey));
-    }
   }
 
   private Catalog.Table addColumn(Column column) {

@@ -2,14 +2,12 @@ package io.twofold.node;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Status;
-import io.twofold.model.StoreImport;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TransactionService;
@@ -22,8 +20,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Scans a table, one short transaction for each page, for a value outside a column's bounds. */
-record BoundsCheck(
-    TransactionService transactions, Catalog catalog, TableSchema schema, Column column) {
+record BoundsCheck(TransactionService transactions, TableSchema schema, Column column) {
   private static final int PAGE_ROWS = 4_000;
 
   /** Fails with BOUND_VIOLATED at the first such value. */
@@ -41,10 +38,8 @@ record BoundsCheck(
   private void checkPage(@Nullable String cursor, CompletableFuture<@Nullable Void> result) {
     Operation scan =
         new Operation.RowScan(schema.name(), Map.of(), Map.of(), Map.of(), PAGE_ROWS, cursor);
-    boolean isImporting = catalog.getImport(StoreImport.getTableKey(schema.name())).isWriting();
     transactions
-        .submit(
-            new Request.OneShot(isImporting ? StoreImport.INTERNAL_READ_ID : null, List.of(scan)))
+        .submit(new Request.OneShot(null, List.of(scan)))
         .thenAccept(
             reply -> {
               if (!reply.isCommitted()) {

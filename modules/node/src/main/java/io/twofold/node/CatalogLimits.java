@@ -11,7 +11,7 @@ import io.twofold.model.TwofoldException;
  * Bounds the catalog, which travels in one message between nodes. The cluster's own schemas and the
  * imported catalogs each have {@link Limits#MAX_CATALOG_BYTES}.
  */
-final class CatalogLimits {
+public final class CatalogLimits {
   private static final int MAX_PENDING_BYTES = 64 << 10;
 
   private CatalogLimits() {}
@@ -41,6 +41,12 @@ final class CatalogLimits {
       Catalog catalog, SchemaChange change, SchemaChange... followUps) {
     Catalog changed = catalog.apply(change);
     if (!changed.equals(catalog)) {
+      if (followUps.length > 0) {
+        // An attachment brings records, which the abort of an import would delete.
+        changed.listStores().stream()
+            .filter(store -> !store.existsIn(catalog))
+            .forEach(catalog.imports()::requireUnlocked);
+      }
       for (SchemaChange followUp : followUps) {
         changed = changed.apply(followUp);
       }
@@ -49,7 +55,7 @@ final class CatalogLimits {
   }
 
   /** The ids of an evicted catalog stay decided, but their resends may get ID_CONFLICT. */
-  static Catalog addImported(Catalog catalog, Catalog source) {
+  public static Catalog addImported(Catalog catalog, Catalog source) {
     return catalog.withImported(
         source,
         imported ->

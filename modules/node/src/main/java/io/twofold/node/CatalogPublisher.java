@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
  * <p>The fence ends the writes under the old schema, and gateways hold back those under the new one
  * while the change is pending. So the change's record in the feed separates the two.
  */
-record CatalogPublisher(Topology topology, Gateway gateway, FeedShards feedShards) {
+public record CatalogPublisher(Topology topology, Gateway gateway, FeedShards feedShards) {
   private static final int POLL_INTERVAL_MS = 200;
 
   /** Returns the service of the metadata shard's leader. */
@@ -32,7 +32,7 @@ record CatalogPublisher(Topology topology, Gateway gateway, FeedShards feedShard
   }
 
   /** Completes with {@code catalog} or a later version. */
-  CompletableFuture<Catalog> publishCatalog(Catalog catalog) {
+  public CompletableFuture<Catalog> publishCatalog(Catalog catalog) {
     return gateway
         .requireCatalogVersion(catalog.version())
         .thenCompose(

@@ -21,6 +21,7 @@ import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
+import io.twofold.node.imports.ImportService;
 import io.twofold.raft.RaftSettings;
 import io.twofold.raft.log.LogSettings;
 import io.twofold.raft.log.Redundancy;
@@ -119,6 +120,7 @@ public final class Node implements AutoCloseable {
   private final CatalogPublisher catalogPublisher;
   private final SnapshotService snapshotService;
   private final FeedService feedService;
+  private final ImportService importService;
   private final ViewResources viewResources;
   private final ClusterService clusterService;
   private final DocumentServices documentServices;
@@ -222,9 +224,8 @@ public final class Node implements AutoCloseable {
             () ->
                 Optional.of(topology.getEpoch())
                     .filter(Epoch::isSalvaged)
-                    .map(epoch -> new Salvage(config.clusterId(), epoch.losses())),
-            new OutcomeImporter(topology, gateway)::importBatch,
-            new ImportRecorder(topology, gateway)::setImports);
+                    .map(epoch -> new Salvage(config.clusterId(), epoch.losses())));
+    importService = new ImportService(topology, gateway, catalogPublisher, snapshotService, limits);
     clusterService =
         new NodeClusterService(
             new ClusterInspector(runtime.loops().getLast(), context, topology),
@@ -237,6 +238,7 @@ public final class Node implements AutoCloseable {
                 externalStores,
                 new PendingBounds(topology, gateway, catalogPublisher)),
             backupDriver,
+            importService,
             rowBinder,
             documentBinder);
     documentServices = new DocumentServices(context, runtime.createWorker("document-parser", 2));
@@ -346,6 +348,7 @@ public final class Node implements AutoCloseable {
         services.add(topology.createMetadataService());
         services.add(new PendingBounds(topology, gateway, catalogPublisher).createService());
         services.add(catalogPublisher.createService());
+        services.add(importService.createService());
       }
       case COORDINATOR -> {
         services.add(

@@ -6,10 +6,12 @@ import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
+import io.twofold.model.ImportStep;
 import io.twofold.model.Inspection;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.node.imports.ImportService;
 import io.twofold.rowstore.RowBinder;
 import io.twofold.snapshot.cut.BackupDriver;
 import io.twofold.topology.Topology;
@@ -24,6 +26,7 @@ final class NodeClusterService implements ClusterService {
   private final Topology topology;
   private final SchemaChanger schemaChanger;
   private final BackupDriver backupDriver;
+  private final ImportService importService;
   private final RowBinder rowBinder;
   private final DocumentBinder documentBinder;
 
@@ -33,6 +36,7 @@ final class NodeClusterService implements ClusterService {
       Topology topology,
       SchemaChanger schemaChanger,
       BackupDriver backupDriver,
+      ImportService importService,
       RowBinder rowBinder,
       DocumentBinder documentBinder) {
     this.inspector = inspector;
@@ -40,6 +44,7 @@ final class NodeClusterService implements ClusterService {
     this.topology = topology;
     this.schemaChanger = schemaChanger;
     this.backupDriver = backupDriver;
+    this.importService = importService;
     this.rowBinder = rowBinder;
     this.documentBinder = documentBinder;
   }
@@ -89,6 +94,11 @@ final class NodeClusterService implements ClusterService {
   @Override
   public CompletableFuture<byte[]> exchangeBackupMessage(byte[] message) {
     return backupDriver.handleRequest(message);
+  }
+
+  @Override
+  public CompletableFuture<ImportStep.Response> runImportStep(ImportStep step) {
+    return importService.runStep(step);
   }
 
   private ShardId findShard(Target target, Catalog catalog) {

@@ -42,7 +42,7 @@ record PendingBounds(Topology topology, Gateway gateway, CatalogPublisher publis
                 .allowExtendedYear(Objects.requireNonNullElse(checked.max(), Value.NULL)));
     return gateway
         .requireCatalogVersion(catalog.version())
-        .thenCompose(_ -> new BoundsCheck(gateway, catalog, table.schema(), column).run())
+        .thenCompose(_ -> new BoundsCheck(gateway, table.schema(), column).run())
         .thenCompose(
             _ ->
                 updateIfUnchanged(

@@ -120,7 +120,7 @@ record SchemaChanger(
         !table.equals(catalog.getTable(change.table()))
             && !column.equals(table.getCheckedColumn(column.name()));
     return (needsFirstScan
-            ? new BoundsCheck(gateway, catalog, table.schema(), column).run()
+            ? new BoundsCheck(gateway, table.schema(), column).run()
             : CompletableFuture.allOf())
         .thenCompose(_ -> recordChange(request, change))
         .thenCompose(recorded -> finishChange(recorded, pending -> settleBounds(pending, change)));

@@ -13,6 +13,7 @@ import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Handle;
+import io.twofold.model.ImportStep;
 import io.twofold.model.Inspection;
 import io.twofold.model.NodeState;
 import io.twofold.model.Reply;
@@ -197,5 +198,10 @@ final class StubCluster implements ClusterService, AutoCloseable {
   @Override
   public CompletableFuture<byte[]> exchangeBackupMessage(byte[] message) {
     return CompletableFuture.completedFuture(message);
+  }
+
+  @Override
+  public CompletableFuture<ImportStep.Response> runImportStep(ImportStep step) {
+    throw new UnsupportedOperationException();
   }
 }

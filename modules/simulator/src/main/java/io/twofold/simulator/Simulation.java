@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.checker.History;
 import io.twofold.checker.HistoryChecker;
 import io.twofold.checker.Violation;
+import io.twofold.checker.workload.ImportObserver;
 import io.twofold.checker.workload.Workload;
+import io.twofold.coordinator.outcome.OutcomeImport;
 import io.twofold.model.ClusterService;
 import io.twofold.model.Inspection;
 import io.twofold.model.Operation;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -101,6 +104,8 @@ public final class Simulation {
       schemaWriter.start();
     }
 
+    LongConsumer roundRunner =
+        world.random().nextInt(3) == 0 ? startImports()::runFor : world::runFor;
     FaultInjector faults = new FaultInjector(cluster, scenario, timeline);
     workload.start();
     for (int round = 0; round < scenario.roundCount(); round++) {
@@ -109,7 +114,7 @@ public final class Simulation {
         cluster.waitUntilSettled();
       }
       faults.start();
-      world.runFor(scenario.durationMs() / scenario.roundCount());
+      roundRunner.accept(scenario.durationMs() / scenario.roundCount());
       timeline.log("HEAL");
       faults.heal();
     }
@@ -120,6 +125,15 @@ public final class Simulation {
     checkProgress();
     cluster.waitUntil(
         "no transaction, lock or intent is left", CLEANUP_TIMEOUT_MS, this::isClusterIdle);
+  }
+
+  private ImportBackups startImports() {
+    ImportObserver.SCHEMA.forEach(cluster::changeSchema);
+    ImportObserver observer =
+        workload.startImports(
+            step -> cluster.callGateway(service -> service.runImportStep(step)),
+            OutcomeImport.encodeSyntheticCommit());
+    return new ImportBackups(cluster, observer, timeline);
   }
 
   private History finishWorkload() {

@@ -38,6 +38,9 @@ class SimulationTest {
         .contains(
             "disk.replaced",
             "halt.corruption",
+            "import.backups_checked",
+            "reply.IMPORT.ABORTED",
+            "reply.IMPORT.PUBLISHED",
             "limit.scanned_range_count",
             "reply.ABORTED.BOUND_VIOLATED",
             "reply.EXPIRED.EXPIRED",

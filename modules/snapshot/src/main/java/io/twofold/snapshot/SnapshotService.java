@@ -1,11 +1,14 @@
 package io.twofold.snapshot;
 
 import io.twofold.api.wire.RequestView;
+import io.twofold.api.wire.RequestWire;
 import io.twofold.coordinator.ShardResult;
 import io.twofold.coordinator.feed.FeedCursor;
 import io.twofold.coordinator.gateway.OperationCodec;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.ImportLog;
+import io.twofold.model.ImportRecord;
 import io.twofold.model.Limits;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
@@ -13,7 +16,7 @@ import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
-import io.twofold.model.StoreImport;
+import io.twofold.model.StoreName;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.ClusterContext;
@@ -93,13 +96,23 @@ public final class SnapshotService {
 
   /** {@code encodedRequest} is {@code request} as wire bytes. The future completes normally. */
   public CompletableFuture<Reply> submit(Request.SnapshotRequest request, byte[] encodedRequest) {
+    return submit(request, encodedRequest, false);
+  }
+
+  /** Serves the node's own request, which may read the stores of an unfinished import. */
+  public CompletableFuture<Reply> submitForImport(Request.SnapshotRequest request) {
+    return submit(request, RequestWire.encode(request), true);
+  }
+
+  private CompletableFuture<Reply> submit(
+      Request.SnapshotRequest request, byte[] encodedRequest, boolean isForImport) {
     return CompletableFuture.completedFuture(request)
-        .thenComposeAsync(_ -> dispatch(request, encodedRequest), loop)
+        .thenComposeAsync(_ -> dispatch(request, encodedRequest, isForImport), loop)
         .exceptionally(ShardResponse::toFailureReply);
   }
 
   private CompletableFuture<Reply> dispatch(
-      Request.SnapshotRequest request, byte[] encodedRequest) {
+      Request.SnapshotRequest request, byte[] encodedRequest, boolean isForImport) {
     return switch (request) {
       case Request.OpenSnapshot(int leaseMs) ->
           takeCut(
@@ -107,7 +120,7 @@ public final class SnapshotService {
                   loop.nowMs() + OPEN_RETRY_MS)
               .thenApply(cut -> createReply(Status.ACTIVE, listFeedPage(cut), formatName(cut)));
       case Request.ReadSnapshot read ->
-          readSnapshot(read, encodedRequest)
+          readSnapshot(read, encodedRequest, isForImport)
               .thenApply(results -> createReply(Status.COMMITTED, results, null));
       case Request.CloseSnapshot(String name) -> {
         Cut cut = parseName(name);
@@ -133,7 +146,7 @@ public final class SnapshotService {
   }
 
   private CompletableFuture<List<Result>> readSnapshot(
-      Request.ReadSnapshot read, byte[] encodedRequest) {
+      Request.ReadSnapshot read, byte[] encodedRequest, boolean isForImport) {
     Cut cut = parseName(read.snapshot());
     int timeoutMs =
         Limits.resolveDuration(read.timeoutMs(), Limits.DEFAULT_TIMEOUT_MS, "timeout_ms");
@@ -142,7 +155,8 @@ public final class SnapshotService {
     ShardReads reads =
         new ShardReads(loop, client, cut, loop.nowMs() + timeoutMs, context.budgets().replies());
     return getCatalog(cut, reads)
-        .thenApply(catalog -> requireFinishedImports(cut, catalog, read.operations()))
+        .thenApply(
+            catalog -> isForImport ? catalog : requireFinishedImports(catalog, read.operations()))
         .thenCompose(
             catalog ->
                 CompletableFuture.supplyAsync(
@@ -174,26 +188,16 @@ public final class SnapshotService {
 
   /**
    * Returns {@code catalog}, unless the cut has only some of an import's batches in a store of
-   * {@code operations}. An import checks such a store under a backup's lease.
+   * {@code operations} (R55).
    */
-  private static Catalog requireFinishedImports(
-      Cut cut, Catalog catalog, List<Operation> operations) {
-    if (cut.lease().isForBackup() || catalog.imports().isEmpty()) {
-      return catalog;
-    }
+  private static Catalog requireFinishedImports(Catalog catalog, List<Operation> operations) {
     for (Operation operation : operations) {
-      String storeKey =
-          switch (operation) {
-            case Operation.RowOperation row -> StoreImport.getTableKey(row.table());
-            case Operation.DocumentOperation document ->
-                StoreImport.getCollectionKey(document.collection());
-          };
-      if (catalog.getImport(storeKey).isWriting()) {
+      StoreName store = StoreName.of(operation);
+      if (catalog.imports().findLockHolder(store).filter(ImportRecord::hidesStores).isPresent()) {
         throw new TwofoldException(
             Status.RETRY,
             new TransactionError(
-                ErrorCode.SNAPSHOT_LOST,
-                "in this snapshot, " + StoreImport.describeLock(storeKey)));
+                ErrorCode.SNAPSHOT_LOST, "in this snapshot, " + ImportLog.describeLock(store)));
       }
     }
     return catalog;

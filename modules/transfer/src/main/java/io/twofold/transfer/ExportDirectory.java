@@ -11,6 +11,7 @@ import io.twofold.configuration.CommandException;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.StoreName;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
 import io.twofold.server.json.JsonInput;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -130,15 +132,23 @@ public record ExportDirectory(Path path) {
     return files;
   }
 
-  String computeDataDigest() throws IOException {
-    List<Path> files = new ArrayList<>(listFiles(TABLES, DATA_SUFFIX).values());
-    files.addAll(listFiles(COLLECTIONS, DATA_SUFFIX).values());
-    return computeDigest(files, "data");
+  /** Returns the files of the tables, and then those of the collections. */
+  Map<StoreName, Path> listDataFiles() throws IOException {
+    Map<StoreName, Path> files = new LinkedHashMap<>();
+    listFiles(TABLES, DATA_SUFFIX)
+        .forEach((name, file) -> files.put(StoreName.ofTable(name), file));
+    listFiles(COLLECTIONS, DATA_SUFFIX)
+        .forEach((name, file) -> files.put(StoreName.ofCollection(name), file));
+    return files;
   }
 
-  /** Returns a digest of the whole export, whose data files have {@code dataDigest}. */
-  String computeOutcomesDigest(OutcomeFiles outcomes, String dataDigest) throws IOException {
-    return computeDigest(List.of(outcomes.getIdsFile(), outcomes.getSourceFile()), dataDigest);
+  /** Returns a digest of the data and the outcomes. Catalogs store it, so it must not change. */
+  String computeDigest() throws IOException {
+    String dataDigest = computeDigest(List.copyOf(listDataFiles().values()), "data");
+    OutcomeFiles outcomes = findOutcomes().orElse(null);
+    return outcomes == null
+        ? dataDigest
+        : computeDigest(List.of(outcomes.getIdsFile(), outcomes.getSourceFile()), dataDigest);
   }
 
   private String computeDigest(List<Path> files, String seed) throws IOException {
@@ -151,11 +161,15 @@ public record ExportDirectory(Path path) {
   }
 
   public static void reportUnfinishedImports(Catalog catalog) {
-    List<String> storeKeys = catalog.listUnfinishedImports();
-    if (!storeKeys.isEmpty()) {
+    List<String> storeNames =
+        catalog.imports().listUnfinished().stream()
+            .flatMap(record -> record.stores().stream())
+            .map(StoreName::toString)
+            .toList();
+    if (!storeNames.isEmpty()) {
       System.err.println(
-          "At the time of the backup, an import had not finished in %s, which may hold half of a transaction. A restored or imported copy of them stays locked; see 'Other clients' in docs/operations/backup.md."
-              .formatted(String.join(", ", storeKeys)));
+          "At the time of the backup, an import of release 0.4.0 had not finished in %s, which may hold half of a transaction. A restored or imported copy of them stays locked; see docs/operations/upgrading.md."
+              .formatted(String.join(", ", storeNames)));
     }
   }
 }

@@ -1,17 +1,13 @@
 package io.twofold.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
-import io.twofold.client.Snapshot;
 import io.twofold.document.participant.DocumentBinder;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.ShardCounts;
-import io.twofold.model.StoreImport;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.rowstore.RowBinder;
@@ -25,9 +21,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiFunction;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** A table or a collection, which turns input records into valid write operations. */
 public sealed interface ImportTarget {
@@ -38,24 +31,6 @@ public sealed interface ImportTarget {
   static String formatValue(Value value) {
     return new String(ReplyJson.encodeValue(value).toBytes(), UTF_8).strip();
   }
-
-  /** Returns whether {@code other} has a target of this kind and name. */
-  boolean isListedIn(Catalog other);
-
-  /** Returns the target's key in {@link Catalog#imports}. */
-  String getStoreKey();
-
-  /** Returns an operation's key as text that is equal for all its spellings. */
-  String formatKey(Operation operation);
-
-  /** Returns the stored keys, as {@link #formatKey} writes them. */
-  Stream<String> streamKeys(Snapshot snapshot);
-
-  /** Returns the record that an operation writes, as text that is equal only for equal records. */
-  String formatRecord(Operation operation);
-
-  /** Returns the stored records, as {@link #formatRecord} writes them. */
-  Stream<String> streamRecords(Snapshot snapshot);
 
   /** Returns the catalog id, which differs once the target is dropped and created again. */
   int getId();
@@ -99,67 +74,6 @@ public sealed interface ImportTarget {
     @Override
     public int getId() {
       return table.id();
-    }
-
-    @Override
-    public boolean isListedIn(Catalog other) {
-      return other.tables().containsKey(table.schema().name());
-    }
-
-    @Override
-    public String getStoreKey() {
-      return StoreImport.getTableKey(table.schema().name());
-    }
-
-    @Override
-    public String formatKey(Operation operation) {
-      return formatColumns(keyNames, ((Operation.RowOperation) operation).key(), Column::convert);
-    }
-
-    @Override
-    public Stream<String> streamKeys(Snapshot snapshot) {
-      return streamColumns(snapshot, keyNames);
-    }
-
-    @Override
-    public String formatRecord(Operation operation) {
-      Map<String, Value> row = new HashMap<>(((Operation.RowOperation) operation).key());
-      row.putAll(
-          operation instanceof Operation.RowPut put
-              ? put.values()
-              : ((Operation.RowInsert) operation).values());
-      columns.forEach(
-          (name, column) ->
-              row.putIfAbsent(name, requireNonNullElse(column.defaultValue(), Value.NULL)));
-      return formatColumns(columns.keySet(), row, Column::convert);
-    }
-
-    @Override
-    public Stream<String> streamRecords(Snapshot snapshot) {
-      return streamColumns(snapshot, columns.keySet());
-    }
-
-    private Stream<String> streamColumns(Snapshot snapshot, Set<String> names) {
-      return snapshot
-          .streamRows(table.schema().name())
-          .map(row -> formatColumns(names, row, Table::convertStoredValue));
-    }
-
-    private String formatColumns(
-        Set<String> names, Map<String, Value> row, BiFunction<Column, Value, Value> converter) {
-      return names.stream()
-          .sorted()
-          .map(
-              name ->
-                  name
-                      + "="
-                      + formatValue(
-                          converter.apply(getColumn(name), requireNonNull(row.get(name)))))
-          .collect(Collectors.joining(", "));
-    }
-
-    private static Value convertStoredValue(Column column, Value value) {
-      return column.convert(column.type().allowExtendedYear(value));
     }
 
     List<String> listColumnNames() {
@@ -259,40 +173,6 @@ public sealed interface ImportTarget {
     @Override
     public int getId() {
       return catalog.getCollection(name).id();
-    }
-
-    @Override
-    public boolean isListedIn(Catalog other) {
-      return other.collections().containsKey(name);
-    }
-
-    @Override
-    public String getStoreKey() {
-      return StoreImport.getCollectionKey(name);
-    }
-
-    @Override
-    public String formatKey(Operation operation) {
-      return formatValue(Value.of(((Operation.DocumentOperation) operation).key()));
-    }
-
-    @Override
-    public Stream<String> streamKeys(Snapshot snapshot) {
-      return snapshot
-          .streamDocuments(name, "")
-          .map(document -> formatValue(Value.of(document.key())));
-    }
-
-    @Override
-    public String formatRecord(Operation operation) {
-      return formatKey(operation) + limits.normalizeDocument(getJson(operation));
-    }
-
-    @Override
-    public Stream<String> streamRecords(Snapshot snapshot) {
-      return snapshot
-          .streamDocuments(name, "")
-          .map(document -> formatValue(Value.of(document.key())) + document.json());
     }
 
     @Override

@@ -22,10 +22,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A file to import, which is read more than once. Errors name the file and the line. */
-record InputFile(Path path, Charset charset, Supplier<RecordParser> parserFactory) {
+public record InputFile(Path path, Charset charset, Supplier<RecordParser> parserFactory) {
   private static final char BYTE_ORDER_MARK = '\uFEFF';
 
-  InputFile {
+  public InputFile {
     requireRegularFile(path);
   }
 

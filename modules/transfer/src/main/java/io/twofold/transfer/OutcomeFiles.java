@@ -7,6 +7,8 @@ import io.twofold.client.TwofoldClient;
 import io.twofold.configuration.CommandException;
 import io.twofold.coordinator.outcome.OutcomeImport;
 import io.twofold.model.Catalog;
+import io.twofold.model.ImportRecord;
+import io.twofold.model.ImportStep;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
@@ -16,8 +18,6 @@ import io.twofold.runtime.Message;
 import io.twofold.server.json.JsonFields;
 import io.twofold.server.json.JsonInput;
 import io.twofold.server.json.JsonOutput;
-import io.twofold.snapshot.cut.DriverRequest;
-import io.twofold.snapshot.cut.OutcomeBatch;
 import io.twofold.topology.metadata.CatalogCodec;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -25,12 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.EnumSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -40,7 +35,7 @@ import java.util.function.Function;
  */
 public record OutcomeFiles(Path directory) {
   private static final int MIN_FORMAT_VERSION = 2;
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
   private static final int LINE_COUNTS_FORMAT_VERSION = 3;
   private static final int IMPORTED_WATERMARK_FORMAT_VERSION = 4;
   private static final int MAX_BATCH_ENTRIES = 1_000;
@@ -48,9 +43,8 @@ public record OutcomeFiles(Path directory) {
 
   /** The contents of {@code source.json}. The watermarks are those of the export's cluster. */
   record Header(long formatVersion, Catalog catalog, long watermarkMs, long importedWatermarkMs) {
-    /** Returns whether release 0.3.0 or an earlier one can have imported the export. */
-    boolean isLegacyFormat() {
-      return formatVersion < IMPORTED_WATERMARK_FORMAT_VERSION;
+    long getExpiredBeforeMs() {
+      return Math.max(watermarkMs, importedWatermarkMs);
     }
 
     boolean hasLineCounts() {
@@ -82,7 +76,7 @@ public record OutcomeFiles(Path directory) {
       backup.readOutcomes(
           (id, outcome) -> {
             // The ids of an earlier import would make the next one skip an identical file.
-            if (!FileImport.isBatchId(id)) {
+            if (!TransactionBatchWriter.isBatchId(id) && !ImportRecord.isBatchId(id)) {
               json.writeStartObject();
               json.writeStringField("id", id);
               json.writeStringField("status", getReportedStatus(outcome).name());
@@ -106,87 +100,24 @@ public record OutcomeFiles(Path directory) {
     if (pendingCount.sum() > 0) {
       System.err.println(
           pendingCount
-              + " id(s) belong to an import that had not finished in the export's cluster, so their data may be incomplete. They stay UNKNOWN until the export of that import is imported here with --replace.");
+              + " id(s) belong to an import that had not finished in the export's cluster, so their data may be incomplete. They stay UNKNOWN until the export of that import is imported here.");
     }
     return header;
   }
 
-  /**
-   * Returns the statuses that the export's commits have in the cluster, without changing it. Omits
-   * those that are pending in the export. Throws {@link CommandException} if one is ABORTED.
-   */
-  Set<Status> checkCommits(TwofoldClient client, OutcomeLookup lookup) {
-    Set<Status> statuses = EnumSet.noneOf(Status.class);
-    Map<OutcomeBatch.Entry, CompletableFuture<Status>> lookups = new LinkedHashMap<>();
-    Runnable awaitLookups =
-        () -> {
-          lookups.forEach(
-              (entry, future) -> {
-                Status status = client.await(future);
-                if (status == Status.ABORTED) {
-                  throw createConflictError(entry.id());
-                }
-                if (!OutcomeImport.isPending(entry.outcome())) {
-                  statuses.add(status);
-                }
-              });
-          lookups.clear();
-        };
-    readCommits(
-        entry -> {
-          lookups.put(entry, lookup.getStatus(entry.id()));
-          if (lookups.size() == MAX_BATCH_ENTRIES) {
-            awaitLookups.run();
-          }
-        });
-    awaitLookups.run();
-    return statuses;
-  }
-
-  /** Reads the commits that had not expired in the export's cluster. */
-  void readCommits(Consumer<OutcomeBatch.Entry> consumer) {
-    long watermarkMs = readSource().watermarkMs();
-    readEntries(
-        entry -> {
-          if (isCommit(entry) && !OutcomeImport.isExpired(entry.id(), watermarkMs)) {
-            consumer.accept(entry);
-          }
-        });
-  }
-
-  private static boolean isCommit(OutcomeBatch.Entry entry) {
-    return OutcomeImport.decodeStatus(entry.outcome()) == Status.COMMITTED;
-  }
-
-  private static CommandException createConflictError(String id) {
-    return new CommandException(
-        "id %s is COMMITTED in the export but ABORTED here, so its retry would apply twice. This run wrote no data. Import into a new cluster before clients use it; or, if the id is never retried, remove its line from outcomes/ids.jsonl and lower that file's count in outcomes/line-counts.txt"
-            .formatted(ImportTarget.formatValue(Value.of(id))));
-  }
-
-  /**
-   * Stores the outcomes. Commits stay pending until this is repeated with {@code isDataImported},
-   * which also names each id that keeps a different outcome on standard error. Without it, throws
-   * {@link CommandException} if one of the export's commits is ABORTED in the cluster.
-   */
-  void importInto(TwofoldClient client, OutcomeLookup lookup, boolean isDataImported) {
+  /** Stores the outcomes under an import's token, and names each id that keeps another outcome. */
+  void reserveIds(TwofoldClient client, long token) {
     Header header = readSource();
     OutcomeImport.Source source = new OutcomeImport.Source(header.catalog());
-    Sender sender = new Sender(client, lookup, isDataImported);
-    sender.send(
-        new OutcomeBatch(
-            header.catalog(),
-            Math.max(header.watermarkMs(), header.importedWatermarkMs()),
-            List.of()));
+    Sender sender = new Sender(client, token);
     readEntries(
         entry -> {
           if (!OutcomeImport.isExpired(entry.id(), header.watermarkMs())) {
-            sender.add(
-                new OutcomeBatch.Entry(
-                    entry.id(), source.convertOutcome(entry.outcome(), isDataImported)));
+            sender.addEntry(
+                new ImportStep.StoredOutcome(entry.id(), source.convertOutcome(entry.outcome())));
           }
         });
-    sender.flush();
+    sender.sendEntries();
   }
 
   Path getSourceFile() {
@@ -226,7 +157,7 @@ public record OutcomeFiles(Path directory) {
     return sources.getFirst();
   }
 
-  private void readEntries(Consumer<OutcomeBatch.Entry> consumer) {
+  private void readEntries(Consumer<ImportStep.StoredOutcome> consumer) {
     readLines(
         getIdsFile(),
         fields -> {
@@ -237,7 +168,7 @@ public record OutcomeFiles(Path directory) {
               && !OutcomeImport.decodeStatus(outcome).name().equals(status)) {
             throw new DecodingException("status contradicts record");
           }
-          return new OutcomeBatch.Entry(fields.getString("id"), outcome);
+          return new ImportStep.StoredOutcome(fields.getString("id"), outcome);
         },
         consumer);
   }
@@ -262,50 +193,36 @@ public record OutcomeFiles(Path directory) {
 
   private static final class Sender {
     private final TwofoldClient client;
-    private final OutcomeLookup lookup;
-    private final boolean isDataImported;
+    private final long token;
     private final ProgressLog progress = new ProgressLog();
-    private final List<OutcomeBatch.Entry> entries = new ArrayList<>();
+    private final List<ImportStep.StoredOutcome> entries = new ArrayList<>();
     private int byteCount;
     private long sentCount;
 
-    Sender(TwofoldClient client, OutcomeLookup lookup, boolean isDataImported) {
+    Sender(TwofoldClient client, long token) {
       this.client = client;
-      this.lookup = lookup;
-      this.isDataImported = isDataImported;
+      this.token = token;
     }
 
-    void add(OutcomeBatch.Entry entry) {
+    void addEntry(ImportStep.StoredOutcome entry) {
       entries.add(entry);
       byteCount += entry.outcome().length;
       if (entries.size() == MAX_BATCH_ENTRIES || byteCount >= MAX_BATCH_BYTES) {
-        flush();
+        sendEntries();
       }
     }
 
-    void flush() {
-      send(new OutcomeBatch(null, 0, entries));
+    void sendEntries() {
+      ImportStep step = new ImportStep.ReserveIds(token, entries);
+      for (String id : client.await(client.runImportStep(step)).conflictingIds()) {
+        System.err.println(
+            "This cluster keeps its own, different outcome of id "
+                + ImportTarget.formatValue(Value.of(id)));
+      }
       sentCount += entries.size();
       entries.clear();
       byteCount = 0;
-      progress.report(() -> (isDataImported ? "imported " : "reserved ") + sentCount + " outcomes");
-    }
-
-    void send(OutcomeBatch batch) {
-      byte[] answer =
-          client.await(
-              client.exchangeBackupMessage(new DriverRequest.ImportOutcomes(batch).toBytes()));
-      for (String id : new ByteReader(answer).readList(ByteReader::readString)) {
-        if (isDataImported) {
-          System.err.println(
-              "This cluster keeps its own, different outcome of id "
-                  + ImportTarget.formatValue(Value.of(id)));
-        } else if (batch.entries().stream()
-                .anyMatch(entry -> entry.id().equals(id) && isCommit(entry))
-            && client.await(lookup.getStatus(id)) == Status.ABORTED) {
-          throw createConflictError(id);
-        }
-      }
+      progress.report(() -> "reserved " + sentCount + " ids");
     }
   }
 }

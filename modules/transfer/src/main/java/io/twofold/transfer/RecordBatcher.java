@@ -4,20 +4,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 
-/** Groups records into batches, and passes each to a consumer with the base of its id. */
+/** Groups records into batches, and passes each to a consumer with its name. */
 final class RecordBatcher {
   private static final int MAX_BATCH_RECORDS = 250;
   private static final int MAX_BATCH_CHARACTERS = 512 << 10;
 
-  private final String idPrefix;
+  private final String namePrefix;
   private final BiConsumer<String, List<InputRecord>> consumer;
   private List<InputRecord> batch = new ArrayList<>();
   private int batchCharacterCount;
   private long lastBatchLineNumber;
   private int batchIndexInLine;
 
-  RecordBatcher(String idPrefix, BiConsumer<String, List<InputRecord>> consumer) {
-    this.idPrefix = idPrefix;
+  RecordBatcher(String namePrefix, BiConsumer<String, List<InputRecord>> consumer) {
+    this.namePrefix = namePrefix;
     this.consumer = consumer;
   }
 
@@ -39,7 +39,7 @@ final class RecordBatcher {
     batchIndexInLine = lineNumber == lastBatchLineNumber ? batchIndexInLine + 1 : 0;
     lastBatchLineNumber = lineNumber;
     consumer.accept(
-        idPrefix + lineNumber + (batchIndexInLine == 0 ? "" : "." + batchIndexInLine), batch);
+        namePrefix + lineNumber + (batchIndexInLine == 0 ? "" : "." + batchIndexInLine), batch);
     batch = new ArrayList<>();
     batchCharacterCount = 0;
   }

@@ -110,7 +110,9 @@ final class FeedClient {
   private void checkIds(Set<String> feedIds) {
     for (OutcomeReport outcome : session.history().reports()) {
       if (outcome.status() != Status.UNDECIDED
-          && feedIds.contains(outcome.id()) != (outcome.status() == Status.COMMITTED)) {
+          && feedIds.contains(outcome.id())
+              != (outcome.status() == Status.COMMITTED
+                  && !ImportObserver.isImportedId(outcome.id()))) {
         report("the feed contradicts " + outcome);
       }
     }

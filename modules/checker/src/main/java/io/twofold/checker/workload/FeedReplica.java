@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.FeedTransaction;
+import io.twofold.model.ImportRecord;
 import io.twofold.model.Operation;
 import io.twofold.model.Result;
 import io.twofold.model.SchemaChange;
@@ -31,6 +32,7 @@ final class FeedReplica {
               Counters.TABLE,
               DocumentRegister.COLLECTION,
               Lists.COLLECTION,
+              ImportObserver.STORE_NAME,
               Workload.CHANGING_NAME));
 
   /** By table, and then by the values of the key. A row includes its key. */
@@ -72,6 +74,7 @@ final class FeedReplica {
   void applyTransaction(FeedTransaction transaction) {
     require(transaction.position().compareTo(position) > 0, "is out of order", transaction);
     position = transaction.position();
+    require(!ImportRecord.isBatchId(transaction.id()), "is a part of an import", transaction);
     if (transaction.schemaChange() != null) {
       applyChange(transaction.schemaChange());
     }
@@ -126,7 +129,10 @@ final class FeedReplica {
 
   private void applyChange(SchemaChange change) {
     Catalog changed = catalog.apply(change);
-    require(!changed.equals(catalog), "changes nothing", change);
+    require(
+        change instanceof SchemaChange.AttachCollection || !changed.equals(catalog),
+        "changes nothing",
+        change);
     catalog = changed;
     switch (change) {
       case SchemaChange.AddColumn add ->

@@ -4,6 +4,7 @@ import io.twofold.checker.History;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
+import io.twofold.model.ImportStep;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TransactionService;
 import io.twofold.model.Value;
@@ -14,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +78,21 @@ public final class Workload {
   /** Checks the feed too, from a cursor that precedes {@link #start}. */
   public void followFeed(String cursor, Supplier<CompletableFuture<Catalog>> catalogFetcher) {
     scheduler.schedule(0, () -> feedClient = new FeedClient(session, cursor, catalogFetcher));
+  }
+
+  /**
+   * Imports and checks imports until the end, in a cluster that has had no import.
+   *
+   * @param storedCommit the outcome that each imported id gets
+   */
+  public ImportObserver startImports(
+      Function<ImportStep, CompletableFuture<ImportStep.Response>> stepRunner,
+      byte[] storedCommit) {
+    ImportObserver observer = new ImportObserver(session);
+    scheduler.schedule(0, observer::scheduleRead);
+    scheduler.schedule(
+        0, new ImportClient(session, observer, stepRunner, storedCommit)::startRound);
+    return observer;
   }
 
   /** Starts the clients. May be called from any thread. */

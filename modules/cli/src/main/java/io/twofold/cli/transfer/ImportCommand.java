@@ -12,8 +12,10 @@ import io.twofold.transfer.ExportImport;
 import io.twofold.transfer.ExternalLimits;
 import io.twofold.transfer.FileImport;
 import io.twofold.transfer.FormatOptions;
+import io.twofold.transfer.ImportAbort;
 import io.twofold.transfer.ImportTarget;
-import io.twofold.transfer.OutcomeLookup;
+import io.twofold.transfer.InputFile;
+import io.twofold.transfer.TransactionBatchWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +33,8 @@ import picocli.CommandLine.Parameters;
     name = "import",
     description = {
       "Load rows, documents or a whole export into a running cluster.",
-      "All input is checked before anything is written. To resume, run the same command again."
+      "All input is checked before anything is written. To resume, run the same command again.",
+      "An export goes only into empty tables and collections, and becomes visible all at once."
     })
 @SuppressWarnings("NullAway.Init")
 public final class ImportCommand implements Callable<Integer> {
@@ -39,9 +42,10 @@ public final class ImportCommand implements Callable<Integer> {
   @Mixin private ClusterOption cluster;
 
   @Parameters(
+      arity = "0..1",
       paramLabel = "INPUT",
       description = "A file, with --table or --collection; or the directory of an export.")
-  private Path input;
+  private @Nullable Path input;
 
   @Option(names = "--table", paramLabel = "NAME", description = "The table to load rows into.")
   private @Nullable String table;
@@ -60,27 +64,33 @@ public final class ImportCommand implements Callable<Integer> {
   private boolean replaces;
 
   @Option(
-      names = "--keep-extra-keys",
-      description = "Import an export although this cluster has keys that it lacks.")
-  private boolean keepsExtraKeys;
-
-  @Option(
       names = "--run-id",
       paramLabel = "TEXT",
       description = "A new value makes a file that was imported before count as a new import.")
   private String runId = "";
 
   @Option(
-      names = "--run-id-unused",
+      names = "--abort",
+      description = "End the unfinished import of an export, and empty its tables and collections.")
+  private boolean aborts;
+
+  @Option(
+      names = "--yes",
       description =
-          "Declare that no import of release 0.3.0 or earlier used --run-id in this cluster.")
-  private boolean isRunIdUnused;
+          "With --abort: also end an import of release 0.4.0, whose stores may hold other data.")
+  private boolean isConfirmed;
 
   @Mixin private OutputOption output;
 
   @Override
   public Integer call() throws IOException {
     int targetCount = (table == null ? 0 : 1) + (collection == null ? 0 : 1);
+    if (aborts) {
+      return abortImports(targetCount > 0);
+    }
+    if (input == null) {
+      throw new CommandException("give the file or the export's directory to import, or --abort");
+    }
     if (!Files.exists(input)) {
       throw new CommandException(input + " does not exist");
     }
@@ -88,22 +98,45 @@ public final class ImportCommand implements Callable<Integer> {
       throw new CommandException(
           "give a file with either --table or --collection, or an export's directory alone");
     }
+    if (targetCount == 0 && !runId.isEmpty()) {
+      throw new CommandException(
+          "--run-id applies only to a single file. To load an export again, drop its tables and collections");
+    }
     FileImport.Counts counts;
     try (TwofoldClient client = cluster.connect()) {
-      counts = targetCount == 0 ? importExport(client) : importFile(client);
+      counts =
+          targetCount == 0
+              ? new ExportImport(client, new ExportDirectory(input), format, replaces).importAll()
+              : importFile(client, input);
     }
     long skippedCount = counts.skipped();
     if (skippedCount > 0) {
       System.err.println(
           "An earlier run had imported "
               + skippedCount
-              + " of the records. To write them again, use --replace with a new --run-id.");
+              + " of the records. To write them again, "
+              + (targetCount == 0
+                  ? "drop their tables and collections first."
+                  : "use --replace with a new --run-id."));
     }
     output.print(new TreeMap<>(Map.of("imported", counts.imported(), "skipped", skippedCount)));
     return 0;
   }
 
-  private FileImport.Counts importFile(TwofoldClient client) throws IOException {
+  private int abortImports(boolean hasTarget) throws IOException {
+    if (hasTarget || (input != null && !Files.isDirectory(input))) {
+      throw new CommandException(
+          "--abort takes at most an export's directory. The batches of a single file are ordinary transactions, which stay committed");
+    }
+    try (TwofoldClient client = cluster.connect()) {
+      ExportDirectory export = input == null ? null : new ExportDirectory(input);
+      output.print(
+          Map.of("aborted_imports", new ImportAbort(client).abortImports(export, isConfirmed)));
+    }
+    return 0;
+  }
+
+  private FileImport.Counts importFile(TwofoldClient client, Path path) throws IOException {
     Catalog catalog = client.await(client.getCatalog());
     ExternalLimits limits = ExternalLimits.fetchLimits(client);
     ImportTarget target =
@@ -112,19 +145,9 @@ public final class ImportCommand implements Callable<Integer> {
                 catalog, table, replaces, format.createFieldParser(false), limits)
             : new ImportTarget.DocumentCollection(
                 catalog, requireNonNull(collection), replaces, false, limits);
-    return FileImport.prepare(
-            client, format.openFile(input, target), target, format.describe(input, replaces, runId))
-        .writeSingleFile();
-  }
-
-  private FileImport.Counts importExport(TwofoldClient client) throws IOException {
-    try (TwofoldClient clientWithoutResends = cluster.createBuilder().resend(false).connect()) {
-      return new ExportImport(
-              client,
-              new OutcomeLookup(client, clientWithoutResends),
-              new ExportDirectory(input),
-              new ExportImport.Options(format, replaces, keepsExtraKeys, runId, isRunIdUnused))
-          .importAll();
-    }
+    InputFile file = format.openFile(path, target);
+    FileImport.validateRecords(file, target);
+    return FileImport.writeRecords(
+        file, target, format.describe(path, replaces, runId), new TransactionBatchWriter(client));
   }
 }

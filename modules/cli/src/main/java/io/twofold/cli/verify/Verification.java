@@ -8,11 +8,13 @@ import io.twofold.bench.fleet.FleetTransactions;
 import io.twofold.bench.load.Traffic;
 import io.twofold.checker.History;
 import io.twofold.checker.HistoryChecker;
+import io.twofold.checker.workload.ImportObserver;
 import io.twofold.checker.workload.Scheduler;
 import io.twofold.checker.workload.Workload;
 import io.twofold.checker.workload.WorkloadOptions;
 import io.twofold.client.TwofoldClient;
 import io.twofold.configuration.CommandException;
+import io.twofold.coordinator.outcome.OutcomeImport;
 import io.twofold.localcluster.LocalCluster;
 import java.io.PrintStream;
 import java.util.ArrayList;
@@ -59,6 +61,11 @@ public record Verification(
         Workload.SCHEMA.forEach(change -> client.await(client.changeSchema(change)));
         Workload workload =
             new Workload(historyClient, Scheduler.of(executor), seed, workloadOptions);
+        if (seed % 4 != 0) {
+          ImportObserver.SCHEMA.forEach(change -> client.await(client.changeSchema(change)));
+          var _ =
+              workload.startImports(client::runImportStep, OutcomeImport.encodeSyntheticCommit());
+        }
         return runLoads(client, workload, injectFaults);
       } finally {
         executor.shutdownNow();

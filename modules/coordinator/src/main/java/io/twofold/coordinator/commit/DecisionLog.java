@@ -2,8 +2,10 @@ package io.twofold.coordinator.commit;
 
 import io.twofold.coordinator.Attempt;
 import io.twofold.coordinator.CoordinatorKeys;
+import io.twofold.coordinator.outcome.ImportVisibility;
 import io.twofold.coordinator.outcome.Outcome;
 import io.twofold.coordinator.outcome.Retention;
+import io.twofold.model.Catalog;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.TransientLog;
 import io.twofold.runtime.ByteReader;
@@ -13,6 +15,7 @@ import io.twofold.runtime.Invariants;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +31,15 @@ public final class DecisionLog {
   private final TransientLog commitRecords;
   private final ByteWriter outcomeBytes = new ByteWriter();
   private final ByteSlice valueView = new ByteSlice();
+  private final Supplier<Catalog> localCatalog;
+  private ImportVisibility importVisibility = new ImportVisibility(Catalog.EMPTY);
 
-  public DecisionLog(ReplicatedStore store, DecisionGate gate, Retention.Policy retentionPolicy) {
+  public DecisionLog(
+      ReplicatedStore store,
+      DecisionGate gate,
+      Retention.Policy retentionPolicy,
+      Supplier<Catalog> localCatalog) {
+    this.localCatalog = localCatalog;
     this.store = store;
     this.gate = gate;
     this.commitRecords = new TransientLog(store, CoordinatorKeys.COMMIT_RECORD);
@@ -55,7 +65,9 @@ public final class DecisionLog {
   public void findOutcome(byte[] key, Consumer<@Nullable Outcome> callback) {
     store.get(
         key,
-        value -> callback.accept(value == null ? null : Outcome.decode(new ByteReader(value))));
+        value ->
+            callback.accept(
+                value == null ? null : resolveImport(Outcome.decode(new ByteReader(value)))));
   }
 
   /**
@@ -119,5 +131,13 @@ public final class DecisionLog {
     for (long handle : recordHandles) {
       commitRecords.remove(handle);
     }
+  }
+
+  private @Nullable Outcome resolveImport(Outcome stored) {
+    if (stored.origin() != null
+        && localCatalog.get().version() != importVisibility.getCatalogVersion()) {
+      importVisibility = new ImportVisibility(localCatalog.get());
+    }
+    return importVisibility.resolveOutcome(stored);
   }
 }

@@ -36,7 +36,6 @@ final class CallRunner {
   private final CatalogRefresher refresher;
   private final IdChecker idChecker;
   private final ReplyDecoder replyDecoder;
-  private final ImportLockCheck importLockCheck = new ImportLockCheck();
 
   /** Starts at a random value, so that nodes and their restarts use different ids. */
   private final AtomicInteger nextCallId;
@@ -112,6 +111,7 @@ final class CallRunner {
       bound =
           binder.bind(
               request, call.catalog, call, partBytes -> reserveExpansion(call, isStep, partBytes));
+      ImportLockCheck.requireUnreservedId(bound, call);
     } catch (TwofoldException e) {
       idChecker.onUnbound(call, e);
       return;
@@ -123,9 +123,11 @@ final class CallRunner {
     call.id = isUnloggedId ? request.id().toString() : bound.id();
     call.operationCount = request.getOperationCount();
     call.setRequest(bound);
-    String importRefusal =
-        importLockCheck.findRefusal(request, bound, call.catalog, call.isFromClient());
-    if (importRefusal != null && isUnloggedId) {
+    String importRefusal = ImportLockCheck.findRefusal(request, call);
+    if (importRefusal != null && !call.isCatalogFetched) {
+      // The import may have ended since this node's catalog.
+      refresher.restartWithNewestCatalog(call);
+    } else if (importRefusal != null && isUnloggedId) {
       CoordinatorRequest check = RequestBinder.createIdCheck(request, call);
       idChecker.checkId(
           call,

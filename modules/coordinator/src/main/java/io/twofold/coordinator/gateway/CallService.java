@@ -35,13 +35,7 @@ public interface CallService extends TransactionService {
           Reply.ofError(Requests.getId(request), e.getStatus(), e.getError()));
     }
     CompletableFuture<Reply> future = new CompletableFuture<>();
-    ClientCall call =
-        new ClientCall(encodedRequest) {
-          @Override
-          protected void onReply(Reply reply) {
-            future.complete(reply);
-          }
-        };
+    ClientCall call = ClientCall.of(encodedRequest, future::complete);
     if (isBatched) {
       call.markBatched();
     }

@@ -5,15 +5,18 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.api.wire.RequestView;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.model.Catalog;
+import io.twofold.model.ImportRecord;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Status;
+import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteBudget.Priority;
 import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.RequestMemory;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +58,9 @@ public abstract class ClientCall extends RoutedCall {
   @Nullable String id;
   int operationCount;
 
+  /** The import whose batch this is, in the phase that admits the batch. No client can set it. */
+  @Nullable ImportRecord lockHolder;
+
   /** {@code encodedRequest} is the message {@code Request}, which may be malformed. */
   protected ClientCall(byte[] encodedRequest) {
     this.encodedRequest = encodedRequest;
@@ -64,6 +70,15 @@ public abstract class ClientCall extends RoutedCall {
   protected ClientCall(byte[] encodedRequest, RequestMemory memory) {
     this.encodedRequest = encodedRequest;
     this.memory = memory;
+  }
+
+  static ClientCall of(byte[] encodedRequest, Consumer<Reply> responder) {
+    return new ClientCall(encodedRequest) {
+      @Override
+      protected void onReply(Reply reply) {
+        responder.accept(reply);
+      }
+    };
   }
 
   /** Receives the reply, once, on any thread. It must not block. */
@@ -81,11 +96,6 @@ public abstract class ClientCall extends RoutedCall {
   /** Runs the task that decodes small results. A call with a thread of its own spares the loop. */
   protected void runDecoder(Runnable decoder) {
     decoder.run();
-  }
-
-  /** Returns false for a call that the node makes itself. */
-  protected boolean isFromClient() {
-    return false;
   }
 
   public final byte[] getEncodedRequest() {

@@ -1,11 +1,13 @@
 package io.twofold.coordinator.gateway;
 
 import io.twofold.api.wire.RequestView;
+import io.twofold.api.wire.RequestWire;
 import io.twofold.coordinator.Coordinator;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.coordinator.outcome.Retention;
 import io.twofold.model.Catalog;
+import io.twofold.model.ImportRecord;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Role;
@@ -105,6 +107,15 @@ public final class Gateway implements CallService {
   @Override
   public List<Integer> listLedShardIndexes() {
     return router.listLedShardIndexes();
+  }
+
+  /** Runs a transaction that passes the lock of {@code holder} while that stays in its phase. */
+  public CompletableFuture<Reply> submitImportBatch(Request.OneShot batch, ImportRecord holder) {
+    CompletableFuture<Reply> future = new CompletableFuture<>();
+    ClientCall call = ClientCall.of(RequestWire.encode(batch), future::complete);
+    call.lockHolder = holder;
+    start(call);
+    return future;
   }
 
   /** Completes once no coordinator shard accepts work that is bound to an older catalog. */

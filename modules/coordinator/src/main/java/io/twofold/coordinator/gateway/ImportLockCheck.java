@@ -1,60 +1,62 @@
 package io.twofold.coordinator.gateway;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.twofold.api.wire.DocumentOperationView;
 import io.twofold.api.wire.RequestView;
 import io.twofold.api.wire.RowOperationView;
 import io.twofold.coordinator.CoordinatorRequest;
-import io.twofold.model.Catalog;
-import io.twofold.model.StoreImport;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.ImportLog;
+import io.twofold.model.ImportRecord;
+import io.twofold.model.StoreName;
+import io.twofold.model.TwofoldException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps other transactions off the stores of an unfinished import, and an import's batches off the
- * stores that it no longer holds. One-shot reads pass until the import begins to write.
- * Thread-safe.
+ * Keeps transactions off the stores of an unfinished import, and an import's batches off the stores
+ * once their phase has ended (R55).
  */
 final class ImportLockCheck {
-  /** The last catalog in which no store was locked. It spares most requests the lookups. */
-  private volatile Catalog unlockedCatalog = Catalog.EMPTY;
+  private ImportLockCheck() {}
 
-  /** Returns why {@code request}, bound under {@code catalog}, must not run, or null. */
-  @Nullable String findRefusal(
-      RequestView request, CoordinatorRequest bound, Catalog catalog, boolean isFromClient) {
-    String id = requireNonNullElse(bound.id(), "");
-    if (!hasLockedStore(catalog) && !id.startsWith(StoreImport.BATCH_ID_PREFIX)) {
+  /** Returns why the bound {@code call} must not run under its catalog, or null. */
+  static @Nullable String findRefusal(RequestView request, ClientCall call) {
+    ImportLog imports = call.catalog.imports();
+    ImportRecord sender = call.lockHolder;
+    if (sender == null && !imports.hasLockedStore()) {
       return null;
     }
-    boolean isOneShotRead = request.kind() == RequestView.Kind.TRANSACT && !bound.work().writes();
+    boolean isOneShotRead =
+        request.kind() == RequestView.Kind.TRANSACT && !call.getRequest().work().writes();
     for (int index = 0; index < request.getOperationCount(); index++) {
-      String storeKey =
+      StoreName store =
           switch (request.readOperation(index)) {
-            case RowOperationView row -> StoreImport.getTableKey(row.table().toString());
-            case DocumentOperationView document ->
-                StoreImport.getCollectionKey(document.collection());
+            case RowOperationView row -> StoreName.ofTable(row.table().toString());
+            case DocumentOperationView document -> StoreName.ofCollection(document.collection());
           };
-      StoreImport state = catalog.getImport(storeKey);
-      if (isOneShotRead
-          ? !state.admitsReader(request.id().toString(), isFromClient)
-          : !state.admitsWriter(id)) {
-        return state.isLocked()
-            ? StoreImport.describeLock(storeKey)
-            : "an id that starts with %s belongs to an import, and none holds %s"
-                .formatted(StoreImport.BATCH_ID_PREFIX, storeKey);
+      ImportRecord holder = imports.findLockHolder(store).orElse(null);
+      if (sender != null) {
+        if (holder == null
+            || holder.token() != sender.token()
+            || holder.phase() != sender.phase()) {
+          return "import %d does not hold %s in the phase %s"
+              .formatted(sender.token(), store, sender.phase());
+        }
+      } else if (holder != null && (holder.hidesStores() || !isOneShotRead)) {
+        return ImportLog.describeLock(store);
       }
     }
     return null;
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  private boolean hasLockedStore(Catalog catalog) {
-    if (catalog != unlockedCatalog) {
-      if (catalog.imports().values().stream().anyMatch(StoreImport::isLocked)) {
-        return true;
-      }
-      unlockedCatalog = catalog;
+  /** Throws if a client writes under a batch's id, whose outcome a backup would omit. */
+  static void requireUnreservedId(CoordinatorRequest bound, ClientCall call) {
+    String id = bound.id();
+    if (id != null
+        && call.lockHolder == null
+        && bound.work().writes()
+        && ImportRecord.isBatchId(id)) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED, "id " + id + " is reserved for the batch of an import");
     }
-    return false;
   }
 }

@@ -132,7 +132,7 @@ final class RequestBinder {
     return new CoordinatorRequest.OneShot(
         work.writes() ? id : null,
         timeoutMs,
-        work,
+        call.lockHolder == null ? work : work.omitFromFeed(),
         call.isBatched(),
         call.isPreemptible(),
         call.callId);

@@ -1,5 +1,7 @@
 package io.twofold.coordinator.outcome;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.coordinator.ShardResult;
@@ -45,11 +47,23 @@ public record Outcome(
    * Where an imported outcome comes from.
    *
    * @param catalogId see {@link OutcomeImport#computeCatalogId}; 0 if release 0.2.0 imported it
-   * @param isPending whether the import has yet to write the data of this commit. Until then the id
-   *     neither runs nor is reported as committed.
+   * @param isDataIncomplete whether an import of 0.4.0 or earlier has yet to write this commit's
+   *     data
+   * @param importToken that of the import whose publication the outcome awaits, or {@link
+   *     #NO_TOKEN}
    */
-  public record Origin(long catalogId, boolean isPending) {
-    static final Origin UNKNOWN = new Origin(0, false);
+  public record Origin(long catalogId, boolean isDataIncomplete, long importToken) {
+    public static final long NO_TOKEN = 0;
+    public static final Origin UNKNOWN = new Origin(0, false, NO_TOKEN);
+
+    /** Returns whether the id neither runs nor reports its outcome. */
+    public boolean isPending() {
+      return isDataIncomplete || importToken != NO_TOKEN;
+    }
+
+    Origin withImportToken(long token) {
+      return new Origin(catalogId, isDataIncomplete, token);
+    }
 
     public boolean isCatalogKnown() {
       return catalogId != UNKNOWN.catalogId;
@@ -83,10 +97,14 @@ public record Outcome(
     return new Outcome(attempt, fingerprint, error, results, commitTimeMs, stepDigests, newOrigin);
   }
 
-  /** Returns whether this outcome is pending, and {@code request} imports the same commit again. */
+  /**
+   * Returns whether this commit lacks data, and {@code request} imports it with all of its data.
+   */
   public boolean isReplacedBy(CoordinatorRequest request) {
-    return isPending()
+    return origin != null
+        && origin.isDataIncomplete
         && request instanceof CoordinatorRequest.ImportOutcome imported
+        && !requireNonNull(imported.outcome().origin).isDataIncomplete
         && Arrays.equals(fingerprint, request.fingerprint())
         && imported.outcome().error == null;
   }
@@ -96,8 +114,15 @@ public record Outcome(
     return origin == null && new StepDigests(stepDigests).isSameCall(request);
   }
 
-  private boolean isPending() {
-    return origin != null && origin.isPending;
+  /** Another import must not rely on an outcome that an abort could still remove. */
+  private boolean isHiddenFrom(CoordinatorRequest request) {
+    if (origin == null) {
+      return false;
+    }
+    return request instanceof CoordinatorRequest.ImportOutcome imported
+        ? origin.importToken != Origin.NO_TOKEN
+            && origin.importToken != requireNonNull(imported.outcome().origin).importToken
+        : origin.isPending();
   }
 
   public static boolean canStore(List<ShardResult> results) {
@@ -110,11 +135,13 @@ public record Outcome(
 
   /** Returns the reply to a request that arrives once this outcome is stored. */
   public CoordinatorReply replyTo(CoordinatorRequest request) {
-    if (isPending() && !(request instanceof CoordinatorRequest.ImportOutcome)) {
+    if (isHiddenFrom(request)) {
       return CoordinatorReply.ofError(
           Status.UNKNOWN,
           ErrorCode.UNAVAILABLE,
-          "id " + request.id() + OutcomeImport.PENDING_MESSAGE_SUFFIX);
+          "id "
+              + request.id()
+              + " belongs to an import that has not finished; if that has stopped, run it again or run import --abort");
     }
     if (request.attempt() != null && attempt != null && !attempt.equals(request.attempt())) {
       return CoordinatorReply.ofError(
@@ -211,7 +238,10 @@ public record Outcome(
   public void encode(ByteWriter writer) {
     encodeFields(attempt, fingerprint, error, results, commitTimeMs, stepDigests, writer);
     if (origin != null) {
-      writer.writeLong(origin.catalogId).writeBoolean(origin.isPending);
+      writer
+          .writeLong(origin.catalogId)
+          .writeBoolean(origin.isDataIncomplete)
+          .writeVarint(origin.importToken);
     }
   }
 
@@ -243,7 +273,8 @@ public record Outcome(
 
   /**
    * Reads all of {@code reader}. An outcome of release 0.1.0 ends after its results. One that 0.2.0
-   * imported has no origin, but is the only kind with a fingerprint and no attempt.
+   * imported has no origin, but is the only kind with a fingerprint and no attempt. An origin of
+   * 0.4.0 or earlier has no token.
    */
   public static Outcome decode(ByteReader reader) {
     AttemptId attempt = reader.readOptional(AttemptId::decode);
@@ -258,7 +289,10 @@ public record Outcome(
         reader.hasRemaining() ? reader.readVarint() : 0,
         reader.hasRemaining() ? reader.readList(ByteReader::readInt) : List.of(),
         reader.hasRemaining()
-            ? new Origin(reader.readLong(), reader.readBoolean())
+            ? new Origin(
+                reader.readLong(),
+                reader.readBoolean(),
+                reader.hasRemaining() ? reader.readVarint() : Origin.NO_TOKEN)
             : impliedOrigin);
   }
 }

@@ -1,13 +1,17 @@
 package io.twofold.coordinator.outcome;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.twofold.coordinator.CoordinatorKeys;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.ImportStep;
 import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
-import io.twofold.model.TransactionError;
+import io.twofold.model.TwofoldException;
 import io.twofold.replication.ValueCodec;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
@@ -21,30 +25,31 @@ import java.util.TreeMap;
  * R17).
  */
 public final class OutcomeImport {
-  static final String PENDING_MESSAGE_SUFFIX =
-      " belongs to an import that has not finished; if that has stopped, run it again";
-
   /** The catalog of an export, which turns the export's outcomes into imported ones. */
   public static final class Source {
-    private final Outcome.Origin ownOrigin;
-    private final Outcome.Origin unrecordedOrigin;
+    private final long ownCatalogId;
+    private final long unrecordedCatalogId;
 
     public Source(Catalog catalog) {
       List<Catalog> imported = catalog.importedCatalogs();
-      ownOrigin = new Outcome.Origin(computeCatalogId(catalog), false);
-      unrecordedOrigin =
+      ownCatalogId = computeCatalogId(catalog);
+      unrecordedCatalogId =
           imported.size() == 1
-              ? new Outcome.Origin(computeCatalogId(imported.getFirst()), false)
-              : Outcome.Origin.UNKNOWN;
+              ? computeCatalogId(imported.getFirst())
+              : Outcome.Origin.UNKNOWN.catalogId();
     }
 
     /** Returns a stored outcome with its origin, or throws {@link DecodingException}. */
-    public byte[] convertOutcome(byte[] storedOutcome, boolean isDataImported) {
+    public byte[] convertOutcome(byte[] storedOutcome) {
       Outcome outcome = decodeOutcome(storedOutcome);
-      Outcome.Origin origin = outcome.origin() == null ? ownOrigin : outcome.origin();
-      long catalogId = (origin.isCatalogKnown() ? origin : unrecordedOrigin).catalogId();
-      boolean isPending = origin.isPending() || (!isDataImported && outcome.error() == null);
-      return outcome.withOrigin(new Outcome.Origin(catalogId, isPending)).toBytes();
+      Outcome.Origin origin =
+          requireNonNullElse(
+              outcome.origin(), new Outcome.Origin(ownCatalogId, false, Outcome.Origin.NO_TOKEN));
+      long catalogId = origin.isCatalogKnown() ? origin.catalogId() : unrecordedCatalogId;
+      boolean isDataIncomplete = origin.isPending() && outcome.error() == null;
+      return outcome
+          .withOrigin(new Outcome.Origin(catalogId, isDataIncomplete, Outcome.Origin.NO_TOKEN))
+          .toBytes();
     }
   }
 
@@ -66,21 +71,39 @@ public final class OutcomeImport {
     return origin != null && origin.isPending();
   }
 
-  /** Returns whether {@code error} answers a request for an id whose import has not finished. */
-  public static boolean isPendingError(TransactionError error) {
-    return error.message().contains(PENDING_MESSAGE_SUFFIX);
-  }
-
   /** Returns whether {@code id} carries a time below {@code watermarkMs}. */
   public static boolean isExpired(String id, long watermarkMs) {
     return CoordinatorKeys.parseTimeMs(id) < watermarkMs;
   }
 
-  /** The command line of release 0.2.0 sends a {@code storedOutcome} without an origin. */
-  public static CoordinatorRequest createOutcomeRequest(String id, byte[] storedOutcome) {
-    Outcome outcome = decodeOutcome(storedOutcome);
-    return new CoordinatorRequest.ImportOutcome(
-        id, outcome.origin() == null ? outcome.withOrigin(Outcome.Origin.UNKNOWN) : outcome);
+  /** Throws an INVALID {@link TwofoldException} unless the outcome is from a {@link Source}. */
+  public static CoordinatorRequest createOutcomeRequest(
+      long token, ImportStep.StoredOutcome entry) {
+    try {
+      Outcome outcome = decodeOutcome(entry.outcome());
+      if (outcome.origin() == null) {
+        throw new DecodingException("it has no origin");
+      }
+      return new CoordinatorRequest.ImportOutcome(
+          entry.id(), outcome.withOrigin(outcome.origin().withImportToken(token)));
+    } catch (DecodingException e) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED,
+          "the outcome of id " + entry.id() + " is malformed: " + e.getMessage());
+    }
+  }
+
+  /** Returns the outcome of a commit that matches any request, for the checks of a test cluster. */
+  public static byte[] encodeSyntheticCommit() {
+    return new Outcome(
+            null,
+            CoordinatorRequest.ANY_FINGERPRINT,
+            null,
+            null,
+            0,
+            List.of(),
+            Outcome.Origin.UNKNOWN)
+        .toBytes();
   }
 
   /** Hashes what fingerprints and results depend on. Outcomes store it, so it must not change. */

@@ -28,9 +28,11 @@ class OutcomeImportTest {
     Catalog once = createCatalog("own").withImported(first, _ -> true);
     Catalog twice = once.withImported(createCatalog("second"), _ -> true);
 
-    assertThat(decodeOrigin(new OutcomeImport.Source(once).convertOutcome(EARLIER_IMPORT, true)))
-        .isEqualTo(new Outcome.Origin(OutcomeImport.computeCatalogId(first), false));
-    assertThat(decodeOrigin(new OutcomeImport.Source(twice).convertOutcome(EARLIER_IMPORT, true)))
+    assertThat(decodeOrigin(new OutcomeImport.Source(once).convertOutcome(EARLIER_IMPORT)))
+        .isEqualTo(
+            new Outcome.Origin(
+                OutcomeImport.computeCatalogId(first), false, Outcome.Origin.NO_TOKEN));
+    assertThat(decodeOrigin(new OutcomeImport.Source(twice).convertOutcome(EARLIER_IMPORT)))
         .isEqualTo(Outcome.Origin.UNKNOWN);
   }
 

@@ -8,6 +8,7 @@ import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.ImportStep;
 import io.twofold.model.Inspection;
 import io.twofold.model.Limits;
 import io.twofold.model.Reply;
@@ -165,6 +166,11 @@ public final class Session {
   public CompletableFuture<byte[]> exchangeBackupMessage(byte[] message) {
     requirePermission(Permission.ADMIN);
     return services.cluster().exchangeBackupMessage(message);
+  }
+
+  public CompletableFuture<ImportStep.Response> runImportStep(ImportStep step) {
+    requirePermission(Permission.ADMIN);
+    return services.cluster().runImportStep(step);
   }
 
   public CompletableFuture<ClusterStatus> changeCluster(

@@ -38,11 +38,6 @@ public abstract class SessionCall extends ClientCall {
   }
 
   @Override
-  protected final boolean isFromClient() {
-    return true;
-  }
-
-  @Override
   protected final void onReply(Reply reply) {
     stopTimer();
     long byteCount = ResultSizes.estimateByteCount(reply);

@@ -12,6 +12,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.twofold.api.GrpcErrors;
+import io.twofold.api.ImportProtos;
 import io.twofold.api.InspectionProtos;
 import io.twofold.api.SchemaProtos;
 import io.twofold.api.TopologyProtos;
@@ -170,6 +171,15 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
   @Override
   public void inspect(Proto.InspectRequest request, StreamObserver<Proto.Inspection> observer) {
     respond(observer, Session::inspect, InspectionProtos::toProto);
+  }
+
+  @Override
+  public void runImportStep(
+      Proto.ImportStep request, StreamObserver<Proto.ImportStepResponse> observer) {
+    respond(
+        observer,
+        session -> session.runImportStep(ImportProtos.fromProto(request)),
+        ImportProtos::toProto);
   }
 
   @Override

@@ -34,7 +34,7 @@ final class MessageSizeLimit implements ServerInterceptor {
     String methodName = String.valueOf(call.getMethodDescriptor().getBareMethodName());
     int maxBytes =
         switch (methodName) {
-          case "ExchangeBackupMessage" -> Batcher.MAX_MESSAGE_BYTES;
+          case "ExchangeBackupMessage", "RunImportStep" -> Batcher.MAX_MESSAGE_BYTES;
           case "ChangeSchema" -> MAX_SCHEMA_CHANGE_BYTES;
           default -> MAX_OTHER_BYTES;
         };

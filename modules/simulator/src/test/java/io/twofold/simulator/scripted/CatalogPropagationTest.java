@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Requests that arrive while a node's catalog is, or may be, outdated. */
 final class CatalogPropagationTest extends ScriptedCluster {
   /** Where a node receives a peer's newer metadata. */
-  private static final int METADATA_COPY_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 2;
+  static final int METADATA_COPY_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 2;
 
   @Test
   void concurrentInvalidOperationsShareCatalogFetches() {

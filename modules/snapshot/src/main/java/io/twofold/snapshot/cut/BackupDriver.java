@@ -9,11 +9,9 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Message;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Serves the {@code backup} command: opens its snapshot, and relays reads of the views. */
@@ -30,24 +28,18 @@ public final class BackupDriver {
   private final CutScheduler scheduler;
   private final Supplier<String> historyId;
   private final Supplier<Optional<Salvage>> salvage;
-  private final Function<OutcomeBatch, CompletableFuture<List<String>>> outcomeImporter;
-  private final Function<DriverRequest.SetImports, CompletableFuture<Void>> importRecorder;
 
   public BackupDriver(
       EventLoop loop,
       ViewClient client,
       Supplier<String> historyId,
       CutScheduler scheduler,
-      Supplier<Optional<Salvage>> salvage,
-      Function<OutcomeBatch, CompletableFuture<List<String>>> outcomeImporter,
-      Function<DriverRequest.SetImports, CompletableFuture<Void>> importRecorder) {
+      Supplier<Optional<Salvage>> salvage) {
     this.loop = loop;
     this.client = client;
     this.scheduler = scheduler;
     this.historyId = historyId;
     this.salvage = salvage;
-    this.outcomeImporter = outcomeImporter;
-    this.importRecorder = importRecorder;
   }
 
   /** Answers an encoded {@link DriverRequest}. May be called from any thread. */
@@ -73,16 +65,6 @@ public final class BackupDriver {
               .thenApply(body -> new ShardResponse(null, body.array()))
               .exceptionally(BackupDriver::toFinalResponse)
               .thenApply(Message::toBytes);
-      case DriverRequest.ImportOutcomes(OutcomeBatch batch) ->
-          outcomeImporter
-              .apply(batch)
-              .thenApply(
-                  ids ->
-                      new ByteWriter()
-                          .writeList(ids, (id, output) -> output.writeString(id))
-                          .toByteArray());
-      case DriverRequest.SetImports change ->
-          importRecorder.apply(change).thenApply(_ -> new byte[0]);
       case DriverRequest.Broadcast broadcast -> {
         var _ = client.broadcastRequest(broadcast.views(), broadcast.request());
         yield CompletableFuture.completedFuture(new byte[0]);

@@ -1,13 +1,10 @@
 package io.twofold.snapshot.cut;
 
-import io.twofold.model.StoreImport;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Message;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** A request from the operator's process to any node. The node keeps no state between them. */
 public sealed interface DriverRequest extends Message {
@@ -23,43 +20,6 @@ public sealed interface DriverRequest extends Message {
   /** Is passed to the nodes of several views, and answered at once with no bytes. */
   record Broadcast(List<ViewAddress> views, ShardRequest request) implements DriverRequest {}
 
-  /** Is answered with the list of the ids that already had a different outcome. */
-  record ImportOutcomes(OutcomeBatch batch) implements DriverRequest {}
-
-  /**
-   * Applies {@link io.twofold.model.Catalog#withImports} if the catalog has {@code catalogVersion}.
-   * Either way, is answered with no bytes once the catalog is in effect on every shard.
-   */
-  record SetImports(long catalogVersion, Map<String, StoreImport> changes)
-      implements DriverRequest {
-    private static SetImports decodeFields(ByteReader reader) {
-      long catalogVersion = reader.readVarint();
-      Map<String, StoreImport> changes = new LinkedHashMap<>();
-      for (int count = reader.readVarintAsInt(); count > 0; count--) {
-        changes.put(
-            reader.readString(),
-            new StoreImport(
-                reader.readString(),
-                reader.readVarint(),
-                reader.readBoolean(),
-                reader.readVarint()));
-      }
-      return new SetImports(catalogVersion, changes);
-    }
-
-    private void encodeFields(ByteWriter writer) {
-      writer.writeVarint(catalogVersion).writeVarint(changes.size());
-      changes.forEach(
-          (storeKey, state) ->
-              writer
-                  .writeString(storeKey)
-                  .writeString(state.runDigest())
-                  .writeVarint(state.runVersion())
-                  .writeBoolean(state.isWriting())
-                  .writeVarint(state.checkVersion()));
-    }
-  }
-
   static DriverRequest decode(ByteReader reader) {
     int version = reader.readByte();
     if (version != FORMAT_VERSION) {
@@ -70,8 +30,6 @@ public sealed interface DriverRequest extends Message {
       case 0 -> new TakeCut();
       case 1 -> new Call(ViewAddress.decode(reader), decodeLeasedRequest(reader));
       case 2 -> new Broadcast(reader.readList(ViewAddress::decode), decodeLeasedRequest(reader));
-      case 3 -> new ImportOutcomes(OutcomeBatch.decode(reader));
-      case 4 -> SetImports.decodeFields(reader);
       default -> throw new DecodingException("unknown request type " + type);
     };
   }
@@ -90,8 +48,6 @@ public sealed interface DriverRequest extends Message {
     writer.writeByte(FORMAT_VERSION);
     switch (this) {
       case TakeCut _ -> writer.writeByte(0);
-      case ImportOutcomes(OutcomeBatch batch) -> batch.encode(writer.writeByte(3));
-      case SetImports request -> request.encodeFields(writer.writeByte(4));
       case Call call -> {
         call.view.encode(writer.writeByte(1));
         call.request.encode(writer);

@@ -1,0 +1,46 @@
+package io.twofold.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An administrative call that advances an export's import. Each may be repeated or delayed. */
+public sealed interface ImportStep {
+  /**
+   * Locks {@code stores} if they are empty or absent, or resumes the import of the same export.
+   *
+   * @param catalogVersion the sender's; the step is refused if an import has begun since
+   * @see ImportRecord
+   */
+  record Begin(long catalogVersion, String exportDigest, List<StoreName> stores, long watermarkMs)
+      implements ImportStep {}
+
+  /** Keeps ids from running, and gives them their outcomes once the import is published. */
+  record ReserveIds(long token, List<StoredOutcome> outcomes) implements ImportStep {}
+
+  /** Writes records once for each {@link ImportRecord#BATCH_NAME}. */
+  record WriteBatch(long token, String batchName, List<Operation> operations)
+      implements ImportStep {}
+
+  /** Makes everything visible. {@code source} is the catalog of the outcomes, if there are any. */
+  record Publish(long token, @Nullable Catalog source) implements ImportStep {}
+
+  /** Has the cluster empty the stores and release the ids. It does not wait for that. */
+  record Abort(long token) implements ImportStep {}
+
+  /** An id, and its outcome in the encoding of a coordinator shard. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record StoredOutcome(String id, byte[] outcome) {}
+
+  /**
+   * The import's state after a step.
+   *
+   * @param isRepeated whether an earlier call had begun the import or written the batch
+   * @param conflictingIds the ids that keep another outcome, which they had in this cluster
+   */
+  record Response(
+      long token, ImportRecord.Phase phase, boolean isRepeated, List<String> conflictingIds) {
+    public static Response of(ImportRecord record, boolean isRepeated) {
+      return new Response(record.token(), record.phase(), isRepeated, List.of());
+    }
+  }
+}

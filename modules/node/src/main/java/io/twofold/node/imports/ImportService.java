@@ -1,0 +1,266 @@
+package io.twofold.node.imports;
+
+import io.twofold.coordinator.CoordinatorRequest;
+import io.twofold.coordinator.gateway.Gateway;
+import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.ImportRecord;
+import io.twofold.model.ImportRecord.Phase;
+import io.twofold.model.ImportStep;
+import io.twofold.model.StoreName;
+import io.twofold.model.TwofoldException;
+import io.twofold.node.CatalogPublisher;
+import io.twofold.replication.LeaderService;
+import io.twofold.runtime.InternalLimit;
+import io.twofold.snapshot.SnapshotService;
+import io.twofold.topology.Topology;
+import io.twofold.topology.metadata.ClusterMetadata;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the steps of an export's import (R55). All state is in the catalog, so any node can run any
+ * step. The work of a phase starts only once no coordinator shard commits under an earlier phase.
+ * Thread-safe.
+ */
+public final class ImportService {
+  private static final Logger LOG = LoggerFactory.getLogger(ImportService.class);
+  private static final int POLL_INTERVAL_MS = 500;
+  private static final InternalLimit DELETION_BATCH_SIZE =
+      new InternalLimit("import_deletion_batch_size", 1_000, 2);
+
+  private final Topology topology;
+  private final Gateway gateway;
+  private final CatalogPublisher publisher;
+  private final StoreScanner scanner;
+  private final ImportWriter writer;
+  private final int deletionBatchSize;
+
+  public ImportService(
+      Topology topology,
+      Gateway gateway,
+      CatalogPublisher publisher,
+      SnapshotService snapshots,
+      ToIntFunction<InternalLimit> limits) {
+    this.topology = topology;
+    this.gateway = gateway;
+    this.publisher = publisher;
+    this.scanner = new StoreScanner(snapshots);
+    this.writer = new ImportWriter(gateway);
+    this.deletionBatchSize = limits.applyAsInt(DELETION_BATCH_SIZE);
+  }
+
+  /** Returns the service of the metadata shard's leader, which runs every phase but LOADING. */
+  public LeaderService createService() {
+    return LeaderService.createPeriodic(POLL_INTERVAL_MS, this::advanceAllImports);
+  }
+
+  public CompletableFuture<ImportStep.Response> runStep(ImportStep step) {
+    return switch (step) {
+      case ImportStep.Begin begin ->
+          fetchCatalog().thenCompose(catalog -> beginImport(catalog, begin));
+      case ImportStep.ReserveIds reserve ->
+          runWhileLoading(
+              reserve.token(),
+              holder ->
+                  writer
+                      .reserveIds(holder.token(), reserve.outcomes())
+                      .thenApply(
+                          ids ->
+                              new ImportStep.Response(holder.token(), holder.phase(), false, ids)));
+      case ImportStep.WriteBatch batch ->
+          runWhileLoading(
+              batch.token(),
+              holder ->
+                  writer
+                      .writeBatch(holder, batch.batchName(), batch.operations())
+                      .thenApply(isRepeated -> ImportStep.Response.of(holder, isRepeated)));
+      case ImportStep.Publish publish ->
+          updateCatalog(
+                  catalog ->
+                      ImportTransitions.sealImport(catalog, publish.token(), publish.source()))
+              .thenCompose(catalog -> advanceImport(catalog, publish.token()))
+              .thenApply(record -> ImportStep.Response.of(requireSealed(record), false));
+      case ImportStep.Abort(long token) ->
+          updateCatalog(catalog -> ImportTransitions.abortImport(catalog, token))
+              .thenCompose(catalog -> advanceImport(catalog, token))
+              .thenApply(record -> ImportStep.Response.of(record, false));
+    };
+  }
+
+  /** The stores are checked before they are locked too, so that a refusal disturbs no writer. */
+  private CompletableFuture<ImportStep.Response> beginImport(
+      Catalog catalog, ImportStep.Begin begin) {
+    if (begin.exportDigest().isEmpty()) {
+      throw TwofoldException.invalid(ErrorCode.MALFORMED, "export_digest is empty");
+    }
+    if (begin.watermarkMs() > topology.getClusterTimeMs()) {
+      throw TwofoldException.unavailable(
+          "the export's ids expired up to "
+              + Instant.ofEpochMilli(begin.watermarkMs())
+              + ", which is ahead of this cluster's clock");
+    }
+    // Reports another import, whose records would otherwise be taken for those of clients.
+    var _ = ImportTransitions.beginImport(catalog, begin);
+    boolean isResumed = ImportTransitions.findResumedImport(catalog, begin).isPresent();
+    return (isResumed ? CompletableFuture.allOf() : requireEmptyStores(catalog, begin.stores()))
+        .thenCompose(_ -> updateCatalog(current -> ImportTransitions.beginImport(current, begin)))
+        .thenCompose(
+            locked ->
+                advanceImport(
+                    locked,
+                    ImportTransitions.findResumedImport(locked, begin)
+                        .orElseThrow(ImportTransitions::createStaleError)
+                        .token()))
+        .thenApply(record -> ImportStep.Response.of(record, isResumed));
+  }
+
+  /** A step that arrives after the import is complete repeats an earlier one. */
+  private CompletableFuture<ImportStep.Response> runWhileLoading(
+      long token, Function<ImportRecord, CompletableFuture<ImportStep.Response>> step) {
+    return topology
+        .getMetadata()
+        .catalog()
+        .imports()
+        .findRecord(token)
+        .filter(record -> record.phase() == Phase.LOADING)
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(
+            () -> fetchCatalog().thenApply(catalog -> ImportTransitions.getRecord(catalog, token)))
+        .thenCompose(
+            record ->
+                record.phase() == Phase.LOADING
+                    ? step.apply(record)
+                    : CompletableFuture.completedFuture(
+                        ImportStep.Response.of(requireSealed(record), true)));
+  }
+
+  private static ImportRecord requireSealed(ImportRecord record) {
+    if (record.phase() != Phase.PUBLISHING && record.phase() != Phase.PUBLISHED) {
+      throw TwofoldException.invalid(
+          ErrorCode.STALE_CHANGE,
+          "import "
+              + record.token()
+              + (record.phase() == Phase.CHECKING ? " has not begun" : " was aborted"));
+    }
+    return record;
+  }
+
+  /** Runs the short phases, and completes with the import in the next other phase. */
+  private CompletableFuture<ImportRecord> advanceImport(Catalog catalog, long token) {
+    ImportRecord record = ImportTransitions.getRecord(catalog, token);
+    return publisher
+        .publishCatalog(catalog)
+        .thenCompose(
+            _ ->
+                switch (record.phase()) {
+                  case CHECKING -> checkStores(catalog, record);
+                  case PUBLISHING ->
+                      gateway
+                          .deliverToAllShards(
+                              new CoordinatorRequest.ImportWatermark(record.watermarkMs()))
+                          .thenCompose(
+                              _ ->
+                                  updateCatalog(
+                                      current -> ImportTransitions.publishImport(current, token)));
+                  case EMPTIED -> changePhase(record, Phase.ABORTED);
+                  case LOADING, ABORTING, PUBLISHED, ABORTED ->
+                      CompletableFuture.completedFuture(catalog);
+                })
+        .thenCompose(
+            next ->
+                next.version() == catalog.version()
+                    ? CompletableFuture.completedFuture(record)
+                    : advanceImport(next, token));
+  }
+
+  private CompletableFuture<Catalog> checkStores(Catalog catalog, ImportRecord record) {
+    return requireEmptyStores(catalog, record.stores())
+        .thenCompose(_ -> changePhase(record, Phase.LOADING))
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof TwofoldException cause
+                        && cause.getError().code() == ErrorCode.ALREADY_EXISTS
+                    ? refuseImport(record, cause)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** If another check has passed meanwhile, this one has found the import's own records. */
+  private CompletableFuture<Catalog> refuseImport(ImportRecord record, TwofoldException cause) {
+    return changePhase(record, Phase.ABORTED)
+        .thenApply(
+            catalog -> {
+              if (ImportTransitions.getRecord(catalog, record.token()).phase() == Phase.ABORTED) {
+                throw cause;
+              }
+              return catalog;
+            });
+  }
+
+  private CompletableFuture<?> requireEmptyStores(Catalog catalog, List<StoreName> stores) {
+    return scanner.scanStores(
+        catalog,
+        stores,
+        1,
+        (_, deletions) -> {
+          throw TwofoldException.invalid(
+              ErrorCode.ALREADY_EXISTS,
+              StoreName.of(deletions.getFirst())
+                  + " is not empty, and an export goes only into empty tables and collections. Nothing was imported. Drop it, or import the export's files one at a time with --table or --collection");
+        });
+  }
+
+  private CompletableFuture<?> advanceAllImports() {
+    Catalog catalog = topology.getMetadata().catalog();
+    return CompletableFuture.allOf(
+            catalog.imports().listUnfinished().stream()
+                .filter(record -> record.phase() != Phase.LOADING)
+                .map(
+                    record ->
+                        record.phase() == Phase.ABORTING
+                            ? emptyStores(catalog, record)
+                            : advanceImport(catalog, record.token()))
+                .toArray(CompletableFuture<?>[]::new))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                LOG.warn("An import cannot advance yet: {}", failure.getMessage());
+              }
+            });
+  }
+
+  private CompletableFuture<ImportRecord> emptyStores(Catalog catalog, ImportRecord record) {
+    return publisher
+        .publishCatalog(catalog)
+        .thenCompose(
+            _ ->
+                scanner.scanStores(
+                    catalog,
+                    record.stores(),
+                    deletionBatchSize,
+                    (pageName, deletions) -> writer.writeBatch(record, pageName, deletions)))
+        .thenCompose(_ -> changePhase(record, Phase.EMPTIED))
+        .thenCompose(emptied -> advanceImport(emptied, record.token()));
+  }
+
+  private CompletableFuture<Catalog> changePhase(ImportRecord record, Phase next) {
+    return updateCatalog(
+        catalog -> ImportTransitions.changePhase(catalog, record.token(), record.phase(), next));
+  }
+
+  private CompletableFuture<Catalog> updateCatalog(UnaryOperator<Catalog> update) {
+    return topology
+        .updateMetadata(metadata -> metadata.withCatalog(update.apply(metadata.catalog())))
+        .thenApply(ClusterMetadata::catalog);
+  }
+
+  private CompletableFuture<Catalog> fetchCatalog() {
+    return topology.fetchMetadata().thenApply(ClusterMetadata::catalog);
+  }
+}

@@ -1,0 +1,156 @@
+package io.twofold.node.imports;
+
+import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.ImportRecord;
+import io.twofold.model.ImportRecord.Phase;
+import io.twofold.model.ImportStep;
+import io.twofold.model.StoreName;
+import io.twofold.model.TwofoldException;
+import io.twofold.node.CatalogLimits;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog changes of an import. Each returns its argument if the import is past the change. */
+final class ImportTransitions {
+  /** A finished import keeps about 20 bytes in the catalog. */
+  private static final int MAX_IMPORT_COUNT = 50_000;
+
+  private ImportTransitions() {}
+
+  static ImportRecord getRecord(Catalog catalog, long token) {
+    return catalog
+        .imports()
+        .findRecord(token)
+        .orElseThrow(
+            () ->
+                TwofoldException.invalid(ErrorCode.NOT_FOUND, "no import has the token " + token));
+  }
+
+  static TwofoldException createStaleError() {
+    return TwofoldException.invalid(
+        ErrorCode.STALE_CHANGE, "an import ended while this one began; run it again");
+  }
+
+  /** Returns the import that {@code begin} repeats or resumes. */
+  static Optional<ImportRecord> findResumedImport(Catalog catalog, ImportStep.Begin begin) {
+    return catalog
+        .imports()
+        .findImportOf(begin.exportDigest())
+        .filter(record -> Set.copyOf(record.stores()).equals(Set.copyOf(begin.stores())));
+  }
+
+  /** One import runs at a time, since the abort of one would release the ids that both have. */
+  static Catalog beginImport(Catalog catalog, ImportStep.Begin begin) {
+    ImportRecord resumed = findResumedImport(catalog, begin).orElse(null);
+    if (resumed != null) {
+      // Release 0.4.0 did not record the watermark.
+      return resumed.phase() == Phase.LOADING
+          ? putRecord(catalog, resumed.withWatermarkMs(begin.watermarkMs()))
+          : catalog;
+    }
+    List<ImportRecord> records = catalog.imports().listRecords();
+    for (ImportRecord other : records) {
+      if (other.isUnfinished()) {
+        throw TwofoldException.invalid(
+            ErrorCode.ALREADY_EXISTS,
+            "the import of another export into %s has not finished; run it again, or run import --abort"
+                .formatted(other.stores()));
+      }
+      if (other.token() > begin.catalogVersion()) {
+        throw createStaleError();
+      }
+    }
+    if (records.size() >= MAX_IMPORT_COUNT) {
+      throw TwofoldException.invalid(
+          ErrorCode.TOO_LARGE,
+          "the cluster has reached its limit of " + MAX_IMPORT_COUNT + " imports of exports");
+    }
+    return putRecord(
+        catalog,
+        new ImportRecord(
+            catalog.version() + 1,
+            Phase.CHECKING,
+            begin.exportDigest(),
+            begin.stores(),
+            begin.watermarkMs(),
+            false));
+  }
+
+  static Catalog changePhase(Catalog catalog, long token, Phase expected, Phase next) {
+    ImportRecord record = getRecord(catalog, token);
+    return record.phase() == expected ? putRecord(catalog, record.withPhase(next)) : catalog;
+  }
+
+  static Catalog abortImport(Catalog catalog, long token) {
+    return changePhase(
+        changePhase(catalog, token, Phase.CHECKING, Phase.ABORTED),
+        token,
+        Phase.LOADING,
+        Phase.ABORTING);
+  }
+
+  /** Decides to publish. {@code source} is the catalog of the import's outcomes. */
+  static Catalog sealImport(Catalog catalog, long token, @Nullable Catalog source) {
+    ImportRecord record = getRecord(catalog, token);
+    if (record.phase() != Phase.LOADING) {
+      return catalog;
+    }
+    for (StoreName store : record.stores()) {
+      if (!store.existsIn(catalog)) {
+        throw TwofoldException.invalid(ErrorCode.NOT_FOUND, "the import has not created " + store);
+      }
+    }
+    Catalog sealed = putRecord(catalog, record.withPhase(Phase.PUBLISHING));
+    return source == null
+        ? sealed
+        : CatalogLimits.addImported(inheritLocks(sealed, token, source), source);
+  }
+
+  /**
+   * An export that release 0.4.0 made during an import holds a part of that import. Its stores pass
+   * to a lock that the original export finishes.
+   */
+  private static Catalog inheritLocks(Catalog catalog, long token, Catalog source) {
+    ImportRecord record = getRecord(catalog, token);
+    Catalog changed = catalog;
+    for (ImportRecord unfinished : source.imports().listUnfinished()) {
+      List<StoreName> stores =
+          unfinished.stores().stream().filter(record.stores()::contains).toList();
+      if (!stores.isEmpty()) {
+        changed =
+            putRecord(
+                changed,
+                new ImportRecord(
+                    changed.version() + 1,
+                    Phase.LOADING,
+                    unfinished.exportDigest(),
+                    stores,
+                    0,
+                    true));
+      }
+    }
+    return changed;
+  }
+
+  /** The one change that shows the data and the outcomes, and announces the data to the feed. */
+  static Catalog publishImport(Catalog catalog, long token) {
+    ImportRecord record = getRecord(catalog, token);
+    if (record.phase() != Phase.PUBLISHING) {
+      return catalog;
+    }
+    return catalog
+        .withImports(
+            catalog
+                .imports()
+                .withoutExportsIn(Set.copyOf(record.stores()))
+                .withRecord(record.withPhase(Phase.PUBLISHED)))
+        .withUnrecordedData(record.stores());
+  }
+
+  private static Catalog putRecord(Catalog catalog, ImportRecord record) {
+    return catalog.withImports(catalog.imports().withRecord(record));
+  }
+}

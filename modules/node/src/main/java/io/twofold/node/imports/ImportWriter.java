@@ -1,0 +1,95 @@
+package io.twofold.node.imports;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.coordinator.CoordinatorRequest;
+import io.twofold.coordinator.gateway.Gateway;
+import io.twofold.coordinator.outcome.OutcomeImport;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.ImportRecord;
+import io.twofold.model.ImportStep;
+import io.twofold.model.Operation;
+import io.twofold.model.Request;
+import io.twofold.model.Status;
+import io.twofold.model.TwofoldException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Writes records and outcomes under the lock of an import. Thread-safe. */
+record ImportWriter(Gateway gateway) {
+  private static final int BATCH_TIMEOUT_MS = 20_000;
+
+  /** Commits a batch once, and completes with whether an earlier call had done so. */
+  CompletableFuture<Boolean> writeBatch(
+      ImportRecord holder, String batchName, List<Operation> operations) {
+    if (!ImportRecord.BATCH_NAME.matcher(batchName).matches()) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED,
+          "batch name '%s' must match %s".formatted(batchName, ImportRecord.BATCH_NAME));
+    }
+    return submitBatch(holder, batchName, operations, 0);
+  }
+
+  /** An id that an earlier call left aborted stays so, and the batch moves on to a derived id. */
+  private CompletableFuture<Boolean> submitBatch(
+      ImportRecord holder, String batchName, List<Operation> operations, int abortCount) {
+    String id = holder.formatBatchId(batchName, abortCount);
+    return gateway
+        .submitImportBatch(new Request.OneShot(id, operations, BATCH_TIMEOUT_MS), holder)
+        .thenCompose(
+            reply -> {
+              if (reply.isCommitted()) {
+                return CompletableFuture.completedFuture(reply.duplicate());
+              }
+              boolean isAborted = reply.status() == Status.ABORTED;
+              if (isAborted && reply.duplicate()) {
+                return submitBatch(holder, batchName, operations, abortCount + 1);
+              }
+              boolean isTemporary =
+                  reply.status() == Status.RETRY || reply.status() == Status.UNKNOWN;
+              throw new TwofoldException(
+                  isTemporary ? reply.status() : Status.INVALID, requireNonNull(reply.error()));
+            });
+  }
+
+  /**
+   * Completes with the ids that keep another outcome. Fails with ID_CONFLICT if a commit is aborted
+   * in this cluster, since its retry under a derived id would apply it twice.
+   */
+  CompletableFuture<List<String>> reserveIds(long token, List<ImportStep.StoredOutcome> entries) {
+    List<CompletableFuture<Boolean>> results =
+        entries.stream().map(entry -> reserveId(token, entry)).toList();
+    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ ->
+                IntStream.range(0, entries.size())
+                    .filter(index -> !results.get(index).join())
+                    .mapToObj(index -> entries.get(index).id())
+                    .toList());
+  }
+
+  /** Completes with whether the id will have the entry's outcome, or has expired. */
+  private CompletableFuture<Boolean> reserveId(long token, ImportStep.StoredOutcome entry) {
+    CoordinatorRequest request = OutcomeImport.createOutcomeRequest(token, entry);
+    Status exported = OutcomeImport.decodeStatus(entry.outcome());
+    return gateway
+        .deliver(request)
+        .thenApply(
+            reply -> {
+              if (exported == Status.COMMITTED
+                  && (reply.status() == Status.ABORTED || reply.outcome() == Status.ABORTED)) {
+                throw TwofoldException.invalid(
+                    ErrorCode.ID_CONFLICT,
+                    "id \"%s\" is COMMITTED in the export but ABORTED here, so its retry would apply twice"
+                        .formatted(entry.id()));
+              }
+              return switch (reply.status()) {
+                case COMMITTED, ABORTED, ID_CONFLICT -> reply.status() == exported;
+                case EXPIRED -> true;
+                default ->
+                    throw new TwofoldException(reply.status(), requireNonNull(reply.error()));
+              };
+            });
+  }
+}

@@ -1,0 +1,188 @@
+package io.twofold.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twofold.coordinator.gateway.Gateway;
+import io.twofold.model.ClusterService;
+import io.twofold.model.ImportRecord;
+import io.twofold.model.ImportRecord.Phase;
+import io.twofold.model.ImportStep;
+import io.twofold.model.Operation;
+import io.twofold.model.Request;
+import io.twofold.model.Result;
+import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardId;
+import io.twofold.model.StoreName;
+import io.twofold.replication.Endpoint;
+import io.twofold.simulation.Interceptor;
+import io.twofold.simulator.Host;
+import io.twofold.transaction.ParticipantRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * An import's phase waits for a coordinator shard that still commits under the one before (R55).
+ */
+final class ImportPhaseTest extends ScriptedCluster {
+  private static final String NAME = "imported";
+  private static final ShardId LAGGING_SHARD = new ShardId(Role.COORDINATOR, 1);
+  private static final ImportStep BEGIN =
+      new ImportStep.Begin(0, "export", List.of(StoreName.ofCollection(NAME)), 0);
+  private static final Operation IMPORTED_PUT = new Operation.DocumentPut(NAME, "k", "1");
+  private static final Operation CLIENT_PUT = new Operation.DocumentPut(NAME, "k", "2");
+  private static final Result CLIENT_VALUE = new Result.Document("2");
+  private static final int LAG_MS = 2_000;
+
+  private Host laggingLeader;
+
+  @BeforeEach
+  void startThreeCoordinatorShards() {
+    coordinatorShardCount = 3;
+    startCluster(StoreKind.DOCUMENTS);
+    cluster.waitUntilSettled();
+    cluster.changeSchema(new SchemaChange.CreateCollection(NAME));
+    laggingLeader = getLeader(LAGGING_SHARD);
+    assertThat(laggingLeader)
+        .isNotIn(getGateway(), getLeader(COORDINATOR), getLeader(ShardId.METADATA));
+  }
+
+  @Test
+  void writeThatPassesAnOutdatedNodeRefusesTheImport() {
+    Interceptor lag = holdCatalogChanges();
+    CompletableFuture<ImportStep.Response> begin = startStep(getGateway(), BEGIN);
+    world.runFor(LAG_MS);
+
+    assertThat(
+            callGateway(laggingLeader, createOneShot(createIdOn(LAGGING_SHARD), 500, CLIENT_PUT))
+                .error())
+        .isNull();
+    lag.release();
+
+    world.runUntil("the step ends", 5_000, begin::isDone);
+    assertThat(fetchRecord().phase()).isEqualTo(Phase.ABORTED);
+    assertThat(readDocument()).isEqualTo(CLIENT_VALUE);
+  }
+
+  @Test
+  void lateBatchOverwritesNoWriteThatFollowsThePublication() {
+    long token = runStep(BEGIN).token();
+    ImportStep lateBatch =
+        new ImportStep.WriteBatch(token, findLaggingBatchName(), List.of(IMPORTED_PUT));
+    Interceptor lag = holdCatalogChanges();
+    var _ = startStep(getGateway(), new ImportStep.Publish(token, null));
+
+    assertClientWriteSurvives(lag, () -> startStep(laggingLeader, lateBatch), Phase.PUBLISHED);
+  }
+
+  @Test
+  void lateBatchDoesNotSurviveAnAbort() {
+    long token = runStep(BEGIN).token();
+    ImportStep lateBatch =
+        new ImportStep.WriteBatch(token, findLaggingBatchName(), List.of(IMPORTED_PUT));
+    Interceptor lag = holdCatalogChanges();
+    var _ = startStep(getGateway(), new ImportStep.Abort(token));
+    world.runFor(LAG_MS);
+
+    waitFor(startStep(laggingLeader, lateBatch));
+    lag.release();
+
+    waitForPhase(Phase.ABORTED);
+    assertThat(readDocument()).isEqualTo(Result.NONE);
+  }
+
+  @Test
+  void lateDeletionRemovesNoWriteThatFollowsTheAbort() {
+    long token = runStep(BEGIN).token();
+    runStep(new ImportStep.WriteBatch(token, "f".repeat(32) + "/1", List.of(IMPORTED_PUT)));
+    runStep(new ImportStep.Abort(token));
+    ImportRecord aborting = fetchRecord();
+    Request.OneShot lateDeletion =
+        new Request.OneShot(
+            aborting.formatBatchId(findLaggingBatchName(), 0),
+            List.of(new Operation.DocumentDelete(NAME, "k")));
+    ShardId shard =
+        waitFor(getGateway().node().cluster().locate(new ClusterService.Target.Document(NAME, "k")))
+            .shard();
+    waitUntilCaptured(
+        5_000, network.record(Messages.matchRequests(ParticipantRequest.Execute.class, shard)));
+    Gateway gateway = (Gateway) laggingLeader.node().transactions();
+
+    assertClientWriteSurvives(
+        holdCatalogChanges(),
+        () -> gateway.submitImportBatch(lateDeletion, aborting),
+        Phase.ABORTED);
+  }
+
+  @Test
+  void delayedBeginTakesNoLockAfterAnAbort() {
+    runStep(new ImportStep.Abort(runStep(BEGIN).token()));
+    waitForPhase(Phase.ABORTED);
+
+    assertThatThrownBy(() -> runStep(BEGIN)).hasMessageContaining("an import ended");
+    assertThat(readDocument()).isEqualTo(Result.NONE);
+  }
+
+  private void assertClientWriteSurvives(
+      Interceptor lag, Supplier<CompletableFuture<?>> lateWriter, Phase finalPhase) {
+    Request write = createOneShot(createIdOn(COORDINATOR), 500, CLIENT_PUT);
+    world.runFor(LAG_MS);
+    call(write);
+    waitFor(lateWriter.get());
+    lag.release();
+
+    waitForPhase(finalPhase);
+    assertThat(call(write).error()).isNull();
+    assertThat(readDocument()).isEqualTo(CLIENT_VALUE);
+  }
+
+  /** Holds the catalogs and the forwarded requests that are sent to {@link #laggingLeader}. */
+  private Interceptor holdCatalogChanges() {
+    return network.hold(
+        Messages.matchReceiver(laggingLeader)
+            .and(
+                envelope ->
+                    envelope.address() == CatalogPropagationTest.METADATA_COPY_ADDRESS
+                        || envelope.address() == Endpoint.FIRST_GATEWAY_NODE_ADDRESS));
+  }
+
+  private String findLaggingBatchName() {
+    ImportRecord record = fetchRecord();
+    return IntStream.range(0, 100)
+        .mapToObj(position -> "0".repeat(32) + "/" + position)
+        .filter(
+            name ->
+                cluster
+                    .config()
+                    .shardCounts()
+                    .locateId(record.formatBatchId(name, 0))
+                    .equals(LAGGING_SHARD))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void waitForPhase(Phase expected) {
+    cluster.waitUntil("the import is " + expected, 10_000, () -> fetchRecord().phase() == expected);
+  }
+
+  private ImportRecord fetchRecord() {
+    return waitFor(getGateway().node().cluster().getCatalog()).imports().listRecords().getLast();
+  }
+
+  private Result readDocument() {
+    return commit(new Operation.DocumentGet(NAME, "k", "", false)).results().getFirst();
+  }
+
+  private ImportStep.Response runStep(ImportStep step) {
+    return waitFor(startStep(getGateway(), step));
+  }
+
+  private static CompletableFuture<ImportStep.Response> startStep(Host host, ImportStep step) {
+    return host.node().cluster().runImportStep(step);
+  }
+}

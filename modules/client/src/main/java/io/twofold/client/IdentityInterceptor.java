@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IdentityInterceptor implements ClientInterceptor {
   private final Map<String, String> pinnedValues = new ConcurrentHashMap<>();
+  private long membershipVersion;
 
   @Override
   public <Q, R> ClientCall<Q, R> interceptCall(
@@ -51,6 +52,12 @@ final class IdentityInterceptor implements ClientInterceptor {
       if (value != null) {
         pinnedValues.put(name, value);
       }
+    }
+    String version = headers.get(IdentityHeaders.toKey(IdentityHeaders.MEMBERSHIP_VERSION));
+    if (version != null) {
+      membershipVersion =
+          Math.max(membershipVersion, IdentityHeaders.parseVersion(version).orElse(0));
+      pinnedValues.put(IdentityHeaders.MEMBERSHIP_VERSION, Long.toString(membershipVersion));
     }
     return null;
   }

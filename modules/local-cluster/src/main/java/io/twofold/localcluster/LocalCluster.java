@@ -204,13 +204,7 @@ public final class LocalCluster implements NodeProcesses {
           "%s is missing; put it back, or delete %s to create a new cluster"
               .formatted(configFile.resolveSibling("data"), configFile.getParent()));
     }
-    try {
-      LocalUpgradeId.writeIfColocated(
-          configFile.resolveSibling("data"),
-          listMemberNodes().stream().map(LocalNode::getDataDirectory).toList());
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot write the upgrade id", e);
-    }
+
     healNetwork();
     listMembers().forEach(node -> start(node.name()));
     awaitReady();

@@ -7,6 +7,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param historyId null until the node has joined its cluster
  * @param restoredHistoryId the history whose backup or archive this one started from, or null
+ * @param membershipVersion rises with each recovery and each added node. A node with a lower one
+ *     than a client has seen may be part of a stale copy of the cluster.
  */
 public record ServedHistory(
-    String clusterId, @Nullable String historyId, @Nullable String restoredHistoryId) {}
+    String clusterId,
+    @Nullable String historyId,
+    @Nullable String restoredHistoryId,
+    long membershipVersion) {}

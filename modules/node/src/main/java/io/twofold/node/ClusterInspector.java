@@ -86,7 +86,7 @@ final class ClusterInspector {
         .listShards(Role.COORDINATOR)
         .forEach(shard -> parts.add(askCoordinator(shard, attempts)));
     for (NodeConfig node : topology.getMetadata().listNodes()) {
-      if (node.canHold(Role.COORDINATOR) && topology.isReachable(node.id())) {
+      if (node.canHold(Role.COORDINATOR) && topology.getHealth().isReachable(node.id())) {
         parts.add(ask(node.id(), TRAFFIC_ADDRESS, EMPTY_REQUEST, Inspection.EMPTY));
       }
     }

@@ -90,13 +90,15 @@ final class LeadershipPolicy {
   /** Called every {@link #POLL_INTERVAL_MS}. */
   void poll(RaftStatus status, boolean isMoving) {
     lastLeaderNodeId = status.leaderNodeId() >= 0 ? status.leaderNodeId() : lastLeaderNodeId;
-    returnBackoff.observeLeader(lastLeaderNodeId, topology.getLinks()::isSlow, loop.nowMs());
+    returnBackoff.observeLeader(
+        lastLeaderNodeId, topology.getHealth().getLinks()::isSlow, loop.nowMs());
     raft.setCampaignDelay(computeCampaignDelay(status));
     if (status.leaderNodeId() != loop.nodeId()) {
       returnProgressMs = 0;
       saturatedMs = 0;
       takeOverFromImpairedLeader(status.leaderNodeId());
-    } else if (!topology.isLeaderEligible() || topology.getLinks().isCutOff()) {
+    } else if (!topology.getHealth().isLeaderEligible()
+        || topology.getHealth().getLinks().isCutOff()) {
       tryHandOver(status);
     } else if (!isMoving && !status.isTransferring()) {
       returnLeadership(status);
@@ -107,7 +109,7 @@ final class LeadershipPolicy {
   /** Starts a handover if a voter is ready. Returns false if none is needed or none can succeed. */
   boolean tryHandOver(RaftStatus status) {
     List<Integer> successors = new ArrayList<>(status.voters());
-    successors.removeIf(nodeId -> nodeId == loop.nodeId() || !topology.canLead(nodeId));
+    successors.removeIf(nodeId -> nodeId == loop.nodeId() || !topology.getHealth().canLead(nodeId));
     if (status.leaderNodeId() != loop.nodeId() || successors.isEmpty()) {
       return false;
     }
@@ -140,17 +142,21 @@ final class LeadershipPolicy {
     long timeoutCount =
         failedVoterCount >= Math.max(1, status.voters().size() / 2) || isStartingUp()
             ? MAX_TOLERATED_TIMEOUTS
-            : topology.getLinks().getPeakRoundTripMs(lastLeaderNodeId) / ROUND_TRIP_MS_PER_TIMEOUT;
+            : topology.getHealth().getLinks().getPeakRoundTripMs(lastLeaderNodeId)
+                / ROUND_TRIP_MS_PER_TIMEOUT;
     return new CampaignDelay(
         hasBetterCandidate, Math.clamp(timeoutCount, 0, MAX_TOLERATED_TIMEOUTS));
   }
 
   /** Returns 0 for a node that cannot lead, 1 for one whose leader code is cold, and else 2. */
   private int rateCandidate(int nodeId) {
-    if (!topology.canLead(nodeId)) {
+    if (!topology.getHealth().canLead(nodeId)) {
       return 0;
     }
-    return topology.isWarmingUp(nodeId) && topology.countLeaderships(nodeId) == 0 ? 1 : 2;
+    return topology.getHealth().isWarmingUp(nodeId)
+            && topology.getHealth().countLeaderships(nodeId) == 0
+        ? 1
+        : 2;
   }
 
   /**
@@ -160,18 +166,18 @@ final class LeadershipPolicy {
    */
   private void takeOverFromImpairedLeader(int leaderNodeId) {
     List<Integer> successors =
-        topology.getLinks().isImpaired(leaderNodeId)
+        topology.getHealth().getLinks().isImpaired(leaderNodeId)
             ? leaderOrder.stream()
-                .filter(nodeId -> nodeId != leaderNodeId && topology.canLead(nodeId))
+                .filter(nodeId -> nodeId != leaderNodeId && topology.getHealth().canLead(nodeId))
                 .toList()
             : List.of();
     boolean hasHealthyQuorum = successors.size() > Math.max(1, leaderOrder.size() / 2);
     leaderImpairedMs = hasHealthyQuorum ? leaderImpairedMs + POLL_INTERVAL_MS : 0;
     if (hasHealthyQuorum
-        && leaderImpairedMs > topology.getLinks().getPeakRoundTripMs(leaderNodeId)
+        && leaderImpairedMs > topology.getHealth().getLinks().getPeakRoundTripMs(leaderNodeId)
         && loop.nowMs() >= nextTakeoverMs
         && successors.getFirst() == loop.nodeId()
-        && successors.stream().noneMatch(nodeId -> topology.hasWarning(nodeId, shard))
+        && successors.stream().noneMatch(nodeId -> topology.getHealth().hasWarning(nodeId, shard))
         && !isOverloadLikely(successors)
         && raft.tryTakeOverLeadership()) {
       nextTakeoverMs = loop.nowMs() + MIN_TAKEOVER_INTERVAL_MS;
@@ -183,13 +189,14 @@ final class LeadershipPolicy {
    * overwhelm the successors too. So its impairment must last, and they must have idle cores.
    */
   private boolean isOverloadLikely(List<Integer> successors) {
-    LinkMonitor links = topology.getLinks();
+    LinkMonitor links = topology.getHealth().getLinks();
     if (successors.stream().allMatch(links::isStable) && !links.isImpairmentWidespread()) {
       return false;
     }
     return leaderImpairedMs < LASTING_IMPAIRMENT_MS
         || isStartingUp()
-        || successors.stream().anyMatch(id -> topology.getCpuPercent(id) >= SATURATED_CPU_PERCENT);
+        || successors.stream()
+            .anyMatch(id -> topology.getHealth().getCpuPercent(id) >= SATURATED_CPU_PERCENT);
   }
 
   /** Hands over to the most preferred node that is ready, once it has been for long enough. */
@@ -207,9 +214,9 @@ final class LeadershipPolicy {
     if (isBusierThanThisNode(nodeId)) {
       return;
     }
-    if (!topology.isWarmingUp(nodeId)) {
+    if (!topology.getHealth().isWarmingUp(nodeId)) {
       returnProgressMs += POLL_INTERVAL_MS;
-    } else if (status.voters().stream().allMatch(topology::canLead)) {
+    } else if (status.voters().stream().allMatch(topology.getHealth()::canLead)) {
       // While a voter is down, a stall of the cold node would stop the shard.
       returnProgressMs += POLL_INTERVAL_MS / WARM_UP_SLOWDOWN;
     }
@@ -222,10 +229,10 @@ final class LeadershipPolicy {
 
   /** A node that leads nothing always gets a shard, or it would never compile a leader's code. */
   private boolean isBusierThanThisNode(int nodeId) {
-    int cpuPercent = topology.getCpuPercent(nodeId);
+    int cpuPercent = topology.getHealth().getCpuPercent(nodeId);
     return cpuPercent >= BUSY_CPU_PERCENT
-        && cpuPercent >= topology.getCpuPercent(loop.nodeId()) + RETURN_MARGIN_PERCENT
-        && topology.countLeaderships(nodeId) > 0;
+        && cpuPercent >= topology.getHealth().getCpuPercent(loop.nodeId()) + RETURN_MARGIN_PERCENT
+        && topology.getHealth().countLeaderships(nodeId) > 0;
   }
 
   /**
@@ -233,17 +240,17 @@ final class LeadershipPolicy {
    * whole cluster saturates every voter, and so moves nothing.
    */
   private void shedLeadership(RaftStatus status) {
-    int cpuPercent = topology.getCpuPercent(loop.nodeId());
+    int cpuPercent = topology.getHealth().getCpuPercent(loop.nodeId());
     int successorId =
         status.caughtUpNodeIds().stream()
             .filter(nodeId -> status.voters().contains(nodeId) && rateCandidate(nodeId) == 2)
             .filter(nodeId -> !returnBackoff.isDelayed(nodeId, loop.nowMs()))
-            .min(Comparator.comparingInt(topology::getCpuPercent))
+            .min(Comparator.comparingInt(topology.getHealth()::getCpuPercent))
             .orElse(loop.nodeId());
     if (cpuPercent < SATURATED_CPU_PERCENT
         || shard.equals(ShardId.METADATA)
-        || topology.getCpuPercent(successorId) > cpuPercent - SHEDDING_MARGIN_PERCENT
-        || topology.countLeaderships(loop.nodeId()) <= 1) {
+        || topology.getHealth().getCpuPercent(successorId) > cpuPercent - SHEDDING_MARGIN_PERCENT
+        || topology.getHealth().countLeaderships(loop.nodeId()) <= 1) {
       saturatedMs = Math.max(0, saturatedMs - POLL_INTERVAL_MS);
       return;
     }
@@ -258,14 +265,14 @@ final class LeadershipPolicy {
   }
 
   private boolean isStartingUp() {
-    return loop.nowMs() - startMs < START_UP_MS && topology.isWarmingUp(loop.nodeId());
+    return loop.nowMs() - startMs < START_UP_MS && topology.getHealth().isWarmingUp(loop.nodeId());
   }
 
   private int findPreferredReadyNode(RaftStatus status) {
     for (int nodeId : leaderOrder) {
       if (nodeId == loop.nodeId()
           || (status.caughtUpNodeIds().contains(nodeId)
-              && topology.canLead(nodeId)
+              && topology.getHealth().canLead(nodeId)
               && !returnBackoff.isDelayed(nodeId, loop.nowMs()))) {
         return nodeId;
       }
@@ -278,6 +285,7 @@ final class LeadershipPolicy {
    */
   private boolean wouldOverload(int nodeId) {
     return hasRoleMoves
-        && topology.countLeaderships(nodeId) >= topology.countLeaderships(loop.nodeId());
+        && topology.getHealth().countLeaderships(nodeId)
+            >= topology.getHealth().countLeaderships(loop.nodeId());
   }
 }

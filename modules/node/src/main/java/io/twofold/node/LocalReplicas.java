@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * <p>After a start the node's copy of the metadata may be as old as its disk. Until it is known to
  * be current, the node runs only the replicas that it finds on disk: it must neither delete a voter
  * nor bootstrap a second copy of a shard that has moved away. The metadata shard may need this node
- * before it can be read, so {@link Topology#mayCreateMetadataReplica} decides about its replica.
+ * before it can be read, so {@code ReplicaBootstrap} decides about its replica.
  *
  * <p>A replica that has moved away runs until its views are closed. Raft has removed it, so it is
  * in the same state as on a node that has not learned of the move yet.
@@ -149,7 +149,9 @@ final class LocalReplicas implements Topology.Listener {
   /** A restart with an older copy of the metadata would take that copy's voters for a new group. */
   private boolean mayCreate(ShardId shard, boolean current) {
     return topology.isMetadataStored()
-        && (shard.role() == Role.METADATA ? topology.mayCreateMetadataReplica() : current);
+        && (shard.role() == Role.METADATA
+            ? topology.getBootstrap().mayCreateMetadataReplica()
+            : current);
   }
 
   /** A restart with an older copy of the metadata would report that copy to a peer's survey. */
@@ -173,8 +175,8 @@ final class LocalReplicas implements Topology.Listener {
                     topology.getEpoch().isSalvaged()
                         ? List.of(runtime.nodeId())
                         : topology.getMetadata().getReplicas(shard),
-                hasCheckpoint -> topology.mayFound(shard, hasCheckpoint),
-                topology.createRollbackCheck(shard, loop),
+                hasCheckpoint -> topology.getBootstrap().mayFound(shard, hasCheckpoint),
+                topology.getBootstrap().createRollbackCheck(shard, loop),
                 services.apply(shard, loop),
                 agent::attach);
             host.setSuspended(shard, suspendsShard);

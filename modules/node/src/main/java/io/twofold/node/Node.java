@@ -156,7 +156,7 @@ public final class Node implements AutoCloseable {
                 context,
                 databases.rows(),
                 topology::getFoundingId,
-                topology.getDatabaseMonitor());
+                topology.getHealth().getDatabaseMonitor());
     Map<Role, ExternalStore> storesByRole = new EnumMap<>(Role.class);
     Map<Role, FenceAccess> fencesByRole = new EnumMap<>(Role.class);
     if (externalRows != null) {
@@ -170,7 +170,7 @@ public final class Node implements AutoCloseable {
       fencesByRole.put(Role.DOCUMENT, new DocumentFences(externalDocuments, context.catalog()));
     }
     externalStores = new ExternalStores(storesByRole);
-    topology.setDatabaseProber(externalStores::probeDatabase);
+    topology.getHealth().setDatabaseProber(externalStores::probeDatabase);
     int rowPageBytes = limits.applyAsInt(RowBinder.MAX_PAGE_BYTES);
     RowBinder rowBinder = new RowBinder(shardCounts, rowPageBytes);
     int documentPageBytes = limits.applyAsInt(DocumentBinder.MAX_PAGE_BYTES);
@@ -285,7 +285,7 @@ public final class Node implements AutoCloseable {
 
   /** Sets what the cluster's status shows about this node's tokens and certificate. */
   public void setCredentialWarnings(List<String> warnings) {
-    topology.setCredentialWarnings(warnings);
+    topology.getHealth().setCredentialWarnings(warnings);
   }
 
   /**
@@ -293,7 +293,7 @@ public final class Node implements AutoCloseable {
    * future may never complete if a successor stays behind, so the caller needs a timeout.
    */
   public CompletableFuture<?> handOverLeadership() {
-    topology.announceStop();
+    topology.getHealth().announceStop();
     return CompletableFuture.supplyAsync(replicas::handOverLeadership, firstLoop)
         .thenCompose(handover -> handover);
   }
@@ -319,8 +319,8 @@ public final class Node implements AutoCloseable {
     firstLoop.scheduleRepeating(
         MACHINE_POLL_INTERVAL_MS,
         () -> {
-          topology.setShortOfSpace(replicaHost.isShortOfSpace());
-          topology.setLoad(load.isWarmingUp(), load.cpuPercent());
+          topology.getHealth().setShortOfSpace(replicaHost.isShortOfSpace());
+          topology.getHealth().setLoad(load.isWarmingUp(), load.cpuPercent());
         });
   }
 
@@ -343,7 +343,7 @@ public final class Node implements AutoCloseable {
               externalDocuments == null
                   ? documentServices.forDocumentShard(views)
                   : documentServices.forExternalShard(
-                      loop, externalDocuments, topology.getDatabaseMonitor(), views));
+                      loop, externalDocuments, topology.getHealth().getDatabaseMonitor(), views));
       case METADATA -> {
         services.add(topology.createMetadataService());
         services.add(new PendingBounds(topology, gateway, catalogPublisher).createService());
@@ -367,7 +367,7 @@ public final class Node implements AutoCloseable {
     if (shard.role() != Role.DOCUMENT && !externalStores.storesByRole().containsKey(shard.role())) {
       services.add(views);
     }
-    services.add(topology::announceLeadership);
+    services.add(topology.getHealth()::announceLeadership);
     LeaderService all = store -> services.forEach(service -> service.start(store));
     return shard.role() == Role.METADATA
         ? all

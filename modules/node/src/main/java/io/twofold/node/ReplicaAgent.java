@@ -64,7 +64,7 @@ final class ReplicaAgent {
     loop.execute(
         () -> {
           timer.cancel();
-          topology.setWarning(shard, null);
+          topology.getHealth().setWarning(shard, null);
         });
   }
 
@@ -84,18 +84,20 @@ final class ReplicaAgent {
   }
 
   private void poll() {
-    String stopReason = topology.findStopReason();
+    String stopReason = topology.getBootstrap().findStopReason();
     if (stopReason != null) {
       getRaft().close();
-      topology.setWarning(shard, "stopped: " + stopReason);
+      topology.getHealth().setWarning(shard, "stopped: " + stopReason);
       return;
     }
     if (topology.getEpoch().isSalvaged()) {
-      topology.setWarning(
-          shard,
-          topology.getEpoch().isSalvageSource(shard, loop.nodeId())
-              ? getRaft().getStatus().stallReason()
-              : null);
+      topology
+          .getHealth()
+          .setWarning(
+              shard,
+              topology.getEpoch().isSalvageSource(shard, loop.nodeId())
+                  ? getRaft().getStatus().stallReason()
+                  : null);
       return;
     }
     ClusterMetadata metadata = topology.getMetadata();
@@ -113,11 +115,15 @@ final class ReplicaAgent {
     RaftStatus status = getRaft().getStatus();
     boolean leads = status.leaderNodeId() == loop.nodeId();
     if (leads && status.voters().size() == 1 && placement.move() == null) {
-      topology.checkLeaderPosition(shard, new LogPosition(status.term(), status.commitIndex()));
+      topology
+          .getBootstrap()
+          .checkLeaderPosition(shard, new LogPosition(status.term(), status.commitIndex()));
     }
-    topology.setWarning(shard, leads ? describeLaggingVoters(status) : status.stallReason());
+    topology
+        .getHealth()
+        .setWarning(shard, leads ? describeLaggingVoters(status) : status.stallReason());
     fullQuorumPolls = leads && needsFullNode(status) ? fullQuorumPolls + 1 : 0;
-    topology.setNeedsFullNode(shard, fullQuorumPolls > MAX_FULL_QUORUM_POLLS);
+    topology.getHealth().setNeedsFullNode(shard, fullQuorumPolls > MAX_FULL_QUORUM_POLLS);
     requireNonNull(policy).poll(status, placement.move() != null);
     if (placement.move() == null) {
       warmUpPolls = 0;
@@ -127,10 +133,12 @@ final class ReplicaAgent {
   }
 
   private boolean needsFullNode(RaftStatus status) {
-    return status.voters().stream().anyMatch(topology::isFull)
+    return status.voters().stream().anyMatch(topology.getHealth()::isFull)
         && status.voters().stream()
                 .filter(
-                    nodeId -> status.caughtUpNodeIds().contains(nodeId) && !topology.isFull(nodeId))
+                    nodeId ->
+                        status.caughtUpNodeIds().contains(nodeId)
+                            && !topology.getHealth().isFull(nodeId))
                 .count()
             <= status.voters().size() / 2;
   }
@@ -160,9 +168,11 @@ final class ReplicaAgent {
 
   /** Interpreted code would slow the shard down. A shard that lacks a replica does not wait. */
   private boolean shouldWaitForWarmUp(ShardPlacement.Move move, RaftStatus status) {
-    return status.voters().stream().allMatch(topology::isReachable)
+    return status.voters().stream().allMatch(topology.getHealth()::isReachable)
         && move.voters().stream()
-            .anyMatch(nodeId -> !status.voters().contains(nodeId) && topology.isWarmingUp(nodeId));
+            .anyMatch(
+                nodeId ->
+                    !status.voters().contains(nodeId) && topology.getHealth().isWarmingUp(nodeId));
   }
 
   private static @Nullable String describeLaggingVoters(RaftStatus status) {

@@ -8,6 +8,7 @@ import io.twofold.client.TwofoldClient;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
+import io.twofold.model.Request;
 import io.twofold.model.ServedHistory;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
@@ -17,11 +18,14 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** D3: a client never continues on another history than the one that it has seen. */
@@ -64,9 +68,9 @@ class HistoryChangeTest {
     Map<String, String> pinned = Map.of(IdentityHeaders.HISTORY_ID, historyId);
     assertThat(resolveOverHttp(pinned).statusCode()).isEqualTo(200);
 
-    cluster.history = new ServedHistory(original.clusterId(), null, null);
+    cluster.history = new ServedHistory(original.clusterId(), null, null, 1);
     assertThat(resolveOverHttp(pinned).statusCode()).isEqualTo(503);
-    cluster.history = new ServedHistory(original.clusterId(), "restored", null);
+    cluster.history = new ServedHistory(original.clusterId(), "restored", null, 1);
     assertThat(resolveOverHttp(pinned).statusCode()).isEqualTo(412);
     assertThat(resolveOverHttp(pinned).body()).contains("HISTORY_CHANGED");
     assertThat(cluster.received).hasSize(2);
@@ -76,8 +80,39 @@ class HistoryChangeTest {
   }
 
   @Test
+  void javaClientSendsNothingToANodeUntilThatKnowsTheMembersThatTheClientHasSeen()
+      throws IOException {
+    cluster.history = new ServedHistory(original.clusterId(), original.historyId(), null, 6);
+    try (StubCluster stale = new StubCluster(1);
+        TwofoldClient client = connectToBoth(stale, original.clusterId())) {
+      stale.history = original;
+      assertThat(client.transact("first", WRITE).status()).isEqualTo(Status.COMMITTED);
+      cluster.close();
+
+      assertThat(
+              client
+                  .submit(new Request.OneShot("second", List.of(WRITE), 500))
+                  .completeOnTimeout(null, 2, TimeUnit.SECONDS)
+                  .join())
+          .matches(reply -> reply == null || !reply.isCommitted());
+      assertThat(stale.received).isEmpty();
+
+      stale.history = cluster.history;
+      assertThat(client.transact("third", WRITE).status()).isEqualTo(Status.COMMITTED);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 200", "1, 200", "2, 503", "-1, 400", "99999999999999999999, 400"})
+  void httpRequestIsRefusedIfItNamesALaterMembership(String version, int expectedCode)
+      throws Exception {
+    assertThat(resolveOverHttp(Map.of(IdentityHeaders.MEMBERSHIP_VERSION, version)).statusCode())
+        .isEqualTo(expectedCode);
+  }
+
+  @Test
   void nodeWithoutAHistoryOpensNoStream() {
-    IdentityCheck check = new IdentityCheck(() -> new ServedHistory("cluster", null, null));
+    IdentityCheck check = new IdentityCheck(() -> new ServedHistory("cluster", null, null, 1));
 
     check.checkRequest(_ -> null, false);
     assertThatThrownBy(() -> check.checkRequest(_ -> null, true))
@@ -86,7 +121,7 @@ class HistoryChangeTest {
 
   /** The restored cluster has taken one of the two addresses of the original. */
   private TwofoldClient connectToBoth(StubCluster restored, String clusterId) {
-    restored.history = new ServedHistory(clusterId, "restored", original.historyId());
+    restored.history = new ServedHistory(clusterId, "restored", original.historyId(), 1);
     return TwofoldClient.connect(
         Stream.of(cluster, restored)
             .map(stub -> "127.0.0.1:" + stub.servers.getFirst().getGrpcPort())

@@ -1,5 +1,6 @@
 package io.twofold.raft.log;
 
+import io.twofold.raft.log.migration.LogSample;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Disk;
 import io.twofold.runtime.DiskFile;
@@ -113,8 +114,7 @@ final class LogRecovery {
         log -> {
           for (Map.Entry<Integer, StoredGroup> group : log.groups.entrySet()) {
             samples.put(
-                group.getKey(),
-                LogSample.read(group.getKey(), group.getValue().entries, log.chain));
+                group.getKey(), readSample(group.getKey(), group.getValue().entries, log.chain));
           }
           return samples;
         });
@@ -296,5 +296,14 @@ final class LogRecovery {
     }
     segment.file().read(0, ByteBuffer.wrap(content, 0, length));
     Arrays.fill(content, length, content.length, (byte) 0);
+  }
+
+  private static LogSample readSample(int groupId, EntryIndex entries, SegmentChain chain)
+      throws IOException {
+    return LogSample.read(
+        entries.getLastIndex(),
+        entries::contains,
+        index ->
+            chain.readEntry(groupId, index, entries.getPosition(index), entries.getSize(index)));
   }
 }

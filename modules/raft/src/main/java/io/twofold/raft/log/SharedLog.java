@@ -1,6 +1,7 @@
 package io.twofold.raft.log;
 
 import io.micrometer.core.instrument.Counter;
+import io.twofold.raft.log.migration.LogSample;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Invariants;
 import io.twofold.runtime.MemoryPool;

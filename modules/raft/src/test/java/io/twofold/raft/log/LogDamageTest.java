@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twofold.raft.log.migration.LogSample;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Checksums;
 import io.twofold.runtime.NodeRuntime;

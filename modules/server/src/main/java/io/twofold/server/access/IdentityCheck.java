@@ -24,11 +24,14 @@ public record IdentityCheck(Supplier<ServedHistory> history) {
             IdentityHeaders.CLUSTER_ID,
             served.clusterId(),
             IdentityHeaders.HISTORY_ID,
-            served.historyId());
+            served.historyId(),
+            IdentityHeaders.MEMBERSHIP_VERSION,
+            Long.toString(served.membershipVersion()));
   }
 
   /**
-   * Throws {@link TwofoldException} if a request names another cluster or history.
+   * Throws {@link TwofoldException} if a request names another cluster or history, or a later
+   * membership.
    *
    * @param isStream whether the response's headers precede its outcomes, and so must be final
    */
@@ -47,6 +50,27 @@ public record IdentityCheck(Supplier<ServedHistory> history) {
     }
     if (historyId != null && !historyId.equals(served.historyId())) {
       throw TwofoldException.invalid(ErrorCode.HISTORY_CHANGED, HISTORY_CHANGED_MESSAGE);
+    }
+    String membershipVersion = headers.apply(IdentityHeaders.MEMBERSHIP_VERSION);
+    if (membershipVersion != null) {
+      requireMembership(membershipVersion, served);
+    }
+  }
+
+  private static void requireMembership(String text, ServedHistory served) {
+    long version =
+        IdentityHeaders.parseVersion(text)
+            .orElseThrow(
+                () ->
+                    TwofoldException.invalid(
+                        ErrorCode.MALFORMED,
+                        "the header "
+                            + IdentityHeaders.MEMBERSHIP_VERSION
+                            + " must be a number from a response"));
+    if (version > served.membershipVersion()) {
+      throw TwofoldException.unavailable(
+          "this node has not heard of a recovery or an added node that the client has seen: its membership version is %d, expected at least %d"
+              .formatted(served.membershipVersion(), version));
     }
   }
 }

@@ -81,6 +81,8 @@ final class ClusterRecoveryTest extends RecoverableCluster {
     world.runFor(5_000);
 
     assertThat(getNodeWarnings(getHost(2), getHost(2))).contains("was expelled");
+    assertThat(getHost(2).node().getServedHistory().membershipVersion())
+        .isLessThan(getHost(0).node().getServedHistory().membershipVersion());
     assertThat(callGateway(getHost(2), createOneShot(ID, 2_000, first.read())).isCommitted())
         .isFalse();
     assertThat(getWarnings(getGateway(), first.shard()))

@@ -2,7 +2,6 @@ package io.twofold.simulator.scripted;
 
 import static io.twofold.simulator.scripted.Messages.matchSender;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
@@ -21,8 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Nodes that reboot on old images of their data directories. */
 final class OutdatedDirectoryTest extends RecoverableCluster {
@@ -168,18 +165,16 @@ final class OutdatedDirectoryTest extends RecoverableCluster {
     assertThat(tryReadCounts(first, second)).hasSize(2);
   }
 
+  /** The founder observes a plain reboot of a cluster of one node, so only a client can tell. */
   @Test
-  @ExpectedToFail(
-      value = "with its old file, the founder observes a plain reboot of a cluster of one node",
-      withExceptions = MultipleFailuresError.class)
-  void olderCopyWithItsOldFileServesNothingWhileTheAddedNodeIsStopped() {
-    Tally document = addRowNodeAndRollBackFounder();
+  void olderCopyWithItsOldFileHasALowerMembershipVersionThanClientsHaveSeen() {
+    addRowNodeAndRollBackFounder();
+    long seenVersion = getHost(0).node().getServedHistory().membershipVersion();
 
-    cluster.hosts().getFirst().machine().start();
+    getHost(0).machine().start();
     world.runFor(5_000);
 
-    List<Long> counts = tryReadCounts(document);
-    assertSoftly(softly -> softly.assertThat(counts).isEmpty());
+    assertThat(getHost(0).node().getServedHistory().membershipVersion()).isLessThan(seenVersion);
   }
 
   @Test
@@ -236,28 +231,27 @@ final class OutdatedDirectoryTest extends RecoverableCluster {
   }
 
   @Test
-  void rebootedClusterResumesWithoutItsDrainedNodes() {
+  void rebootedClusterResumesOnceItsSilentDrainedNodesAreExpelled() {
     startClusterWithTwoDrainedNodes();
     commit(first.increment());
     cluster.hosts().forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
 
     cluster.hosts().subList(0, 3).forEach(host -> host.machine().start());
     world.runFor(5_000);
+    assertThat(getWarnings(getGateway(), first.shard())).contains("waiting for node-3, node-4");
+    recoverWithout(getHost(3), getHost(4));
 
     assertThat(tryReadCounts(first, second)).containsExactly(1L, 0L);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the images observe a plain reboot of a cluster with two drained nodes",
-      withExceptions = MultipleFailuresError.class)
   void imagesOfAllReplicasFromADrainServeNothingWhileTheReturnedNodesAreStopped() {
     startClusterWithTwoDrainedNodes();
 
     rollBackToDrain(3);
 
     List<Long> counts = tryReadCounts(first);
-    assertSoftly(softly -> softly.assertThat(counts).isEmpty());
+    assertThat(counts).isEmpty();
   }
 
   @Test
@@ -306,9 +300,6 @@ final class OutdatedDirectoryTest extends RecoverableCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "peers store a commit position after the commit is acknowledged",
-      withExceptions = MultipleFailuresError.class)
   void onlyReplicaOnAnImageFromJustBeforeAllNodesCrashedServesNoPartialTransaction() {
     Tally document = startUnreplicatedCluster();
     Host rowHost = getLeader(first.shard());
@@ -326,7 +317,8 @@ final class OutdatedDirectoryTest extends RecoverableCluster {
     rebootOnImage(rowHost, image);
 
     List<Long> counts = tryReadCounts(first, document);
-    assertSoftly(softly -> softly.assertThat(counts).isIn(List.of(), List.of(1L, 1L)));
+    assertThat(counts).isEmpty();
+    assertThat(getWarnings(getGateway(), first.shard())).contains("is an older copy");
   }
 
   @Test
@@ -386,19 +378,18 @@ final class OutdatedDirectoryTest extends RecoverableCluster {
         .containsExactly("node-3", "node-4", "node-5");
   }
 
+  /** With their old file and no reachable member, the founders observe a plain reboot. */
   @Test
-  @ExpectedToFail(
-      value = "with their old file and no reachable member, the founders observe a plain reboot",
-      withExceptions = MultipleFailuresError.class)
-  void removedFoundersWithTheirOldFileServeNothingWhileTheMembersAreStopped() {
+  void removedFoundersWithTheirOldFileHaveALowerMembershipVersionThanClientsHaveSeen() {
     List<Host> founders = replaceAndRollBackFounders();
+    long seenVersion = getHost(5).node().getServedHistory().membershipVersion();
     cluster.hosts().subList(3, 6).forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
 
     founders.forEach(host -> host.machine().start());
     world.runFor(10_000);
 
-    List<Long> counts = tryReadCounts(first);
-    assertSoftly(softly -> softly.assertThat(counts).isEmpty());
+    assertThat(founders)
+        .allMatch(host -> host.node().getServedHistory().membershipVersion() < seenVersion);
   }
 
   @Test

@@ -107,7 +107,7 @@ public record ClusterIdentity(
   }
 
   /** Returns whether {@code peer} differs from this directory in its founding id at most. */
-  boolean matchesExceptFoundingId(PeerIdentity peer) {
+  public boolean matchesExceptFoundingId(PeerIdentity peer) {
     return withFounding(parsePeerClusterIdentity(peer).foundingId, clusterVersion)
         .toIdentity(Map.of())
         .matches(peer);
@@ -129,10 +129,16 @@ public record ClusterIdentity(
     return !backupId.equals(NONE) && !backupId.equals(LEGACY) && !hasUpgradeId();
   }
 
-  /** Each founding and each restore draws a founding id, so that is the history's id (D3). */
-  public ServedHistory toServedHistory(String clusterId) {
+  /**
+   * Each founding and each restore draws a founding id, so that is the history's id (D3). {@code
+   * nodeCount} includes the removed nodes, so within an epoch it never decreases.
+   */
+  public ServedHistory toServedHistory(String clusterId, int nodeCount) {
     return new ServedHistory(
-        clusterId, hasFoundingId() ? foundingId : null, RestoreSource.parseHistoryId(backupId));
+        clusterId,
+        hasFoundingId() ? foundingId : null,
+        RestoreSource.parseHistoryId(backupId),
+        (epoch.number() << Integer.SIZE) + nodeCount);
   }
 
   public boolean hasUpgradeId() {
@@ -148,7 +154,7 @@ public record ClusterIdentity(
         parameters, newFoundingId, backupId, Math.max(clusterVersion, newClusterVersion), epoch);
   }
 
-  ClusterIdentity withBackup(String newBackupId) {
+  public ClusterIdentity withBackup(String newBackupId) {
     return new ClusterIdentity(parameters, foundingId, newBackupId, clusterVersion, epoch);
   }
 

@@ -1,22 +1,17 @@
 package io.twofold.topology.identity;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import io.twofold.model.Role;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Disk;
-import io.twofold.runtime.DiskFile;
 import io.twofold.topology.ChecksummedFile;
 import io.twofold.topology.ClusterConfig;
-import io.twofold.topology.NodeConfig;
 import io.twofold.topology.ProductVersions;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.metadata.MetadataFile;
 import io.twofold.topology.metadata.SharedSettings;
+import io.twofold.topology.migration.LegacyDirectory;
 import io.twofold.topology.placement.ReplicaCount;
 import io.twofold.topology.recovery.Epoch;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -35,14 +30,10 @@ public final class ClusterIdentityFile {
    */
   private static final int FORMAT_VERSION = 3;
 
-  /** Written by the operator while release 0.1.0 still runs on the directory. */
-  public static final String UPGRADE_ID_PATH = "upgrade-id";
-
-  public static final String FILE_NAME = "lineage";
-
-  private static final int MAX_UPGRADE_ID_LENGTH = 64;
+  private static final String FILE_NAME = "lineage";
 
   private final Disk disk;
+  private final LegacyDirectory legacyDirectory;
   private final ChecksummedFile file;
 
   /** Copies of the founding id in the subdirectories, which may be volumes of their own. */
@@ -60,6 +51,7 @@ public final class ClusterIdentityFile {
         Stream.of("log", "checkpoints")
             .map(directory -> new ChecksummedFile(disk, directory, "founding-id"))
             .toList();
+    this.legacyDirectory = new LegacyDirectory(disk, config, nodeId);
     this.config = config;
     this.nodeId = nodeId;
     this.emptyClusterIdentity = ClusterIdentity.createEmpty(config, sharedSettings);
@@ -143,7 +135,7 @@ public final class ClusterIdentityFile {
 
   private ClusterIdentity read() throws IOException {
     if (!file.exists()) {
-      return inferClusterIdentity();
+      return legacyDirectory.inferClusterIdentity(emptyClusterIdentity);
     }
     ByteReader reader = readContents();
     int formatVersion = reader.readByte();
@@ -192,48 +184,10 @@ public final class ClusterIdentityFile {
     return reader;
   }
 
-  /**
-   * Release 0.1.0 wrote no cluster identity. Its nodes left a log, and its restores only
-   * checkpoints.
-   */
-  private ClusterIdentity inferClusterIdentity() throws IOException {
-    if (!disk.list("log").isEmpty() || !disk.list("metadata").isEmpty()) {
-      return applyUpgradeId(emptyClusterIdentity.withUnconfirmedLegacy(nodeId));
-    }
-    return disk.list("checkpoints").isEmpty()
-        ? emptyClusterIdentity
-        : emptyClusterIdentity.withBackup(ClusterIdentity.LEGACY);
-  }
-
-  /** Directories match only if the operator gave them the same upgrade id, or all of them none. */
-  private ClusterIdentity applyUpgradeId(ClusterIdentity legacy) throws IOException {
-    if (!disk.list("").contains(UPGRADE_ID_PATH)) {
-      return legacy;
-    }
-    ByteBuffer contents = ByteBuffer.allocate(2 * MAX_UPGRADE_ID_LENGTH);
-    try (DiskFile idFile = disk.open(UPGRADE_ID_PATH)) {
-      idFile.read(0, contents);
-    }
-    String upgradeId = US_ASCII.decode(contents.flip()).toString().strip();
-    if (!upgradeId.matches("[\\w.-]{1," + MAX_UPGRADE_ID_LENGTH + "}")) {
-      throw new ClusterIdentityException(
-          "the data directory's file '%s' must hold 1 to %d letters, digits, '.', '_' or '-'"
-              .formatted(UPGRADE_ID_PATH, MAX_UPGRADE_ID_LENGTH));
-    }
-    return legacy.withUpgradeId(upgradeId);
-  }
-
-  /** Checks what needs no peer. {@code LegacyHistory} tells similar legacy clusters apart. */
   private void checkMetadata(ClusterIdentity clusterIdentity, ClusterMetadata metadata)
       throws ClusterIdentityException {
     if (clusterIdentity.isLegacy()) {
-      requireEqual("replicas", metadata.getReplicaCount(), config.replicationFactor());
-      for (Role role : Role.values()) {
-        long shardCount =
-            metadata.placement().keySet().stream().filter(shard -> shard.role() == role).count();
-        requireEqual("shards." + role.getLabel(), shardCount, config.shardCounts().getCount(role));
-      }
-      requireEqual(describePeers(metadata.listNodes()), describePeers(config.nodes()));
+      legacyDirectory.checkMetadata(metadata);
     } else if (metadata.state().hasFoundingId()) {
       requireSameFounding(clusterIdentity, metadata.state().foundingId());
     }
@@ -260,23 +214,14 @@ public final class ClusterIdentityFile {
     }
   }
 
-  private Map<String, String> describePeers(List<NodeConfig> nodes) {
-    Map<String, String> addresses = new TreeMap<>();
-    nodes.stream()
-        .filter(node -> node.id() != nodeId)
-        .forEach(
-            node ->
-                addresses.put(
-                    "the address of node " + node.id(), node.host() + ":" + node.peerPort()));
-    return addresses;
-  }
-
-  private static void requireEqual(String key, long stored, long configured)
+  /** Throws unless the data directory and the configuration agree. */
+  public static void requireEqual(String key, long stored, long configured)
       throws ClusterIdentityException {
     requireEqual(Map.of(key, Long.toString(stored)), Map.of(key, Long.toString(configured)));
   }
 
-  private static void requireEqual(Map<String, String> stored, Map<String, String> configured)
+  /** Throws unless the data directory and the configuration agree. */
+  public static void requireEqual(Map<String, String> stored, Map<String, String> configured)
       throws ClusterIdentityException {
     String differences =
         ClusterIdentity.describeDifferences(

@@ -3,6 +3,7 @@ package io.twofold.topology.identity;
 import io.twofold.model.NodeState;
 import io.twofold.model.ShardId;
 import io.twofold.raft.LogPosition;
+import io.twofold.replication.Dependencies;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
@@ -119,6 +120,20 @@ public final class CommitWatermarks implements Message {
   private void raisePosition(ShardId shard, LogPosition position) {
     watermarks.compute(
         shard, (_, known) -> (known == null ? Watermark.NONE : known).withPosition(position));
+  }
+
+  /** Raises the positions to those in a shard's stored {@link Dependencies}. Thread-safe. */
+  void mergeDependencies(byte[] stored, ClusterMetadata metadata) {
+    Dependencies dependencies = new Dependencies();
+    dependencies.mergeChunks(stored);
+    for (ShardId shard : metadata.placement().keySet()) {
+      if (dependencies.getTerm(shard.code()) > 0) {
+        raisePosition(
+            shard,
+            new LogPosition(
+                dependencies.getTerm(shard.code()), dependencies.getIndex(shard.code())));
+      }
+    }
   }
 
   /** Reads what {@link #encode} wrote. */

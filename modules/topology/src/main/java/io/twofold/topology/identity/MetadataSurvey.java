@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -86,23 +87,32 @@ public final class MetadataSurvey {
     this.client = new RpcClient(loop, responseAddress);
   }
 
-  public void listen(Supplier<Answer> localState) {
+  /**
+   * A node with an unreplicated shard gets its answer once {@code watermarkUpdater} has completed.
+   */
+  void listen(Supplier<Answer> localState, Supplier<CompletableFuture<?>> watermarkUpdater) {
     RpcServer.register(
         loop,
         requestAddress,
         (request, responder) -> {
-          Answer answer = localState.get();
-          Message metadata =
-              codec.encodeMetadata(answer.metadata, MetadataCodec.readDigests(request));
-          responder.accept(
-              writer -> {
-                metadata.encode(
-                    writer
-                        .writeBoolean(answer.holdsReplica)
-                        .writeBoolean(answer.hasAwaitedContact));
-                watermarks.encode(writer);
-              });
+          boolean needsDependencies = request.readBoolean();
+          List<Long> digests = MetadataCodec.readDigests(request);
+          Runnable sendAnswer = () -> responder.accept(encodeAnswer(localState.get(), digests));
+          if (needsDependencies) {
+            var _ = watermarkUpdater.get().thenRun(() -> loop.execute(sendAnswer));
+          } else {
+            sendAnswer.run();
+          }
         });
+  }
+
+  private Message encodeAnswer(Answer answer, List<Long> peerDigests) {
+    Message metadata = codec.encodeMetadata(answer.metadata, peerDigests);
+    return writer -> {
+      metadata.encode(
+          writer.writeBoolean(answer.holdsReplica).writeBoolean(answer.hasAwaitedContact));
+      watermarks.encode(writer);
+    };
   }
 
   /** Asks the shard's nodes, and all that have not answered. */
@@ -123,7 +133,9 @@ public final class MetadataSurvey {
       client.call(
           nodeId,
           requestAddress,
-          writer -> MetadataCodec.writeDigests(catalogs, writer),
+          writer ->
+              MetadataCodec.writeDigests(
+                  catalogs, writer.writeBoolean(metadata.hasUnreplicatedShard())),
           CALL_TIMEOUT_MS,
           response -> {
             if (response != null) {

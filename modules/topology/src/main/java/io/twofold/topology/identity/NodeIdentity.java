@@ -2,7 +2,6 @@ package io.twofold.topology.identity;
 
 import static java.util.Objects.requireNonNullElseGet;
 
-import io.twofold.raft.log.SharedLog;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Invariants;
 import io.twofold.runtime.NodeRuntime;
@@ -15,15 +14,13 @@ import io.twofold.topology.health.PeerDirectory;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.metadata.ClusterState;
 import io.twofold.topology.metadata.SharedSettings;
-import io.twofold.topology.migration.LegacyConfirmation;
-import io.twofold.topology.migration.LegacyHistory;
+import io.twofold.topology.migration.LegacyUpgrade;
 import io.twofold.topology.recovery.Epoch;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
@@ -58,7 +55,7 @@ public final class NodeIdentity {
   private final ClusterIdentityFile file;
   private final Executor worker;
   private final Map<String, String> attributes;
-  private final LegacyConfirmation legacyConfirmation;
+  private final LegacyUpgrade legacyUpgrade;
 
   /** Used if this process founds the cluster, or gives a legacy cluster its id. */
   private final String drawnFoundingId;
@@ -96,20 +93,8 @@ public final class NodeIdentity {
     drawnFoundingId = new UUID(loop.random().nextLong(), loop.random().nextLong()).toString();
     clusterIdentity = file.open(storedMetadata);
     isOriginalDirectory = new BootstrapRequest(runtime.disk()).isOriginalAt(loop.wallClockMs());
-    legacyConfirmation =
-        new LegacyConfirmation(
-            runtime.nodeId(),
-            storedMetadata == null
-                ? config.nodes().stream().map(NodeConfig::id).toList()
-                : storedMetadata.listCurrentMemberIds(),
-            config.replicationFactor());
-    if (clusterIdentity.clusterVersion() == ProductVersions.LEGACY_CLUSTER) {
-      attributes.put(
-          LegacyConfirmation.HISTORY_KEY,
-          LegacyHistory.create(SharedLog.readSamples(runtime), storedMetadata).toText());
-      attributes.put(
-          LegacyConfirmation.SYNC_MARKER_KEY, Boolean.toString(SharedLog.isProvenIntact(runtime)));
-    }
+    legacyUpgrade = new LegacyUpgrade(runtime, config, storedMetadata);
+    attributes.putAll(legacyUpgrade.readAttributes(clusterIdentity));
     runtime.setIdentity(clusterIdentity.toIdentity(attributes));
   }
 
@@ -218,7 +203,9 @@ public final class NodeIdentity {
   /** Takes the next step toward the cluster identity of the cluster, if there is one to take. */
   public void advanceClusterIdentity(ClusterState state) {
     if (clusterIdentity.isUnconfirmed()) {
-      confirmLegacyHistory();
+      legacyUpgrade
+          .tryConfirm(clusterIdentity, attributes)
+          .ifPresent(confirmed -> runOnWorker(() -> store(confirmed)));
     } else if (state.hasFoundingId()) {
       ClusterIdentity recorded =
           clusterIdentity.withFounding(state.foundingId(), state.clusterVersion());
@@ -301,19 +288,13 @@ public final class NodeIdentity {
       return Optional.of(requireNonNullElseGet(diskFailure, this::describeWait));
     }
     return isSelf && clusterIdentity.isUnconfirmed()
-        ? findUpgradeWaitReason()
+        ? legacyUpgrade.findWaitReason(clusterIdentity, attributes)
         : findIdentity(nodeId).map(this::describeRefusal);
   }
 
   private @Nullable String describeRefusal(PeerIdentity peer) {
-    if (clusterIdentity.matchesExceptFoundingId(peer)) {
-      if (clusterIdentity.isUnconfirmed()) {
-        return null;
-      }
-      if (clusterIdentity.parsePeerClusterIdentity(peer).isUnconfirmed()) {
-        return "waiting for a peer whose data of release 0.1.0 has the same history. If all peers"
-            + " run, this data directory is another cluster's or far behind: see docs/operations/upgrading.md";
-      }
+    if (LegacyUpgrade.awaitsConfirmation(clusterIdentity, peer)) {
+      return LegacyUpgrade.describePeerWait(clusterIdentity);
     }
     PeerIdentity own = clusterIdentity.toIdentity(attributes);
     return peer.matches(own) || clusterIdentity.isJoining(peer)
@@ -374,20 +355,6 @@ public final class NodeIdentity {
         .max(
             Comparator.comparingLong((ClusterIdentity offer) -> offer.epoch().number())
                 .thenComparingInt(ClusterIdentity::clusterVersion));
-  }
-
-  private Optional<String> findUpgradeWaitReason() {
-    Map<Integer, PeerIdentity> identities = new TreeMap<>(runtime.getPeerIdentities());
-    identities.put(runtime.nodeId(), clusterIdentity.toIdentity(attributes));
-    return legacyConfirmation.findWaitReason(clusterIdentity, identities);
-  }
-
-  private void confirmLegacyHistory() {
-    if (findUpgradeWaitReason().isEmpty()) {
-      ClusterIdentity confirmed =
-          clusterIdentity.withFounding(ClusterIdentity.LEGACY, ProductVersions.LEGACY_CLUSTER);
-      runOnWorker(() -> store(confirmed));
-    }
   }
 
   private void foundIfRequested() {

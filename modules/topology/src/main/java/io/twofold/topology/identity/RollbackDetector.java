@@ -73,6 +73,9 @@ public final class RollbackDetector {
       if (reason == null) {
         reason = findSilenceReason(replica, metadata, isMetadataCurrent, silentNodes);
       }
+      if (reason == null && !replica.isProvenIntact() && !answeredIds.contains(nodeId)) {
+        reason = "reading the positions that the other shards of this data directory have recorded";
+      }
       if (reason == null) {
         olderCopyDetector.acceptDirectory();
       }
@@ -99,8 +102,6 @@ public final class RollbackDetector {
         silentNodes.stream()
             .filter(node -> node.canHold(shard.role()))
             .map(NodeConfig::id)
-            // With one replica, the rollback of a single disk would hide such a node's return.
-            .filter(id -> metadata.hasUnreplicatedShard() || !metadata.isEvacuated(id))
             .toList();
     return candidateIds.size() > metadata.getMinReplicaCount() / 2
         ? MetadataSurvey.describeSilence(candidateIds)

@@ -154,13 +154,6 @@ public record ClusterMetadata(
     return placement.values().stream().anyMatch(shard -> shard.getHolders().contains(nodeId));
   }
 
-  /** Returns whether {@code nodeId} is a member that holds no replica and may not receive one. */
-  public boolean isEvacuated(int nodeId) {
-    return !holdsReplica(nodeId)
-        && members.stream()
-            .anyMatch(member -> member.id() == nodeId && member.state() != NodeState.ACTIVE);
-  }
-
   /** Returns the node ids of a shard's replicas; the first is the preferred leader. */
   public List<Integer> getReplicas(ShardId shard) {
     return getPlacement(shard).replicas();

@@ -3,7 +3,7 @@ package io.twofold.topology.migration;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.Catalog;
-import io.twofold.raft.log.LogSample;
+import io.twofold.raft.log.migration.LogSample;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Checksums;

@@ -22,7 +22,7 @@ public final class ShardCreations {
 
   /** Starts {@code service} once its shard is recorded, unless the leadership ends first. */
   public void startOnceRecorded(ReplicatedStore store, LeaderService service) {
-    if (topology.mayServe(store.shard())) {
+    if (topology.getBootstrap().mayServe(store.shard())) {
       pendingShards.remove(store.shard());
       service.start(store);
       return;

@@ -2,7 +2,7 @@ package io.twofold.topology.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twofold.raft.log.LogSample;
+import io.twofold.raft.log.migration.LogSample;
 import io.twofold.runtime.PeerIdentity;
 import io.twofold.topology.ProductVersions;
 import io.twofold.topology.identity.ClusterIdentity;
@@ -15,7 +15,6 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nine nodes, of which each three hold the same two shards. */
 class LegacyConfirmationTest {
@@ -113,22 +112,6 @@ class LegacyConfirmationTest {
     rebootNodes(NODE_IDS);
 
     assertThat(listWaitReasons()).hasSize(9).containsOnly("");
-  }
-
-  /** The only replica of the row shards is another cluster's, which ran the same setup. */
-  @Test
-  @ExpectedToFail(
-      value = "data of release 0.1.0 holds nothing that could contradict the upgrade id",
-      withExceptions = AssertionError.class)
-  void foreignDirectoryWithTheUpgradeIdWaits() {
-    replicaCount = 1;
-    memberIds = List.of(0, 3);
-    identities.clear();
-    clusterIdentity = EMPTY.withUpgradeId("tuesday");
-    rebootNodes(memberIds);
-    mountDirectory(3, OWN, FOREIGN);
-
-    assertThat(listWaitReasons()).doesNotContain("");
   }
 
   private void rebootNodes(List<Integer> nodeIds) {

@@ -2,7 +2,7 @@ package io.twofold.topology.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twofold.raft.log.LogSample;
+import io.twofold.raft.log.migration.LogSample;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,5 +1,6 @@
-package io.twofold.raft.log;
+package io.twofold.raft.log.migration;
 
+import io.twofold.raft.log.LogEntry;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Checksums;
@@ -7,6 +8,7 @@ import io.twofold.runtime.Message;
 import java.io.IOException;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 
 /**
  * Checksums of some of a group's commands, from which two replicas learn whether they share a
@@ -19,18 +21,23 @@ public record LogSample(long lastIndex, List<Command> commands) implements Messa
   /** An entry of type 0 with a payload. Any other entry may be equal in unrelated logs. */
   public record Command(long index, long term, int crc) {}
 
-  static LogSample read(int groupId, EntryIndex entries, SegmentChain chain) throws IOException {
-    long lastCommandIndex = entries.getLastIndex();
-    while (entries.contains(lastCommandIndex)
-        && !isCommand(readEntry(groupId, lastCommandIndex, entries, chain))) {
+  /** Reads a retained entry of one group. Blocks. */
+  public interface EntrySource {
+    LogEntry readEntry(long index) throws IOException;
+  }
+
+  public static LogSample read(long lastIndex, LongPredicate isRetained, EntrySource source)
+      throws IOException {
+    long lastCommandIndex = lastIndex;
+    while (isRetained.test(lastCommandIndex) && !isCommand(source.readEntry(lastCommandIndex))) {
       lastCommandIndex--;
     }
     TreeMap<Long, Command> commands = new TreeMap<>();
     for (long step = 1; step <= lastCommandIndex; step *= 2) {
       long multiple = lastCommandIndex / step * step;
       for (long index : new long[] {multiple, multiple - step}) {
-        if (entries.contains(index) && !commands.containsKey(index)) {
-          LogEntry entry = readEntry(groupId, index, entries, chain);
+        if (isRetained.test(index) && !commands.containsKey(index)) {
+          LogEntry entry = source.readEntry(index);
           if (isCommand(entry)) {
             int crc = Checksums.computeCrc(entry.payload(), 0, entry.payload().length);
             commands.put(index, new Command(index, entry.term(), crc));
@@ -38,12 +45,7 @@ public record LogSample(long lastIndex, List<Command> commands) implements Messa
         }
       }
     }
-    return new LogSample(entries.getLastIndex(), List.copyOf(commands.reversed().values()));
-  }
-
-  private static LogEntry readEntry(int groupId, long index, EntryIndex entries, SegmentChain chain)
-      throws IOException {
-    return chain.readEntry(groupId, index, entries.getPosition(index), entries.getSize(index));
+    return new LogSample(lastIndex, List.copyOf(commands.reversed().values()));
   }
 
   private static boolean isCommand(LogEntry entry) {

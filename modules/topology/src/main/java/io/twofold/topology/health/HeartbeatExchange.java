@@ -1,0 +1,110 @@
+package io.twofold.topology.health;
+
+import io.twofold.model.NodeState;
+import io.twofold.model.ShardId;
+import io.twofold.replication.Endpoint;
+import io.twofold.replication.ShardRouter;
+import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.UrgentHandler;
+import io.twofold.topology.metadata.ClusterMetadata;
+import io.twofold.topology.metadata.Member;
+import io.twofold.topology.metadata.MetadataCache;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.LongFunction;
+
+/**
+ * Sends this node's heartbeats, and passes on the leaders and metadata versions in all. Runs on the
+ * first loop.
+ */
+public final class HeartbeatExchange {
+  private static final int ADDRESS = Endpoint.FIRST_NODE_ADDRESS;
+
+  private final EventLoop loop;
+  private final PeerDirectory peers;
+  private final LeaderDirectory leaders;
+  private final MetadataCache cache;
+  private final LongFunction<Heartbeat> heartbeatFactory;
+  private final IntPredicate isExpelled;
+  private long incarnation;
+  private boolean isHeartbeatQueued;
+
+  /** {@code heartbeatFactory} describes this node, given the {@link Heartbeat#incarnation}. */
+  public HeartbeatExchange(
+      EventLoop loop,
+      PeerDirectory peers,
+      LeaderDirectory leaders,
+      MetadataCache cache,
+      LongFunction<Heartbeat> heartbeatFactory,
+      IntPredicate isExpelled) {
+    this.loop = loop;
+    this.peers = peers;
+    this.leaders = leaders;
+    this.cache = cache;
+    this.heartbeatFactory = heartbeatFactory;
+    this.isExpelled = isExpelled;
+  }
+
+  public void start() {
+    incarnation = loop.random().nextLong();
+    loop.register(
+        ADDRESS,
+        new UrgentHandler(
+            (senderNodeId, reader) -> onHeartbeat(senderNodeId, Heartbeat.decode(reader))));
+  }
+
+  /** Sends a heartbeat at the end of the loop's iteration. */
+  public void queueHeartbeat() {
+    if (!isHeartbeatQueued) {
+      isHeartbeatQueued = true;
+      loop.runAtIterationEnd(this::sendHeartbeat);
+    }
+  }
+
+  /**
+   * Returns false for a removed node, whose terms and versions may belong to a divergent history.
+   */
+  public boolean isTrusted(int nodeId) {
+    return !cache.getMetadata().listRemovedNodeIds().contains(nodeId) && !isExpelled.test(nodeId);
+  }
+
+  private void sendHeartbeat() {
+    isHeartbeatQueued = false;
+    ClusterMetadata metadata = cache.getMetadata();
+    Heartbeat heartbeat = heartbeatFactory.apply(incarnation);
+    boolean contactsRemovedNodes = shouldContactRemovedNodes(metadata);
+    for (Member member : metadata.members()) {
+      // A removed node that still runs must learn that it was removed.
+      boolean isListening =
+          member.state() != NodeState.REMOVED
+              || (contactsRemovedNodes && !metadata.isAddressInUse(member.node()))
+              || peers.isReachable(member.id());
+      if (isListening && member.id() != loop.nodeId()) {
+        loop.send(member.id(), ADDRESS, heartbeat);
+      }
+    }
+    onHeartbeat(loop.nodeId(), heartbeat);
+  }
+
+  /**
+   * Removed nodes that return on old disk images could be all voters that a shard once had.
+   * Expelled ones have their data.
+   */
+  private boolean shouldContactRemovedNodes(ClusterMetadata metadata) {
+    List<Integer> removedIds = metadata.listRemovedNodeIds();
+    return (removedIds.size() >= metadata.getMinReplicaCount()
+            || removedIds.stream().anyMatch(isExpelled::test))
+        && (metadata.getReplicas(ShardId.METADATA).contains(loop.nodeId())
+            || leaders.getLiveLeaderNodeId(ShardId.METADATA) == ShardRouter.NO_LEADER);
+  }
+
+  private void onHeartbeat(int senderNodeId, Heartbeat heartbeat) {
+    peers.onHeartbeat(senderNodeId, heartbeat);
+    if (isTrusted(senderNodeId)) {
+      heartbeat
+          .leaderships()
+          .forEach(leadership -> leaders.onAnnouncement(senderNodeId, leadership));
+      cache.onPeerVersion(senderNodeId, heartbeat.metadataVersion());
+    }
+  }
+}

@@ -1,0 +1,208 @@
+package io.twofold.topology.health;
+
+import io.twofold.model.ShardId;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.external.DatabaseMonitor;
+import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Settings;
+import io.twofold.topology.metadata.ClusterMetadata;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What this node reports about itself in heartbeats, and what the others report. Thread-safe. */
+public final class NodeHealth {
+  private final EventLoop loop;
+  private final PeerDirectory peers;
+  private final LinkMonitor links;
+  private final Runnable onChanged;
+  private final Set<CommitProbe> localLeaderships = new LinkedHashSet<>();
+  private final Map<ShardId, Heartbeat.Warning> localWarnings = new ConcurrentSkipListMap<>();
+  private final Set<ShardId> shardsThatNeedFullNode = new ConcurrentSkipListSet<>();
+  private final DatabaseReports databaseReports;
+  private final DatabaseReachability databaseReachability;
+  private boolean isStopping;
+  private boolean isWarmingUp;
+  private int cpuPercent;
+  private volatile boolean isShortOfSpace;
+  private volatile List<String> credentialWarnings = List.of();
+  private volatile Function<ShardId, CompletableFuture<?>> databaseProber =
+      _ -> new CompletableFuture<>();
+
+  /**
+   * {@code onChanged} runs on {@code loop} after a change that should not wait for the next
+   * interval.
+   */
+  public NodeHealth(
+      RelayingRuntime runtime,
+      Settings settings,
+      PeerDirectory peers,
+      Supplier<ClusterMetadata> metadata,
+      Runnable onChanged) {
+    this.loop = runtime.loops().getFirst();
+    this.peers = peers;
+    this.links = runtime.getLinks();
+    this.onChanged = onChanged;
+    this.databaseReports = new DatabaseReports(runtime.meters(), () -> loop.execute(onChanged));
+    this.databaseReachability =
+        new DatabaseReachability(
+            runtime.nodeId(),
+            settings,
+            peers,
+            shard -> metadata.get().getReplicas(shard),
+            new DatabaseProbes(shard -> databaseProber.apply(shard)));
+  }
+
+  /** Announces this node as the shard's leader for as long as {@code store} is open. */
+  public void announceLeadership(ReplicatedStore store) {
+    CommitProbe probe = new CommitProbe(store, () -> isShortOfSpace);
+    probe.scheduleProbe();
+    loop.execute(
+        () -> {
+          localLeaderships.add(probe);
+          onChanged.run();
+        });
+    store.onClose(() -> loop.execute(() -> localLeaderships.remove(probe)));
+  }
+
+  public boolean isReachable(int nodeId) {
+    return peers.isReachable(nodeId);
+  }
+
+  public LinkMonitor getLinks() {
+    return links;
+  }
+
+  /** Returns whether a node is reachable, unimpaired, is not stopping and has disk space. */
+  public boolean canLead(int nodeId) {
+    Heartbeat heartbeat = peers.findHeartbeat(nodeId);
+    return heartbeat != null && !heartbeat.declinesLeadership() && !links.isImpaired(nodeId);
+  }
+
+  /** Returns whether a node reports a problem of a shard; for a follower, that it cannot vote. */
+  public boolean hasWarning(int nodeId, ShardId shard) {
+    Heartbeat heartbeat = peers.findHeartbeat(nodeId);
+    return heartbeat != null
+        && heartbeat.warnings().stream().anyMatch(warning -> warning.shard().equals(shard));
+  }
+
+  /** Returns how many shards a node leads, according to its last heartbeat. */
+  public int countLeaderships(int nodeId) {
+    Heartbeat heartbeat = peers.findHeartbeat(nodeId);
+    return heartbeat == null ? 0 : heartbeat.leaderships().size();
+  }
+
+  /** Returns whether a node has said that its JIT compiler is busy. */
+  public boolean isWarmingUp(int nodeId) {
+    return peers.isWarmingUp(nodeId);
+  }
+
+  /** Returns the utilization of a node's machine, or 0 if the node is unreachable. */
+  public int getCpuPercent(int nodeId) {
+    Heartbeat heartbeat = peers.findHeartbeat(nodeId);
+    return heartbeat == null ? 0 : heartbeat.cpuPercent();
+  }
+
+  public boolean isFull(int nodeId) {
+    return peers.isFull(nodeId);
+  }
+
+  /** Sets what this node reports about its processors. Called on the first loop. */
+  public void setLoad(boolean isWarmingUp, int cpuPercent) {
+    this.isWarmingUp = isWarmingUp;
+    this.cpuPercent = cpuPercent;
+  }
+
+  /** Tells the other nodes not to hand leadership to this one. */
+  public void announceStop() {
+    loop.execute(
+        () -> {
+          isStopping = true;
+          onChanged.run();
+        });
+  }
+
+  /** Sets whether this node lacks disk space. While it does, no leadership is handed to it. */
+  public void setShortOfSpace(boolean isShortOfSpace) {
+    this.isShortOfSpace = isShortOfSpace;
+  }
+
+  /**
+   * Sets whether a shard that this node leads commits only with a full node, and so is full (R28).
+   */
+  public void setNeedsFullNode(ShardId shard, boolean needsFullNode) {
+    if (needsFullNode) {
+      shardsThatNeedFullNode.add(shard);
+    } else {
+      shardsThatNeedFullNode.remove(shard);
+    }
+  }
+
+  /** Returns false if this node's leaders refuse work that those of another node would accept. */
+  public boolean isLeaderEligible() {
+    return !isShortOfSpace && !databaseReachability.isCutOff();
+  }
+
+  /** Sets the call that succeeds if this node reaches the database with a given first shard. */
+  public void setDatabaseProber(Function<ShardId, CompletableFuture<?>> prober) {
+    databaseProber = prober;
+  }
+
+  public DatabaseMonitor getDatabaseMonitor() {
+    return databaseReports;
+  }
+
+  /** Sets what this node reports about its tokens and certificate in every node's status. */
+  public void setCredentialWarnings(List<String> warnings) {
+    credentialWarnings = List.copyOf(warnings);
+  }
+
+  /** Sets or clears what this node reports about a shard in every node's status. */
+  public void setWarning(ShardId shard, @Nullable String text) {
+    if (text == null) {
+      localWarnings.remove(shard);
+    } else {
+      localWarnings.put(shard, new Heartbeat.Warning(shard, text));
+    }
+  }
+
+  /** Called on the first loop. */
+  public void onHeartbeatInterval() {
+    localLeaderships.forEach(CommitProbe::onHeartbeatInterval);
+    links.onHeartbeatInterval();
+    databaseReachability.onHeartbeatInterval(loop.nowMs(), databaseReports.listReports());
+  }
+
+  /** Describes this node, with {@code otherWarnings} among its own. Called on the first loop. */
+  public Heartbeat createHeartbeat(
+      long incarnation, long metadataVersion, List<String> otherWarnings) {
+    List<String> warnings = new ArrayList<>(credentialWarnings);
+    if (isShortOfSpace) {
+      warnings.add("its disk is full: delete or drop data, or add space");
+    }
+    warnings.addAll(otherWarnings);
+    return new Heartbeat(
+        incarnation,
+        loop.wallClockMs(),
+        metadataVersion,
+        isStopping || !isLeaderEligible(),
+        isShortOfSpace,
+        isWarmingUp,
+        cpuPercent,
+        localLeaderships.stream()
+            .map(probe -> probe.describeLeadership(shardsThatNeedFullNode))
+            .toList(),
+        List.copyOf(localWarnings.values()),
+        warnings,
+        databaseReports.listReports(),
+        databaseReachability.getReachableDatabases());
+  }
+}

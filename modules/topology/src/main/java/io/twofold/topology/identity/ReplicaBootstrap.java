@@ -1,0 +1,200 @@
+package io.twofold.topology.identity;
+
+import io.twofold.model.ShardId;
+import io.twofold.raft.Expulsion;
+import io.twofold.raft.LogPosition;
+import io.twofold.raft.RollbackCheck;
+import io.twofold.replication.Endpoint;
+import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.NodeRuntime;
+import io.twofold.topology.ClusterConfig;
+import io.twofold.topology.ProductVersions;
+import io.twofold.topology.metadata.MetadataCache;
+import io.twofold.topology.recovery.RecoverableReplicas;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether this node may create a replica, and whether a starting one may be outdated (R18,
+ * R21). Its checks are thread-safe; all else runs on the first loop.
+ */
+public final class ReplicaBootstrap {
+  private static final int SURVEY_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 6;
+  private static final int SURVEY_RESPONSE_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 7;
+  private static final int WATERMARK_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 40;
+
+  private final int nodeId;
+  private final NodeIdentity identity;
+  private final MetadataCache cache;
+  private final MetadataSurvey survey;
+  private final CommitWatermarks watermarks;
+  private final OlderCopyDetector olderCopyDetector;
+  private final RollbackDetector rollbackDetector;
+  private CompletableFuture<?> dependencyRead = CompletableFuture.allOf();
+
+  public ReplicaBootstrap(
+      NodeRuntime runtime, ClusterConfig config, NodeIdentity identity, MetadataCache cache)
+      throws IOException {
+    this.nodeId = runtime.nodeId();
+    this.identity = identity;
+    this.cache = cache;
+    watermarks = new CommitWatermarks(runtime, WATERMARK_ADDRESS);
+    survey =
+        new MetadataSurvey(
+            runtime.loops().getFirst(),
+            config,
+            SURVEY_ADDRESS,
+            SURVEY_RESPONSE_ADDRESS,
+            watermarks,
+            peerId -> identity.getEpoch().expelledIds().contains(peerId),
+            cache::adoptIfNewer);
+    olderCopyDetector = new OlderCopyDetector(nodeId, watermarks);
+    rollbackDetector = new RollbackDetector(nodeId, survey, olderCopyDetector, cache::getMetadata);
+  }
+
+  /** Answers the surveys of peers, and takes the watermarks of those that are trusted. */
+  public void start(
+      IntPredicate isTrusted, BooleanSupplier hasMetadataReplica, RecoverableReplicas replicas) {
+    watermarks.listen(isTrusted);
+    survey.listen(
+        () ->
+            new MetadataSurvey.Answer(
+                hasMetadataReplica.getAsBoolean(),
+                (cache.isCurrent() || !rollbackDetector.isAwaitingContact())
+                    && !identity.isRemoved(),
+                cache.getMetadata()),
+        () -> readDependencies(replicas));
+  }
+
+  public void onHeartbeatInterval() {
+    rollbackDetector.onHeartbeatInterval();
+    watermarks.onHeartbeatInterval(cache.getMetadata());
+  }
+
+  /**
+   * Surveys the peers if this node, which has no replica of the metadata shard, may need one.
+   * Returns whether it has.
+   */
+  public boolean trySurveyPeers() {
+    boolean isNeeded =
+        !cache.isCurrent()
+            && identity.getClusterIdentity().isFounded()
+            && cache.getMetadata().getPlacement(ShardId.METADATA).getHolders().contains(nodeId);
+    if (isNeeded) {
+      survey.sendRound(cache.getMetadata());
+    }
+    return isNeeded;
+  }
+
+  public OlderCopyDetector getOlderCopyDetector() {
+    return olderCopyDetector;
+  }
+
+  /**
+   * Returns the check for this node's replica of {@code shard}, which runs on {@code replicaLoop}.
+   */
+  public RollbackCheck createRollbackCheck(ShardId shard, EventLoop replicaLoop) {
+    olderCopyDetector.onReplicaStarting(shard);
+    return new RollbackCheck() {
+      @Override
+      public Expulsion getExpulsion() {
+        return identity.getEpoch().getExpulsion(shard, nodeId);
+      }
+
+      @Override
+      public void onOpened(StoredReplica replica) {
+        olderCopyDetector.recordReplica(shard, replica);
+      }
+
+      @Override
+      public @Nullable String findWaitReason(StoredReplica replica) {
+        String stopReason = findStopReason();
+        return stopReason != null
+            ? stopReason
+            : rollbackDetector.findWaitReason(shard, replica, cache.isCurrent());
+      }
+
+      @Override
+      public @Nullable String findJoinWaitReason() {
+        return olderCopyDetector.findJoinWaitReason(shard, cache.isCurrent(), cache.getMetadata());
+      }
+
+      @Override
+      public void onUnreplicatedCommit(LogPosition position) {
+        olderCopyDetector.onLocalCommit(shard);
+        watermarks.announcePosition(shard, position, replicaLoop, cache.getMetadata());
+      }
+    };
+  }
+
+  /** Returns why this node's replicas must stop, according to its peers, or null. */
+  public @Nullable String findStopReason() {
+    if (identity.isRemoved()) {
+      return "this node was removed from the cluster";
+    }
+    return identity.getEpoch().isSalvaged() ? null : olderCopyDetector.getStopReason();
+  }
+
+  /** Reports the term and commit index of a shard's only voter, for {@link #findStopReason}. */
+  public void checkLeaderPosition(ShardId shard, LogPosition position) {
+    olderCopyDetector.checkLeaderPosition(shard, position);
+  }
+
+  /** Returns whether a new replica of the metadata shard is safe. Called on the first loop. */
+  public boolean mayCreateMetadataReplica() {
+    return cache.isCurrent()
+        || (identity.getClusterIdentity().isFounded() && findSurveyStallReason() == null);
+  }
+
+  /**
+   * Returns whether a replica may found {@code shard} (R21). In a restored cluster, one without a
+   * checkpoint has lost the backup's data.
+   */
+  public boolean mayFound(ShardId shard, boolean hasCheckpoint) {
+    return mayBeNew(shard) && (hasCheckpoint || !identity.getClusterIdentity().isRestored());
+  }
+
+  /** Returns whether the founding and the creation of {@code shard} are recorded. */
+  public boolean mayServe(ShardId shard) {
+    ClusterIdentity clusterIdentity = identity.getClusterIdentity();
+    return clusterIdentity.hasFoundingId()
+        && clusterIdentity.clusterVersion() != ProductVersions.NO_CLUSTER
+        && cache.getMetadata().state().createdShards().contains(shard);
+  }
+
+  /** Returns why no replica of the metadata shard may be created yet, or null. */
+  public @Nullable String findSurveyStallReason() {
+    return survey.getStallReason(
+        cache.getMetadata(), mayBeNew(ShardId.METADATA), identity.isOriginalDirectory());
+  }
+
+  /** Returns whether {@code shard} had never served when this node started (R21). */
+  private boolean mayBeNew(ShardId shard) {
+    return shard.equals(ShardId.METADATA)
+        ? cache.getMetadata().version() == 0
+            && identity.getClusterIdentity().clusterVersion() == ProductVersions.NO_CLUSTER
+        : cache.isCurrent() && !cache.getMetadata().state().createdShards().contains(shard);
+  }
+
+  /**
+   * Raises the watermarks to the positions in this node's logs (R39). Concurrent surveys share a
+   * read.
+   */
+  private CompletableFuture<?> readDependencies(RecoverableReplicas replicas) {
+    if (dependencyRead.isDone()) {
+      dependencyRead =
+          replicas
+              .describeReplicas()
+              .thenAccept(
+                  reports ->
+                      reports.forEach(
+                          report ->
+                              watermarks.mergeDependencies(
+                                  report.dependencies(), cache.getMetadata())));
+    }
+    return dependencyRead;
+  }
+}

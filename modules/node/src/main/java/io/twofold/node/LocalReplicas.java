@@ -45,6 +45,7 @@ import org.slf4j.LoggerFactory;
 final class LocalReplicas implements Topology.Listener {
   private static final Logger logger = LoggerFactory.getLogger(LocalReplicas.class);
   private static final int DELETION_RETRY_DELAY_MS = 250;
+  private static final int LOG_REPAIR_POLL_INTERVAL_MS = 250;
 
   private final NodeRuntime runtime;
   private final ReplicaHost host;
@@ -61,6 +62,7 @@ final class LocalReplicas implements Topology.Listener {
   private boolean isSuspended;
 
   private boolean isDeletionRetryScheduled;
+  private boolean hasResumedLogRepair;
 
   LocalReplicas(
       NodeRuntime runtime,
@@ -93,7 +95,13 @@ final class LocalReplicas implements Topology.Listener {
         startReplica(shard, metadata);
       }
     }
-  }
+
+    if (current && host.getLogRepair().isInProgress() && !hasResumedLogRepair) {
+      hasResumedLogRepair = true;
+      deleteUnlistedCheckpoints(metadata);
+      pollLogRepair();
+    }
+      }
 
   /** See {@link io.twofold.topology.recovery.RecoverableReplicas#setSuspended}. */
   void setSuspended(boolean suspends) {
@@ -196,6 +204,27 @@ final class LocalReplicas implements Topology.Listener {
       if (agent != null) {
         agent.stop();
       }
+    }
+  }
+
+  /** Only the replaced log listed the shards that moved away while this node was down. */
+  private void deleteUnlistedCheckpoints(ClusterMetadata metadata) {
+    for (ShardId shard : metadata.placement().keySet()) {
+      if (metadata.hasMovedFrom(shard, runtime.nodeId()) && !loopsByShard.containsKey(shard)) {
+        EventLoop loop = getLoop(shard, metadata);
+        loop.execute(() -> host.removeReplica(shard, loop));
+      }
+    }
+  }
+
+  private void pollLogRepair() {
+    ClusterMetadata metadata = topology.getMetadata();
+    if (metadata.placement().keySet().stream()
+        .allMatch(
+            shard -> host.hasRecovered(shard) || metadata.hasMovedFrom(shard, runtime.nodeId()))) {
+      host.getLogRepair().finish();
+    } else {
+      runtime.loops().getFirst().schedule(LOG_REPAIR_POLL_INTERVAL_MS, this::pollLogRepair);
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.raft.RaftGroup;
 import io.twofold.raft.RaftStatus;
 import io.twofold.raft.log.GroupLog;
+import io.twofold.raft.log.LogDamagedException;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.storage.DamagedDataException;
@@ -59,6 +60,8 @@ final class HostedReplica {
   private boolean isSuspended;
   private boolean isAwaitingSpace;
   private boolean hasRepairedOnRequest;
+  private boolean isRepairingLog;
+  private volatile boolean hasRecovered;
 
   HostedReplica(
       String name,
@@ -153,6 +156,25 @@ final class HostedReplica {
     }
   }
 
+  /**
+   * Restarts the replica from its checkpoint, after {@code logRemover} has emptied its log (R41).
+   */
+  void repairLog(LogDamagedException cause, Runnable logRemover) {
+    if (running == null || isSuspended || isRepairingLog || !hasPeers.getAsBoolean()) {
+      throw new UncheckedIOException(cause);
+    }
+    stopGroup();
+    logRemover.run();
+    isRepairingLog = true;
+    databases.close(name);
+    start();
+  }
+
+  /** Returns whether the replica has been able to vote since it was created. Thread-safe. */
+  boolean hasRecovered() {
+    return hasRecovered;
+  }
+
   private void onOpened(Database database) {
     isAwaitingSpace = false;
     if (isStopped) {
@@ -205,6 +227,8 @@ final class HostedReplica {
   private void pollRecovery() {
     if (requireNonNull(running).raft().getStatus().stallReason() == null) {
       recoveryTimer.cancel();
+      isRepairingLog = false;
+      hasRecovered = true;
       databases.deleteQuarantined(name);
     }
   }

@@ -10,6 +10,8 @@ import io.twofold.raft.RaftReplica;
 import io.twofold.raft.RollbackCheck;
 import io.twofold.raft.log.DiskLevel;
 import io.twofold.raft.log.GroupLog;
+import io.twofold.raft.log.LogDamagedException;
+import io.twofold.raft.log.LogRepair;
 import io.twofold.raft.log.Redundancy;
 import io.twofold.raft.log.SharedLog;
 import io.twofold.runtime.EventLoop;
@@ -35,6 +37,7 @@ public final class ReplicaHost implements AutoCloseable {
   private final Map<EventLoop, DatabaseWorker> workers = new ConcurrentHashMap<>();
   private final StorageEngine engine;
   private final Settings settings;
+  private final LogRepair logRepair;
   private final SharedLog log;
   private final StorageResources resources;
   private final CatchUpBandwidth catchUpBandwidth = new CatchUpBandwidth();
@@ -53,12 +56,16 @@ public final class ReplicaHost implements AutoCloseable {
     this.settings = settings;
     StorageResources storage = new StorageResources(runtime, settings);
     this.resources = storage;
+    this.logRepair = new LogRepair(runtime);
     this.log =
-        SharedLog.open(
-            runtime,
-            settings,
-            redundancy,
-            () -> storage.getMemtableBytes() + engine.getCompactionWorkspaceBytes());
+        logRepair.openLog(
+            redundancy.get(),
+            () ->
+                SharedLog.open(
+                    runtime,
+                    settings,
+                    redundancy,
+                    () -> storage.getMemtableBytes() + engine.getCompactionWorkspaceBytes()));
   }
 
   /** Recovers the node's log, blocking until it is ready. The caller still owns {@code engine}. */
@@ -140,6 +147,16 @@ public final class ReplicaHost implements AutoCloseable {
     getWorker(loop).delete(shard.toString(), () -> log.removeGroup(shard.code()));
   }
 
+  public LogRepair getLogRepair() {
+    return logRepair;
+  }
+
+  /** Returns whether a replica of {@code shard} runs and has been able to vote. Thread-safe. */
+  public boolean hasRecovered(ShardId shard) {
+    HostedReplica replica = replicas.get(shard);
+    return replica != null && replica.hasRecovered();
+  }
+
   /** Returns whether the disk is {@link DiskLevel#FULL}. Thread-safe. */
   public boolean isShortOfSpace() {
     return log.hasReached(DiskLevel.FULL);
@@ -160,7 +177,7 @@ public final class ReplicaHost implements AutoCloseable {
       BootstrapPolicy bootstrapPolicy,
       RollbackCheck rollbackCheck,
       LeaderService service) {
-
+groupLog.setDamageHandler(cause -> repairGroupLog(shard, cause));
     store.startReclaimer(() -> log.hasReached(DiskLevel.RECLAIMING));
     ShardStateMachine stateMachine =
         new ShardStateMachine(
@@ -182,6 +199,15 @@ public final class ReplicaHost implements AutoCloseable {
     RaftGroup raft = RaftReplica.start(options, loop, groupLog, stateMachine, runtime.meters());
     stateMachine.attach(raft);
     return raft;
+  }
+
+  /** The log of a replica that is being deleted needs no repair. */
+  private void repairGroupLog(ShardId shard, LogDamagedException cause) {
+    HostedReplica replica = replicas.get(shard);
+    if (replica != null) {
+      replica.repairLog(cause, () -> log.removeGroup(shard.code()));
+      logRepair.reportDamage(shard.toString(), cause);
+    }
   }
 
   private DatabaseWorker getWorker(EventLoop loop) {

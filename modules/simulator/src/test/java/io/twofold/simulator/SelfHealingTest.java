@@ -3,7 +3,6 @@ package io.twofold.simulator;
 import static io.twofold.simulation.CrashMode.POWER_LOSS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterStatus;
@@ -35,8 +34,6 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class SelfHealingTest {
   private static final List<Role> ALL_ROLES = List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT);
@@ -129,9 +126,6 @@ class SelfHealingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node with a damaged log halts until its directory is emptied",
-      withExceptions = MultipleFailuresError.class)
   void nodeReplacesADamagedLogFromItsPeers() throws IOException {
     start(3);
     SimulatedNode machine = getMachine(0);
@@ -141,12 +135,11 @@ class SelfHealingTest {
       disk.flipBit(SharedLog.DIRECTORY + "/" + name, 10);
     }
 
-    assertAll(
-        () -> {
-          machine.start();
-          world.runFor(3_000);
-          assertThat(machine.isRunning()).isTrue();
-        });
+    machine.start();
+    world.runFor(3_000);
+
+    assertThat(machine.isRunning()).isTrue();
+    cluster.waitUntilSettled();
   }
 
   @Test

@@ -50,6 +50,12 @@ public interface GroupLog {
    */
   void read(long fromIndex, int maxBytes, Consumer<List<LogEntry>> callback);
 
+  /**
+   * Sets what runs in place of the callback of a read that finds damage. It must remove the group
+   * or throw. Without a handler the node stops.
+   */
+  void setDamageHandler(Consumer<LogDamagedException> handler);
+
   /** Signals that no replica is expected to need entries up to {@code index} from memory. */
   void evictCache(long index);
 

@@ -11,7 +11,7 @@ import java.nio.ByteBuffer;
 /** The file that gives the log's format version, its node and its random id. */
 final class LogIdentity {
   private static final String FILE_NAME = "identity";
-  private static final String PATH = Segment.DIRECTORY + "/" + FILE_NAME;
+  static final String PATH = Segment.DIRECTORY + "/" + FILE_NAME;
 
   /** All versions have the same frames, but each has records that earlier releases cannot apply. */
   private static final int FORMAT_VERSION = 4;

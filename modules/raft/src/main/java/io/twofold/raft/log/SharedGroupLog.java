@@ -35,6 +35,7 @@ final class SharedGroupLog implements GroupLog {
   private final ArrayDeque<SyncWaiter> syncWaiters = new ArrayDeque<>();
 
   private boolean provenIntact;
+  private @Nullable Consumer<LogDamagedException> damageHandler;
   private EntryIndex entries;
   private byte @Nullable [] hardState;
   private boolean recovered;
@@ -156,6 +157,8 @@ final class SharedGroupLog implements GroupLog {
               if (!locations.stream().allMatch(this::isCurrent)
                   || !cached.stream().allMatch(this::isCurrent)) {
                 callback.accept(List.of());
+              } else if (failure instanceof LogDamagedException damage && damageHandler != null) {
+                damageHandler.accept(damage);
               } else if (failure != null) {
                 throw new UncheckedIOException(failure);
               } else {
@@ -163,6 +166,11 @@ final class SharedGroupLog implements GroupLog {
                 callback.accept(stored);
               }
             });
+  }
+
+  @Override
+  public void setDamageHandler(Consumer<LogDamagedException> handler) {
+    damageHandler = handler;
   }
 
   private boolean isCurrent(EntryReader.Location location) {

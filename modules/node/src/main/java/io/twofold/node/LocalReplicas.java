@@ -101,7 +101,7 @@ final class LocalReplicas implements Topology.Listener {
       deleteUnlistedCheckpoints(metadata);
       pollLogRepair();
     }
-      }
+  }
 
   /** See {@link io.twofold.topology.recovery.RecoverableReplicas#setSuspended}. */
   void setSuspended(boolean suspends) {

@@ -177,7 +177,7 @@ public final class ReplicaHost implements AutoCloseable {
       BootstrapPolicy bootstrapPolicy,
       RollbackCheck rollbackCheck,
       LeaderService service) {
-groupLog.setDamageHandler(cause -> repairGroupLog(shard, cause));
+    groupLog.setDamageHandler(cause -> repairGroupLog(shard, cause));
     store.startReclaimer(() -> log.hasReached(DiskLevel.RECLAIMING));
     ShardStateMachine stateMachine =
         new ShardStateMachine(

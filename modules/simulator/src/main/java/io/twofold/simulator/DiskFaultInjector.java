@@ -6,7 +6,9 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Disk faults. Each method begins one and returns what ends it. */
 final class DiskFaultInjector {
@@ -15,6 +17,9 @@ final class DiskFaultInjector {
   private final Choices choices;
   private final Timeline timeline;
   private final Set<Host> damagedHosts = new LinkedHashSet<>();
+
+  /** The lowest count that a shard may have had since the cluster was last settled. */
+  private int minReplicaCount;
 
   DiskFaultInjector(SimulatedCluster cluster, Timeline timeline) {
     this.cluster = cluster;
@@ -107,6 +112,45 @@ final class DiskFaultInjector {
     return () -> host.machine().restart(choices.pickCrashMode());
   }
 
+  Runnable corruptLog(Host host) {
+    if (!tryMarkDamaged(host)) {
+      return () -> {};
+    }
+    host.corruptLog(random);
+    return () -> host.machine().restart(choices.pickCrashMode());
+  }
+
+  /** Damages the disks of a node and of another of its role at the same moment. */
+  Runnable damageWithPeer(Host host) {
+    Host peer =
+        choices.pick(cluster.hosts().stream().filter(other -> sharesRole(host, other)).toList());
+    List<Function<Host, Runnable>> faults =
+        List.of(
+            this::replaceWithEmptyDisk,
+            this::replaceWithOldDisk,
+            this::moveToOtherHost,
+            this::corruptLog);
+    List<Runnable> endings =
+        Stream.of(host, peer).distinct().map(victim -> choices.pick(faults).apply(victim)).toList();
+    return () -> endings.forEach(Runnable::run);
+  }
+
+  /** Sets the count that every shard of the settled cluster has at least. */
+  void setReplicaCount(int count) {
+    minReplicaCount = count;
+  }
+
+  /**
+   * Permits only the damage that {@code replicaCount} replicas survive, unless there may be more.
+   */
+  boolean tryLimitDamageTo(int replicaCount) {
+    if (damagedHosts.stream().anyMatch(host -> countDamagedPeers(host) >= replicaCount / 2)) {
+      return false;
+    }
+    minReplicaCount = Math.min(minReplicaCount, replicaCount);
+    return true;
+  }
+
   /** Lets the next round, which begins once the cluster has settled, damage other replicas. */
   void forgetReplacedDisks() {
     damagedHosts.removeIf(host -> !host.isCorrupted());
@@ -126,21 +170,28 @@ final class DiskFaultInjector {
   }
 
   /**
-   * Allows damage to one replica of each replicated shard, which is what R18 survives. Replicas
+   * Allows damage to a minority of the replicas of each shard, which is what R36 survives. Replicas
    * move, so any two nodes with a common role may come to share a shard.
    */
   boolean tryMarkDamaged(Host host) {
     if (cluster.hosts().stream().anyMatch(Host::isMisconfigured)
-        || cluster.config().replicationFactor() < 3
-        || damagedHosts.stream()
-            .anyMatch(
-                other ->
-                    !other.equals(host)
-                        && !Collections.disjoint(other.config().roles(), host.config().roles()))) {
+        || countDamagedPeers(host) >= minReplicaCount / 2) {
       timeline.log("the disk of %s stays intact", host);
       return false;
     }
-    damagedHosts.add(host);
+    if (damagedHosts.add(host) && countDamagedPeers(host) > 0) {
+      timeline.count("disk.second_damaged");
+    }
     return true;
+  }
+
+  private long countDamagedPeers(Host host) {
+    return damagedHosts.stream()
+        .filter(other -> !other.equals(host) && sharesRole(host, other))
+        .count();
+  }
+
+  private static boolean sharesRole(Host first, Host second) {
+    return !Collections.disjoint(first.config().roles(), second.config().roles());
   }
 }

@@ -53,6 +53,9 @@ final class FaultInjector {
   }
 
   void start() {
+    if (!operator.isChangingReplicaCount()) {
+      disks.setReplicaCount(operator.getReplicaCount());
+    }
     pendingRepairs.add(
         network.stallAttempts(
             scenario.stalledMessagePercent(), scenario.workload().requestTimeoutMs()));
@@ -140,6 +143,8 @@ final class FaultInjector {
       case OLD_DISK -> disks.replaceWithOldDisk(host);
       case HOST_MOVE -> disks.moveToOtherHost(host);
       case BIT_ROT -> disks.corrupt(host);
+      case DAMAGED_LOG -> disks.corruptLog(host);
+      case TWO_DAMAGED_DISKS -> disks.damageWithPeer(host);
       case FAILING_ROW_DATABASE ->
           disturbRowDatabase(database -> database.failCalls(choices.pick(5, 30, 100)));
       case PROMOTED_STANDBY ->
@@ -155,6 +160,7 @@ final class FaultInjector {
           cluster.getDocumentDatabase().failCalls(choices.pick(5, 30, 100));
       case OLD_DOCUMENT_DATABASE -> cluster.getDocumentDatabase().rollBack();
       case FULL_BUFFERS -> fillBuffers(host);
+      case CHANGE_REPLICA_COUNT -> runOnce(this::changeReplicaCount);
       case ADD_NODES -> () -> operator.addNodes(host);
       case DRAIN_NODE -> operator.drainNode(host);
       case REMOVE_NODE -> () -> operator.removeNode(host);
@@ -165,6 +171,13 @@ final class FaultInjector {
           callGateway(
               service -> service.exchangeBackupMessage(new DriverRequest.TakeCut().toBytes()));
     };
+  }
+
+  private void changeReplicaCount() {
+    int count = choices.pick(1, 3, 3, 5, 5);
+    if (!operator.isChangingReplicaCount() && disks.tryLimitDamageTo(count)) {
+      operator.changeReplicaCount(count);
+    }
   }
 
   /** Leaves room in one of a node's budgets for none or a few of its shards. */

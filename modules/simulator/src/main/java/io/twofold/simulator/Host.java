@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.node.ExternalDatabases;
 import io.twofold.node.MachineLoad;
 import io.twofold.node.Node;
+import io.twofold.raft.log.SharedLog;
+import io.twofold.runtime.DiskFile;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.simulation.SimulatedDisk;
 import io.twofold.simulation.SimulatedNode;
@@ -15,6 +17,7 @@ import io.twofold.topology.NodeConfig;
 import io.twofold.topology.identity.BootstrapRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One machine of a simulated cluster: a node with its log disk and its storage engine. */
@@ -134,9 +137,25 @@ public final class Host implements MachineLoad {
     corrupted = false;
   }
 
-  /** Flips a bit in the log or the metadata. The node may stop when it reads the bit. */
+  /** Flips a bit in the log or the metadata. The node repairs it or stops when it reads the bit. */
   void corruptFile() {
     corrupted |= machine.disk().flipRandomBit();
+  }
+
+  /** Flips a bit in each segment of the log. */
+  void corruptLog(RandomGenerator random) {
+    SimulatedDisk disk = machine.disk();
+    for (String name : disk.list(SharedLog.DIRECTORY)) {
+      String path = SharedLog.DIRECTORY + "/" + name;
+      try (DiskFile file = disk.open(path)) {
+        if (name.endsWith(".wal") && file.size() > 0) {
+          disk.flipBit(path, random.nextInt((int) file.size()));
+          corrupted = true;
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   /** Makes every read of the present checkpoints fail its checksum. The node must repair them. */

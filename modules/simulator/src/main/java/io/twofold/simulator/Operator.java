@@ -3,20 +3,51 @@ package io.twofold.simulator;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
+import io.twofold.topology.placement.ReplicaCount;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
-/** Changes the cluster's nodes at random, repeating each request until it has an answer. */
+/**
+ * Changes the cluster's nodes and replica count at random, repeating each request until it has an
+ * answer.
+ */
 final class Operator {
   private static final int RETRY_INTERVAL_MS = 300;
   private static final int MAX_NODE_COUNT = 16;
 
   private final SimulatedCluster cluster;
   private final Timeline timeline;
+  private int replicaCount;
+  private boolean isChangingReplicaCount;
 
   Operator(SimulatedCluster cluster, Timeline timeline) {
     this.cluster = cluster;
     this.timeline = timeline;
+    this.replicaCount = cluster.config().replicationFactor();
+  }
+
+  /** Returns a lower bound of the count that the finished requests have left. */
+  int getReplicaCount() {
+    return replicaCount;
+  }
+
+  boolean isChangingReplicaCount() {
+    return isChangingReplicaCount;
+  }
+
+  void changeReplicaCount(int count) {
+    isChangingReplicaCount = true;
+    request(
+        new ClusterChange.SetSetting(ReplicaCount.KEY, Integer.toString(count)),
+        isAccepted -> {
+          isChangingReplicaCount = false;
+          if (isAccepted && count != replicaCount) {
+            timeline.count("replicas.changed_to_" + count);
+          }
+          // An earlier copy of a refused request may have been applied.
+          replicaCount = isAccepted ? count : Math.min(count, replicaCount);
+        });
   }
 
   /** Adds one to three nodes with the roles of {@code model}. */
@@ -43,6 +74,10 @@ final class Operator {
   }
 
   private void request(ClusterChange change) {
+    request(change, _ -> {});
+  }
+
+  private void request(ClusterChange change, Consumer<Boolean> onFinalAnswer) {
     List<Host> gateways = cluster.listGateways();
     CompletableFuture<?> answer =
         gateways.isEmpty()
@@ -59,8 +94,9 @@ final class Operator {
             () -> {
               if (isFinal(answer)) {
                 timeline.log("%s: %s", change, answer.state());
+                onFinalAnswer.accept(!answer.isCompletedExceptionally());
               } else {
-                request(change);
+                request(change, onFinalAnswer);
               }
             });
   }

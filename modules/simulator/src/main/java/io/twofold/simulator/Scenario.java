@@ -58,21 +58,22 @@ record Scenario(
             choices.pick(1, 2, 4, 8),
             choices.pick(0, 30, 600),
             choices.pick(200, 700, 1_500));
-    ClusterConfig config = drawConfig(choices);
+    boolean changesReplicaCount = random.nextInt(6) == 0;
+    ClusterConfig config = drawConfig(choices, changesReplicaCount);
     return new Scenario(
         config,
         choices.pick(1, 2, 3),
         choices.pick(300, 2_000, 10_000),
         workload.withExternalDocuments(
             config.settings().get(TopologySettings.DOCUMENT_STORE_SERVERS) > 0),
-        drawFaults(choices),
+        drawFaults(choices, changesReplicaCount),
         choices.pick(0, 0, 2, 8),
         choices.pick(200, 700, 2_000),
         choices.pick(2_000, 4_000, 8_000),
         choices.pick(1, 1, 1, 1, 3));
   }
 
-  private static List<Fault> drawFaults(Choices choices) {
+  private static List<Fault> drawFaults(Choices choices, boolean changesReplicaCount) {
     int percent = choices.pick(0, 10, 30, 100);
     List<Fault> faults = new ArrayList<>(List.of(choices.pick(LEADER_FAULTS)));
     for (Fault fault : Fault.values()) {
@@ -80,24 +81,36 @@ record Scenario(
         faults.add(fault);
       }
     }
+    if (changesReplicaCount) {
+      faults.addAll(Collections.nCopies(1 + faults.size() / 4, Fault.CHANGE_REPLICA_COUNT));
+    }
     return faults;
   }
 
-  private static ClusterConfig drawConfig(Choices choices) {
-    int replicationFactor = choices.random().nextInt(8) == 0 ? 1 : 3;
+  private static ClusterConfig drawConfig(Choices choices, boolean changesReplicaCount) {
+    int replicationFactor =
+        changesReplicaCount ? choices.pick(1, 3, 5) : choices.pick(1, 3, 3, 3, 3, 3, 5, 5);
+    int nodeCount = changesReplicaCount ? 5 : replicationFactor;
     List<List<List<Role>>> layouts =
         List.of(
             List.of(ALL_ROLES),
             List.of(List.of(Role.COORDINATOR), List.of(Role.ROW, Role.DOCUMENT)),
             ALL_ROLES.stream().map(List::of).toList());
     List<List<Role>> nodeRoles = new ArrayList<>();
-    for (List<Role> roles : layouts.get(choices.pick(0, 0, 1, 1, 2))) {
-      nodeRoles.addAll(Collections.nCopies(replicationFactor + choices.pick(0, 0, 0, 1), roles));
+    // The cost of a run grows with the square of the node count.
+    int layoutIndex =
+        nodeCount == 5 ? choices.pick(0, 0, 0, 0, 0, 0, 0, 1, 1, 2) : choices.pick(0, 0, 1, 1, 2);
+    for (List<Role> roles : layouts.get(layoutIndex)) {
+      nodeRoles.addAll(Collections.nCopies(nodeCount + choices.pick(0, 0, 0, 1), roles));
     }
     ShardCounts shardCounts =
         new ShardCounts(choices.pick(1, 2, 3), choices.pick(1, 2, 3), choices.pick(1, 2, 3));
     return SimulatedCluster.createConfig(
-        nodeRoles, shardCounts, replicationFactor, drawSettings(choices));
+        nodeRoles,
+        choices.pick(List.of(NodeLayout.values())),
+        shardCounts,
+        replicationFactor,
+        drawSettings(choices));
   }
 
   /** Draws limits so small that checkpoints, snapshots, cold reads and refusals are common. */

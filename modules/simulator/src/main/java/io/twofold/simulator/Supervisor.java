@@ -9,8 +9,8 @@ import java.util.function.Predicate;
 
 /**
  * Does what a process supervisor and an operator would: restarts a node that stopped because of an
- * injected disk failure or operator mistake, and replaces a disk whose log the node reports as
- * corrupt. Any other halt fails the simulation.
+ * injected disk failure or operator mistake, and replaces a disk whose corruption the node cannot
+ * repair. Any other halt fails the simulation.
  */
 final class Supervisor {
   private static final int RESTART_DELAY_MS = 200;

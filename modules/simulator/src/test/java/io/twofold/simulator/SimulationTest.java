@@ -37,11 +37,13 @@ class SimulationTest {
     assertThat(reachedCounters)
         .contains(
             "disk.replaced",
-            "halt.corruption",
             "import.backups_checked",
             "reply.IMPORT.ABORTED",
             "reply.IMPORT.PUBLISHED",
+            "disk.second_damaged",
             "limit.scanned_range_count",
+            "replicas.changed_to_3",
+            "replicas.changed_to_5",
             "reply.ABORTED.BOUND_VIOLATED",
             "reply.EXPIRED.EXPIRED",
             "reply.ID_CONFLICT.ID_CONFLICT",
@@ -51,6 +53,7 @@ class SimulationTest {
             "twofold.deadlock.wounds",
             "twofold.document.inherited.intents",
             "twofold.log.disk.reads",
+            "twofold.log.repairs",
             "twofold.raft.snapshots.installed",
             "twofold.raft.starts.superseded",
             "twofold.raft.truncations",

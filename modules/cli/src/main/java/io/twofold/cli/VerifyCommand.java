@@ -73,13 +73,18 @@ final class VerifyCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     LocalLayout layout = layoutOptions.createLayout(Ports::findRandomFreeRange);
-    if (durationSeconds < 1 || rate < 1 || layout.replicas() != 3) {
-      throw new CommandException("verify needs a positive --duration and --rate, and 3 replicas");
+    if (durationSeconds < 1 || rate < 1 || layout.replicas() < 3) {
+      throw new CommandException(
+          "verify needs a positive --duration and --rate, and 3 or 5 replicas");
+    }
+    if (layout.replicas() < 5 && listFaults(layout).stream().anyMatch(Fault::needsFiveReplicas)) {
+      throw new CommandException(
+          "the faults of two nodes and CHANGE_REPLICA_COUNT need --replicas 5");
     }
     System.err.println("seed " + seed);
     DatabaseUrls urls = layoutOptions.getDatabases().getUrls();
     if (!startsDatabases) {
-      if (listFaults().stream().anyMatch(Fault::hitsDatabase)) {
+      if (listFaults(layout).stream().anyMatch(Fault::hitsDatabase)) {
         throw new CommandException("the faults of a database need --databases");
       }
       return runChecks(layout, urls, null);
@@ -95,11 +100,12 @@ final class VerifyCommand implements Callable<Integer> {
     }
   }
 
-  private List<Fault> listFaults() {
+  private List<Fault> listFaults(LocalLayout layout) {
     return faults != null
         ? faults
         : Stream.of(Fault.values())
             .filter(kind -> startsDatabases || !kind.hitsDatabase())
+            .filter(kind -> layout.replicas() == 5 || !kind.needsFiveReplicas())
             .toList();
   }
 
@@ -121,7 +127,7 @@ final class VerifyCommand implements Callable<Integer> {
               .run(
                   () ->
                       injector.injectRandomFaults(
-                          listFaults(), Duration.ofSeconds(durationSeconds)));
+                          listFaults(layout), Duration.ofSeconds(durationSeconds)));
       report.violations().stream().limit(50).forEach(System.err::println);
       output.print(summarize(report, injector.getFaultCounts()));
       temporary.setKeepsLogs(keepsLogs || !report.violations().isEmpty());

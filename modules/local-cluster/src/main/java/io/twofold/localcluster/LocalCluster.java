@@ -215,10 +215,18 @@ public final class LocalCluster implements NodeProcesses {
    * must act.
    */
   public void awaitReady() {
+    awaitReady(listNodeNames());
+  }
+
+  /** Like {@link #awaitReady()}, but ignores all nodes other than {@code nodeNames}. */
+  public void awaitReady(List<String> nodeNames) {
     try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       BooleanSupplier isReady =
           () -> {
-            List<LocalNode> nodes = listMemberNodes();
+            List<LocalNode> nodes =
+                listMemberNodes().stream()
+                    .filter(node -> nodeNames.contains(node.config().name()))
+                    .toList();
             nodes.forEach(LocalCluster::requireRunning);
             return nodes.stream().allMatch(node -> isServing(http, node.config()));
           };

@@ -1,5 +1,7 @@
 package io.twofold.cli.verify;
 
+import java.util.EnumSet;
+
 /** What can happen to the nodes and databases of a local cluster. */
 public enum Fault {
   /** SIGKILL of one node, which restarts later. */
@@ -22,6 +24,20 @@ public enum Fault {
   EMPTY_DISK,
   /** One node restarts with an earlier copy of its data directory. */
   OLD_DISK,
+  /** One node restarts with a corrupt write-ahead log. */
+  DAMAGED_LOG,
+  /** The nodes of one zone exchange no message with the others. */
+  CUT_ZONE,
+  /** SIGKILL of two nodes of every role. */
+  KILL_TWO,
+  /** One node of every role is paused, while another restarts without its sync marker. */
+  PAUSE_AND_REBOOT,
+  /** Two nodes of one role restart with empty data directories. */
+  TWO_EMPTY_DISKS,
+  /** Two nodes of one role restart with earlier copies of their data directories. */
+  TWO_OLD_DISKS,
+  /** The replica count falls to 3 and rises again. A node is killed during each change. */
+  CHANGE_REPLICA_COUNT,
   /** SIGKILL of PostgreSQL, or of every member of MongoDB's replica set. */
   KILL_DATABASE,
   /** A clean shutdown of PostgreSQL or of MongoDB's primary. */
@@ -37,6 +53,15 @@ public enum Fault {
    * that.
    */
   OLD_DATABASE;
+
+  boolean damagesDisk() {
+    return EnumSet.of(EMPTY_DISK, OLD_DISK, DAMAGED_LOG, TWO_EMPTY_DISKS, TWO_OLD_DISKS)
+        .contains(this);
+  }
+
+  public boolean needsFiveReplicas() {
+    return EnumSet.range(KILL_TWO, CHANGE_REPLICA_COUNT).contains(this);
+  }
 
   public boolean hitsDatabase() {
     return compareTo(KILL_DATABASE) >= 0;

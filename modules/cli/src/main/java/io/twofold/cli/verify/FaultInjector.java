@@ -3,44 +3,57 @@ package io.twofold.cli.verify;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.bench.load.LoadGenerator;
+import io.twofold.client.TwofoldClient;
+import io.twofold.configuration.CommandException;
+import io.twofold.configuration.ConfigFile;
 import io.twofold.databases.LocalDatabases;
 import io.twofold.localcluster.LocalCluster;
-import io.twofold.storage.Directories;
+import io.twofold.model.ClusterChange;
+import io.twofold.model.ClusterStatus;
+import io.twofold.runtime.process.Waiting;
+import io.twofold.runtime.system.SystemRuntime;
+import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
+import io.twofold.topology.placement.ReplicaCount;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Injects faults one after another. A fault may begin while a node still recovers from the last.
  *
- * <p>The guarantees hold for one damaged disk in each shard at a time, and a client cannot tell
- * when a replica has caught up. So in one run only one node of each role ever loses data.
+ * <p>The guarantees hold while a minority of each shard's disks is damaged, and a client cannot
+ * tell when a replica has caught up. So in one run only one node of each role ever loses data, or
+ * two with five replicas.
  */
 public final class FaultInjector {
   private static final long MIN_FAULT_MS = 300;
   private static final long MAX_FAULT_MS = 3_000;
+  private static final Duration MOVE_TIMEOUT = Duration.ofMinutes(10);
 
   private final LocalCluster cluster;
   private final @Nullable DatabaseFaults databaseFaults;
-  private final Path imageDirectory;
+  private final DiskFaults diskFaults;
   private final Random random;
   private final PrintStream progress;
   private final List<String> nodeNames;
-  private final List<String> damageableNodeNames = new ArrayList<>();
+  private final Collection<List<String>> nodeNamesByRole;
+  private final List<List<String>> damageableNamesByRole;
   private final Map<Fault, Integer> faultCounts = new EnumMap<>(Fault.class);
 
   /** Creates an injector that keeps copies of data directories in {@code imageDirectory}. */
@@ -51,19 +64,21 @@ public final class FaultInjector {
       long seed,
       PrintStream progress) {
     this.cluster = cluster;
-    this.imageDirectory = imageDirectory;
+    this.diskFaults = new DiskFaults(cluster, imageDirectory);
     this.random = new Random(seed);
     this.progress = progress;
     databaseFaults =
         databases == null ? null : new DatabaseFaults(databases, cluster, random, progress);
     nodeNames = cluster.listNodeNames();
-    cluster.getConfig().nodes().stream()
-        .collect(
-            Collectors.groupingBy(
-                node -> node.roles().getFirst(),
-                TreeMap::new,
-                Collectors.mapping(NodeConfig::name, Collectors.toList())))
-        .forEach((_, names) -> damageableNodeNames.add(choose(names)));
+    nodeNamesByRole =
+        cluster.getConfig().nodes().stream()
+            .collect(
+                Collectors.groupingBy(
+                    node -> node.roles().getFirst(),
+                    TreeMap::new,
+                    Collectors.mapping(NodeConfig::name, Collectors.toList())))
+            .values();
+    damageableNamesByRole = chooseOfEachRole(cluster.getConfig().replicationFactor() / 2);
   }
 
   /** Injects faults of the given kinds, in shuffled rounds, until the duration has passed. */
@@ -76,8 +91,7 @@ public final class FaultInjector {
         Collections.shuffle(round, random);
       }
       Fault fault = round.removeLast();
-      boolean damagesDisk = fault == Fault.EMPTY_DISK || fault == Fault.OLD_DISK;
-      inject(fault, choose(damagesDisk ? damageableNodeNames : nodeNames));
+      inject(fault, choose(fault.damagesDisk() ? choose(damageableNamesByRole) : nodeNames));
       if (random.nextInt(4) > 0) {
         cluster.awaitReady();
       }
@@ -93,8 +107,18 @@ public final class FaultInjector {
       runFault(() -> {}, end);
       return;
     }
-    boolean isGlobal = fault == Fault.KILL_ALL || fault == Fault.PARTITION;
+    boolean isGlobal =
+        EnumSet.of(Fault.KILL_ALL, Fault.PARTITION, Fault.KILL_TWO, Fault.PAUSE_AND_REBOOT)
+            .contains(fault);
     progress.println(">>> " + fault + (isGlobal ? "" : " " + nodeName));
+    try {
+      injectNodeFault(fault, nodeName);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot inject " + fault + " on " + nodeName, e);
+    }
+  }
+
+  private void injectNodeFault(Fault fault, String nodeName) throws IOException {
     switch (fault) {
       case KILL -> runFault(() -> cluster.kill(nodeName), () -> cluster.start(nodeName));
       case KILL_ALL -> runFault(cluster::killAll, cluster::startAll);
@@ -104,8 +128,17 @@ public final class FaultInjector {
       case MUTE -> runFault(() -> cluster.blockMessages(nodeName, nodeNames), cluster::healNetwork);
       case PARTITION -> runFault(() -> cluster.partition(chooseSide()), cluster::healNetwork);
       case CUT -> runFault(() -> cluster.cutLinks(nodeName, chooseSide()), cluster::healNetwork);
-      case EMPTY_DISK -> restartWithEmptyDisk(nodeName);
-      case OLD_DISK -> restoreOldDisk(nodeName);
+      case CUT_ZONE ->
+          runFault(() -> cluster.partition(listZonePeers(nodeName)), cluster::healNetwork);
+      case KILL_TWO -> killTwoOfEachRole();
+      case PAUSE_AND_REBOOT -> pauseAndReboot();
+      case EMPTY_DISK -> diskFaults.restartWithEmptyDisks(List.of(nodeName));
+      case OLD_DISK -> diskFaults.restartWithOldDisks(List.of(nodeName), this::sleepRandomly);
+      case TWO_EMPTY_DISKS -> diskFaults.restartWithEmptyDisks(listDamageablePeers(nodeName));
+      case TWO_OLD_DISKS ->
+          diskFaults.restartWithOldDisks(listDamageablePeers(nodeName), this::sleepRandomly);
+      case DAMAGED_LOG -> diskFaults.restartWithDamagedLog(nodeName);
+      case CHANGE_REPLICA_COUNT -> changeReplicaCount(nodeName);
       default -> throw new IllegalArgumentException(fault + " is not a fault of a node");
     }
   }
@@ -120,40 +153,95 @@ public final class FaultInjector {
     end.run();
   }
 
-  private void restartWithEmptyDisk(String nodeName) {
-    cluster.kill(nodeName);
-    try {
-      Directories.deleteRecursively(cluster.getDataDirectory(nodeName));
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot delete the data of " + nodeName, e);
-    }
-    cluster.start(nodeName);
+  private void killTwoOfEachRole() {
+    List<String> names = chooseOfEachRole(2).stream().flatMap(List::stream).toList();
+    runFault(() -> names.forEach(cluster::kill), () -> names.forEach(cluster::start));
   }
 
-  /** Copies the disk of a killed node, lets the node work on, then rolls it back to the copy. */
-  private void restoreOldDisk(String nodeName) {
-    Path dataDirectory = cluster.getDataDirectory(nodeName);
+  /**
+   * The pause lasts beyond the start of the rebooted nodes, which must recover without the paused
+   * ones.
+   */
+  private void pauseAndReboot() throws IOException {
     cluster.awaitReady();
-    cluster.kill(nodeName);
-    try {
-      Directories.copyRecursively(dataDirectory, imageDirectory);
-      cluster.startAll();
-      sleepRandomly();
-      cluster.kill(nodeName);
-      Directories.deleteRecursively(dataDirectory);
-      Files.move(imageDirectory, dataDirectory);
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot roll back the data of " + nodeName, e);
+    awaitShards("become current", FaultInjector::isInPlace);
+    ClusterConfig config = cluster.getConfig();
+    List<List<String>> pairs = chooseOfEachRole(2);
+    List<String> rebootedNames = pairs.stream().map(List::getLast).toList();
+    pairs.forEach(pair -> cluster.pause(pair.getFirst()));
+    for (String name : rebootedNames) {
+      cluster.kill(name);
+      SystemRuntime.deleteSyncMarker(
+          config.clusterId(), ConfigFile.getNode(config, name).id(), config.settings());
     }
-    cluster.start(nodeName);
+    rebootedNames.forEach(cluster::start);
+    cluster.awaitReady(rebootedNames);
+    sleepRandomly();
+    pairs.forEach(pair -> cluster.resume(pair.getFirst()));
+  }
+
+  private void changeReplicaCount(String killedNodeName) {
+    cluster.awaitReady();
+    // Three replicas tolerate only one damaged disk.
+    awaitShards("become current", FaultInjector::isInPlace);
+    for (int count : List.of(3, 5)) {
+      try (TwofoldClient client = cluster.connect()) {
+        client.await(
+            client.changeCluster(
+                new ClusterChange.SetSetting(ReplicaCount.KEY, Integer.toString(count))));
+      }
+      sleepRandomly();
+      runFault(() -> cluster.kill(killedNodeName), cluster::startAll);
+      awaitShards(
+          "get " + count + " replicas",
+          shard -> shard.replicas().size() == count && isInPlace(shard));
+    }
+  }
+
+  private static boolean isInPlace(ClusterStatus.ShardStatus shard) {
+    return shard.leader() != null && shard.movingTo().isEmpty() && shard.warnings().isEmpty();
+  }
+
+  private void awaitShards(String action, Predicate<ClusterStatus.ShardStatus> condition) {
+    try (TwofoldClient client = cluster.connect()) {
+      if (!Waiting.waitUntil(
+          MOVE_TIMEOUT,
+          () -> client.await(client.getStatus()).shards().stream().allMatch(condition))) {
+        throw new CommandException(
+            "some shards did not %s within %d s".formatted(action, MOVE_TIMEOUT.toSeconds()));
+      }
+    }
+  }
+
+  private List<String> listZonePeers(String nodeName) {
+    String zone = ConfigFile.getNode(cluster.getConfig(), nodeName).zone();
+    return cluster.listMembers().stream()
+        .filter(node -> node.zone().equals(zone))
+        .map(NodeConfig::name)
+        .toList();
+  }
+
+  private List<String> listDamageablePeers(String nodeName) {
+    return damageableNamesByRole.stream()
+        .filter(names -> names.contains(nodeName))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private List<List<String>> chooseOfEachRole(int count) {
+    return nodeNamesByRole.stream()
+        .map(
+            names ->
+                random.ints(0, names.size()).distinct().limit(count).mapToObj(names::get).toList())
+        .toList();
   }
 
   private List<String> chooseSide() {
     return nodeNames.stream().filter(_ -> random.nextBoolean()).toList();
   }
 
-  private String choose(List<String> names) {
-    return names.get(random.nextInt(names.size()));
+  private <T> T choose(List<T> values) {
+    return values.get(random.nextInt(values.size()));
   }
 
   private void sleepRandomly() {

@@ -22,9 +22,12 @@ public final class LogRepair {
     SharedLog openLog() throws IOException;
   }
 
+  /** The file in a data directory that exists until the replicas have recovered. */
+  public static final String RECOVERING_MARKER = Segment.DIRECTORY + "/repair-recovering";
+
   private static final Logger LOG = LoggerFactory.getLogger(LogRepair.class);
   private static final String RENAMING_MARKER = Segment.DIRECTORY + "/repair-renaming";
-  private static final String RECOVERING_MARKER = Segment.DIRECTORY + "/repair-recovering";
+
   private static final String DAMAGED_SUFFIX = ".damaged";
 
   private final NodeRuntime runtime;

@@ -66,6 +66,13 @@ final class SharedMemorySyncMarker implements SyncMarker {
     }
   }
 
+  static void delete(String clusterId, int nodeId, Settings settings) throws IOException {
+    Files.deleteIfExists(
+        settings
+            .get(RuntimeSettings.SYNC_MARKER_DIRECTORY)
+            .resolve(formatPrefix(clusterId) + nodeId));
+  }
+
   static void deleteAll(String clusterId, Settings settings) throws IOException {
     Path directory = settings.get(RuntimeSettings.SYNC_MARKER_DIRECTORY);
     if (Files.isDirectory(directory)) {

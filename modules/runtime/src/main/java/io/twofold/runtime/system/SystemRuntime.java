@@ -175,6 +175,12 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     return runtime;
   }
 
+  /** Deletes the sync marker of a stopped node, as a reboot of its machine does. */
+  public static void deleteSyncMarker(String clusterId, int nodeId, Settings settings)
+      throws IOException {
+    SharedMemorySyncMarker.delete(clusterId, nodeId, settings);
+  }
+
   /** Deletes this machine's sync markers of a cluster whose nodes are stopped. */
   public static void deleteSyncMarkers(String clusterId, Settings settings) throws IOException {
     SharedMemorySyncMarker.deleteAll(clusterId, settings);

@@ -34,6 +34,12 @@ public final class SchemaProtos {
       proto.setAttachTable(attach.name());
     } else if (change instanceof SchemaChange.AttachCollection attach) {
       proto.setAttachCollection(attach.name());
+    } else if (change instanceof SchemaChange.AttachAllTables attach) {
+      proto.getAttachAllTablesBuilder().setManagedOnly(attach.isManagedOnly());
+    } else if (change instanceof SchemaChange.DetachTable detach) {
+      proto.setDetachTable(detach.name());
+    } else if (change instanceof SchemaChange.DetachCollection detach) {
+      proto.setDetachCollection(detach.name());
     } else if (change instanceof SchemaChange.AddColumn add) {
       proto.setAddColumn(
           Proto.AddColumn.newBuilder()
@@ -77,6 +83,14 @@ public final class SchemaProtos {
           .setVersion(pending.version())
           .setChange(toProto(pending.change()))
           .setStoreId(pending.storeId());
+    }
+    for (Catalog.Detachment detachment : catalog.detachments()) {
+      proto
+          .addDetachmentsBuilder()
+          .setStoreId(detachment.storeId())
+          .setTable(detachment.isTable())
+          .setStartVersion(detachment.startVersion())
+          .setFinished(detachment.isFinished());
     }
     for (Catalog.Table table : catalog.tables().values()) {
       proto
@@ -147,6 +161,10 @@ public final class SchemaProtos {
       case DROP_TABLE -> new SchemaChange.DropTable(proto.getDropTable());
       case ATTACH_TABLE -> new SchemaChange.AttachTable(proto.getAttachTable());
       case ATTACH_COLLECTION -> new SchemaChange.AttachCollection(proto.getAttachCollection());
+      case ATTACH_ALL_TABLES ->
+          new SchemaChange.AttachAllTables(proto.getAttachAllTables().getManagedOnly());
+      case DETACH_TABLE -> new SchemaChange.DetachTable(proto.getDetachTable());
+      case DETACH_COLLECTION -> new SchemaChange.DetachCollection(proto.getDetachCollection());
       case DROP_COLLECTION -> new SchemaChange.DropCollection(proto.getDropCollection());
       case KIND_NOT_SET -> throw ValueProtos.malformed("schema change has no known kind");
     };
@@ -187,7 +205,16 @@ public final class SchemaProtos {
                     new Catalog.PendingChange(
                         pending.getVersion(), fromProto(pending.getChange()), pending.getStoreId()))
             .toList(),
-        ImportProtos.decodeImportLog(proto));
+        ImportProtos.decodeImportLog(proto),
+        proto.getDetachmentsList().stream()
+            .map(
+                each ->
+                    new Catalog.Detachment(
+                        each.getStoreId(),
+                        each.getTable(),
+                        each.getStartVersion(),
+                        each.getFinished()))
+            .toList());
   }
 
   private static TableSchema fromProto(Proto.TableSchema proto, boolean isStored) {

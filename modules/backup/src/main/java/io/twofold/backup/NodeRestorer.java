@@ -77,7 +77,8 @@ public final class NodeRestorer {
   }
 
   private void restoreCatalog() throws IOException {
-    Message catalog = writer -> CatalogCodec.encode(manifest.catalog(), writer);
+    Message catalog =
+        writer -> CatalogCodec.encode(manifest.catalog().withoutDetachments(), writer);
     put(ShardId.METADATA, new byte[] {MetadataService.RESTORED_CATALOG_KEY}, catalog.toBytes());
   }
 

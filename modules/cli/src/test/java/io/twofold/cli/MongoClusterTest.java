@@ -68,7 +68,8 @@ class MongoClusterTest {
       BsonArray roles =
           BsonArray.parse("['userAdminAnyDatabase', {role: 'readWrite', db: 'restricted'}]");
       for (String name :
-          List.of("attached", "first", "second", "third", "revoked", "rejected", "feed")) {
+          List.of(
+              "attached", "first", "second", "third", "revoked", "rejected", "feed", "detached")) {
         roles.add(BsonDocument.parse("{role: 'dbAdmin', db: '" + name + "'}"));
         roles.add(BsonDocument.parse("{role: 'readWrite', db: '" + name + "'}"));
       }
@@ -256,6 +257,29 @@ class MongoClusterTest {
       assertThat(cluster.commit(null, GET).results())
           .containsExactly(new Result.Document("{\"a\":[2]}"));
       waitUntil(() -> getTrips("third").countDocuments() == 21);
+    }
+  }
+
+  @Test
+  void detachedCollectionHasPlainDocumentsAndIsAttachedAgain() throws IOException {
+    MongoCollection<BsonDocument> trips = getTrips("detached");
+    try (EmbeddedCluster cluster = new EmbeddedCluster(writeConfig("detached"), true)) {
+      String address = cluster.getGrpcAddress();
+      run("collection", "create", "trips", "--connect", address).assertSuccess();
+      cluster.commit("before", APPEND, new Operation.DocumentPut("trips", "scalar", "7"));
+
+      run("collection", "detach", "trips", "--connect", address).assertSuccess();
+
+      BsonDocument filter = BsonDocument.parse("{_id: 'k'}");
+      assertThat(trips.find(filter).first()).isEqualTo(BsonDocument.parse("{_id: 'k', a: [2]}"));
+      trips.updateOne(filter, BsonDocument.parse("{$push: {a: 5}}"));
+      run("collection", "attach", "trips", "--connect", address).assertSuccess();
+      assertThat(
+              cluster
+                  .commit(
+                      "after", APPEND, GET, new Operation.DocumentGet("trips", "scalar", "", false))
+                  .results())
+          .endsWith(new Result.Document("{\"a\":[2,5,2]}"), new Result.Document("7"));
     }
   }
 

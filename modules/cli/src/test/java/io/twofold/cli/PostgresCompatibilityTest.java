@@ -95,6 +95,8 @@ class PostgresCompatibilityTest {
   private void resendTransactions(Path configFile, int storedCount)
       throws IOException, SQLException, InterruptedException {
     try (EmbeddedCluster cluster = new EmbeddedCluster(configFile, false)) {
+      CommandRun.run("table", "attach", "--all", "--connect", cluster.getGrpcAddress())
+          .assertSuccess();
       assertThat(scanTable(cluster, "payments")).hasSize(storedCount);
       for (int number = 0; number < TRANSACTION_COUNT; number++) {
         Operation add =

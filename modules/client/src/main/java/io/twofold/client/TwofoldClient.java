@@ -269,6 +269,9 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
     return change instanceof SchemaChange.SetBounds
             || change instanceof SchemaChange.AttachCollection
             || change instanceof SchemaChange.AttachTable
+            || change instanceof SchemaChange.AttachAllTables
+            || change instanceof SchemaChange.DetachTable
+            || change instanceof SchemaChange.DetachCollection
         ? unaryCaller.callWithLongTimeout(TwofoldGrpc.getChangeSchemaMethod(), request)
         : unaryCaller.call(TwofoldGrpc.getChangeSchemaMethod(), request);
   }

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
  * @param feedId drawn when the change feed is enabled, or {@link #NO_FEED}
  * @param pendingChanges the changes that the feed may not have yet, oldest first
  * @param imports the imports of exports, with their locks
+ * @param detachments those that run, and all finished ones, which a database must tell from drops
  */
 public record Catalog(
     long version,
@@ -31,7 +33,8 @@ public record Catalog(
     List<Catalog> importedCatalogs,
     long feedId,
     List<PendingChange> pendingChanges,
-    ImportLog imports) {
+    ImportLog imports,
+    List<Detachment> detachments) {
   public static final long NO_FEED = 0;
 
   public static final Catalog EMPTY = new Catalog(0, 1, Map.of(), Map.of());
@@ -124,6 +127,12 @@ public record Catalog(
   public record DocumentCollection(int id, String name) {}
 
   /**
+   * The return of a table or collection to its owner. Writes are refused from {@code startVersion}
+   * on, and the catalog lists it until {@code isFinished}.
+   */
+  public record Detachment(int storeId, boolean isTable, long startVersion, boolean isFinished) {}
+
+  /**
    * A change that made {@code version} while the feed was enabled.
    *
    * @param storeId the table or collection that it created or altered, or 0
@@ -132,6 +141,7 @@ public record Catalog(
 
   public Catalog {
     pendingChanges = List.copyOf(pendingChanges);
+    detachments = List.copyOf(detachments);
     tables = Collections.unmodifiableMap(new LinkedHashMap<>(tables));
     collections = Collections.unmodifiableMap(new LinkedHashMap<>(collections));
     importedCatalogs = List.copyOf(importedCatalogs);
@@ -142,7 +152,16 @@ public record Catalog(
       int nextId,
       Map<String, Table> tables,
       Map<String, DocumentCollection> collections) {
-    this(version, nextId, tables, collections, List.of(), NO_FEED, List.of(), ImportLog.EMPTY);
+    this(
+        version,
+        nextId,
+        tables,
+        collections,
+        List.of(),
+        NO_FEED,
+        List.of(),
+        ImportLog.EMPTY,
+        List.of());
   }
 
   /** Returns the ids of the tables and collections for which a binding to {@code since} holds. */
@@ -155,7 +174,41 @@ public record Catalog(
     collections.values().stream()
         .filter(collection -> !isLockedAfter(StoreName.ofCollection(collection.name), since))
         .forEach(collection -> ids.add(collection.id));
+    detachments.stream()
+        .filter(detachment -> detachment.startVersion > since)
+        .forEach(detachment -> ids.remove(detachment.storeId));
     return ids;
+  }
+
+  public Optional<Detachment> findDetachment(int storeId) {
+    return detachments.stream().filter(detachment -> detachment.storeId == storeId).findAny();
+  }
+
+  public boolean isDetached(int storeId) {
+    return findDetachment(storeId).filter(Detachment::isFinished).isPresent();
+  }
+
+  /** Returns the next version, in which the running detachment of {@code storeId} is finished. */
+  public Catalog withDetached(int storeId) {
+    return Detachments.finishDetachment(this, storeId);
+  }
+
+  /** Returns this version for another cluster, whose databases have none of its detachments. */
+  public Catalog withoutDetachments() {
+    return withDetachments(version, List.of());
+  }
+
+  Catalog withDetachments(long newVersion, List<Detachment> newDetachments) {
+    return new Catalog(
+        newVersion,
+        nextId,
+        tables,
+        collections,
+        importedCatalogs,
+        feedId,
+        pendingChanges,
+        imports,
+        newDetachments);
   }
 
   private boolean isLockedAfter(StoreName store, long since) {
@@ -187,7 +240,15 @@ public record Catalog(
       changes.add(new PendingChange(++newVersion, attachment, store.getId(this)));
     }
     return new Catalog(
-        newVersion, nextId, tables, collections, importedCatalogs, feedId, changes, imports);
+        newVersion,
+        nextId,
+        tables,
+        collections,
+        importedCatalogs,
+        feedId,
+        changes,
+        imports,
+        detachments);
   }
 
   /** Returns the next version, or this one if it has {@code newImports}. */
@@ -202,7 +263,8 @@ public record Catalog(
             importedCatalogs,
             feedId,
             pendingChanges,
-            newImports);
+            newImports,
+            detachments);
   }
 
   /**
@@ -221,12 +283,28 @@ public record Catalog(
     return importedCatalogs.containsAll(kept)
         ? this
         : new Catalog(
-            version + 1, nextId, tables, collections, kept, feedId, pendingChanges, imports);
+            version + 1,
+            nextId,
+            tables,
+            collections,
+            kept,
+            feedId,
+            pendingChanges,
+            imports,
+            detachments);
   }
 
   public Catalog withVersion(long newVersion) {
     return new Catalog(
-        newVersion, nextId, tables, collections, importedCatalogs, feedId, pendingChanges, imports);
+        newVersion,
+        nextId,
+        tables,
+        collections,
+        importedCatalogs,
+        feedId,
+        pendingChanges,
+        imports,
+        detachments);
   }
 
   public boolean hasFeed() {
@@ -261,7 +339,8 @@ public record Catalog(
         importedCatalogs,
         newFeedId,
         List.of(),
-        imports);
+        imports,
+        detachments);
   }
 
   /** Returns the next version, or this one if no change up to {@code lastVersion} is pending. */
@@ -271,7 +350,15 @@ public record Catalog(
     return remaining.size() == pendingChanges.size()
         ? this
         : new Catalog(
-            version + 1, nextId, tables, collections, importedCatalogs, feedId, remaining, imports);
+            version + 1,
+            nextId,
+            tables,
+            collections,
+            importedCatalogs,
+            feedId,
+            remaining,
+            imports,
+            detachments);
   }
 
   /** Returns the id of an operation's table or collection, or throws like {@link #getTable}. */
@@ -303,7 +390,8 @@ public record Catalog(
         importedCatalogs,
         feedId,
         pendingChanges,
-        imports);
+        imports,
+        detachments);
   }
 
   /** Returns a table, or throws an INVALID {@link TwofoldException}. */
@@ -328,6 +416,11 @@ public record Catalog(
    * Returns the next version, or this one if it already has the change; throws if it is invalid.
    */
   public Catalog apply(SchemaChange change) {
+    return Detachments.applyChange(this, change);
+  }
+
+  /** Is {@link #apply}, but leaves {@link #detachments} as they are. */
+  Catalog applyDefinition(SchemaChange change) {
     Map<String, Table> newTables = new LinkedHashMap<>(tables);
     Map<String, DocumentCollection> newCollections = new LinkedHashMap<>(collections);
     ImportLog newImports = imports;
@@ -386,7 +479,8 @@ public record Catalog(
         importedCatalogs,
         feedId,
         newPendingChanges,
-        newImports);
+        newImports,
+        detachments);
   }
 
   static void requireSameDefinition(boolean isSame, String subject) {

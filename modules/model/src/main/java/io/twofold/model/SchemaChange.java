@@ -23,6 +23,23 @@ public sealed interface SchemaChange {
   /** Takes over a collection that exists in the cluster's MongoDB database, with its documents. */
   record AttachCollection(String name) implements SchemaChange {}
 
+  /**
+   * Attaches each table of the cluster's PostgreSQL schema in turn. If any is refused, the request
+   * is INVALID and names it, and the others stay attached.
+   *
+   * @param isManagedOnly whether to accept only the tables that the catalog already lists
+   */
+  record AttachAllTables(boolean isManagedOnly) implements SchemaChange {}
+
+  /**
+   * Refuses further writes to a table, flushes it, and hands it back to its owner in PostgreSQL.
+   * The feed shows that as a {@link DropTable}.
+   */
+  record DetachTable(String name) implements SchemaChange {}
+
+  /** Is {@link DetachTable} for a collection in MongoDB. */
+  record DetachCollection(String name) implements SchemaChange {}
+
   /** A change to one column of a table that stays in use. */
   sealed interface ColumnChange extends SchemaChange {
     String table();

@@ -187,6 +187,7 @@ final class ManagedDatabase {
         .anyMatch(managed -> managed.name().equals(name))) {
       throw TwofoldException.unavailable("a schema change of collection " + name + " is pending");
     }
+    new DetachedCollections(connection).finishDetachments();
     attachments.add(
         name,
         new MongoCollections(connection, connection.getDatabaseForScans()).requireAttachable(name));
@@ -347,7 +348,11 @@ final class ManagedDatabase {
         managed.add(collection);
       } else {
         fences.requireCatalogVersion(catalog.version());
-        collections.drop(collection);
+        if (catalog.isDetached(collection.id())) {
+          new DetachedCollections(connection).addCollection(collection);
+        } else {
+          collections.drop(collection);
+        }
       }
     }
     missing.values().forEach(collection -> managed.add(createCollection(collection)));

@@ -7,8 +7,11 @@ import com.mongodb.ReadConcern;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoCursor;
 import com.mongodb.client.MongoDatabase;
+import com.mongodb.client.model.DeleteOptions;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Projections;
+import com.mongodb.client.model.UpdateOptions;
+import com.mongodb.client.model.Updates;
 import io.twofold.document.external.StoredDocument;
 import io.twofold.document.json.JsonValidator;
 import io.twofold.model.Catalog;
@@ -43,6 +46,10 @@ import org.jspecify.annotations.Nullable;
  */
 record MongoCollections(MongoConnection connection, MongoDatabase database) {
   static final String INTENT_INDEX = "twofold_intents";
+
+  /** A server with {@code notablescan} refuses a query that uses no index. */
+  static final BsonDocument ID_INDEX = BsonDocument.parse("{_id: 1}");
+
   private static final int NAMESPACE_EXISTS = 48;
   private static final int COLLECTION_UUID_MISMATCH = 361;
 
@@ -62,15 +69,6 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
           "changeStreamPreAndPostImages",
           "validationLevel",
           "validationAction");
-
-  /** Matches a top-level name that {@link RecordFormat} reserves. */
-  private static final Bson HAS_RESERVED_FIELD =
-      BsonDocument.parse(
-          """
-          {$expr: {$anyElementTrue: {$map: {
-            input: {$objectToArray: "$$ROOT"},
-            in: {$regexMatch: {input: "$$this.k", regex: "^_twofold"}}}}}}
-          """);
 
   private static final Bson HAS_INVALID_KEY_LENGTH =
       BsonDocument.parse(
@@ -108,7 +106,7 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
   /** Sets the validator, but never replaces one of the user's. */
   private void addGuard(String name, BsonDocument description) {
     BsonDocument options = description.getDocument("options");
-    if (options.entrySet().containsAll(GUARD.entrySet())) {
+    if (hasGuard(description)) {
       return;
     }
     BsonValue validator = options.get("validator", new BsonDocument());
@@ -120,6 +118,10 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
             .append("collectionUUID", getUuid(description));
     command.putAll(GUARD);
     runDurably(command);
+  }
+
+  private static boolean hasGuard(BsonDocument description) {
+    return description.getDocument("options").entrySet().containsAll(GUARD.entrySet());
   }
 
   private static boolean isHarmless(String option, BsonValue value) {
@@ -159,6 +161,31 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
     }
   }
 
+  /** Opens a collection to other writers. Does nothing if it has been dropped or replaced. */
+  void removeGuardAndMetadata(String name, BsonBinary uuid) {
+    BsonDocument description = findDescription(name);
+    if (description == null || !uuid.equals(description.getDocument("info").get("uuid"))) {
+      return;
+    }
+    if (GUARD
+        .getDocument("validator")
+        .equals(description.getDocument("options").get("validator"))) {
+      // These stand for the documents that release 0.2.0 has deleted.
+      getCollection(name)
+          .deleteMany(Filters.exists(RecordFormat.ABSENT_PATH), new DeleteOptions().hint(ID_INDEX));
+      runDurably(
+          new BsonDocument("collMod", new BsonString(name))
+              .append("collectionUUID", uuid)
+              .append("validator", new BsonDocument()));
+    }
+    // The validator of a later attachment rejects this update, should it be delayed.
+    getCollection(name)
+        .updateMany(
+            Filters.exists(RecordFormat.METADATA),
+            Updates.unset(RecordFormat.METADATA),
+            new UpdateOptions().hint(ID_INDEX));
+  }
+
   /**
    * Throws if a collection has been dropped, or replaced, as {@code mongorestore} does. Sets each
    * missing validator.
@@ -170,7 +197,10 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
         throw TwofoldException.unavailable(
             "it has lost collection " + collection.name() + ", which was dropped or replaced");
       }
-      addGuard(collection.name(), description);
+      if (!hasGuard(description)
+          && !new DetachedCollections(connection).containsCollection(collection)) {
+        addGuard(collection.name(), description);
+      }
     }
   }
 
@@ -209,8 +239,16 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
         name,
         Filters.not(Filters.type(RecordFormat.ID, BsonType.STRING)),
         "has an _id that is not a string");
+    // A detachment keeps the fields with which a body or a reserved name is stored.
+    String reservedNames =
+        new DetachedCollections(connection).wasDetached(name, getUuid(description))
+            ? "^_twofold(?!_value$|:)"
+            : "^_twofold";
     addDocumentViolation(
-        violations, name, HAS_RESERVED_FIELD, "has a field that starts with _twofold");
+        violations,
+        name,
+        createFieldNameFilter(reservedNames),
+        "has a field that starts with _twofold");
     addDocumentViolation(
         violations,
         name,
@@ -311,6 +349,17 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
           ErrorCode.MALFORMED,
           "cannot manage collection " + name + ": " + String.join("; ", violations));
     }
+  }
+
+  /** Matches a document with a top-level name that matches {@code pattern}. */
+  private static Bson createFieldNameFilter(String pattern) {
+    return BsonDocument.parse(
+        """
+        {$expr: {$anyElementTrue: {$map: {
+          input: {$objectToArray: "$$ROOT"},
+          in: {$regexMatch: {input: "$$this.k", regex: "%s"}}}}}}
+        """
+            .formatted(pattern));
   }
 
   private static BsonBinary getUuid(BsonDocument description) {

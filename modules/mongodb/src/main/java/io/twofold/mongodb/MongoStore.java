@@ -154,6 +154,15 @@ public final class MongoStore implements DocumentDatabases {
   }
 
   @Override
+  public CompletableFuture<?> finishDetachments(Catalog catalog) {
+    return runOnAll(
+        database -> {
+          database.awaitCatalog(catalog);
+          new DetachedCollections(database.getConnection()).finishDetachments();
+        });
+  }
+
+  @Override
   public CompletableFuture<?> probeDatabase(ShardId shard) {
     MongoConnection connection = databases.get(shard.index() % databases.size()).getConnection();
     return CompletableFuture.allOf()

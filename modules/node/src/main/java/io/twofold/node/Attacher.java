@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves one request to attach a table or collection, which may overlap others. Thread-safe. */
 record Attacher(SchemaChanger changer, Administration.Change request, Role role, String name) {
-  /** A copy of an applied request must not guard a table that has been released since. */
+  /** A copy of an applied request must not guard a table that has been detached since. */
   CompletableFuture<Catalog> attach() {
     return changer
         .topology()
@@ -48,10 +48,14 @@ record Attacher(SchemaChanger changer, Administration.Change request, Role role,
     return changer
         .fetchCatalog()
         .thenCompose(
-            current ->
-                Objects.equals(findEntry(initial), findEntry(current))
-                    ? CompletableFuture.failedFuture(failure)
-                    : confirmOrElse(current, _ -> CompletableFuture.failedFuture(failure)));
+            current -> {
+              if (Detacher.isDetaching(initial, role, name) && findEntry(current) == null) {
+                return attachUnrecorded(current);
+              }
+              return Objects.equals(findEntry(initial), findEntry(current))
+                  ? CompletableFuture.failedFuture(failure)
+                  : confirmOrElse(current, _ -> CompletableFuture.failedFuture(failure));
+            });
   }
 
   /**
@@ -59,7 +63,7 @@ record Attacher(SchemaChanger changer, Administration.Change request, Role role,
    */
   private CompletableFuture<Catalog> confirmOrElse(
       Catalog catalog, Function<Catalog, CompletableFuture<Catalog>> fallback) {
-    if (findEntry(catalog) == null) {
+    if (findEntry(catalog) == null || Detacher.isDetaching(catalog, role, name)) {
       return fallback.apply(catalog);
     }
     return changer
@@ -98,7 +102,12 @@ record Attacher(SchemaChanger changer, Administration.Change request, Role role,
                   : stores
                       .reattach(role, catalog, name)
                       .thenCompose(
-                          _ -> changer.commitChange(request, new SchemaChange.AttachTable(name)));
+                          _ ->
+                              changer.commitChange(
+                                  request,
+                                  role == Role.ROW
+                                      ? new SchemaChange.AttachTable(name)
+                                      : new SchemaChange.AttachCollection(name)));
             });
   }
 

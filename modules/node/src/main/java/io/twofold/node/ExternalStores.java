@@ -54,14 +54,23 @@ record ExternalStores(Map<Role, ExternalStore> storesByRole) {
   }
 
   CompletableFuture<SchemaChange> attach(Role role, String name) {
+    return requireStore(role, "attach " + name).attach(name);
+  }
+
+  /** Throws INVALID, naming {@code action}, if {@code role} has the built-in store. */
+  ExternalStore requireStore(Role role, String action) {
     ExternalStore store = storesByRole.get(role);
     if (store == null) {
       throw TwofoldException.invalid(
           ErrorCode.MALFORMED,
-          "cannot attach %s: the cluster was created without --%s-store"
-              .formatted(name, role.getLabel()));
+          "cannot %s: the cluster was created without --%s-store"
+              .formatted(action, role.getLabel()));
     }
-    return store.attach(name);
+    return store;
+  }
+
+  CompletableFuture<?> finishDetachments(Catalog catalog) {
+    return callStores(store -> store.finishDetachments(catalog));
   }
 
   /** Returns whether attaching changes a database before the catalog records it. */

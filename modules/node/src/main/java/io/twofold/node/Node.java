@@ -118,6 +118,7 @@ public final class Node implements AutoCloseable {
   private final ShardCreations shardCreations;
   private final Gateway gateway;
   private final CatalogPublisher catalogPublisher;
+  private final SchemaChanger schemaChanger;
   private final SnapshotService snapshotService;
   private final FeedService feedService;
   private final ImportService importService;
@@ -226,17 +227,20 @@ public final class Node implements AutoCloseable {
                     .filter(Epoch::isSalvaged)
                     .map(epoch -> new Salvage(config.clusterId(), epoch.losses())));
     importService = new ImportService(topology, gateway, catalogPublisher, snapshotService, limits);
+    schemaChanger =
+        new SchemaChanger(
+            topology,
+            gateway,
+            catalogPublisher,
+            externalStores,
+            new FlushChecker(firstLoop, context),
+            new PendingBounds(topology, gateway, catalogPublisher));
     clusterService =
         new NodeClusterService(
             new ClusterInspector(runtime.loops().getLast(), context, topology),
             shardCounts,
             topology,
-            new SchemaChanger(
-                topology,
-                gateway,
-                catalogPublisher,
-                externalStores,
-                new PendingBounds(topology, gateway, catalogPublisher)),
+            schemaChanger,
             backupDriver,
             importService,
             rowBinder,
@@ -349,6 +353,7 @@ public final class Node implements AutoCloseable {
         services.add(new PendingBounds(topology, gateway, catalogPublisher).createService());
         services.add(catalogPublisher.createService());
         services.add(importService.createService());
+        services.add(new Detacher(schemaChanger).createService());
       }
       case COORDINATOR -> {
         services.add(

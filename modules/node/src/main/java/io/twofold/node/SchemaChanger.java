@@ -26,8 +26,12 @@ record SchemaChanger(
     Gateway gateway,
     CatalogPublisher publisher,
     ExternalStores externalStores,
+    FlushChecker flushChecker,
     PendingBounds pendingBounds) {
   CompletableFuture<Catalog> apply(SchemaChange change, @Nullable ChangeToken token) {
+    if (change instanceof SchemaChange.AttachAllTables(boolean isManagedOnly)) {
+      return new BulkAttacher(this, token).attachAllTables(isManagedOnly);
+    }
     ChangeSubject subject = new ChangeSubject(describeSubject(change), listColumnNames(change));
     Administration.Change request = topology.getAdministration().receive(token, change, subject);
     return switch (change) {
@@ -39,6 +43,10 @@ record SchemaChanger(
           new Attacher(this, request, Role.ROW, name).attach();
       case SchemaChange.AttachCollection(String name) ->
           new Attacher(this, request, Role.DOCUMENT, name).attach();
+      case SchemaChange.DetachTable(String name) ->
+          new Detacher(this).detach(request, change, Role.ROW, name);
+      case SchemaChange.DetachCollection(String name) ->
+          new Detacher(this).detach(request, change, Role.DOCUMENT, name);
       default -> recordChange(request, change);
     };
   }
@@ -183,9 +191,12 @@ record SchemaChanger(
       case SchemaChange.CreateTable create -> "table " + create.schema().name();
       case SchemaChange.ColumnChange alter -> "table " + alter.table();
       case SchemaChange.AttachTable attach -> "table " + attach.name();
+      case SchemaChange.AttachAllTables _ -> "all tables";
+      case SchemaChange.DetachTable detach -> "table " + detach.name();
       case SchemaChange.DropTable drop -> "table " + drop.name();
       case SchemaChange.CreateCollection create -> "collection " + create.name();
       case SchemaChange.AttachCollection attach -> "collection " + attach.name();
+      case SchemaChange.DetachCollection detach -> "collection " + detach.name();
       case SchemaChange.DropCollection drop -> "collection " + drop.name();
     };
   }

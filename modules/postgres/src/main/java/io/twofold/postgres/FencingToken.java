@@ -114,7 +114,7 @@ record FencingToken(
       throws SQLException {
     String foundingId = caller.foundingId();
     int shard = caller.shardIndex();
-    if (batch.number() > batch.minFence() + 1) {
+    if (batch.number() > batch.minFence() + 1 && session.canTerminateSessions()) {
       // An earlier batch was not confirmed. Its transaction may be open on a node that hangs.
       session.queryStrings(TERMINATE_WRITER, foundingId, shard, batch.number());
     }

@@ -2,59 +2,54 @@ package io.twofold.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twofold.model.ErrorCode;
+import io.twofold.model.TwofoldException;
 import java.sql.SQLException;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.List;
 import java.util.UUID;
 
 /**
  * A publication of one cluster's tables that publishes nothing. PostgreSQL refuses to make its
  * tables unlogged, after which a crash would empty them.
  */
-record GuardPublication(SqlSession session, String foundingId) {
-  /** Locks no table. The CASE skips the guard's lookups for a table in the publication. */
-  private static final String MISSING_TABLES =
-      """
-      SELECT table_id, name
-      FROM twofold_internal.tables JOIN twofold_internal.clusters USING (founding_id)
-        LEFT JOIN pg_publication p ON pubname = ?, format('%%I.%%I', schema_name, name) used
-      WHERE founding_id = ?
-        AND CASE WHEN (SELECT oid FROM pg_publication_rel WHERE prrelid = relation AND prpubid = p.oid) ISNULL THEN
-          coalesce(pg_has_role(pubowner, 'USAGE'), has_database_privilege(current_database(), 'CREATE'))
-          AND pg_has_role((SELECT relowner FROM pg_class WHERE oid = relation), 'USAGE') AND %s AND %s END
-      """
-          .formatted(TableGuard.HAS_RECORDED_COLUMNS, TableGuard.HAS_RECORDED_GUARD);
-
-  /** Returns, by id, the names of the unchanged tables that {@link #addTable} would add. */
-  Map<Integer, String> findMissingTables() throws SQLException {
-    Map<Integer, String> namesById = new TreeMap<>();
-    session
-        .query(
-            MISSING_TABLES,
-            row -> Map.entry(row.getInt(1), row.getString(2)),
-            getName(),
-            foundingId)
-        .forEach(table -> namesById.put(table.getKey(), table.getValue()));
-    return namesById;
-  }
-
-  /**
-   * Skips an unlogged table, which {@link TableInspector} reports, and a role without the
-   * privilege.
-   */
+public record GuardPublication(SqlSession session, String foundingId) {
+  /** Skips an unlogged table, which {@link TableInspector} reports. */
   void addTable(String qualifiedName) throws SQLException {
-    if (session.hasResult(
-        "SELECT WHERE has_database_privilege(current_database(), 'CREATE') AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = ?)",
-        getName())) {
+    if (!session.hasResult("SELECT FROM pg_publication WHERE pubname = ?", getName())) {
+      requireCreatePrivilege(session);
       session.execute("CREATE PUBLICATION %s WITH (publish = '')".formatted(getName()));
     }
-    if (isOwned()
-        && !hasTable(qualifiedName)
+    if (!hasTable(qualifiedName)
         && session.hasResult(
             "SELECT FROM pg_class WHERE oid = ?::regclass AND relpersistence = 'p'",
             qualifiedName)) {
       session.execute("ALTER PUBLICATION %s ADD TABLE ONLY %s".formatted(getName(), qualifiedName));
     }
+  }
+
+  /** Throws INVALID unless the role may create a publication. */
+  static void requireCreatePrivilege(SqlSession session) throws SQLException {
+    List<String> grants =
+        session.queryStrings(
+            "SELECT format('GRANT CREATE ON DATABASE %I TO %I', current_database(), current_user) WHERE NOT has_database_privilege(current_database(), 'CREATE')");
+    if (!grants.isEmpty()) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED,
+          "the PostgreSQL role cannot create the publication that guards Twofold's tables; run "
+              + grants.getFirst());
+    }
+  }
+
+  /**
+   * Records the table's entry, whose OID differs once the table has been outside the publication.
+   */
+  public void recordEntry(int tableId) throws SQLException {
+    session.update(
+        "UPDATE twofold_internal.tables SET publication_entry = %s WHERE founding_id = ? AND table_id = ?"
+            .formatted(TableGuard.PUBLICATION_ENTRY),
+        getName(),
+        foundingId,
+        tableId);
   }
 
   void removeTable(String qualifiedName) throws SQLException {
@@ -83,7 +78,7 @@ record GuardPublication(SqlSession session, String foundingId) {
         qualifiedName);
   }
 
-  private String getName() {
+  String getName() {
     return "twofold_guard_"
         + UUID.nameUUIDFromBytes(foundingId.getBytes(UTF_8)).toString().replace("-", "");
   }

@@ -7,12 +7,9 @@ import java.util.List;
  * The schema {@code twofold_internal}, which the clusters of one role share. See {@link
  * InternalSchemaName}.
  */
-final class InternalSchema {
-  /**
-   * Version 3 adds row triggers on each table, {@link GuardPublication}, {@link DryRunDrops} and a
-   * {@link TableIdSet} of released tables.
-   */
-  static final int FORMAT_VERSION = 3;
+public final class InternalSchema {
+  /** Version 3 added the row triggers and {@link GuardPublication}, and version 4 three columns. */
+  public static final int FORMAT_VERSION = 4;
 
   /**
    * The transaction that created the schema in this server's system catalogs. A restore of the
@@ -31,7 +28,7 @@ final class InternalSchema {
    * {@link #ORIGINAL_XID}, preceded by the transaction that last changed the owner, if any. That
    * changes only the function's part of each guard's version.
    */
-  static final String CREATION_XID =
+  public static final String CREATION_XID =
       "(SELECT concat_ws('/', nullif(xmin::text, split_part(%1$s, ':', 1)), %1$s) FROM pg_type WHERE oid = pg_typeof(NULL::twofold_internal.tables))"
           .formatted(ORIGINAL_XID);
 
@@ -74,6 +71,16 @@ final class InternalSchema {
       ALTER TABLE twofold_internal.clusters ADD format_version int4 NOT NULL DEFAULT 1,
         ADD creation_xid text;
       ALTER TABLE twofold_internal.tables ADD column_signature text, ADD guard_version text
+      """;
+
+  /**
+   * {@code guard_state} is a {@link GuardState}. {@code is_released} marks a table whose owner took
+   * it back under format 3 or earlier, and which is therefore never deleted.
+   */
+  private static final String VERSION_4 =
+      """
+      ALTER TABLE twofold_internal.tables ADD guard_state text NOT NULL DEFAULT 'GUARDED',
+        ADD publication_entry oid, ADD is_released bool NOT NULL DEFAULT false
       """;
 
   private static final String LOCK_KEY = "x'74776f666f6c64'::int8";
@@ -119,16 +126,17 @@ final class InternalSchema {
   static void beginTransaction(SqlSession session) throws SQLException {
     session.begin();
     session.execute("SELECT pg_advisory_xact_lock(" + LOCK_KEY + "); " + SETTINGS);
-    if (!session.hasResult("SELECT WHERE current_schema() IS NOT NULL")) {
-      throw new SQLException(
-          "no schema of the search path or of currentSchema exists for this role");
-    }
+
     if (!isCreated(session)) {
       session.execute(VERSION_1);
     }
-    if (!hasVersion2(session)) {
+    if (!hasColumn(session, "clusters", "format_version")) {
       session.execute(VERSION_2);
       session.execute(TableGuard.FUNCTION);
+    }
+    if (!hasColumn(session, "tables", "guard_state")) {
+      requireOwnership(session);
+      session.execute(VERSION_4);
     }
   }
 
@@ -155,12 +163,6 @@ final class InternalSchema {
     }
   }
 
-  private static boolean hasVersion2(SqlSession session) throws SQLException {
-    return session.hasResult(
-        "SELECT FROM pg_attribute WHERE attrelid = to_regclass(?) AND attname = 'format_version'",
-        session.selectInternalSchema() + ".clusters");
-  }
-
   /** Returns whether a cluster needs no migration. The schema must have version 2 or later. */
   static boolean hasCurrentFormat(SqlSession session, String foundingId) throws SQLException {
     return session.hasResult(
@@ -170,34 +172,39 @@ final class InternalSchema {
   }
 
   /**
-   * Format version 2 stored only the first transaction id of {@link #CREATION_XID}, and in each
-   * guard version that of the function's row. Converts the values that are still current.
+   * Returns whether a cluster's records have the current format, and describe these system
+   * catalogs.
    */
-  static void migrateCreationXid(SqlSession session, String foundingId) throws SQLException {
-    session.update(
-        """
-        UPDATE twofold_internal.tables t SET guard_version = replace(guard_version, %1$s, %2$s)
-        FROM twofold_internal.clusters c
-        WHERE t.founding_id = ? AND c.founding_id = t.founding_id AND strpos(creation_xid, ':') = 0
-          AND replace(guard_version, ?, '') = %1$s AND %2$s NOTNULL
-        """
-            .formatted(TableGuard.FORMAT_2_VERSION, TableGuard.VERSION),
-        foundingId,
-        TableGuard.PENDING_PREFIX);
-    session.update(
-        """
-        UPDATE twofold_internal.clusters SET creation_xid = %1$s
-        WHERE founding_id = ? AND (starts_with(%1$s, creation_xid || '/') OR starts_with(%1$s, creation_xid || ':'))
-        """
-            .formatted(CREATION_XID),
-        foundingId);
+  static boolean hasCurrentRecords(SqlSession session, String foundingId) throws SQLException {
+    return hasColumn(session, "tables", "guard_state")
+        && session.hasResult(
+            "SELECT FROM twofold_internal.clusters WHERE founding_id = ? AND format_version >= ? AND "
+                + HAS_CREATION_XID,
+            foundingId,
+            FORMAT_VERSION);
   }
 
-  /** Returns whether a cluster's guard versions were recorded in these system catalogs. */
-  static boolean hasGuardVersions(SqlSession session, String foundingId) throws SQLException {
-    return hasVersion2(session)
-        && session.hasResult(
-            "SELECT FROM twofold_internal.clusters WHERE founding_id = ? AND " + HAS_CREATION_XID,
-            foundingId);
+  private static boolean hasColumn(SqlSession session, String table, String column)
+      throws SQLException {
+    return session.hasResult(
+        "SELECT FROM pg_attribute WHERE attrelid = to_regclass(?) AND attname = ?",
+        session.selectInternalSchema() + "." + table,
+        column);
+  }
+
+  private static void requireOwnership(SqlSession session) throws SQLException {
+    String tableName = session.selectInternalSchema() + ".tables";
+    if (!session.hasResult(
+        "SELECT FROM pg_class WHERE oid = ?::regclass AND pg_has_role(relowner, 'USAGE')",
+        tableName)) {
+      throw new SQLException(
+          "this release needs columns that only the owner of %s can add: %s"
+              .formatted(
+                  tableName,
+                  VERSION_4
+                      .replace("twofold_internal.tables", tableName)
+                      .strip()
+                      .replaceAll("\\s+", " ")));
+    }
   }
 }

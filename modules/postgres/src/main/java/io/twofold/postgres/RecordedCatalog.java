@@ -16,19 +16,27 @@ record RecordedCatalog(String schemaName, long version, List<StoredTable> tables
    * A row of {@code twofold_internal.tables}.
    *
    * @param columnNames the result of {@link TableDefinition#listColumnNames}
-   * @param isReattached whether its guard version has {@link TableGuard#PENDING_PREFIX}
+   * @param isReleased whether its owner took it back under an earlier release
    * @param hasOutdatedGuard whether it is unchanged, and {@link TableGuard#IS_OUTDATED}
    */
   record StoredTable(
       int id,
       String name,
       List<String> columnNames,
-      boolean isReattached,
+      GuardState state,
+      boolean isReleased,
       boolean hasOutdatedGuard) {}
 
-  /** A difference from a catalog. A creation lacks {@code stored}, and a drop {@code target}. */
+  /**
+   * A difference from a catalog. A creation lacks {@code stored}, and a drop or a detachment {@code
+   * target}.
+   */
   record TableChange(
-      int tableId, String name, @Nullable StoredTable stored, Catalog.@Nullable Table target) {}
+      int tableId,
+      String name,
+      @Nullable StoredTable stored,
+      Catalog.@Nullable Table target,
+      boolean isDetachment) {}
 
   /** The cluster must be registered. */
   static RecordedCatalog query(SqlSession session, String foundingId) throws SQLException {
@@ -74,13 +82,15 @@ record RecordedCatalog(String schemaName, long version, List<StoredTable> tables
       Catalog.Table target = newTables.remove(stored.id());
       if (target == null
           || stored.hasOutdatedGuard()
-          || (stored.isReattached() && target.attachedVersion() > version)
+          || (stored.state() == GuardState.ATTACHING && target.attachedVersion() > version)
           || !TableDefinition.listColumnNames(target).equals(stored.columnNames())) {
-        changes.add(new TableChange(stored.id(), stored.name(), stored, target));
+        changes.add(
+            new TableChange(
+                stored.id(), stored.name(), stored, target, catalog.isDetached(stored.id())));
       }
     }
     newTables.forEach(
-        (id, table) -> changes.add(new TableChange(id, table.schema().name(), null, table)));
+        (id, table) -> changes.add(new TableChange(id, table.schema().name(), null, table, false)));
     return changes;
   }
 
@@ -104,7 +114,7 @@ record RecordedCatalog(String schemaName, long version, List<StoredTable> tables
       throws SQLException {
     return session.query(
         """
-        SELECT table_id, name, column_names, starts_with(guard_version, ?), %s AND %s AND %s
+        SELECT table_id, name, column_names, guard_state, is_released, %s AND %s AND %s
         FROM twofold_internal.tables JOIN twofold_internal.clusters USING (founding_id),
           format('%%I.%%I', schema_name, name) used
         WHERE founding_id = ? ORDER BY table_id
@@ -114,7 +124,6 @@ record RecordedCatalog(String schemaName, long version, List<StoredTable> tables
                 TableGuard.HAS_RECORDED_COLUMNS,
                 TableGuard.HAS_RECORDED_GUARD),
         RecordedCatalog::readTable,
-        TableGuard.PENDING_PREFIX,
         foundingId);
   }
 
@@ -123,7 +132,8 @@ record RecordedCatalog(String schemaName, long version, List<StoredTable> tables
         row.getInt(1),
         row.getString(2),
         List.of((String[]) row.getArray(3).getArray()),
-        row.getBoolean(4),
-        row.getBoolean(5));
+        GuardState.valueOf(row.getString(4)),
+        row.getBoolean(5),
+        row.getBoolean(6));
   }
 }

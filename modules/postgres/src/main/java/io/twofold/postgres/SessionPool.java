@@ -1,32 +1,85 @@
 package io.twofold.postgres;
 
 import java.sql.SQLException;
-import java.util.Deque;
-import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.Set;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The idle sessions of one server. Thread-safe. It has no limit or queue of its own, because the
- * callers' threads bound the sessions, and a call must fail at once while the server is down.
+ * The sessions of one server. Thread-safe. The callers' threads bound their number, and a call
+ * fails at once while the server is down. At the server's connection limit, calls share the open
+ * sessions.
  */
 final class SessionPool {
   private static final int MAX_IDLE_COUNT = 9;
 
+  /** The sessions for reads and flushes that views cannot take. */
+  private static final int RESERVED_COUNT = 2;
+
+  private static final int WAIT_TIMEOUT_SECONDS = 2;
+  private static final long MAX_UNCHECKED_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long CONNECT_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final PostgresUrl url;
-  private final Deque<SqlSession> idleSessions = new ConcurrentLinkedDeque<>();
+  private final BlockingDeque<IdleSession> idleSessions = new LinkedBlockingDeque<>();
+
+  /**
+   * The sessions that are idle or in a call, and those closed since {@link #countSharedSessions}.
+   */
+  private final Set<SqlSession> sharedSessions = ConcurrentHashMap.newKeySet();
+
+  private volatile long nextConnectNanos = System.nanoTime();
+
+  private record IdleSession(SqlSession session, long releaseNanos) {}
 
   SessionPool(PostgresUrl url) {
     this.url = url;
   }
 
   SqlSession acquire() throws SQLException {
-    SqlSession idle = idleSessions.pollFirst();
-    return idle != null ? idle : SqlSession.open(url);
+    boolean isAtLimit = System.nanoTime() - nextConnectNanos < 0 && countSharedSessions() > 0;
+    SqlSession idle = pollIdleSession(isAtLimit ? WAIT_TIMEOUT_SECONDS : 0);
+    if (idle != null) {
+      return idle;
+    }
+    boolean hasSessions = countSharedSessions() > 0;
+    try {
+      SqlSession session = SqlSession.open(url);
+      sharedSessions.add(session);
+      return session;
+    } catch (SQLException e) {
+      if (hasSessions && SqlFailures.isConnectionLimit(e)) {
+        nextConnectNanos = System.nanoTime() + CONNECT_RETRY_DELAY_NANOS;
+        idle = pollIdleSession(WAIT_TIMEOUT_SECONDS);
+      }
+      if (idle == null) {
+        throw e;
+      }
+      return idle;
+    }
+  }
+
+  /** Returns a session that the caller may keep indefinitely. */
+  synchronized SqlSession acquireForView() throws SQLException {
+    for (int count = countSharedSessions(); count < RESERVED_COUNT; count++) {
+      release(SqlSession.open(url));
+    }
+    SqlSession idle = countSharedSessions() > RESERVED_COUNT ? pollIdleSession(0) : null;
+    if (idle == null) {
+      return SqlSession.open(url);
+    }
+    sharedSessions.remove(idle);
+    return idle;
   }
 
   /** Takes back a session that has no open transaction. */
   void release(SqlSession session) {
-    if (idleSessions.size() < MAX_IDLE_COUNT) {
-      idleSessions.addFirst(session);
+    if (idleSessions.size() < MAX_IDLE_COUNT && session.isReusable()) {
+      sharedSessions.add(session);
+      idleSessions.addFirst(new IdleSession(session, System.nanoTime()));
     } else {
       session.close();
     }
@@ -43,8 +96,37 @@ final class SessionPool {
   }
 
   void closeIdleSessions() {
-    for (SqlSession idle = idleSessions.poll(); idle != null; idle = idleSessions.poll()) {
-      idle.close();
+    for (IdleSession idle = idleSessions.poll(); idle != null; idle = idleSessions.poll()) {
+      idle.session().close();
     }
+  }
+
+  private int countSharedSessions() {
+    sharedSessions.removeIf(session -> !session.isReusable());
+    return sharedSessions.size();
+  }
+
+  /** A pooler or a firewall may have ended an idle session, and then the older ones too. */
+  private @Nullable SqlSession pollIdleSession(int timeoutSeconds) throws SQLException {
+    IdleSession idle;
+    try {
+      idle =
+          timeoutSeconds == 0
+              ? idleSessions.pollFirst()
+              : idleSessions.pollFirst(timeoutSeconds, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new SQLException("interrupted while waiting for a session", e);
+    }
+    if (idle == null) {
+      return null;
+    }
+    if (System.nanoTime() - idle.releaseNanos() < MAX_UNCHECKED_IDLE_NANOS
+        || idle.session().isAlive(WAIT_TIMEOUT_SECONDS)) {
+      return idle.session();
+    }
+    idle.session().close();
+    closeIdleSessions();
+    return null;
   }
 }

@@ -29,7 +29,7 @@ record SqlFlushBarrier(SqlSession session, String foundingId) implements RowData
     try {
       return FencingToken.queryBatchNumbers(session, foundingId);
     } catch (SQLException e) {
-      throw PostgresDatabase.convertFailure(e);
+      throw SqlFailures.convertFailure(e);
     }
   }
 

@@ -14,10 +14,11 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One connection. For one thread at a time. */
-final class SqlSession implements AutoCloseable {
+public final class SqlSession implements AutoCloseable {
   /**
    * Every statement of a shard is a loop of index lookups, so it is planned once, and as that even
-   * if its table is still empty then. The idle timeout frees the locks of a paused node.
+   * if its table is still empty then. The idle timeout frees the locks of a paused node. The search
+   * path hides the operators and functions of extensions.
    */
   private static final String SETTINGS =
       """
@@ -27,6 +28,7 @@ final class SqlSession implements AutoCloseable {
       SET timezone = 'UTC'; SET extra_float_digits = 3; SET standard_conforming_strings = on;
       SET row_security = off; SET client_min_messages = warning; SET quote_all_identifiers = off;
       SET default_transaction_isolation = 'read committed';
+      SET search_path = pg_catalog; SET idle_session_timeout = 0;
       SET statement_timeout = 0; SET lock_timeout = '2s';
       SET idle_in_transaction_session_timeout = '5s'; SET tcp_keepalives_idle = 30;
       SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout'
@@ -35,12 +37,15 @@ final class SqlSession implements AutoCloseable {
   private static final String BACKEND_IDS =
       "SELECT concat(pid, ' ', backend_start) FROM pg_stat_activity";
 
+  private final PostgresUrl url;
   private final Connection connection;
+  private String roleSearchPath = "";
+  private volatile boolean hasTimeoutProbes;
   private InternalSchemaName internalSchema = InternalSchemaName.DEFAULT;
   private @Nullable String foundingId;
 
   /** Converts the current row of a result. */
-  interface RowMapper<T> {
+  public interface RowMapper<T> {
     T map(ResultSet row) throws SQLException;
   }
 
@@ -48,16 +53,18 @@ final class SqlSession implements AutoCloseable {
     void run() throws SQLException;
   }
 
-  private SqlSession(Connection connection) {
-    this.connection = connection;
+  private SqlSession(PostgresUrl url) throws SQLException {
+    this.url = url;
+    this.connection = url.openConnection();
   }
 
   static SqlSession open(PostgresUrl url) throws SQLException {
-    SqlSession session = new SqlSession(url.openConnection());
+    SqlSession session = new SqlSession(url);
     try {
       session.requireSetting("server_version_num", "::int >= 150000", "version 15 or later");
       session.requireSetting("server_encoding", " = 'UTF8'", "a database with the encoding UTF8");
       session.requireSetting("fsync", " = 'on'", "fsync = on");
+      session.roleSearchPath = session.queryStrings("SHOW search_path").getFirst();
       session.execute(SETTINGS);
       InternalSchema.loadSystemIdentifier(session);
       session.selectInternalSchema();
@@ -96,15 +103,48 @@ final class SqlSession implements AutoCloseable {
     }
   }
 
+  /** Returns the first existing schema of the role's search path, or of {@code currentSchema}. */
+  String queryDefaultSchema() throws SQLException {
+    queryStrings("SELECT set_config('search_path', ?, false)", roleSearchPath);
+    List<String> names =
+        queryStrings("SELECT * FROM pg_catalog.current_schema() name WHERE name NOTNULL");
+    execute("SET search_path = pg_catalog");
+    if (names.isEmpty()) {
+      throw new SQLException(
+          "no schema of the search path or of currentSchema exists for this role");
+    }
+    return names.getFirst();
+  }
+
+  /** Without these privileges, a paused node's locks last until its session's idle timeout. */
+  boolean canTerminateSessions() throws SQLException {
+    return hasResult(
+        "SELECT WHERE has_function_privilege('pg_terminate_backend(int4, int8)', 'EXECUTE') AND has_table_privilege('pg_stat_activity', 'SELECT')");
+  }
+
+  /** Returns whether the session is open and has its socket timeout. Thread-safe. */
+  boolean isReusable() {
+    try {
+      return !hasTimeoutProbes && !connection.isClosed();
+    } catch (SQLException _) {
+      return false;
+    }
+  }
+
+  /** Returns whether the server answers on this session within {@code timeoutSeconds}. */
+  boolean isAlive(int timeoutSeconds) throws SQLException {
+    return connection.isValid(timeoutSeconds);
+  }
+
   /** Runs statements that have no parameters and no result. */
-  void execute(String sql) throws SQLException {
+  public void execute(String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(internalSchema.rewriteSql(sql));
     }
   }
 
   /** Returns the number of rows changed. The socket timeout also limits sending the parameters. */
-  int update(String sql, Object... parameters) throws SQLException {
+  public int update(String sql, Object... parameters) throws SQLException {
     int timeoutMs = connection.getNetworkTimeout();
     CompletableFuture<Boolean> completion = new CompletableFuture<>();
     if (timeoutMs > 0) {
@@ -125,7 +165,8 @@ final class SqlSession implements AutoCloseable {
     }
   }
 
-  <T> List<T> query(String sql, RowMapper<T> mapper, Object... parameters) throws SQLException {
+  public <T> List<T> query(String sql, RowMapper<T> mapper, Object... parameters)
+      throws SQLException {
     try (PreparedStatement statement = prepareStatement(sql);
         ResultSet result = bindParameters(statement, parameters).executeQuery()) {
       List<T> rows = new ArrayList<>();
@@ -140,7 +181,7 @@ final class SqlSession implements AutoCloseable {
     return query(sql, row -> row.getString(1), parameters);
   }
 
-  boolean hasResult(String sql, Object... parameters) throws SQLException {
+  public boolean hasResult(String sql, Object... parameters) throws SQLException {
     return !query(sql, _ -> true, parameters).isEmpty();
   }
 
@@ -192,14 +233,15 @@ final class SqlSession implements AutoCloseable {
 
   /**
    * Allows statements that read a whole table. In place of the socket timeout, the session is
-   * aborted once a new connection to {@code url} does not find it.
+   * aborted once a new connection does not find it.
    */
-  void replaceTimeoutWithProbes(PostgresUrl url) throws SQLException {
+  void replaceTimeoutWithProbes() throws SQLException {
     String backendId = queryStrings(BACKEND_IDS + " WHERE pid = pg_backend_pid()").getFirst();
     int intervalMs = connection.getNetworkTimeout();
     if (intervalMs > 0) {
+      hasTimeoutProbes = true;
       connection.setNetworkTimeout(Runnable::run, 0);
-      scheduleProbe(url, backendId, intervalMs);
+      scheduleProbe(backendId, intervalMs);
     }
   }
 
@@ -212,19 +254,19 @@ final class SqlSession implements AutoCloseable {
     }
   }
 
-  private void scheduleProbe(PostgresUrl url, String backendId, int intervalMs) {
+  private void scheduleProbe(String backendId, int intervalMs) {
     CompletableFuture.delayedExecutor(intervalMs, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
         .execute(
             () -> {
-              if (isBackendAlive(url, backendId)) {
-                scheduleProbe(url, backendId, intervalMs);
+              if (isBackendAlive(backendId)) {
+                scheduleProbe(backendId, intervalMs);
               } else {
                 abortConnection();
               }
             });
   }
 
-  private boolean isBackendAlive(PostgresUrl url, String backendId) {
+  private boolean isBackendAlive(String backendId) {
     try (SqlSession probe = connection.isClosed() ? null : open(url)) {
       return probe != null && probe.queryStrings(BACKEND_IDS).contains(backendId);
     } catch (SQLException _) {

@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The trigger that names the cluster that owns a table, and rejects everyone else's writes. */
-final class TableGuard {
+public final class TableGuard {
   /** The setting names one transaction, so no role or pooled session can keep the guard open. */
   static final String FUNCTION =
       """
@@ -21,7 +21,7 @@ final class TableGuard {
       """;
 
   /** The names and types of the columns of {@code relation}, a column of the enclosing query. */
-  static final String COLUMN_SIGNATURE =
+  public static final String COLUMN_SIGNATURE =
       """
       (SELECT string_agg(quote_ident(attname) || ' ' || format_type(atttypid, atttypmod), ',' ORDER BY attnum)
         FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped)
@@ -31,7 +31,7 @@ final class TableGuard {
    * The transactions that last wrote the row triggers of {@code relation}, each after a colon.
    * Empty for a table of format version 1 or 2, which has none.
    */
-  static final String ROW_TRIGGER_VERSIONS =
+  public static final String ROW_TRIGGER_VERSIONS =
       """
       array_to_string(ARRAY(SELECT concat(':', r.xmin) FROM pg_trigger r
         WHERE r.tgrelid = relation AND r.tgname IN ('twofold_guard_write', 'twofold_guard_delete') ORDER BY r.tgname), '')
@@ -44,7 +44,7 @@ final class TableGuard {
    * subscription could change rows without a statement on the table. The function's transaction is
    * that of its dependency, which a replacement rewrites and a grant does not.
    */
-  static final String VERSION =
+  public static final String VERSION =
       """
       (SELECT concat(g.xmin, %s, '/',
           (SELECT xmin FROM pg_depend
@@ -58,12 +58,25 @@ final class TableGuard {
       """
           .formatted(ROW_TRIGGER_VERSIONS);
 
-  /** The {@link #VERSION} that format version 2 recorded. */
-  static final String FORMAT_2_VERSION =
+  /** The OID of the entry of {@code relation} in the publication that the parameter names. */
+  public static final String PUBLICATION_ENTRY =
+      "(SELECT r.oid FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid WHERE pubname = ? AND prrelid = relation)";
+
+  /** Whether a row of {@code pg_proc} has the body of {@link #FUNCTION}, apart from whitespace. */
+  private static final String HAS_EXPECTED_BODY =
+      "regexp_replace(prosrc, '\\s', '', 'g') = "
+          + SqlSession.quoteText(
+              FUNCTION
+                  .substring(FUNCTION.indexOf("$$") + 2, FUNCTION.lastIndexOf("$$"))
+                  .replaceAll("\\s", ""));
+
+  /** Whether no guard trigger of {@code relation} runs other code than {@link #FUNCTION}. */
+  static final String HAS_EXPECTED_FUNCTION =
       """
-      (SELECT g.xmin || '/' || p.xmin FROM pg_trigger g JOIN pg_proc p ON p.oid = tgfoid
-        WHERE tgrelid = relation AND tgname = 'twofold_guard')
-      """;
+      NOT EXISTS (SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+        WHERE tgrelid = relation AND starts_with(tgname, 'twofold_guard') AND NOT %s)
+      """
+          .formatted(HAS_EXPECTED_BODY);
 
   /** Whether {@code relation} has the guard of format version 1, which rejects flushes. */
   static final String IS_OUTDATED =
@@ -77,35 +90,28 @@ final class TableGuard {
    * {@code regclass} is dumped by name, so this tells the restore of one table from that of the
    * whole database.
    */
-  static final String HAS_RECORDED_COLUMNS =
+  public static final String HAS_RECORDED_COLUMNS =
       "(relation = to_regclass(used) AND column_signature = " + COLUMN_SIGNATURE + ")";
 
-  static final String HAS_RECORDED_GUARD = "(guard_version = " + VERSION + ")";
-
-  static final String HAS_ROW_TRIGGERS =
-      "EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgname = 'twofold_guard_delete')";
-
-  /** Whether {@code relation} has fewer enabled row triggers than {@code guard_version} lists. */
-  static final String HAS_LOST_ROW_TRIGGER =
-      """
-      (cardinality(string_to_array(guard_version, ':')) - 1 > (SELECT count(*) FROM pg_trigger
-        WHERE tgrelid = relation AND tgname IN ('twofold_guard_write', 'twofold_guard_delete') AND tgenabled IN ('R', 'A')))
-      """;
-
   /**
-   * Marks the guard version of a table whose changed rows were accepted. It matches no guard, so
-   * the table stays unreadable until a catalog records its attachment, which ends all use of its
-   * cached rows.
+   * Outside the publication, a table can be made unlogged and then be emptied by a crash. That
+   * rewrites it, so a table that an earlier release left outside is intact until its first rewrite.
    */
-  static final String PENDING_PREFIX = "pending ";
+  private static final String HAS_RECORDED_VERSION =
+      """
+      guard_version = %s AND CASE WHEN publication_entry ISNULL
+        THEN (SELECT relfilenode = oid FROM pg_class WHERE oid = relation)
+        ELSE (SELECT prrelid FROM pg_publication_rel WHERE oid = publication_entry) = relation END
+      """
+          .formatted(VERSION);
 
-  /** Whether a table with {@link #PENDING_PREFIX} is unchanged since its rows were checked. */
+  public static final String HAS_RECORDED_GUARD =
+      "(guard_state = 'GUARDED' AND " + HAS_RECORDED_VERSION + ")";
+
+  /** Whether a table in {@link GuardState#ATTACHING} is unchanged since its rows were checked. */
   static final String HAS_PENDING_GUARD =
-      "(%s AND guard_version = '%s' || %s)"
-          .formatted(HAS_RECORDED_COLUMNS, PENDING_PREFIX, VERSION);
-
-  /** The guard version of a table that was found changed. Only attaching it again replaces this. */
-  static final String CHANGED_VERSION = "changed";
+      "(guard_state = 'ATTACHING' AND %s AND %s)"
+          .formatted(HAS_RECORDED_COLUMNS, HAS_RECORDED_VERSION);
 
   /** Selects the guard's comment after a check of the rows of the table in parameter 1. */
   private static final String SELECT_ROW_CHECK =
@@ -149,26 +155,20 @@ final class TableGuard {
             "SELECT quote_ident(attname) FROM pg_attribute WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped",
             qualifiedName);
     String columnList = columnNames.isEmpty() ? "" : "OF " + String.join(", ", columnNames);
+    restoreFunction(session);
     replaceTrigger(session, qualifiedName, foundingId, columnList);
-    restoreFunction(session, qualifiedName);
     installRowTriggers(session, qualifiedName, foundingId);
   }
 
   /**
-   * Restores {@link #FUNCTION} if its body differs in more than whitespace. It must not be replaced
-   * otherwise, since that changes the {@link #VERSION} of every table.
+   * Restores {@link #FUNCTION} if it was dropped or edited. It must not be replaced otherwise,
+   * since that changes the {@link #VERSION} of every table.
    */
-  private static void restoreFunction(SqlSession session, String qualifiedName)
-      throws SQLException {
-    String expectedBody =
-        FUNCTION.substring(FUNCTION.indexOf("$$") + 2, FUNCTION.lastIndexOf("$$"));
-    for (String body :
-        session.queryStrings(
-            "SELECT prosrc FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid = to_regclass(?) AND tgname = 'twofold_guard'",
-            qualifiedName)) {
-      if (!body.replaceAll("\\s", "").equals(expectedBody.replaceAll("\\s", ""))) {
-        session.execute(FUNCTION.replace("CREATE FUNCTION", "CREATE OR REPLACE FUNCTION"));
-      }
+  private static void restoreFunction(SqlSession session) throws SQLException {
+    if (!session.hasResult(
+        "SELECT FROM pg_proc WHERE oid = to_regprocedure(?) AND " + HAS_EXPECTED_BODY,
+        session.selectInternalSchema() + ".reject_other_transactions()")) {
+      session.execute(FUNCTION.replace("CREATE FUNCTION", "CREATE OR REPLACE FUNCTION"));
     }
   }
 
@@ -178,7 +178,7 @@ final class TableGuard {
    * row trigger. As replica triggers they do not fire in a flush. Skips a table that has a parent,
    * which {@link TableInspector} reports. Also adds the table to the {@link GuardPublication}.
    */
-  static void installRowTriggers(SqlSession session, String qualifiedName, String foundingId)
+  public static void installRowTriggers(SqlSession session, String qualifiedName, String foundingId)
       throws SQLException {
     new GuardPublication(session, foundingId).addTable(qualifiedName);
     if (!session.hasResult("SELECT FROM pg_inherits WHERE inhrelid = ?::regclass", qualifiedName)) {

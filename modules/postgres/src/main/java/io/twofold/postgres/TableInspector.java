@@ -61,7 +61,7 @@ final class TableInspector {
         SELECT i.relname AS name, CASE
           WHEN indisunique AND NOT EXISTS (
             SELECT FROM pg_constraint WHERE conrelid = t.oid AND contype = 'p'
-              AND conkey <@ (indkey::int2[])[0:indnkeyatts - 1])
+              AND NOT EXISTS (SELECT FROM unnest(conkey) k WHERE k <> ALL ((indkey::int2[])[0:indnkeyatts - 1])))
             THEN 'is unique'
           WHEN indexprs IS NOT NULL OR indpred IS NOT NULL THEN 'has an expression, which could fail'
           WHEN indisunique AND EXISTS (

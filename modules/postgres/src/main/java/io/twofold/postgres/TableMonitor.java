@@ -32,7 +32,7 @@ final class TableMonitor {
           ARRAY(SELECT xmin FROM pg_publication_rel WHERE prrelid = relation),
           ARRAY(SELECT xmin FROM pg_subscription_rel WHERE srrelid = relation),
           ARRAY(SELECT has_table_privilege(relation, unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[])))),
-        guard_version
+        CASE guard_state WHEN 'GUARDED' THEN guard_version END
       FROM twofold_internal.tables JOIN twofold_internal.clusters USING (founding_id),
         format('%%I.%%I', schema_name, name) used
       WHERE founding_id = ? AND table_id = ANY (?)
@@ -41,8 +41,8 @@ final class TableMonitor {
 
   private static final String RECORD_CHANGE =
       """
-      UPDATE twofold_internal.tables t SET guard_version = ?
-      WHERE founding_id = ? AND table_id = ? AND guard_version = ?
+      UPDATE twofold_internal.tables t SET guard_state = 'CHANGED'
+      WHERE founding_id = ? AND table_id = ? AND guard_version = ? AND guard_state = 'GUARDED'
         AND (SELECT %s FROM twofold_internal.clusters WHERE founding_id = t.founding_id)
       """
           .formatted(InternalSchema.HAS_CREATION_XID);
@@ -62,7 +62,7 @@ final class TableMonitor {
 
   /** Returns the message for a table whose rows someone else may have changed. */
   static String describeForeignChange(String tableName) {
-    return ("table %s was replaced, or its columns or its twofold_guard triggers were changed outside Twofold,"
+    return ("table %s was replaced or moved, or its columns, its publication or its twofold_guard triggers were changed outside Twofold,"
             + " so its rows may have changed; 'table attach' accepts them as they are")
         .formatted(tableName);
   }
@@ -74,8 +74,9 @@ final class TableMonitor {
     for (State state : queryStates(session, foundingId, tables)) {
       Catalog.Table table = state.definition().table();
       String name = table.schema().name();
-      if (!state.hasRecordedGuard()) {
-        recordChange(session, foundingId, state);
+      if (!state.hasRecordedGuard() && state.guardVersion() != null) {
+        // The finding must outlast its cause, and the new guard versions after a change of owner.
+        session.update(RECORD_CHANGE, foundingId, table.id(), state.guardVersion());
       }
       if (!state.hasRecordedColumns()) {
         problems.put(table.id(), new TableProblem(describeForeignChange(name), false, false));
@@ -88,7 +89,12 @@ final class TableMonitor {
                 ? describeForeignChange(name)
                 : "the rows of table %s may have changed outside Twofold; 'table attach' accepts them once this is undone: %s"
                     .formatted(name, String.join("; ", violations));
-        problems.put(table.id(), new TableProblem(message, false, violations.isEmpty()));
+        boolean isFlushable =
+            violations.isEmpty()
+                && session.hasResult(
+                    "SELECT FROM to_regclass(?) relation WHERE " + TableGuard.HAS_EXPECTED_FUNCTION,
+                    state.qualifiedName());
+        problems.put(table.id(), new TableProblem(message, false, isFlushable));
       } else if (!violations.isEmpty()) {
         String message = TableInspector.describeFlushViolations(name, violations);
         problems.put(table.id(), new TableProblem(message, state.canSelect(), false));
@@ -101,22 +107,6 @@ final class TableMonitor {
     approvedDefinitions
         .values()
         .removeIf(approved -> !catalog.tables().containsKey(approved.table().schema().name()));
-  }
-
-  /** Makes a finding outlast its cause, and the new guard versions after a change of ownership. */
-  private static void recordChange(SqlSession session, String foundingId, State state)
-      throws SQLException {
-    String version = state.guardVersion();
-    if (version != null
-        && !version.equals(TableGuard.CHANGED_VERSION)
-        && !version.startsWith(TableGuard.PENDING_PREFIX)) {
-      session.update(
-          RECORD_CHANGE,
-          TableGuard.CHANGED_VERSION,
-          foundingId,
-          state.definition().table().id(),
-          version);
-    }
   }
 
   private List<String> listFlushViolations(SqlSession session, State state) throws SQLException {

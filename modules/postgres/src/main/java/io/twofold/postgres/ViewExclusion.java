@@ -63,6 +63,9 @@ final class ViewExclusion {
   /** Terminates the views that lock table {@code tableId}, whose change lost its lock. */
   static void terminateViews(SqlSession session, String foundingId, int tableId)
       throws SQLException {
+    if (!session.canTerminateSessions()) {
+      return;
+    }
     for (int pid :
         session.query(
             """

@@ -120,7 +120,7 @@ class AttachTableTest extends TestServer {
         CREATE TABLE t (id int PRIMARY KEY, a int UNIQUE) | index t_a_key is unique
         CREATE TABLE t (id int PRIMARY KEY, a text); CREATE INDEX i ON t (a) | index i would reject
         CREATE TABLE t (id int PRIMARY KEY); CREATE INDEX i ON t ((1 / id)) | index i has an expression
-        CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int REFERENCES t) | constraint u_id_fkey of u
+        CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int REFERENCES t) | constraint u_id_fkey of public.u
         CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u () INHERITS (t) | child table
         CREATE TABLE t (id int PRIMARY KEY, a int CHECK (a > id)) | CHECK (a > id)
         CREATE TABLE t (id int PRIMARY KEY, CHECK (id < 0 OR id > 5)) | not a constant bound
@@ -164,7 +164,7 @@ class AttachTableTest extends TestServer {
 
   @ParameterizedTest
   @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-  void delayedAttachLeavesAReleasedTableOpen(boolean isCopy, boolean arrivesBeforeDrop) {
+  void delayedAttachLeavesADetachedTableOpen(boolean isCopy, boolean arrivesBeforeDetachment) {
     String url = createDatabase();
     runSql(url, "CREATE TABLE t (id int8 PRIMARY KEY); INSERT INTO t VALUES (1)");
     try (RowCluster cluster = RowCluster.createOnPostgres(1, url)) {
@@ -172,15 +172,15 @@ class AttachTableTest extends TestServer {
       ChangeToken delayedToken = isCopy ? token : issueToken(cluster);
       assertThat(tryAttach(cluster, token)).isTrue();
       runSql(url, "DROP TRIGGER twofold_guard ON t");
-      if (!arrivesBeforeDrop) {
-        cluster.changeSchema(new SchemaChange.DropTable("t"));
+      if (!arrivesBeforeDetachment) {
+        cluster.changeSchema(new SchemaChange.DetachTable("t"));
       }
 
       assertThat(tryAttach(cluster, delayedToken)).isEqualTo(isCopy);
 
       assertThat(runSql(url, "SELECT 1 FROM pg_trigger WHERE tgname = 'twofold_guard'")).isEmpty();
-      if (arrivesBeforeDrop) {
-        cluster.changeSchema(new SchemaChange.DropTable("t"));
+      if (arrivesBeforeDetachment) {
+        cluster.changeSchema(new SchemaChange.DetachTable("t"));
       }
       assertThat(runSql(url, "UPDATE t SET id = 2 RETURNING id")).containsExactly("2");
     }

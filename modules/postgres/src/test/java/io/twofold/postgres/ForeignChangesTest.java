@@ -3,7 +3,6 @@ package io.twofold.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
@@ -34,8 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** What a table's owner can do to it in PostgreSQL while Twofold manages it. */
 class ForeignChangesTest extends TestServer {
@@ -56,7 +53,8 @@ class ForeignChangesTest extends TestServer {
       """;
 
   private static final String REVERT_TO_FORMAT_2 =
-      """
+      REVERT_TO_FORMAT_3
+          + """
       DROP TRIGGER twofold_guard_write ON bills; DROP TRIGGER twofold_guard_delete ON bills;
       DROP TRIGGER twofold_guard_write ON other; DROP TRIGGER twofold_guard_delete ON other;
       DO $$ BEGIN EXECUTE 'DROP PUBLICATION ' || (SELECT pubname FROM pg_publication); END $$;
@@ -210,7 +208,7 @@ class ForeignChangesTest extends TestServer {
       cluster.restartNodes(
           () -> {
             runSql(url, REVERT_TO_FORMAT_2);
-            assertThatCode(() -> vacuum.execute("LOCK bills IN SHARE UPDATE EXCLUSIVE MODE"))
+            assertThatCode(() -> vacuum.execute("LOCK public.bills IN SHARE UPDATE EXCLUSIVE MODE"))
                 .doesNotThrowAnyException();
           });
       cluster.cluster.waitUntilHealthy();
@@ -218,13 +216,13 @@ class ForeignChangesTest extends TestServer {
       cluster.commit(addOne("bills", 1), addOne("other", 1));
       assertThat(readFlushedAmount(1)).isEqualTo("11.55");
       assertThat(runSql(url, triggerQuery)).containsExactly("other");
-      assertThat(runSql(url, formatQuery)).containsExactly("2");
+
       vacuum.rollBack();
     }
     cluster.world.runFor(2 * DETECTION_TIMEOUT_MS);
 
     assertThat(runSql(url, triggerQuery)).containsExactlyInAnyOrder("bills", "other");
-    assertThat(runSql(url, formatQuery)).containsExactly("3");
+    assertThat(runSql(url, formatQuery)).containsExactly("4");
   }
 
   @Test
@@ -248,7 +246,7 @@ class ForeignChangesTest extends TestServer {
       cluster.restartNodes(
           () -> {
             runSql(url, REVERT_TO_FORMAT_2 + revertToFormat1);
-            assertThatCode(() -> vacuum.execute("LOCK bills IN SHARE UPDATE EXCLUSIVE MODE"))
+            assertThatCode(() -> vacuum.execute("LOCK public.bills IN SHARE UPDATE EXCLUSIVE MODE"))
                 .doesNotThrowAnyException();
           });
       cluster.cluster.waitUntilHealthy();
@@ -303,9 +301,6 @@ class ForeignChangesTest extends TestServer {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the attachment waits for a flush that the replaced function rejects",
-      withExceptions = MultipleFailuresError.class)
   void attachmentRestoresAGuardFunctionThatRejectsFlushes() {
     cluster.commit(addOne("bills", 1));
     runSql(
@@ -320,7 +315,7 @@ class ForeignChangesTest extends TestServer {
     var reply = cluster.getService().changeSchema(new SchemaChange.AttachTable("bills"));
     cluster.cluster.waitUntil("the attachment ends", 10_000, reply::isDone);
 
-    assertSoftly(softly -> softly.assertThat(reply).isCompleted());
+    assertThat(reply).isCompleted();
     assertThat(readFlushedAmount(1)).isEqualTo("11.55");
   }
 
@@ -329,7 +324,7 @@ class ForeignChangesTest extends TestServer {
     cluster.commit(addOne("bills", 1));
     runSql(
         url,
-        "DROP PUBLICATION %s; ALTER TABLE bills SET UNLOGGED"
+        "ALTER PUBLICATION %s DROP TABLE bills; ALTER TABLE bills SET UNLOGGED"
             .formatted(runSql(url, "SELECT pubname FROM pg_publication").getFirst()));
     assertRefused(cluster.execute(List.of(getBill(3))), "bills");
     cluster.world.runFor(DETECTION_TIMEOUT_MS);
@@ -435,10 +430,16 @@ class ForeignChangesTest extends TestServer {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"DROP PUBLICATION %s", "ALTER PUBLICATION %s DROP TABLE bills"})
-  void guardPublicationIsRestored(String statement) {
+  @ValueSource(
+      strings = {
+        "DROP PUBLICATION %s",
+        "ALTER PUBLICATION %s DROP TABLE bills",
+        "ALTER PUBLICATION %1$s DROP TABLE bills; ALTER PUBLICATION %1$s ADD TABLE bills"
+      })
+  void tableThatLeftTheGuardPublicationIsRefusedUntilItIsAttached(String statement) {
     runSql(url, statement.formatted(runSql(url, "SELECT pubname FROM pg_publication").getFirst()));
-    cluster.world.runFor(2 * DETECTION_TIMEOUT_MS);
+    assertRefused(cluster.execute(List.of(getBill(3))), "table attach");
+    attachAgain();
 
     assertThatThrownBy(() -> runSql(url, "ALTER TABLE bills SET UNLOGGED"))
         .hasMessageContaining("publication");
@@ -447,9 +448,6 @@ class ForeignChangesTest extends TestServer {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no node runs while the publication is missing",
-      withExceptions = MultipleFailuresError.class)
   void tableThatACrashEmptiedWithoutItsGuardPublicationIsRefused() {
     String name = runSql(url, "SELECT pubname FROM pg_publication").getFirst();
     cluster.restartNodes(
@@ -462,26 +460,7 @@ class ForeignChangesTest extends TestServer {
     cluster.cluster.waitUntilHealthy();
     Reply reply = cluster.execute(List.of(getBill(3)));
 
-    assertSoftly(softly -> softly.assertThat(reply.status()).isEqualTo(Status.RETRY));
-  }
-
-  @Test
-  void lockedTableIsServedUntilItsGuardPublicationIsRestored() throws SQLException {
-    runSql(url, "DROP PUBLICATION " + runSql(url, "SELECT pubname FROM pg_publication").getFirst());
-    try (SqlSession vacuum = SqlSession.open(new PostgresUrl(url))) {
-      vacuum.begin();
-      vacuum.execute(
-          "SET idle_in_transaction_session_timeout = 0; LOCK bills IN SHARE UPDATE EXCLUSIVE MODE");
-      cluster.world.runFor(2 * DETECTION_TIMEOUT_MS);
-
-      cluster.commit(addOne("bills", 3));
-      assertThat(readFlushedAmount(3)).isEqualTo("11.55");
-      vacuum.rollBack();
-    }
-    cluster.world.runFor(2 * DETECTION_TIMEOUT_MS);
-
-    assertThat(runSql(url, "SELECT prrelid::regclass FROM pg_publication_rel"))
-        .containsExactlyInAnyOrder("bills", "other");
+    assertRefused(reply, "table attach");
   }
 
   @Test
@@ -496,9 +475,11 @@ class ForeignChangesTest extends TestServer {
   }
 
   @Test
-  void releasedTableKeepsNoTrigger() {
+  void tableWithoutItsGuardIsNotDroppedButDetached() {
     runSql(url, "DROP TRIGGER twofold_guard ON bills");
-    cluster.changeSchema(new SchemaChange.DropTable("bills"));
+    assertThatThrownBy(() -> cluster.changeSchema(new SchemaChange.DropTable("bills")))
+        .hasMessageContaining("'table detach bills'");
+    cluster.changeSchema(new SchemaChange.DetachTable("bills"));
 
     assertThat(runSql(url, "SELECT tgname FROM pg_trigger WHERE tgrelid = 'bills'::regclass"))
         .isEmpty();
@@ -754,13 +735,10 @@ class ForeignChangesTest extends TestServer {
   }
 
   @Test
-  void releaseKeepsACommitThatWasUnflushedWhenTheGuardWasDisabled() {
+  void detachmentKeepsACommitThatWasUnflushedWhenTheGuardWasDisabled() {
     cluster.commit(addOne("bills", 1));
     runSql(url, "ALTER TABLE bills DISABLE TRIGGER twofold_guard");
-    cluster.waitUntilFlushed();
-
-    runSql(url, "DROP TRIGGER twofold_guard ON bills");
-    cluster.changeSchema(new SchemaChange.DropTable("bills"));
+    cluster.waitForChange(new SchemaChange.DetachTable("bills"));
     cluster.changeSchema(new SchemaChange.AttachTable("bills"));
     assertThat(readAmount(1)).isEqualTo("11.55");
   }
@@ -775,7 +753,10 @@ class ForeignChangesTest extends TestServer {
 
     assertThat(cluster.listDatabases().getFirst().unflushedCount()).isEqualTo(1);
     assertThatThrownBy(() -> cluster.changeSchema(new SchemaChange.DropTable("bills")))
-        .hasMessageContaining("unflushed");
+        .hasMessageContaining("table detach");
+    assertThatThrownBy(() -> cluster.changeSchema(new SchemaChange.DetachTable("bills")))
+        .hasMessageContaining("has flushed")
+        .hasMessageContaining("table attach");
     assertThatThrownBy(this::attachAgain).hasMessageContaining("column amount");
 
     runSql(url, "ALTER TABLE bills ALTER amount TYPE numeric(10, 2)");
@@ -889,6 +870,117 @@ class ForeignChangesTest extends TestServer {
     cluster.world.runFor(5_000);
 
     assertThat(Long.parseLong(runSql(url, countQuery).getFirst()) - initialCount).isLessThan(20);
+  }
+
+  @Test
+  void migrationAddsOnlyATableThatWasNeverRewrittenToThePublication() {
+    cluster.restartNodes(
+        () ->
+            runSql(
+                url,
+                REVERT_TO_FORMAT_2
+                    + "; ALTER TABLE bills SET UNLOGGED; ALTER TABLE bills SET LOGGED"));
+    cluster.cluster.waitUntilHealthy();
+    assertRefused(cluster.execute(List.of(getBill(3))), "table attach");
+    cluster.commit(addOne("other", 1));
+    assertThat(runSql(url, "SELECT prrelid::regclass FROM pg_publication_rel"))
+        .containsExactly("other");
+  }
+
+  @Test
+  void migrationFromFormat3KeepsAChangedTableRefused() {
+    runSql(url, UPDATE_WITHOUT_GUARD);
+    cluster.world.runFor(DETECTION_TIMEOUT_MS);
+    cluster.restartNodes(() -> runSql(url, REVERT_TO_FORMAT_3));
+    cluster.cluster.waitUntilHealthy();
+    assertRefused(cluster.execute(List.of(getBill(3))), "table attach");
+    cluster.commit(addOne("other", 1));
+  }
+
+  @Test
+  void migrationTrustsNoTableWhoseRecordedFunctionWasEdited() {
+    cluster.restartNodes(
+        () ->
+            runSql(
+                url,
+                TableGuard.FUNCTION
+                        .replace("CREATE", "CREATE OR REPLACE")
+                        .replace("RAISE", "RAISE NOTICE")
+                    + "; UPDATE twofold_internal.tables SET guard_version = "
+                    + TableGuard.VERSION
+                    + ";"
+                    + REVERT_TO_FORMAT_3));
+    cluster.cluster.waitUntilHealthy();
+    assertRefused(cluster.execute(List.of(getBill(3))), "table attach");
+    cluster.changeSchema(new SchemaChange.AttachAllTables(true));
+    cluster.changeSchema(new SchemaChange.DropColumn("bills", "note"));
+    cluster.commit(addOne("bills", 3), addOne("other", 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TRIGGER twofold_guard ON bills",
+        "INSERT INTO twofold_internal.fences SELECT founding_id || '/released_tables', table_id, 0 FROM twofold_internal.tables WHERE name = 'bills'"
+      })
+  void tableThatWasReleasedUnderFormat3IsNeverDeleted(String release) {
+    cluster.restartNodes(() -> runSql(url, REVERT_TO_FORMAT_3 + release));
+    attachAgain();
+    assertThatThrownBy(() -> cluster.changeSchema(new SchemaChange.DropTable("bills")))
+        .hasMessageContaining("table detach");
+    cluster.changeSchema(new SchemaChange.DetachTable("bills"));
+    assertThat(runSql(url, "DELETE FROM bills RETURNING id")).hasSize(20);
+  }
+
+  @Test
+  void attachmentRestoresADroppedGuardFunction() {
+    runSql(url, "DROP FUNCTION twofold_internal.reject_other_transactions CASCADE");
+    cluster.changeSchema(new SchemaChange.AttachAllTables(true));
+    cluster.commit(addOne("bills", 1), addOne("other", 1));
+    assertThatThrownBy(() -> runSql(url, "DELETE FROM other"))
+        .hasMessageContaining("is managed by Twofold");
+  }
+
+  @Test
+  void attachmentNamesTheMissingPrivilegeForThePublication() {
+    runSql(
+        url,
+        "DROP PUBLICATION %s; REVOKE CREATE ON DATABASE %s FROM CURRENT_USER"
+            .formatted(
+                runSql(url, "SELECT pubname FROM pg_publication").getFirst(),
+                getDatabaseName(url)));
+    assertThatThrownBy(this::attachAgain).hasMessageContaining("GRANT CREATE ON DATABASE");
+  }
+
+  @Test
+  void objectsOnTheSearchPathChangeNoStatement() {
+    cluster.restartNodes(
+        () ->
+            runSql(
+                url,
+                "CREATE EXTENSION intarray; CREATE FUNCTION unnest(int8[]) RETURNS SETOF int8 LANGUAGE sql AS 'SELECT 0::int8'"));
+    cluster.changeSchema(new SchemaChange.DropColumn("bills", "note"));
+    cluster.commit(addOne("bills", 3));
+    assertThat(readFlushedAmount(3)).isEqualTo("11.55");
+  }
+
+  @Test
+  void flushIsRepeatedWithoutThePrivilegeToTerminateSessions() {
+    runSql(adminUrl, "REVOKE EXECUTE ON FUNCTION pg_terminate_backend FROM PUBLIC");
+    runSql(url, "REVOKE UPDATE ON twofold_internal.fences FROM CURRENT_USER");
+    cluster.commit(addOne("bills", 1));
+    cluster.world.runFor(300);
+    runSql(url, "GRANT UPDATE ON twofold_internal.fences TO CURRENT_USER");
+    assertThat(readFlushedAmount(1)).isEqualTo("11.55");
+  }
+
+  @Test
+  void addThatWasPreparedBeforeAColumnChangeDelaysNoAddAndNoSnapshot() {
+    commitWithoutApplying(
+        LongStream.rangeClosed(1, 20).mapToObj(id -> addOne("bills", id)).toList());
+    cluster.waitForChange(new SchemaChange.DropColumn("bills", "note"));
+    cluster.commit(addOne("bills", 1));
+    assertThat(getAmount(readFromNewSnapshot(1).results().getFirst())).isEqualTo("12.55");
   }
 
   private void attachAgain() {

@@ -29,7 +29,7 @@ import org.opentest4j.MultipleFailuresError;
 class OverlappingAttachmentTest extends TestServer {
   private static final SchemaChange ATTACHMENT = new SchemaChange.AttachTable("t");
   private static final SchemaChange DROP = new SchemaChange.DropTable("t");
-  private static final String RELEASE = "DROP TRIGGER twofold_guard ON t";
+  private static final String DROP_GUARD = "DROP TRIGGER twofold_guard ON t";
   private static final String UPDATE = "UPDATE t SET id = 2 RETURNING id";
   private static final String RAISE_FENCES =
       "UPDATE twofold_internal.fences SET batch_number = batch_number + 1000";
@@ -56,35 +56,6 @@ class OverlappingAttachmentTest extends TestServer {
   }
 
   @Test
-  void dropDuringAnAttachmentKeepsTheReleasedTable() {
-    runSql(url, RELEASE);
-
-    CompletableFuture<Catalog> reply =
-        attachWithPause("reattachTable", () -> cluster.waitForChange(DROP));
-
-    assertThat(reply).isCompletedExceptionally();
-    assertThat(runSql(url, UPDATE)).containsExactly("2");
-  }
-
-  @Test
-  void dropAfterTheEndOfAFeedKeepsTheReleasedTable() {
-    cluster.submit(new Request.EnableFeed(issueToken()));
-    runSql(url, RELEASE);
-
-    CompletableFuture<Catalog> reply =
-        attachWithPause(
-            "reattachTable",
-            () -> {
-              cluster.submit(new Request.DisableFeed(issueToken()));
-              cluster.world.runFor(1_000);
-              cluster.waitForChange(DROP);
-            });
-
-    assertThat(reply).isCompletedExceptionally();
-    assertThat(runSql(url, UPDATE)).containsExactly("2");
-  }
-
-  @Test
   void endOfAFeedDoesNotCompleteAnAttachment() {
     cluster.submit(new Request.EnableFeed(issueToken()));
     runSql(url, "ALTER TABLE t DISABLE TRIGGER twofold_guard");
@@ -95,33 +66,18 @@ class OverlappingAttachmentTest extends TestServer {
             () -> {
               cluster.submit(new Request.DisableFeed(issueToken()));
               cluster.world.runFor(1_000);
-              assertThat(
-                      runSql(url, "SELECT guard_version FROM twofold_internal.tables").getFirst())
-                  .startsWith(TableGuard.PENDING_PREFIX);
+              assertThat(runSql(url, "SELECT guard_state FROM twofold_internal.tables").getFirst())
+                  .isEqualTo(GuardState.ATTACHING.name());
             });
 
     assertThat(reply).isCompleted();
     assertThat(cluster.scanTable("t")).hasSize(1);
   }
 
-  /** The caller of a recorded attachment may have received UNKNOWN, or no reply. */
-  @Test
-  void dropAfterARecordedAttachmentKeepsTheReleasedTable() {
-    runSql(url, RELEASE);
-    cluster.waitForChange(ATTACHMENT);
-
-    cluster.waitForChange(DROP);
-
-    assertThat(runSql(url, UPDATE)).containsExactly("2");
-    cluster.waitForChange(ATTACHMENT);
-    cluster.waitForChange(DROP);
-    assertThat(runSql(url, "SELECT 1 FROM pg_class WHERE relname = 't'")).isEmpty();
-  }
-
   @Test
   void attachmentReusesAnIntactPendingGuard() {
     String selectVersion = "SELECT xmin FROM pg_trigger WHERE tgname = 'twofold_guard'";
-    runSql(url, RELEASE);
+    runSql(url, DROP_GUARD);
 
     CompletableFuture<Catalog> reply =
         attachWithPause(
@@ -137,27 +93,27 @@ class OverlappingAttachmentTest extends TestServer {
 
   @Test
   void attachmentChecksTheTableAgainIfAPendingGuardWasBypassed() {
-    runSql(url, RELEASE);
+    runSql(url, DROP_GUARD);
 
     var _ =
         attachWithPause(
             "reattachTable",
             () -> {
-              runSql(url, RELEASE + "; ALTER TABLE t DROP level");
+              runSql(url, DROP_GUARD + "; ALTER TABLE t DROP level");
               assertThatThrownBy(() -> cluster.waitForChange(ATTACHMENT))
                   .hasMessageContaining("level");
             });
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {RELEASE, "ALTER TABLE t DISABLE TRIGGER twofold_guard"})
+  @ValueSource(strings = {DROP_GUARD, "ALTER TABLE t DISABLE TRIGGER twofold_guard"})
   void attachmentThatOneServerRefusesLeavesTheTableOpenOnTheOther(String guardChange) {
     String firstUrl = createDatabase();
     String secondUrl = createDatabase();
     try (RowCluster twoServers = RowCluster.createOnPostgres(1, firstUrl, secondUrl)) {
       twoServers.changeSchema(new SchemaChange.CreateTable(schema));
       runSql(firstUrl, guardChange);
-      runSql(secondUrl, RELEASE + "; ALTER TABLE t DROP level");
+      runSql(secondUrl, DROP_GUARD + "; ALTER TABLE t DROP level");
 
       assertThatThrownBy(() -> twoServers.waitForChange(ATTACHMENT)).hasMessageContaining("level");
 
@@ -171,8 +127,8 @@ class OverlappingAttachmentTest extends TestServer {
     String secondUrl = createDatabase();
     try (RowCluster twoServers = RowCluster.createOnPostgres(1, firstUrl, secondUrl)) {
       Catalog catalog = twoServers.changeSchema(new SchemaChange.CreateTable(schema));
-      runSql(firstUrl, RELEASE);
-      runSql(secondUrl, RELEASE + "; ALTER TABLE t DROP level");
+      runSql(firstUrl, DROP_GUARD);
+      runSql(secondUrl, DROP_GUARD + "; ALTER TABLE t DROP level");
       overlapFirstReattachment(
           twoServers,
           firstUrl,
@@ -190,8 +146,8 @@ class OverlappingAttachmentTest extends TestServer {
     String secondUrl = createDatabase();
     try (RowCluster twoServers = RowCluster.createOnPostgres(1, firstUrl, secondUrl)) {
       Catalog catalog = twoServers.changeSchema(new SchemaChange.CreateTable(schema));
-      runSql(firstUrl, RELEASE);
-      runSql(secondUrl, RELEASE);
+      runSql(firstUrl, DROP_GUARD);
+      runSql(secondUrl, DROP_GUARD);
       overlapFirstReattachment(
           twoServers,
           firstUrl,
@@ -256,15 +212,15 @@ class OverlappingAttachmentTest extends TestServer {
   }
 
   @Test
-  void attachmentThatAnotherOvertookLeavesAReleasedTableOpen() {
-    runSql(url, RELEASE);
+  void attachmentThatAnotherOvertookLeavesAnUnguardedTableOpen() {
+    runSql(url, DROP_GUARD);
 
     CompletableFuture<Catalog> reply =
         attachWithPause(
             "isTableChanged",
             () -> {
               cluster.waitForChange(ATTACHMENT);
-              runSql(url, RELEASE);
+              runSql(url, DROP_GUARD);
             });
 
     assertThat(reply).isCompletedExceptionally();
@@ -274,7 +230,7 @@ class OverlappingAttachmentTest extends TestServer {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void repeatedDefinitionDoesNotCancelAnAttachment(boolean isCreation) {
-    runSql(url, RELEASE);
+    runSql(url, DROP_GUARD);
     SchemaChange repeat =
         isCreation
             ? new SchemaChange.CreateTable(schema)
@@ -287,7 +243,7 @@ class OverlappingAttachmentTest extends TestServer {
 
   @Test
   void overlappingAttachmentsOfAChangedTableBothSucceed() {
-    runSql(url, RELEASE);
+    runSql(url, DROP_GUARD);
 
     assertThat(attachWithPause("reattachTable", () -> cluster.waitForChange(ATTACHMENT)))
         .isCompleted();
@@ -303,7 +259,7 @@ class OverlappingAttachmentTest extends TestServer {
 
     changeSchema(ATTACHMENT, token);
     assertThatThrownBy(() -> changeSchema(DROP, token)).hasMessageContaining("a later request");
-    runSql(url, RELEASE);
+    runSql(url, DROP_GUARD);
     assertThatThrownBy(() -> changeSchema(ATTACHMENT, abandonedToken))
         .hasMessageContaining("a later request");
 
@@ -324,7 +280,7 @@ class OverlappingAttachmentTest extends TestServer {
   @ParameterizedTest
   @ValueSource(strings = {"t", "other"})
   void attachmentInstallsNoGuardInADatabaseThatFailsItsFenceCheck(String name) {
-    runSql(url, RELEASE + "; CREATE TABLE other (id int8 PRIMARY KEY)");
+    runSql(url, DROP_GUARD + "; CREATE TABLE other (id int8 PRIMARY KEY)");
     cluster.world.runFor(1_000);
     runSql(url, RAISE_FENCES);
     cluster.world.runFor(1_000);
@@ -337,7 +293,7 @@ class OverlappingAttachmentTest extends TestServer {
 
   @Test
   void attachmentInstallsNoGuardInADatabaseThatWasReplacedSinceTheLatestFenceCheck() {
-    runSql(url, RELEASE);
+    runSql(url, DROP_GUARD);
     cluster.world.runFor(1_000);
     cluster.afterCall =
         name -> {
@@ -355,7 +311,7 @@ class OverlappingAttachmentTest extends TestServer {
   @ParameterizedTest
   @ValueSource(strings = {"t", "other"})
   void attachmentInstallsNoGuardInADatabaseThatLacksTheConfirmedFences(String name) {
-    runSql(url, RELEASE + "; CREATE TABLE other (id int8 PRIMARY KEY)");
+    runSql(url, DROP_GUARD + "; CREATE TABLE other (id int8 PRIMARY KEY)");
     cluster.world.runFor(1_000);
     cluster.beforeCall =
         methodName -> {
@@ -371,6 +327,26 @@ class OverlappingAttachmentTest extends TestServer {
 
   private interface DatabaseAction {
     void run(PostgresDatabase database, String foundingId) throws DatabaseException;
+  }
+
+  @Test
+  void tableOfAnUnrecordedAttachmentIsNotDroppedButDetached() {
+    cluster.submit(new Request.EnableFeed(issueToken()));
+    runSql(url, DROP_GUARD);
+    CompletableFuture<Catalog> reply =
+        attachWithPause(
+            "reattachTable",
+            () -> {
+              assertThatThrownBy(() -> cluster.waitForChange(DROP))
+                  .hasMessageContaining("table detach");
+              cluster.submit(new Request.DisableFeed(issueToken()));
+              cluster.world.runFor(1_000);
+              assertThatThrownBy(() -> cluster.waitForChange(DROP))
+                  .hasMessageContaining("table detach");
+              cluster.waitForChange(new SchemaChange.DetachTable("t"));
+            });
+    assertThat(reply).isCompletedExceptionally();
+    assertThat(runSql(url, UPDATE)).containsExactly("2");
   }
 
   /** Runs {@code action} as another node would, after the next call of {@code reattachTable}. */

@@ -3,7 +3,6 @@ package io.twofold.postgres;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.twofold.databases.PostgresServer;
@@ -36,8 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** What is particular to a cluster on PostgreSQL: other clients, its limits and its failures. */
 class PostgresClusterTest extends TestServer {
@@ -309,38 +306,6 @@ class PostgresClusterTest extends TestServer {
   }
 
   @Test
-  @Tag(WITHOUT_REPLAY)
-  void databaseThatLacksAReleaseIsDetected() {
-    releaseTableAcrossAFailover(2_000);
-
-    assertThat(listTableNames()).containsExactly("depots");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "no node has seen the release",
-      withExceptions = MultipleFailuresError.class)
-  void releaseThatAFailoverUndoesBeforeAnyInspectionKeepsTheTable() {
-    releaseTableAcrossAFailover(0);
-
-    assertSoftly(softly -> softly.assertThat(listTableNames()).containsExactly("depots"));
-  }
-
-  private void releaseTableAcrossAFailover(int failoverDelayMs) {
-    cluster.world.runFor(2_000);
-    cluster.close();
-    String standbyUrl = copyDatabase(url);
-    runSql(url, "DROP TRIGGER twofold_guard ON depots");
-    cluster.world.runFor(failoverDelayMs);
-
-    cluster.close();
-    swapDatabases(url, standbyUrl);
-    cluster.world.runFor(2_000);
-    cluster.getService().changeSchema(new SchemaChange.DropTable("depots"));
-    cluster.world.runFor(5_000);
-  }
-
-  @Test
   void creationThatFailsAfterItsDryRunBlocksOnlyItsTableAndCanBeDropped() {
     cluster.afterNextDryRun = () -> runSql(url, "CREATE TABLE taken (id int8)");
     cluster.changeSchema(defineTable("taken", 1));
@@ -373,7 +338,8 @@ class PostgresClusterTest extends TestServer {
     try (SqlSession reader = SqlSession.open(new PostgresUrl(url))) {
       reader.execute("SET idle_in_transaction_session_timeout = 0");
       reader.begin();
-      cluster.afterNextDryRun = () -> assertDoesNotThrow(() -> reader.execute("TABLE depots"));
+      cluster.afterNextDryRun =
+          () -> assertDoesNotThrow(() -> reader.execute("TABLE public.depots"));
       cluster.commit(ADD_ONE);
       cluster.waitForChange(new SchemaChange.RenameColumn("depots", "stock", "amount"));
 
@@ -381,7 +347,7 @@ class PostgresClusterTest extends TestServer {
       cluster.cluster.waitUntil(
           "the row is flushed",
           1_000,
-          () -> !assertDoesNotThrow(() -> reader.queryStrings("TABLE other")).isEmpty());
+          () -> !assertDoesNotThrow(() -> reader.queryStrings("TABLE public.other")).isEmpty());
     }
 
     cluster.world.runFor(2_000);
@@ -429,12 +395,12 @@ class PostgresClusterTest extends TestServer {
   }
 
   @Test
-  void databaseThatWasMovedWithPgDumpIsServed() throws IOException, InterruptedException {
-    assertCopyIsServed(copyWithPgDump());
+  void databaseThatWasMovedWithPgDumpNeedsAnAttachment() throws IOException, InterruptedException {
+    assertCopyIsServedAfterAnAttachment(copyWithPgDump());
   }
 
   @Test
-  void databaseThatWasRestoredWithItsOriginalTransactionIdIsServed()
+  void databaseThatWasRestoredWithItsOriginalTransactionIdNeedsAnAttachment()
       throws IOException, InterruptedException {
     String copyUrl = copyWithPgDump();
     // Two new servers assign the same ids. On one server, the recorded id is adjusted instead.
@@ -442,17 +408,17 @@ class PostgresClusterTest extends TestServer {
         copyUrl,
         "UPDATE twofold_internal.clusters SET creation_xid = regexp_replace(creation_xid, '^[0-9]+', split_part(%s, ':', 1))"
             .formatted(InternalSchema.CREATION_XID));
-    assertCopyIsServed(copyUrl);
+    assertCopyIsServedAfterAnAttachment(copyUrl);
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
         "DROP TRIGGER twofold_guard_write ON depots",
-        "DROP TRIGGER twofold_guard_delete ON depots",
-        "ALTER TABLE depots DISABLE TRIGGER twofold_guard_write"
+        "ALTER TABLE depots DISABLE TRIGGER twofold_guard_write",
+        "CREATE OR REPLACE FUNCTION twofold_internal.reject_other_transactions() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'"
       })
-  void tableThatLostARowTriggerBeforeADumpIsServedOnlyAfterAnAttachment(String statement)
+  void tableThatLostItsGuardBeforeADumpIsServedOnlyAfterAnAttachment(String statement)
       throws IOException, InterruptedException {
     // Simulated time does not advance, so no inspection precedes the dump.
     runSql(url, statement);
@@ -480,9 +446,11 @@ class PostgresClusterTest extends TestServer {
     return copyUrl;
   }
 
-  private void assertCopyIsServed(String copyUrl) {
+  private void assertCopyIsServedAfterAnAttachment(String copyUrl) {
     cluster.restartNodes(() -> swapDatabases(url, copyUrl));
     cluster.cluster.waitUntilHealthy();
+    assertRefused(ADD_ONE, "table attach");
+    cluster.changeSchema(new SchemaChange.AttachAllTables(false));
 
     cluster.commit(ADD_ONE);
     assertThat(readFlushedStock()).isEqualTo("1");
@@ -519,11 +487,15 @@ class PostgresClusterTest extends TestServer {
 
   @Test
   void promotedStandbyGetsTheFlushesAndTheDdlThatItLacks() {
+    cluster.changeSchema(defineTable("invoices", 1));
+    cluster.commit(putKey("invoices"));
+    cluster.waitUntilFlushed();
     try (PostgresServer standby = server.startStandby(server.getPort() + 1)) {
       assertThat(runSql(url, "SELECT count(*) FROM depots")).containsExactly("1");
       standby.stop();
       cluster.commit(ADD_ONE);
       cluster.changeSchema(new SchemaChange.RenameColumn("depots", "checked", "counted"));
+      cluster.changeSchema(new SchemaChange.DropTable("invoices"));
       cluster.changeSchema(defineTable("invoices", 1));
       cluster.commit(
           ADD_ONE, new Operation.RowPut("invoices", Map.of("c0", Value.of("new")), Map.of()));
@@ -574,12 +546,5 @@ class PostgresClusterTest extends TestServer {
             .mapToObj(index -> Column.of("c" + index, ColumnType.STRING))
             .toList();
     return new SchemaChange.CreateTable(new TableSchema(name, List.of("c0"), List.of(), columns));
-  }
-
-  private static void swapDatabases(String firstUrl, String secondUrl) {
-    runSql(
-        server.getUrl(),
-        "ALTER DATABASE %1$s RENAME TO swapped; ALTER DATABASE %2$s RENAME TO %1$s; ALTER DATABASE swapped RENAME TO %2$s"
-            .formatted(getDatabaseName(firstUrl), getDatabaseName(secondUrl)));
   }
 }

@@ -138,26 +138,6 @@ class PostgresDatabaseTest extends TestServer {
   }
 
   @Test
-  void standbyThatIsPromotedAfterTheDryRunOfAReleaseKeepsTheTable() throws DatabaseException {
-    String url = createDatabase();
-    Catalog next = CATALOG.apply(new SchemaChange.DropTable("t"));
-    try (PostgresDatabase primary = new PostgresDatabase(url, "test")) {
-      applyCatalog(primary, "founding", CATALOG);
-      primary.write(CALLER, createBatch(2, 0));
-    }
-    String standbyUrl = copyDatabase(url);
-    runSql(url, "DROP TRIGGER twofold_guard ON t");
-    try (PostgresDatabase primary = new PostgresDatabase(url, "test");
-        PostgresDatabase standby = new PostgresDatabase(standbyUrl, "test")) {
-      primary.checkCatalog("founding", CATALOG, next);
-      applyCatalog(standby, "founding", next);
-    }
-
-    assertThat(runSql(standbyUrl, "SELECT to_regclass('t')")).containsExactly("t");
-    assertThat(runSql(standbyUrl, "UPDATE t SET b = 1 RETURNING a")).containsExactly("2");
-  }
-
-  @Test
   void dropThatIsPendingAtTheMigrationFromFormat2DeletesItsTable()
       throws DatabaseException, SQLException {
     String url = createDatabase();
@@ -165,9 +145,10 @@ class PostgresDatabaseTest extends TestServer {
     try (PostgresDatabase database = new PostgresDatabase(url, "test");
         SqlSession reader = SqlSession.open(new PostgresUrl(url))) {
       applyCatalog(database, "founding", CATALOG);
-      runSql(url, "UPDATE twofold_internal.clusters SET format_version = 2");
+      runSql(url, REVERT_TO_FORMAT_3 + "UPDATE twofold_internal.clusters SET format_version = 2");
       reader.begin();
-      reader.execute("SET idle_in_transaction_session_timeout = 0; LOCK t IN ACCESS SHARE MODE");
+      reader.execute(
+          "SET idle_in_transaction_session_timeout = 0; LOCK public.t IN ACCESS SHARE MODE");
       assertThat(database.applyCatalog(new RowDatabase.Caller("founding", 0, next), _ -> {}))
           .hasSize(1);
       reader.rollBack();
@@ -340,7 +321,7 @@ class PostgresDatabaseTest extends TestServer {
   }
 
   @Test
-  void roleWithOnlyGrantsOnASchemaOfFormat2DropsATable() throws DatabaseException {
+  void roleWithOnlyGrantsOnTheInternalSchemaDropsATable() throws DatabaseException {
     String url = createDatabase();
     try (PostgresDatabase owner = new PostgresDatabase(url, "owner");
         PostgresDatabase grantee = new PostgresDatabase(createRole(url, "grantee"), "test")) {
@@ -389,6 +370,55 @@ class PostgresDatabaseTest extends TestServer {
         assertThat(database.read(caller, List.of()).fence()).isEqualTo(2);
         assertThat(database.inspectTables(caller).problems()).isEmpty();
         assertThat(database.isTableChanged(caller.foundingId(), CATALOG.getTable("t"))).isFalse();
+      }
+    }
+  }
+
+  /** A standby that lacks the dry run may also lack the release that preceded it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropThatIsPendingAtTheMigrationFromFormat3NeedsItsDryRun(boolean hasDryRun)
+      throws DatabaseException {
+    String url = createDatabase();
+    try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
+      applyCatalog(database, "founding", CATALOG);
+      runSql(
+          url,
+          REVERT_TO_FORMAT_3
+              + "INSERT INTO twofold_internal.fences SELECT 'founding/rehearsed_drops', 1, 0 WHERE "
+              + hasDryRun);
+      applyCatalog(database, "founding", CATALOG.apply(new SchemaChange.DropTable("t")));
+    }
+    assertThat(runSql(url, "SELECT 1 FROM pg_tables WHERE tablename = 't'"))
+        .hasSize(hasDryRun ? 0 : 1);
+  }
+
+  @Test
+  void viewsLeaveSessionsForFlushesAtTheConnectionLimit() throws DatabaseException {
+    String url = createDatabase();
+    try (PostgresDatabase database = new PostgresDatabase(createRole(url, "limited"), "test")) {
+      applyCatalog(database, "founding", CATALOG);
+      runSql(url, "ALTER ROLE limited CONNECTION LIMIT 3");
+      try (var _ = database.openView(CALLER, List.of())) {
+        assertThatThrownBy(() -> database.openView(CALLER, List.of()))
+            .hasMessageContaining("too many connections");
+        runSql(url, "ALTER ROLE limited CONNECTION LIMIT 0");
+        database.write(CALLER, createBatch(2, 0));
+      }
+    }
+  }
+
+  @Test
+  void viewOpensAfterTheServerHasEndedIdleSessions() throws DatabaseException {
+    String url = createDatabase();
+    try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
+      applyCatalog(database, "founding", CATALOG);
+      database.openView(CALLER, List.of()).close();
+      runSql(
+          url,
+          "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database() AND pid <> pg_backend_pid(); SELECT pg_sleep(1)");
+      try (RowDatabase.Snapshot view = database.openView(CALLER, List.of())) {
+        assertThat(view.getFence()).isZero();
       }
     }
   }

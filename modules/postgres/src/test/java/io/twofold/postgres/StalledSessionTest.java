@@ -37,7 +37,7 @@ class StalledSessionTest extends TestServer {
     PostgresUrl parsedUrl = new PostgresUrl(url + "?socketTimeout=3");
     try (SqlSession session = SqlSession.open(parsedUrl)) {
       String backendPid = queryBackendPid(session);
-      session.replaceTimeoutWithProbes(parsedUrl);
+      session.replaceTimeoutWithProbes();
       assertThat(session.hasResult("SELECT pg_sleep(4)")).isTrue();
 
       runSql(

@@ -20,6 +20,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The base of tests that share one PostgreSQL server, with a new database for each cluster. */
 abstract class TestServer {
+  static final String REVERT_TO_FORMAT_3 =
+      """
+      UPDATE twofold_internal.tables SET guard_version = 'changed' WHERE guard_state = 'CHANGED';
+      ALTER TABLE twofold_internal.tables DROP guard_state, DROP publication_entry, DROP is_released;
+      UPDATE twofold_internal.clusters SET format_version = 3;
+      """;
+
   static PostgresServer server;
   private static int databaseCount;
 
@@ -72,5 +79,12 @@ abstract class TestServer {
     } catch (SQLException e) {
       throw new IllegalStateException(e.getMessage(), e);
     }
+  }
+
+  static void swapDatabases(String firstUrl, String secondUrl) {
+    runSql(
+        server.getUrl(),
+        "ALTER DATABASE %1$s RENAME TO swapped; ALTER DATABASE %2$s RENAME TO %1$s; ALTER DATABASE swapped RENAME TO %2$s"
+            .formatted(getDatabaseName(firstUrl), getDatabaseName(secondUrl)));
   }
 }

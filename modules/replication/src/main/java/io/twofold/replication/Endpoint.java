@@ -18,13 +18,16 @@ public enum Endpoint {
   METADATA,
   /** Diagnostic queries about a shard's attempts and locks. */
   INSPECTION,
-  BACKUP;
+  BACKUP,
+  /** Asks whether an external database has all commits of a table or collection. */
+  FLUSH_CHECK;
 
   /** Addresses from this one up belong to the node as a whole. The first 256 are the topology's. */
   public static final int FIRST_NODE_ADDRESS = 1 << 19;
 
   public static final int BACKUP_NODE_ADDRESS = FIRST_NODE_ADDRESS + 256;
   public static final int FIRST_INSPECTION_NODE_ADDRESS = FIRST_NODE_ADDRESS + 512;
+  public static final int FLUSH_CHECK_NODE_ADDRESS = FIRST_NODE_ADDRESS + 768;
   public static final int FIRST_GATEWAY_NODE_ADDRESS = FIRST_NODE_ADDRESS + 1_024;
   public static final int FIRST_RELAY_NODE_ADDRESS = FIRST_NODE_ADDRESS + 65_536;
 

@@ -212,7 +212,8 @@ final class CommandExecutor {
   private boolean unloadOutdatedRow(RowBranch branch, TableLayout layout, RowHold hold) {
     LockedRow row = hold.getRow();
     row.unloadIfOlder(layout.getAlteredVersion(), hold);
-    if (row.isOlder(layout.getAlteredVersion()) && restrictions.mayAcceptForeignRows()) {
+    if (row.predatesAttachment(layout.getAttachedVersion())
+        && restrictions.mayAcceptForeignRows()) {
       if (lockTable.acquire(branch, row.getKey(), LockMode.EXCLUSIVE, branch) == null) {
         return false;
       }

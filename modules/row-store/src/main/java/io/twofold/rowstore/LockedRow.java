@@ -65,8 +65,13 @@ final class LockedRow extends Lock {
   }
 
   /** Returns whether the row was loaded before the alteration with {@code newAlteredVersion}. */
-  boolean isOlder(long newAlteredVersion) {
+  private boolean isOlder(long newAlteredVersion) {
     return alteredVersion != (int) newAlteredVersion;
+  }
+
+  /** Returns whether the row was loaded before an attachment, which may have replaced it. */
+  boolean predatesAttachment(long attachedVersion) {
+    return attachedVersion > 0 && (int) attachedVersion - alteredVersion > 0;
   }
 
   /**

@@ -89,6 +89,7 @@ final class RowParticipant implements Participant<RowBranch> {
 
   void start() {
     restrictions.setOutdatedAddCheck(this::mayHaveOutdatedAdd);
+    restrictions.setPreparedWriteCheck(this::mayHavePreparedWrite);
     store.onClose(server::close);
     server.start();
   }
@@ -154,7 +155,8 @@ final class RowParticipant implements Participant<RowBranch> {
   /** Returns whether the commit of a prepared add may write other than stored row plus add. */
   private boolean mayHaveOutdatedAdd() {
     if (!isRecovered) {
-      return catalog.get().tables().values().stream().anyMatch(table -> table.alteredVersion() > 0);
+      return catalog.get().tables().values().stream()
+          .anyMatch(table -> table.attachedVersion() > 0);
     }
     return server.getBranches().stream()
         .anyMatch(branch -> branch.isPrepared() && hasOutdatedAdd(branch));
@@ -163,11 +165,27 @@ final class RowParticipant implements Participant<RowBranch> {
   private boolean hasOutdatedAdd(RowBranch branch) {
     for (RowHold hold = branch.getFirstRowHold(); hold != null; hold = hold.getNextHold()) {
       LockedRow row = hold.getRow();
-      if (hold.firstReservation != null && row.isOlder(getAlteredVersion(row))) {
+      TableLayout layout = findLayout(RowKeys.decodeTableId(row.getKey()));
+      if (hold.firstReservation != null
+          && layout != null
+          && row.predatesAttachment(layout.getAttachedVersion())) {
         return true;
       }
     }
     return branch.hasDroppedAdd;
+  }
+
+  private boolean mayHavePreparedWrite(int tableId) {
+    for (RowBranch branch : server.getBranches()) {
+      for (RowHold hold = branch.getFirstRowHold(); hold != null; hold = hold.getNextHold()) {
+        if (branch.isPrepared()
+            && hold.isWriting()
+            && RowKeys.decodeTableId(hold.getRow().getKey()) == tableId) {
+          return true;
+        }
+      }
+    }
+    return !isRecovered;
   }
 
   /** Returns the ids of the tables in which any attempt holds a lock. */

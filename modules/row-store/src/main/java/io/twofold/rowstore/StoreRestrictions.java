@@ -3,6 +3,7 @@ package io.twofold.rowstore;
 import io.twofold.model.TransactionError;
 import io.twofold.rowstore.format.TableLayout;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** What an external database can refuse and the built-in storage cannot: reads, and some values. */
@@ -58,6 +59,9 @@ public interface StoreRestrictions {
    * for them.
    */
   default void setReadFailureHandler(ReadFailureHandler handler) {}
+
+  /** Sets the test for whether a prepared attempt may write the table with a given id. */
+  default void setPreparedWriteCheck(IntPredicate check) {}
 
   /** Sets the test for whether a view would settle a prepared add differently from its commit. */
   default void setOutdatedAddCheck(BooleanSupplier check) {}

@@ -1,5 +1,7 @@
 package io.twofold.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.DocumentDatabases;
 import io.twofold.document.external.StoredDocument;
@@ -11,6 +13,7 @@ import io.twofold.document.store.DocumentStore.KeyFilter;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteKey;
@@ -22,6 +25,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -43,7 +47,22 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
   private long snapshotReadDurationMs;
   private long lastSnapshotReadEndMs;
 
-  private record State(long time, long fence, NavigableMap<ByteKey, StoredDocument> records) {}
+  /** The latest id of each collection's name. */
+  private final Map<String, Integer> idsByName = new TreeMap<>();
+
+  /**
+   * {@code attachedIds} are the attached collections whose initial documents were added to {@code
+   * records}.
+   */
+  private record State(
+      long time,
+      long fence,
+      NavigableMap<ByteKey, StoredDocument> records,
+      Set<Integer> attachedIds) {
+    State(long time, long fence, NavigableMap<ByteKey, StoredDocument> records) {
+      this(time, fence, records, new TreeSet<>());
+    }
+  }
 
   private record NewBody(byte @Nullable [] text) implements DocumentDatabase.EncodedPatch {
     @Override
@@ -108,13 +127,22 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
 
   @Override
   public CompletableFuture<?> applyCatalog(Catalog catalog) {
+    adoptDocuments(catalog);
     return call(() -> true);
   }
 
   @Override
   public CompletableFuture<SchemaChange> attach(String name) {
+    if (idsByName.containsKey(name)) {
+      return call(() -> new SchemaChange.CreateCollection(name));
+    }
     return CompletableFuture.failedFuture(
         TwofoldException.invalid(ErrorCode.UNKNOWN_COLLECTION, "it has no collection " + name));
+  }
+
+  @Override
+  public CompletableFuture<?> finishDetachments(Catalog catalog) {
+    return call(() -> true);
   }
 
   @Override
@@ -148,6 +176,46 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
     return future;
   }
 
+  /** Gives the documents of each collection that was attached again to their new shards. */
+  private void adoptDocuments(Catalog catalog) {
+    catalog
+        .collections()
+        .forEach(
+            (name, collection) -> {
+              int oldId = idsByName.getOrDefault(name, 0);
+              if (collection.id() > oldId) {
+                idsByName.put(name, collection.id());
+                if (catalog.isDetached(oldId)) {
+                  shards
+                      .values()
+                      .forEach(shard -> moveDocuments(shard.newestState, oldId, collection.id()));
+                }
+              }
+            });
+  }
+
+  private void moveDocuments(State source, int oldId, int newId) {
+    ShardCounts shardCounts = new ShardCounts(1, 1, shards.size());
+    source
+        .records()
+        .forEach(
+            (oldKey, document) -> {
+              if (DocumentKeys.getCollectionId(oldKey) == oldId) {
+                ByteKey key = DocumentKeys.encode(newId, DocumentKeys.getName(oldKey));
+                requireNonNull(shards.get(DocumentKeys.locate(key, shardCounts)))
+                    .attachedRecords
+                    .computeIfAbsent(newId, _ -> new TreeMap<>())
+                    .put(
+                        key,
+                        new StoredDocument(
+                            1,
+                            DocumentStore.NO_ATTACHMENT,
+                            document.text(),
+                            document.storedSize()));
+              }
+            });
+  }
+
   private boolean drawFailure() {
     return world.random().nextInt(100) < failurePercent;
   }
@@ -155,6 +223,9 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
   private final class Shard implements DocumentDatabase {
     /** The latest states, the current one last. */
     List<State> history = new ArrayList<>(List.of(new State(0, 0, new TreeMap<>())));
+
+    State newestState = history.getLast();
+    final Map<Integer, Map<ByteKey, StoredDocument>> attachedRecords = new TreeMap<>();
 
     @Override
     public String getName() {
@@ -176,6 +247,7 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
     @Override
     public CompletableFuture<ReadResult> read(
         Catalog catalog, List<ByteKey> keys, long snapshotTime) {
+      adoptDocuments(catalog);
       if (snapshotTime == LATEST || snapshotReadDurationMs == 0) {
         return readDocuments(keys, snapshotTime);
       }
@@ -195,7 +267,7 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
     private CompletableFuture<ReadResult> readDocuments(List<ByteKey> keys, long snapshotTime) {
       return call(
           () -> {
-            State state = selectState(snapshotTime);
+            State state = addAttachedRecords(selectState(snapshotTime));
             Map<ByteKey, StoredDocument> documents = new TreeMap<>();
             for (ByteKey key : keys) {
               if (documents.isEmpty() || !drawFailure()) {
@@ -209,6 +281,7 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
     @Override
     public CompletableFuture<WriteResult> write(
         Catalog catalog, List<Write> writes, long minFence, long newFence) {
+      adoptDocuments(catalog);
       return call(
           () -> {
             long fence = history.getLast().fence();
@@ -219,7 +292,7 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
               return new WriteResult.Rejected(writes.getLast(), "an injected rejection");
             }
             NavigableMap<ByteKey, StoredDocument> records =
-                new TreeMap<>(history.getLast().records());
+                new TreeMap<>(addAttachedRecords(history.getLast()).records());
             writes.forEach(write -> applyWrite(records, write));
             addState(newFence, records);
             return new WriteResult.Committed(lastSnapshotTime);
@@ -270,8 +343,20 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
           : history.getLast();
     }
 
+    private State addAttachedRecords(State state) {
+      attachedRecords.forEach(
+          (id, records) -> {
+            if (state.attachedIds().add(id)) {
+              state.records().putAll(records);
+            }
+          });
+      return state;
+    }
+
     private void addState(long fence, NavigableMap<ByteKey, StoredDocument> records) {
-      history.add(new State(++lastSnapshotTime, fence, records));
+      newestState =
+          new State(++lastSnapshotTime, fence, records, new TreeSet<>(attachedRecords.keySet()));
+      history.add(newestState);
       history.subList(0, Math.max(0, history.size() - HISTORY_LENGTH)).clear();
     }
 

@@ -11,11 +11,13 @@ import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.rowstore.external.DatabaseException;
 import io.twofold.rowstore.external.RowDatabase;
 import io.twofold.rowstore.external.RowRange;
+import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.RowCodec;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.rowstore.format.TableLayouts;
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.simulation.SimulatedWorld;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,6 +45,14 @@ public final class SimulatedRowDatabase implements RowDatabase {
 
   /** A standby from before this time may lack something that no replay repairs. */
   private long minStandbyTimeUs;
+
+  /** Whether an attachment may be in a catalog that this database has yet to record. */
+  private boolean isAttaching;
+
+  private final Map<String, Catalog.Table> detachedTables = new TreeMap<>();
+
+  /** The id under which each detached table was attached again. */
+  private final Map<Integer, Integer> successorIds = new TreeMap<>();
 
   private int failurePercent;
 
@@ -89,6 +99,9 @@ public final class SimulatedRowDatabase implements RowDatabase {
 
   /** Permanently discards the flushes and the DDL of up to the last {@code lagMs}. */
   public void promoteStandby(long lagMs) {
+    if (isAttaching) {
+      return;
+    }
     List<StateHistory<?>> parts = new ArrayList<>(histories.values());
     parts.add(catalogs);
     long timeUs =
@@ -228,6 +241,7 @@ public final class SimulatedRowDatabase implements RowDatabase {
     Catalog catalog = catalogs.getValue();
     caller.requireMinCatalogVersion(catalog.version());
     if (caller.catalog().version() > catalog.version()) {
+      recordAttachments(catalog, caller.catalog());
       catalogs.setValue(caller.catalog());
     }
     return Map.of();
@@ -240,7 +254,18 @@ public final class SimulatedRowDatabase implements RowDatabase {
   }
 
   @Override
+  public List<Integer> listRecordedTableIds(String foundingId) {
+    return catalogs.getValue().tables().values().stream().map(Catalog.Table::id).toList();
+  }
+
+  @Override
+  public List<String> listTableNames(String foundingId) {
+    return List.copyOf(detachedTables.keySet());
+  }
+
+  @Override
   public FlushBarrier openFlushBarrier(String foundingId) {
+    isAttaching = true;
     flushBarrierExpiryUs = world.nowUs() + FLUSH_BARRIER_TIMEOUT_US;
     return new FlushBarrier() {
       @Override
@@ -261,7 +286,11 @@ public final class SimulatedRowDatabase implements RowDatabase {
 
   @Override
   public TableSchema attachTable(String foundingId, String name, Map<Integer, Long> minFences) {
-    throw TwofoldException.invalid(ErrorCode.UNKNOWN_TABLE, "the database has no table " + name);
+    Catalog.Table table = detachedTables.get(name);
+    if (table == null) {
+      throw TwofoldException.invalid(ErrorCode.UNKNOWN_TABLE, "the database has no table " + name);
+    }
+    return table.schema();
   }
 
   @Override
@@ -283,6 +312,54 @@ public final class SimulatedRowDatabase implements RowDatabase {
 
   @Override
   public void close() {}
+
+  private void recordAttachments(Catalog previous, Catalog next) {
+    previous
+        .tables()
+        .forEach(
+            (name, table) -> {
+              if (next.isDetached(table.id())) {
+                detachedTables.put(name, table);
+              } else if (!next.findDetachment(table.id())
+                  .equals(previous.findDetachment(table.id()))) {
+                minStandbyTimeUs = world.nowUs();
+              }
+            });
+    next.tables()
+        .forEach(
+            (name, table) -> {
+              if (table.attachedVersion() > previous.version()) {
+                minStandbyTimeUs = world.nowUs();
+                isAttaching = false;
+                Catalog.Table detached = detachedTables.get(name);
+                if (detached != null) {
+                  successorIds.put(detached.id(), table.id());
+                }
+              }
+            });
+  }
+
+  /** Gives the rows of each table that was attached again the table's new id. */
+  private void renumberRows(StateHistory<State> history) {
+    successorIds.forEach(
+        (oldId, newId) -> {
+          byte[] prefix = RowKeys.encodeTablePrefix(oldId);
+          State state = history.getValue();
+          Map<ByteKey, byte[]> oldRows =
+              state.rows().subMap(new ByteKey(prefix), new ByteKey(KeyCodec.getPrefixEnd(prefix)));
+          if (!oldRows.isEmpty()) {
+            NavigableMap<ByteKey, byte[]> rows = new TreeMap<>(state.rows());
+            for (ByteKey key : oldRows.keySet()) {
+              ByteWriter newKey =
+                  new ByteWriter()
+                      .writeRaw(RowKeys.encodeTablePrefix(newId))
+                      .writeRaw(key.bytes(), prefix.length, key.bytes().length - prefix.length);
+              rows.put(new ByteKey(newKey.toByteArray()), rows.remove(key));
+            }
+            history.setValue(new State(state.fence(), rows));
+          }
+        });
+  }
 
   private State beginCall(Caller caller) throws DatabaseException {
     failAtRandom(() -> {});
@@ -325,7 +402,14 @@ public final class SimulatedRowDatabase implements RowDatabase {
       rows.compute(new ByteKey(row.key()), (_, _) -> convertRow(caller, row.key(), row.value()));
     }
     history.setValue(new State(batch.number(), rows));
-    if (fence == 0) {
+    if (fence == 0
+        || batch.rows().stream()
+            .anyMatch(
+                row ->
+                    catalogs
+                        .getValue()
+                        .findDetachment(RowKeys.decodeTableId(row.key()))
+                        .isPresent())) {
       minStandbyTimeUs = world.nowUs();
     }
     writeListener.run();
@@ -339,8 +423,11 @@ public final class SimulatedRowDatabase implements RowDatabase {
   }
 
   private StateHistory<State> getHistory(Caller caller) {
-    return histories.computeIfAbsent(
-        caller.shardIndex(), _ -> new StateHistory<>(world, new State(0, new TreeMap<>())));
+    StateHistory<State> history =
+        histories.computeIfAbsent(
+            caller.shardIndex(), _ -> new StateHistory<>(world, new State(0, new TreeMap<>())));
+    renumberRows(history);
+    return history;
   }
 
   /** Gives a row exactly the columns that the caller knows, as a typed table does. */

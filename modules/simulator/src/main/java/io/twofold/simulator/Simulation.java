@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.checker.History;
 import io.twofold.checker.HistoryChecker;
 import io.twofold.checker.Violation;
+import io.twofold.checker.workload.DetachmentWorkload;
 import io.twofold.checker.workload.ImportObserver;
 import io.twofold.checker.workload.Workload;
 import io.twofold.coordinator.outcome.OutcomeImport;
@@ -14,8 +15,10 @@ import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.SchemaChange;
+import io.twofold.runtime.Settings;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.SimulatedWorld;
+import io.twofold.topology.TopologySettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -106,6 +109,7 @@ public final class Simulation {
 
     LongConsumer roundRunner =
         world.random().nextInt(3) == 0 ? startImports()::runFor : world::runFor;
+    DetachmentWorkload detachments = startDetachments();
     FaultInjector faults = new FaultInjector(cluster, scenario, timeline);
     workload.start();
     for (int round = 0; round < scenario.roundCount(); round++) {
@@ -120,7 +124,9 @@ public final class Simulation {
     }
 
     schemaWriter.stop();
+    CompletableFuture<DetachmentWorkload.Report> detachmentReport = detachments.finish();
     checkHistory(finishWorkload());
+    checkDetachments(cluster.waitFor("all is attached again and read", detachmentReport));
     cluster.waitUntilSettled();
     checkProgress();
     cluster.waitUntil(
@@ -134,6 +140,35 @@ public final class Simulation {
             step -> cluster.callGateway(service -> service.runImportStep(step)),
             OutcomeImport.encodeSyntheticCommit());
     return new ImportBackups(cluster, observer, timeline);
+  }
+
+  private DetachmentWorkload startDetachments() {
+    DetachmentWorkload detachments =
+        new DetachmentWorkload(
+            client,
+            call ->
+                cluster.callGateway(service -> call.apply(service).thenApply(Object.class::cast)),
+            client,
+            world.random().nextLong());
+    Settings settings =
+        world.random().nextBoolean() ? scenario.config().settings() : Settings.DEFAULTS;
+    int rowServerCount = settings.get(TopologySettings.ROW_STORE_SERVERS);
+    int documentServerCount = settings.get(TopologySettings.DOCUMENT_STORE_SERVERS);
+    if (rowServerCount + documentServerCount > 0) {
+      DetachmentWorkload.SCHEMA.forEach(cluster::changeSchema);
+    }
+    detachments.start(rowServerCount, documentServerCount);
+    return detachments;
+  }
+
+  private void checkDetachments(DetachmentWorkload.Report report) {
+    if (report.detachmentCount() > 0) {
+      timeline.counts().put("detachment.cycles", (long) report.detachmentCount());
+      timeline.counts().put("detachment.commits", (long) report.commitCount());
+    }
+    if (!report.violations().isEmpty()) {
+      throw new AssertionError(report.violations().getFirst());
+    }
   }
 
   private History finishWorkload() {

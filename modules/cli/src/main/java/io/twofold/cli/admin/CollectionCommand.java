@@ -11,7 +11,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code twofold collection}. */
-@Command(name = "collection", description = "List, create and drop collections of documents.")
+@Command(
+    name = "collection",
+    description = "List, create, attach, detach and drop collections of documents.")
 public final class CollectionCommand {
   private static final String COLLECTION_HELP = "The collection's name.";
 
@@ -40,6 +42,16 @@ public final class CollectionCommand {
       @Mixin AdminOptions options) {
     options.call(client -> client.changeSchema(new SchemaChange.AttachCollection(name)));
     options.print(SchemaJson.encodeName(name), "Attached collection " + name);
+  }
+
+  @Command(
+      name = "detach",
+      description = "Hand a collection back to its owner in MongoDB, with all committed documents.")
+  void detachCollection(
+      @Parameters(paramLabel = "COLLECTION", description = COLLECTION_HELP) String name,
+      @Mixin AdminOptions options) {
+    options.call(client -> client.changeSchema(new SchemaChange.DetachCollection(name)));
+    options.print(SchemaJson.encodeName(name), "Detached collection " + name);
   }
 
   @Command(name = "drop", description = "Delete a collection and all of its documents.")

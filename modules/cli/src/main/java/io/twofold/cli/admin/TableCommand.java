@@ -22,7 +22,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code twofold table}. */
-@Command(name = "table", description = "List, describe, create, alter and drop tables.")
+@Command(
+    name = "table",
+    description = "List, describe, create, alter, attach, detach and drop tables.")
 public final class TableCommand {
   private static final String TABLE_HELP = "The table's name.";
   private static final String COLUMN_HELP = "The column's name.";
@@ -31,7 +33,10 @@ public final class TableCommand {
 
   @Command(name = "list", description = "List the tables.")
   void listTables(@Mixin AdminOptions options) {
-    Catalog catalog = options.call(TwofoldClient::getCatalog);
+    printTables(options, options.call(TwofoldClient::getCatalog));
+  }
+
+  private static void printTables(AdminOptions options, Catalog catalog) {
     TextTable text = new TextTable("TABLE", "PARTITION KEY", "CLUSTERING KEY", "COLUMNS");
     for (Catalog.Table table : catalog.tables().values()) {
       TableSchema schema = table.schema();
@@ -70,12 +75,40 @@ public final class TableCommand {
       name = "attach",
       description = "Take over an existing PostgreSQL table. Other programs can then only read it.")
   void attachTable(
+      @Parameters(paramLabel = "TABLE", arity = "0..1", description = TABLE_HELP)
+          @Nullable String name,
+      @Option(names = "--all", description = "Attach every table of the PostgreSQL schema.")
+          boolean attachesAll,
+      @Option(
+              names = "--managed",
+              description =
+                  "With --all: only accept the tables that Twofold already manages, as after a move.")
+          boolean isManagedOnly,
+      @Mixin AdminOptions options) {
+    if (attachesAll == (name != null) || (isManagedOnly && !attachesAll)) {
+      throw new CommandException("give either TABLE, or --all with an optional --managed");
+    }
+    if (name == null) {
+      printTables(
+          options,
+          options.call(
+              client -> client.changeSchema(new SchemaChange.AttachAllTables(isManagedOnly))));
+    } else {
+      printTable(
+          options,
+          options.call(client -> client.changeSchema(new SchemaChange.AttachTable(name))),
+          name);
+    }
+  }
+
+  @Command(
+      name = "detach",
+      description = "Hand a table back to its owner in PostgreSQL, with all committed rows.")
+  void detachTable(
       @Parameters(paramLabel = "TABLE", description = TABLE_HELP) String name,
       @Mixin AdminOptions options) {
-    printTable(
-        options,
-        options.call(client -> client.changeSchema(new SchemaChange.AttachTable(name))),
-        name);
+    options.call(client -> client.changeSchema(new SchemaChange.DetachTable(name)));
+    options.print(SchemaJson.encodeName(name), "Detached table " + name);
   }
 
   @Command(

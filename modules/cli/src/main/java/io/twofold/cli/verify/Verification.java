@@ -8,6 +8,7 @@ import io.twofold.bench.fleet.FleetTransactions;
 import io.twofold.bench.load.Traffic;
 import io.twofold.checker.History;
 import io.twofold.checker.HistoryChecker;
+import io.twofold.checker.workload.DetachmentWorkload;
 import io.twofold.checker.workload.ImportObserver;
 import io.twofold.checker.workload.Scheduler;
 import io.twofold.checker.workload.Workload;
@@ -16,16 +17,20 @@ import io.twofold.client.TwofoldClient;
 import io.twofold.configuration.CommandException;
 import io.twofold.coordinator.outcome.OutcomeImport;
 import io.twofold.localcluster.LocalCluster;
+import io.twofold.runtime.Settings;
+import io.twofold.topology.TopologySettings;
 import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 
 /**
  * One check of a new cluster. Two loads run for as long as the faults do: the history checker's mix
- * of contended transactions, and check-ins, a fifth of them sent twice, which are audited.
+ * of contended transactions, and check-ins, a fifth of them sent twice, which are audited. With
+ * external databases, a {@link DetachmentWorkload} runs too.
  *
  * @param rate check-ins per second
  */
@@ -48,6 +53,7 @@ public record Verification(
       long historyCount,
       long historyCommitCount,
       long checkInCount,
+      int detachmentCount,
       Map<String, Long> replyCounts,
       List<String> violations) {}
 
@@ -66,14 +72,22 @@ public record Verification(
           var _ =
               workload.startImports(client::runImportStep, OutcomeImport.encodeSyntheticCommit());
         }
-        return runLoads(client, workload, injectFaults);
+        DetachmentWorkload.SCHEMA.forEach(change -> client.await(client.changeSchema(change)));
+        DetachmentWorkload detachments =
+            new DetachmentWorkload(
+                historyClient, call -> call.apply(historyClient), Scheduler.of(executor), seed);
+        return runLoads(client, workload, detachments, injectFaults);
       } finally {
         executor.shutdownNow();
       }
     }
   }
 
-  private Report runLoads(TwofoldClient client, Workload workload, Runnable injectFaults) {
+  private Report runLoads(
+      TwofoldClient client,
+      Workload workload,
+      DetachmentWorkload detachments,
+      Runnable injectFaults) {
     BenchmarkRun checkIns =
         new BenchmarkRun(
             BenchmarkOptions.of("checkin", rate, 1, 0, rate * VEHICLES_PER_RATE, seed),
@@ -85,6 +99,10 @@ public record Verification(
       workload.followFeed(client.getFeed().enable(), client::getCatalog);
     }
     workload.start();
+    Settings settings = cluster.getConfig().settings();
+    detachments.start(
+        settings.get(TopologySettings.ROW_STORE_SERVERS),
+        settings.get(TopologySettings.DOCUMENT_STORE_SERVERS));
     FleetTransactions transactions = checkIns.getTransactions();
     List<Traffic> traffic =
         List.of(
@@ -100,6 +118,15 @@ public record Verification(
         });
 
     progress.println("checking the history...");
+    DetachmentWorkload.Report detachmentReport =
+        detachments
+            .finish()
+            .orTimeout(FINISH_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .exceptionally(
+                failure ->
+                    new DetachmentWorkload.Report(
+                        0, 0, List.of("a detachment or attachment did not finish: " + failure)))
+            .join();
     History history =
         workload
             .finishWithin(FINISH_TIMEOUT_SECONDS)
@@ -113,10 +140,12 @@ public record Verification(
     long checkInCount = checkIns.auditFleet();
     List<String> violations = new ArrayList<>(checkIns.getLedger().getViolations());
     HistoryChecker.check(history).forEach(violation -> violations.add(violation.toString()));
+    violations.addAll(detachmentReport.violations());
     return new Report(
         history.transactions().size(),
         history.countCommitted(),
         checkInCount,
+        detachmentReport.detachmentCount(),
         workload.getReplyCounts(),
         violations);
   }

@@ -35,6 +35,7 @@ final class CallRunner {
   private final CallResponder responder;
   private final CatalogRefresher refresher;
   private final IdChecker idChecker;
+  private final DetachmentCheck detachmentCheck = new DetachmentCheck();
   private final ReplyDecoder replyDecoder;
 
   /** Starts at a random value, so that nodes and their restarts use different ids. */
@@ -124,8 +125,9 @@ final class CallRunner {
     call.operationCount = request.getOperationCount();
     call.setRequest(bound);
     String importRefusal = ImportLockCheck.findRefusal(request, call);
-    if (importRefusal != null && !call.isCatalogFetched) {
-      // The import may have ended since this node's catalog.
+    String detachmentRefusal = detachmentCheck.findRefusal(request, call.catalog);
+    if ((importRefusal != null || detachmentRefusal != null) && !call.isCatalogFetched) {
+      // The import or detachment may have ended since this node's catalog.
       refresher.restartWithNewestCatalog(call);
     } else if (importRefusal != null && isUnloggedId) {
       CoordinatorRequest check = RequestBinder.createIdCheck(request, call);
@@ -136,6 +138,8 @@ final class CallRunner {
           UnaryOperator.identity());
     } else if (importRefusal != null) {
       idChecker.refuseUnlessDecided(call, importRefusal);
+    } else if (detachmentRefusal != null) {
+      idChecker.refuseUnlessDecided(call, detachmentRefusal);
     } else if (CatalogRefresher.hasPendingChange(request, call.catalog)) {
       timerLoop.execute(() -> refresher.restartWithNextCatalog(call, waitedMs));
     } else if (isUnloggedId) {

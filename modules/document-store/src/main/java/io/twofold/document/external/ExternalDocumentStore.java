@@ -23,6 +23,7 @@ import io.twofold.model.ClusterStatus.DatabaseState.Delay;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.external.DatabaseMonitor;
+import io.twofold.replication.external.FlushCheck;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteWindow;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -113,6 +115,7 @@ public final class ExternalDocumentStore
   /** Runs {@code onReady} once any restored documents are in the database. */
   public void start(DatabaseMonitor monitor, Runnable onReady) {
     session.start();
+    FlushCheck.registerHandler(log, this::findFlushProblem);
     Runnable reportState = () -> monitor.report(log.shard(), getState());
     reportState.run();
     loop.scheduleRepeating(
@@ -536,6 +539,17 @@ public final class ExternalDocumentStore
 
   boolean isDropped(ByteKey key) {
     return collections.isDropped(DocumentKeys.getCollectionId(key));
+  }
+
+  private @Nullable String findFlushProblem(FlushCheck check) {
+    if (!isReady || !session.hasRaisedFence() || mayHaveStoredAttachments) {
+      return "its leader is starting";
+    }
+    return changes.hasChange(check.storeId())
+        ? Objects.requireNonNullElse(
+            findOutage(DocumentKeys.encode(check.storeId(), "")),
+            "a write is prepared or unflushed")
+        : null;
   }
 
   private boolean isDrained(int collectionId) {

@@ -110,6 +110,11 @@ final class UnflushedChanges {
                     && DocumentKeys.getCollectionId(last.key()) == collectionId);
   }
 
+  boolean hasChange(int collectionId) {
+    return changesByKey.keySet().stream()
+        .anyMatch(key -> DocumentKeys.getCollectionId(key) == collectionId);
+  }
+
   boolean isFull() {
     return entriesByVersion.size() > loop.getLimit(MAX_CHANGE_COUNT) || patchBytes > MAX_BYTES;
   }

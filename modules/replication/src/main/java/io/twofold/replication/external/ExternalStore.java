@@ -3,6 +3,7 @@ package io.twofold.replication.external;
 import io.twofold.model.Catalog;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -54,6 +55,16 @@ public interface ExternalStore extends AutoCloseable {
   default CompletableFuture<?> cancelAttachment(String name) {
     return CompletableFuture.allOf();
   }
+
+  /** Returns the names that an attachment of everything covers. */
+  default CompletableFuture<List<String>> listAttachableNames() {
+    return CompletableFuture.completedFuture(List.of());
+  }
+
+  /**
+   * Completes once other programs can write all that {@code catalog} has detached. Can be repeated.
+   */
+  CompletableFuture<?> finishDetachments(Catalog catalog);
 
   /** Succeeds if the database of {@code shard} answers a read. Needs no leadership. */
   CompletableFuture<?> probeDatabase(ShardId shard);

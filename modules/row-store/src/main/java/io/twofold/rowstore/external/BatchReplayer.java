@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.model.Catalog;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.external.DatabaseMonitor;
+import io.twofold.rowstore.format.RowKeys;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +69,11 @@ final class BatchReplayer {
       return;
     }
     RowDatabase.Caller caller = createCaller();
+    if (batch.rows().stream()
+        .anyMatch(row -> caller.catalog().isDetached(RowKeys.decodeTableId(row.key())))) {
+      onFailure(new DatabaseException("some belong to a table that has been detached since", null));
+      return;
+    }
     link.submit(
         link.workers().writers(),
         () -> {
@@ -95,13 +102,19 @@ final class BatchReplayer {
     }
   }
 
-  /** An attachment accepts rows that no batch contains, so the database must have recorded it. */
+  /**
+   * An attachment accepts rows that no batch contains, and the catalog has no definition of a
+   * detached table. So the database must have recorded the former, and the start of the latter.
+   */
   private RowDatabase.Caller createCaller() {
     RowDatabase.Caller caller = link.createCaller();
+    Catalog catalog = caller.catalog();
     return caller.withMinCatalogVersion(
-        caller.catalog().tables().values().stream()
-            .mapToLong(Catalog.Table::attachedVersion)
-            .max()
-            .orElse(0));
+        Stream.concat(
+                catalog.tables().values().stream().map(Catalog.Table::attachedVersion),
+                catalog.detachments().stream()
+                    .filter(each -> each.isTable() && catalog.isDetached(each.storeId()))
+                    .map(Catalog.Detachment::startVersion))
+            .reduce(0L, Math::max));
   }
 }

@@ -130,6 +130,11 @@ final class DatabaseReads {
     return tableProblems;
   }
 
+  /** Returns the database's catalog version, as of the latest inspection. */
+  long getStoredCatalogVersion() {
+    return schemaState.storedVersion();
+  }
+
   int getPendingCount() {
     return pendingReads.size() + pendingScanCount;
   }
@@ -328,8 +333,12 @@ final class DatabaseReads {
         });
   }
 
+  /** A recovery's read of a changed table waits for the attachment, which needs this shard. */
   private boolean isReadable(ByteKey key) {
-    return !isCatalogSuspect && !pendingTables.isPending(RowKeys.decodeTableId(key.bytes()));
+    int tableId = RowKeys.decodeTableId(key.bytes());
+    RowDatabase.TableProblem change = tableProblems.get(tableId);
+    boolean awaitsAttachment = failureHandler == null && change != null && !change.isReadable();
+    return !isCatalogSuspect && !pendingTables.isPending(tableId) && !awaitsAttachment;
   }
 
   private void onInspection(Catalog catalog, RowDatabase.Inspection inspection) {
@@ -412,7 +421,7 @@ final class DatabaseReads {
 
   private void onFailure(
       DatabaseException failure, RowDatabase.FenceCheck fenceCheck, Runnable retry) {
-    if (failure.isTableChanged() && failureHandler != null) {
+    if (failure.isTableChanged()) {
       // The next inspection identifies the table, and refuses only the attempts that use it.
       isCatalogSuspect = true;
       link.workers().inspections().discardResult();

@@ -102,6 +102,10 @@ final class DirtySet {
         .toList();
   }
 
+  boolean hasRowOfTable(int tableId) {
+    return rows.keySet().stream().anyMatch(key -> RowKeys.decodeTableId(key.bytes()) == tableId);
+  }
+
   int getRowCount() {
     return rows.size();
   }

@@ -8,6 +8,7 @@ import io.twofold.model.Value;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.external.DatabaseMonitor;
+import io.twofold.replication.external.FlushCheck;
 import io.twofold.replication.external.ForwardingStore;
 import io.twofold.replication.external.OldestWriteTime;
 import io.twofold.rowstore.StoreRestrictions;
@@ -17,8 +18,10 @@ import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +47,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   private final Flusher flusher;
   private final DatabaseReads reads;
   private BooleanSupplier outdatedAddCheck = () -> false;
+  private IntPredicate preparedWriteCheck = _ -> true;
 
   /** Why the store is not ready yet, or null once it is. */
   private @Nullable String startProblem = DatabaseMonitor.STARTING;
@@ -86,6 +90,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   void start(Runnable onReady) {
     onClose(() -> monitor.report(shard(), null));
     onClose(reads::cancelScans);
+    FlushCheck.registerHandler(delegate, this::findFlushProblem);
     retainedBatches.startExpiry(flusher::getMinFence, reads::isAvailable);
     loop().scheduleRepeating(FLUSH_INTERVAL_MS, this::onFlushInterval);
     onFlushInterval();
@@ -259,6 +264,11 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   }
 
   @Override
+  public void setPreparedWriteCheck(IntPredicate check) {
+    preparedWriteCheck = check;
+  }
+
+  @Override
   public void setReadFailureHandler(ReadFailureHandler handler) {
     reads.setFailureHandler(handler);
   }
@@ -321,6 +331,23 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
         .findFirst()
         .or(pendingTables::findProblem)
         .orElse(flusher.getProblem());
+  }
+
+  private @Nullable String findFlushProblem(FlushCheck check) {
+    int tableId = check.storeId();
+    if (!reads.isAvailable() || reads.getStoredCatalogVersion() < check.catalogVersion()) {
+      return Objects.requireNonNullElse(
+          reads.getProblem(), "its database lacks the latest catalog");
+    }
+    if (pendingTables.isPending(tableId)) {
+      return pendingTables.describeProblem(tableId);
+    }
+    if (preparedWriteCheck.test(tableId)) {
+      return "a prepared transaction writes the table";
+    }
+    return dirtySet.hasRowOfTable(tableId)
+        ? Objects.requireNonNullElse(findWriteProblem(), "a flush is due")
+        : null;
   }
 
   private void logProblemChange(@Nullable String problem) {

@@ -228,6 +228,29 @@ public final class ExternalRows implements ExternalStore {
     return callServers(database -> database.cancelAttachment(foundingId.get(), name));
   }
 
+  /** A table cannot be taken over from several servers. */
+  @Override
+  public CompletableFuture<List<String>> listAttachableNames() {
+    RowDatabase database = servers.getFirst().database();
+    return servers.size() > 1
+        ? CompletableFuture.completedFuture(List.of())
+        : submit(database, () -> database.listTableNames(foundingId.get()));
+  }
+
+  /** Only checks that a shard leader has removed the guards. */
+  @Override
+  public CompletableFuture<?> finishDetachments(Catalog catalog) {
+    return callServers(
+        database -> {
+          if (database.listRecordedTableIds(foundingId.get()).stream()
+              .anyMatch(catalog::isDetached)) {
+            throw new DatabaseException(
+                "the removal of a detached table's guard is pending; 'status' names the cause",
+                null);
+          }
+        });
+  }
+
   @Override
   public CompletableFuture<?> probeDatabase(ShardId shard) {
     DatabaseWorkers server = servers.get(shard.index() % servers.size());

@@ -160,8 +160,8 @@ public interface RowDatabase extends AutoCloseable {
   Runnable checkCatalog(String foundingId, Catalog current, Catalog next) throws DatabaseException;
 
   /**
-   * Creates, alters and drops tables to match the caller's catalog, unless the server has a newer
-   * one. Changes nothing unless {@code fenceCheck} accepts the caller's fence.
+   * Creates, alters, drops and detaches tables to match the caller's catalog, unless the server has
+   * a newer one. Changes nothing unless {@code fenceCheck} accepts the caller's fence.
    *
    * @return by table id, why a table's change failed and so stays pending
    */
@@ -169,6 +169,12 @@ public interface RowDatabase extends AutoCloseable {
 
   /** Returns the last version that {@link #applyCatalog} was called with, or -1. */
   long readCatalogVersion(String foundingId) throws DatabaseException;
+
+  /** Returns the ids of the tables that the server manages for a cluster. */
+  List<Integer> listRecordedTableIds(String foundingId) throws DatabaseException;
+
+  /** Returns the names of the tables in a cluster's schema that belong to no other cluster. */
+  List<String> listTableNames(String foundingId) throws DatabaseException;
 
   FlushBarrier openFlushBarrier(String foundingId) throws DatabaseException;
 

@@ -125,6 +125,10 @@ public final class TableLayout {
     return table.alteredVersion();
   }
 
+  public long getAttachedVersion() {
+    return table.attachedVersion();
+  }
+
   /** Counts dropped columns too, so the number never falls. */
   public int getColumnCount() {
     return keyColumns.size() + valueColumns.size();

@@ -107,6 +107,24 @@ final class Routes {
                 call.changeSchema(new SchemaChange.AttachTable(call.name())), call.name()));
     add(
         "POST",
+        "/v1/tables/*/detach",
+        call -> changeByName(call, call.name(), SchemaChange.DetachTable::new));
+    add(
+        "POST",
+        "/v1/attachments/tables",
+        call ->
+            respond(
+                call.changeSchema(new SchemaChange.AttachAllTables(false)),
+                SchemaJson::encodeTables));
+    add(
+        "POST",
+        "/v1/attachments/managed-tables",
+        call ->
+            respond(
+                call.changeSchema(new SchemaChange.AttachAllTables(true)),
+                SchemaJson::encodeTables));
+    add(
+        "POST",
         "/v1/tables/*/columns",
         call ->
             changeColumn(
@@ -140,6 +158,10 @@ final class Routes {
         "DELETE",
         "/v1/collections/*",
         call -> changeByName(call, call.name(), SchemaChange.DropCollection::new));
+    add(
+        "POST",
+        "/v1/collections/*/detach",
+        call -> changeByName(call, call.name(), SchemaChange.DetachCollection::new));
     add(
         "POST",
         "/v1/collections/*/attach",

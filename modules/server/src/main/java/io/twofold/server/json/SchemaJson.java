@@ -186,6 +186,10 @@ public final class SchemaJson {
                 writeCollectionChange(json, "collection.attach", attach.name());
             case SchemaChange.DropCollection drop ->
                 writeCollectionChange(json, "collection.drop", drop.name());
+            case SchemaChange.AttachAllTables _,
+                SchemaChange.DetachTable _,
+                SchemaChange.DetachCollection _ ->
+                throw new IllegalArgumentException("no feed entry has the change " + change);
           }
         });
   }

@@ -46,6 +46,11 @@ final class OverlappingCollectionAttachmentTest extends ScriptedCluster {
     }
 
     @Override
+    public CompletableFuture<?> finishDetachments(Catalog catalog) {
+      return CompletableFuture.allOf();
+    }
+
+    @Override
     public CompletableFuture<?> probeDatabase(ShardId shard) {
       return delegate.probeDatabase(shard);
     }

@@ -18,7 +18,7 @@ import java.util.Map;
  * Stores a {@link Catalog} as its protobuf message, and reads format 1 too. That has no version of
  * its own, so later formats put zeros where it has {@code version} and {@code nextId}. Format 2
  * lacks some fields, and format 3 only {@code attached_version}. Format 4 has {@code store_imports}
- * in place of {@code imports}.
+ * in place of {@code imports}, and no {@code detachments}.
  */
 public final class CatalogCodec {
   private static final int FORMAT_VERSION = 5;

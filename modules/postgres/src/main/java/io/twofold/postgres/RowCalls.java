@@ -1,0 +1,314 @@
+package io.twofold.postgres;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.model.Catalog;
+import io.twofold.model.TwofoldException;
+import io.twofold.postgres.migration.IncompleteGuards;
+import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.rowstore.external.DatabaseException;
+import io.twofold.rowstore.external.RowDatabase.Batch;
+import io.twofold.rowstore.external.RowDatabase.Caller;
+import io.twofold.rowstore.external.RowDatabase.Inspection;
+import io.twofold.rowstore.external.RowDatabase.Rows;
+import io.twofold.rowstore.external.RowDatabase.Snapshot;
+import io.twofold.rowstore.external.RowDatabase.TableProblem;
+import io.twofold.rowstore.format.RowKeys;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The calls of {@link PostgresDatabase} that read and write rows. Thread-safe. */
+final class RowCalls {
+  private final SessionPool pool;
+  private final int snapshotIdleTimeoutMs;
+  private final TableMonitor monitor = new TableMonitor();
+
+  /** The tables as this node last found them. Every call verifies that they are still current. */
+  private volatile @Nullable KnownTables knownTables;
+
+  private record KnownTables(long catalogVersion, Map<Integer, SqlTable> byId) {}
+
+  private interface Call<T> {
+    T run(SqlSession session, KnownTables tables) throws SQLException, DatabaseException;
+  }
+
+  RowCalls(SessionPool pool, int snapshotIdleTimeoutMs) {
+    this.pool = pool;
+    this.snapshotIdleTimeoutMs = snapshotIdleTimeoutMs;
+  }
+
+  Rows read(Caller caller, List<byte[]> keys) throws DatabaseException {
+    return callWithSession(
+        caller,
+        tables -> groupByTable(tables, keys, key -> key).keySet(),
+        (session, tables) -> {
+          List<Entry> rows = new ArrayList<>();
+          List<byte[]> unreadKeys = new ArrayList<>();
+          List<FencingToken> fences = new ArrayList<>();
+          for (Map.Entry<SqlTable, List<byte[]>> group :
+              groupByTable(tables, keys, key -> key).entrySet()) {
+            SqlTable.Result result = group.getKey().readRows(session, caller, group.getValue());
+            rows.addAll(result.rows());
+            unreadKeys.addAll(result.unreadKeys());
+            fences.add(result.fence());
+          }
+          if (fences.isEmpty()) {
+            fences.add(FencingToken.query(session, caller, List.of()));
+          }
+          long lowestFence = Long.MAX_VALUE;
+          for (FencingToken fence : fences) {
+            lowestFence = Math.min(lowestFence, requireOwnTables(fence, caller).batchNumber());
+          }
+          pool.release(session);
+          return new Rows(lowestFence, rows, unreadKeys);
+        });
+  }
+
+  Inspection inspectTables(Caller caller) throws DatabaseException {
+    return callWithSession(
+        caller,
+        _ -> List.of(),
+        (session, _) -> {
+          RecordedCatalog recorded = queryRecords(session, caller);
+          Set<Integer> pendingTableIds =
+              recorded.listChanges(caller.catalog()).stream()
+                  .map(RecordedCatalog.TableChange::tableId)
+                  .collect(Collectors.toSet());
+          List<Catalog.Table> readyTables =
+              caller.catalog().tables().values().stream()
+                  .filter(table -> !pendingTableIds.contains(table.id()))
+                  .toList();
+          Map<Integer, TableProblem> problems =
+              monitor.findProblems(session, caller.foundingId(), readyTables);
+          boolean hasCurrentFormat =
+              new IncompleteGuards(session, caller.foundingId()).findTables().isEmpty();
+          requireOwnTables(FencingToken.query(session, caller, List.of()), caller);
+          boolean hasFlushBarrier = SqlFlushBarrier.isAnyOpen(session, caller.foundingId());
+          pool.release(session);
+          return new Inspection(
+              recorded.version(), pendingTableIds, problems, hasCurrentFormat, hasFlushBarrier);
+        });
+  }
+
+  Snapshot beginSnapshot(Caller caller, List<Catalog.Table> readTables, boolean isView)
+      throws DatabaseException {
+    Function<KnownTables, Collection<SqlTable>> selectTables =
+        tables ->
+            readTables.stream()
+                .map(table -> requireNonNull(tables.byId().get(table.id())))
+                .toList();
+    return callWithSession(
+        caller,
+        isView,
+        selectTables,
+        (session, tables) -> {
+          Collection<SqlTable> lockedTables = selectTables.apply(tables);
+          SnapshotLocks locks =
+              SnapshotLocks.beginSnapshot(session, lockedTables, snapshotIdleTimeoutMs);
+          if (isView && !ViewExclusion.tryRegisterView(session, caller.foundingId())) {
+            throw DatabaseException.ofRunningChange(FencingToken.queryBatchNumber(session, caller));
+          }
+          SqlSnapshot snapshot =
+              new SqlSnapshot(
+                  session,
+                  locks,
+                  pool,
+                  caller,
+                  tables.byId(),
+                  requireOwnTables(FencingToken.query(session, caller, lockedTables), caller));
+          if (isView) {
+            snapshot.scheduleKeepalive(snapshotIdleTimeoutMs / 10);
+          }
+          return snapshot;
+        });
+  }
+
+  void write(Caller caller, Batch batch) throws DatabaseException {
+    callWithSession(
+        caller,
+        tables -> groupByTable(tables, batch.rows(), Entry::key).keySet(),
+        (session, tables) -> {
+          session.begin();
+          FencingToken.advance(session, caller, batch);
+          if (caller.minCatalogVersion() > 0) {
+            caller.requireMinCatalogVersion(
+                RecordedCatalog.queryVersion(session, caller.foundingId()));
+          }
+          Map<SqlTable, List<Entry>> groups = groupByTable(tables, batch.rows(), Entry::key);
+          for (Map.Entry<SqlTable, List<Entry>> group : groups.entrySet()) {
+            group.getKey().writeRows(session, group.getValue());
+          }
+          // Only now do the locks on the tables keep their definitions from changing.
+          List<Catalog.Table> written = groups.keySet().stream().map(SqlTable::getTable).toList();
+          requireCallerCatalog(FencingToken.query(session, caller, groups.keySet()), caller);
+          for (TableProblem problem :
+              monitor.findProblems(session, caller.foundingId(), written).values()) {
+            if (!problem.isFlushable()) {
+              throw new DatabaseException(problem.message(), null);
+            }
+          }
+          session.commit();
+          pool.release(session);
+          return batch;
+        });
+  }
+
+  /**
+   * Runs a call that uses the tables of {@code selectTables}, and owns the session if it succeeds.
+   */
+  private <T> T callWithSession(
+      Caller caller, Function<KnownTables, Collection<SqlTable>> selectTables, Call<T> call)
+      throws DatabaseException {
+    return callWithSession(caller, false, selectTables, call);
+  }
+
+  private <T> T callWithSession(
+      Caller caller,
+      boolean isView,
+      Function<KnownTables, Collection<SqlTable>> selectTables,
+      Call<T> call)
+      throws DatabaseException {
+    try {
+      SqlSession session = isView ? pool.acquireForView() : pool.acquire();
+      KnownTables tables = null;
+      try {
+        session.selectCluster(caller.foundingId());
+        tables = loadTables(session, caller);
+        return call.run(session, tables);
+      } catch (SQLException e) {
+        throw diagnoseFailure(
+            session, caller, tables == null ? List.of() : selectTables.apply(tables), e);
+      } catch (DatabaseException | TwofoldException e) {
+        pool.rollBackAndRelease(session);
+        throw e;
+      }
+    } catch (SQLException e) {
+      if (!SqlFailures.isConnectionLimit(e) && !SqlFailures.isLockTimeout(e)) {
+        // A restart of the server has broken all sessions.
+        pool.closeIdleSessions();
+      }
+      throw SqlFailures.convertFailure(e);
+    } catch (TwofoldException e) {
+      throw new DatabaseException(e.getError().message(), e);
+    }
+  }
+
+  /** Keeps the session for the retry, or closes it and throws if a new one might succeed. */
+  private DatabaseException diagnoseFailure(
+      SqlSession session, Caller caller, Collection<SqlTable> usedTables, SQLException failure)
+      throws SQLException, DatabaseException {
+    FencingToken fence;
+    try {
+      if (!SqlFailures.isPermanent(failure) && !SqlFailures.isDiskFull(failure)) {
+        throw failure;
+      }
+      session.rollBack();
+      fence = FencingToken.query(session, caller, usedTables);
+    } catch (SQLException e) {
+      session.close();
+      if (SqlFailures.isPermanent(e)) {
+        knownTables = null;
+      }
+      throw e;
+    }
+    pool.release(session);
+    // A missing table or column is no fault if a schema change has overtaken the caller, or is
+    // pending.
+    requireCallerCatalog(fence, caller);
+    return SqlFailures.convertFailure(failure);
+  }
+
+  private KnownTables loadTables(SqlSession session, Caller caller)
+      throws SQLException, DatabaseException {
+    long version = caller.catalog().version();
+    KnownTables known = knownTables;
+    if (known != null && known.catalogVersion() == version) {
+      return known;
+    }
+    String schemaName = queryRecords(session, caller).schemaName();
+    Map<Integer, SqlTable> byId = new HashMap<>();
+    caller
+        .catalog()
+        .tables()
+        .values()
+        .forEach(
+            table ->
+                byId.put(
+                    table.id(),
+                    new SqlTable(
+                        SqlSession.qualifyName(schemaName, table.schema().name()), table)));
+    KnownTables loaded = new KnownTables(version, byId);
+    knownTables = loaded;
+    monitor.forgetDroppedTables(caller.catalog());
+    return loaded;
+  }
+
+  /**
+   * Reports a mismatch until {@link PostgresDatabase#applyCatalog} has registered or migrated the
+   * cluster.
+   */
+  private RecordedCatalog queryRecords(SqlSession session, Caller caller)
+      throws SQLException, DatabaseException {
+    if (!InternalSchema.hasCurrentRecords(session, caller.foundingId())) {
+      knownTables = null;
+      InternalSchema.requireNoOtherSchema(session, caller.foundingId());
+      throw DatabaseException.ofCatalogMismatch(
+          -1, caller.catalog().version(), FencingToken.queryBatchNumber(session, caller));
+    }
+    return RecordedCatalog.query(session, caller.foundingId());
+  }
+
+  /** Throws unless the tables that {@code fence} was read with follow the caller's catalog. */
+  private static void requireCallerCatalog(FencingToken fence, Caller caller)
+      throws DatabaseException {
+    long version = caller.catalog().version();
+    if (fence.catalogVersion() < 0 || fence.catalogVersion() > version) {
+      throw DatabaseException.ofCatalogMismatch(
+          fence.catalogVersion(), version, fence.batchNumber());
+    }
+    if (fence.pendingTable() != null) {
+      throw DatabaseException.ofPendingChange(fence.pendingTable(), fence.batchNumber());
+    }
+  }
+
+  /** Returns {@code fence}, or throws if its tables are not those of the caller. */
+  private static FencingToken requireOwnTables(FencingToken fence, Caller caller)
+      throws DatabaseException {
+    requireCallerCatalog(fence, caller);
+    if (fence.changedTable() != null) {
+      throw DatabaseException.ofChangedTable(
+          TableMonitor.describeForeignChange(fence.changedTable()));
+    }
+    return fence;
+  }
+
+  /** Groups in the order of table ids, in which schema changes lock tables too. */
+  private static <T> Map<SqlTable, List<T>> groupByTable(
+      KnownTables tables, List<T> items, Function<T, byte[]> getKey) {
+    Map<SqlTable, List<T>> groups = new LinkedHashMap<>();
+    items.stream()
+        .collect(
+            Collectors.groupingBy(
+                item -> RowKeys.decodeTableId(getKey.apply(item)),
+                TreeMap::new,
+                Collectors.toList()))
+        .forEach(
+            (tableId, group) -> {
+              SqlTable table = tables.byId().get(tableId);
+              if (table != null) {
+                groups.put(table, group);
+              }
+            });
+    return groups;
+  }
+}

@@ -1,0 +1,118 @@
+package io.twofold.postgres;
+
+import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.TableSchema;
+import io.twofold.model.TwofoldException;
+import io.twofold.postgres.RecordedCatalog.StoredTable;
+import java.sql.SQLException;
+import java.util.List;
+
+/** Checks and guards existing tables, before a catalog records their attachment. */
+final class TableAttachment {
+  private final ClusterTables tables;
+  private final SqlSession session;
+  private final String foundingId;
+
+  TableAttachment(ClusterTables tables) {
+    this.tables = tables;
+    this.session = tables.session();
+    this.foundingId = tables.foundingId();
+  }
+
+  /** Returns the names of the schema's tables, except those of extensions and of other clusters. */
+  List<String> listTableNames() throws SQLException {
+    return session.queryStrings(
+        """
+        SELECT relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+        WHERE nspname = ? AND relkind IN ('r', 'p') AND NOT relispartition
+          AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
+          AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'twofold_guard' AND tgargs <> ?)
+        ORDER BY relname
+        """,
+        tables.schemaName(),
+        TableGuard.encodeArguments(foundingId));
+  }
+
+  /** Guards an existing table, which the catalog that lists its schema then adopts. */
+  TableSchema attachTable(String name) throws SQLException {
+    // A pending drop would find the new guard, and so drop a table that was released.
+    if (tables.isRecorded(name)) {
+      throw ClusterTables.createPendingError(name);
+    }
+    TableInspector inspector = tables.inspect(name);
+    requireOrdinaryTable(name);
+    if (tables.isOwner(name) && TableGuard.hasCheckedRows(session, tables.qualifyName(name))) {
+      return inspector.readSchema();
+    }
+    ViewExclusion.requireNoChange(session, foundingId);
+    TableGuard.install(session, tables.qualifyName(name), foundingId);
+    TableSchema schema = inspector.readSchema();
+    inspector.requireRepresentableRows(schema);
+    tables.define(new Catalog.Table(0, schema)).prepareAttachedTable();
+    TableGuard.recordRowCheck(session, tables.qualifyName(name));
+    return schema;
+  }
+
+  /** Implements {@link io.twofold.rowstore.external.RowDatabase#cancelAttachment}. */
+  void cancelAttachment(String name) throws SQLException {
+    if (!tables.isRelationRecorded(name)) {
+      TableGuard.dropTriggers(session, tables.qualifyName(name), foundingId);
+    }
+  }
+
+  boolean isTableChanged(Catalog.Table table) throws SQLException {
+    String name = table.schema().name();
+    return !tables.isOwner(name) || !tables.isUnchanged(table.id(), name);
+  }
+
+  /** Implements {@link io.twofold.rowstore.external.RowDatabase#reattachTable}. */
+  long reattachTable(Catalog catalog, String name) throws SQLException {
+    RecordedCatalog recorded = tables.requireNoNewerCatalog(catalog);
+    Catalog.Table table = catalog.getTable(name);
+    if (table.alteredVersion() > recorded.version()
+        || recorded.listChanges(catalog).stream().anyMatch(change -> change.name().equals(name))) {
+      throw ClusterTables.createPendingError(name);
+    }
+    requireOrdinaryTable(name);
+    if (isTableChanged(table)
+        && !tables.hasRecord(table.id(), name, TableGuard.HAS_PENDING_GUARD)) {
+      installPendingGuard(table);
+    }
+    // The transaction that last wrote the table's record identifies the last user of its guard.
+    return session
+        .query(
+            "UPDATE twofold_internal.tables SET name = name WHERE founding_id = ? AND table_id = ? RETURNING xmin::text::int8",
+            row -> row.getLong(1),
+            foundingId,
+            table.id())
+        .getFirst();
+  }
+
+  /** Implements {@link io.twofold.rowstore.external.RowDatabase#cancelReattachment}. */
+  void cancelReattachment(String name, long callId) throws SQLException {
+    String isOwnGuard =
+        "xmin::text::int8 = %s AND %s".formatted(callId, TableGuard.HAS_PENDING_GUARD);
+    for (StoredTable table : tables.queryRecords().tables()) {
+      if (table.name().equals(name) && tables.hasRecord(table.id(), name, isOwnGuard)) {
+        TableGuard.dropTriggers(session, tables.qualifyName(name), foundingId);
+      }
+    }
+  }
+
+  private void requireOrdinaryTable(String name) throws SQLException {
+    if (!tables.hasRelation(name)) {
+      throw TwofoldException.invalid(
+          ErrorCode.UNKNOWN_TABLE, "PostgreSQL has no table " + tables.qualifyName(name));
+    }
+    tables.inspect(name).requireOrdinaryTable();
+  }
+
+  private void installPendingGuard(Catalog.Table table) throws SQLException {
+    String name = table.schema().name();
+    ViewExclusion.requireNoChange(session, foundingId);
+    // The guard's lock keeps writers out while the rows are checked.
+    tables.installGuard(table.id(), name, GuardState.ATTACHING);
+    tables.inspect(name).requireConformance(table.schema());
+  }
+}

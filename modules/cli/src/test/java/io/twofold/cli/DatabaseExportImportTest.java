@@ -145,6 +145,8 @@ class DatabaseExportImportTest {
           """
           a.csv   | --json             | id,at,/1,2027-01-07T10:00:00+0000,
           a.csv   | --json             | id,at/1,2027-01-07 11:00:00 +01,,
+          a.csv   | --json             | "id";at/1;2027-01-07T10:00:00Z
+          a.csv   | --json             | id\tat/1\t2027-01-07T10:00:00Z
           a.csv   | --time-zone=CET    | id,at/1,2027-01-07 11:00:00
           a.csv   | --null=\\N         | id,at,name/1,2027-01-07 10:00:00 UTC,\\N
           a.tsv   | --json             | at\tid\tname\t/2027-01-07 10:00Z\t1\t\\N/\\.
@@ -255,6 +257,38 @@ class DatabaseExportImportTest {
         .assertFailure("line 1", "line 3", "the same key");
 
     assertThat(cluster.client.read(getDocument(name, "2", ""))).containsExactly(Result.NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'$date':'2021-06-30T20:00:00.000-0700'}             | 2021-07-01T03:00:00Z
+          {'$date':'2021-07-01T05:00:00+02'}                   | 2021-07-01T03:00:00Z
+          {'$date':1625108400000}                              | 2021-07-01T03:00:00Z
+          {'$binary':'AP8=','$type':'00'}                      | AP8=
+          {'$binary':'8j5FZ+ibEtOkVkJmFBdAAA==','$type':'4'}   | f23e4567-e89b-12d3-a456-426614174000
+          {'$uuid':'f23e4567-e89b-12d3-a456-426614174000'}     | f23e4567-e89b-12d3-a456-426614174000
+          """)
+  void wrapperIsConvertedInAFileWhoseIdIsNotFirst(String wrapper, String expected) throws IOException {
+    String line = "\uFEFF{'Value':" + wrapper + ",'_id':'a'}";
+
+    runImport("--collection", writeLines("a.json", line.replace('\'', '"'))).assertSuccess();
+
+    assertDocument("a", "{'Value':'" + expected + "'}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"trim, a b", "keep, ' a b'"})
+  void spaceAfterEachSeparatorNeedsAnOption(String mode, String expected) throws IOException {
+    Path file = writeLines("a.csv", "id, name/1, a b");
+    runImport("--table", file).assertFailure("line 2", "--spaces trim");
+
+    runImport("--table", file, "--spaces=" + mode).assertSuccess();
+
+    assertThat(scanTable().getFirst()).containsEntry("name", Value.of(expected));
   }
 
   @Test

@@ -83,7 +83,7 @@ class ImportCommandTest {
           a.csv   | id,name/1,"two/lines"/2              | line 4: the row has 1 fields
           a.csv   | id,name/1,a/2,"open                  | line 3:
           a.csv   | id,stock/1,1/99999999999999999999,1  | line 3: value 99999999999999999999 of
-          a.csv   | id;stock/1;1                         | line 1: unknown column 'id;stock'
+          a.csv   | id:stock/1:1                         | line 1: unknown column 'id:stock'
           a.csv   | id,id/1,1                            | line 1: the header names column id twice
           a.jsonl | {"id":1}/{"id":2,"stok":1}           | line 2: unknown column 'stok'
           a.csv   | /                                    | line 2: the file is empty

@@ -36,6 +36,9 @@ final class CsvRowParser implements RecordParser {
 
   private boolean hasEmptyFieldForNull;
 
+/** Whether a space follows each separator of the header, and so may be a part of it. */
+private boolean isHeaderSpaced;
+
   CsvRowParser(ImportTarget.Table table, Dialect dialect) {
     this.table = table;
     this.dialect = dialect;
@@ -45,7 +48,8 @@ final class CsvRowParser implements RecordParser {
             .builder()
             .setDelimiter(dialect.delimiter())
             .setNullString(Objects.requireNonNullElse(dialect.nullText(), ""))
-            .setQuoteMode(QuoteMode.ALL_NON_NULL)
+            .setIgnoreSurroundingSpaces(dialect.spaces() == Dialect.Spaces.TRIM)
+.setQuoteMode(QuoteMode.ALL_NON_NULL)
             .get();
   }
 
@@ -59,6 +63,7 @@ final class CsvRowParser implements RecordParser {
       if (!isEmptyRow(row, header)) {
         if (header == null) {
           header = parseHeader(row);
+isHeaderSpaced = header.size() > 1 && row.stream().limit(header.size()).skip(1).allMatch(name -> name.startsWith(" "));
         } else {
           int size = row.stream().mapToInt(text -> text == null ? 1 : text.length() + 1).sum();
           consumer.accept(
@@ -134,6 +139,9 @@ final class CsvRowParser implements RecordParser {
       noteNullMark(column);
     }
     if (field != null && column.type() == ColumnType.STRING) {
+      if (isHeaderSpaced && dialect.spaces() == null && field.startsWith(" ")) {
+        throw createError("the value '%.80s' of column %s starts with a space, like the header's names. Give --spaces trim or --spaces keep".formatted(field, column.name()));
+      }
       return Value.of(field);
     }
     String text = field == null ? "" : field.strip();

@@ -1,5 +1,6 @@
 package io.twofold.transfer;
 
+import java.util.Locale;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,4 +15,15 @@ record Dialect(
     char delimiter,
     @Nullable String nullText,
     @Nullable List<String> columns,
-    BytesFields.@Nullable Encoding bytesEncoding) {}
+    BytesFields.@Nullable Encoding bytesEncoding, @Nullable Spaces spaces) {
+  /** What becomes of the spaces around an unquoted CSV field of a string column. */
+  enum Spaces {
+    KEEP,
+    TRIM;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+}

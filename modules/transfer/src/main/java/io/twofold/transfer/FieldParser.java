@@ -1,5 +1,6 @@
 package io.twofold.transfer;
 
+import java.time.Instant;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
@@ -83,14 +84,24 @@ record FieldParser(@Nullable ZoneId timeZone, boolean isExport) {
     return TwofoldException.invalid(ErrorCode.MALFORMED, message);
   }
 
+  /** Returns the time that {@code text} spells with an offset, or null. */
+  static @Nullable Instant findInstant(String text) {
+    Matcher parts = TIMESTAMP.matcher(text);
+    try {
+      return parts.matches() && parts.group(3) != null ? parseLocalTime(parts).atZone(parseOffset(parts)).toInstant() : null;
+    } catch (DateTimeException _) {
+      return null;
+    }
+  }
+
   private Value parseTimestamp(Column column, String text) {
     Matcher parts = TIMESTAMP.matcher(text);
     if (!parts.matches()) {
       return isExport ? column.type().allowExtendedYear(Value.of(text)) : Value.of(text);
     }
-    LocalDateTime local = LocalDateTime.parse(parts.group(1) + "T" + parts.group(2));
+    LocalDateTime local = parseLocalTime(parts);
     ZoneId zone =
-        parts.group(3) == null ? timeZone : ZoneId.of(parts.group(3).toUpperCase(Locale.ROOT));
+        parts.group(3) == null ? timeZone : parseOffset(parts);
     if (zone == null) {
       throw createError(
           "time '%s' of column %s has no offset; name its zone, as in --time-zone UTC"
@@ -103,6 +114,14 @@ record FieldParser(@Nullable ZoneId timeZone, boolean isExport) {
               .formatted(text, column.name(), offsets.size(), zone));
     }
     return Value.of(local.toInstant(offsets.getFirst()));
+  }
+
+  private static LocalDateTime parseLocalTime(Matcher parts) {
+    return LocalDateTime.parse(parts.group(1) + "T" + parts.group(2));
+  }
+
+  private static ZoneId parseOffset(Matcher parts) {
+    return ZoneId.of(parts.group(3).toUpperCase(Locale.ROOT));
   }
 
   private static String requireMatch(Column column, Pattern pattern, String text, String example) {

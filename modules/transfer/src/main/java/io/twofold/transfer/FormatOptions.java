@@ -1,5 +1,7 @@
 package io.twofold.transfer;
 
+import java.io.BufferedReader;
+import java.util.regex.Matcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twofold.configuration.CommandException;
@@ -21,8 +23,9 @@ public final class FormatOptions {
   private static final int PREVIEW_BYTES = 1024;
   private static final Pattern TAB_SEPARATED_NAME = Pattern.compile("(?is).*\\.(tsv|tab|txt|copy)");
   private static final Pattern JSON_START = Pattern.compile("\uFEFF?\\s*\\{\\s*\"");
-  private static final Pattern MONGOEXPORT_START =
-      Pattern.compile("\uFEFF?\\s*(\\[|\\{\\s*\"_id\")");
+
+  /** A column's name and the separator after it, which no name can contain. */
+  private static final Pattern HEADER_START = Pattern.compile("\uFEFF?[\\r\\n]*[\\w \"-]+([;\t|])");
 
   private enum Format {
     CSV,
@@ -40,13 +43,13 @@ public final class FormatOptions {
       names = "--format",
       paramLabel = "FORMAT",
       description =
-          "csv, jsonl, postgres-text or mongoexport. Default: csv for .csv; postgres-text for .tsv, .tab, .txt and .copy; mongoexport for JSON that starts with _id; else jsonl.")
+          "csv, jsonl, postgres-text or mongoexport. Default: csv for .csv; postgres-text for .tsv, .tab, .txt and .copy; mongoexport for a JSON array, or if the first object has _id; else jsonl.")
   private @Nullable Format format;
 
   @Option(
       names = "--delimiter",
       paramLabel = "CHARACTER",
-      description = "The field separator. Default: a tab for postgres-text and .tsv, else a comma.")
+      description = "The field separator. Default: a tab for postgres-text and .tsv, else the header's, else a comma.")
   private @Nullable Character delimiter;
 
   @Option(
@@ -80,6 +83,9 @@ public final class FormatOptions {
           "base64 or hex, for csv and postgres-text. Default: base64, where that is evident.")
   private BytesFields.@Nullable Encoding bytesEncoding;
 
+  @Option(names = "--spaces", paramLabel = "MODE", description = "keep or trim the spaces around unquoted text in csv. Default: keep, unless the header has a space after each separator.")
+  private Dialect.@Nullable Spaces spaces;
+
   @Option(names = "--encoding", paramLabel = "NAME", description = "Default: UTF-8.")
   private Charset charset = UTF_8;
 
@@ -89,7 +95,8 @@ public final class FormatOptions {
 
   public InputFile openFile(Path path, ImportTarget target) throws IOException {
     Format chosen = chooseFormat(path);
-    return new InputFile(path, charset, () -> createParser(path, chosen, target));
+    char separator = chooseDelimiter(path, chosen);
+return new InputFile(path, charset, () -> createParser(separator, chosen, target));
   }
 
   /** Returns all that makes two imports of one file differ. An import of release 0.1.0 resumes. */
@@ -106,22 +113,24 @@ public final class FormatOptions {
     if (bytesEncoding == BytesFields.Encoding.HEX) {
       text += "hex";
     }
-    boolean hasDefaults = nullText == null && !lacksHeader && columns == null && timeZone == null;
+    if (spaces == Dialect.Spaces.TRIM) {
+text += "trim";
+}
+boolean hasDefaults = nullText == null && !lacksHeader && columns == null && timeZone == null;
     return hasDefaults ? text : text + Arrays.asList(nullText, lacksHeader, columns, timeZone);
   }
 
-  private RecordParser createParser(Path path, Format chosen, ImportTarget target) {
+  private RecordParser createParser(char separator, Format chosen, ImportTarget target) {
     if (chosen == Format.JSONL) {
       return new JsonLinesParser(target);
     } else if (chosen == Format.MONGOEXPORT) {
       return new MongoExportParser(target);
     } else if (target instanceof ImportTarget.Table table) {
       Dialect dialect =
-          new Dialect(
-              chooseDelimiter(path, chosen),
+          new Dialect(separator,
               nullText,
               columns == null && lacksHeader ? table.listColumnNames() : columns,
-              bytesEncoding);
+              bytesEncoding, spaces);
       return chosen == Format.CSV
           ? new CsvRowParser(table, dialect)
           : new PostgresTextParser(table, dialect, format == null);
@@ -130,11 +139,16 @@ public final class FormatOptions {
         "documents are imported from jsonl or mongoexport, not from " + chosen);
   }
 
-  private char chooseDelimiter(Path path, Format chosen) {
+  private char chooseDelimiter(Path path, Format chosen) throws IOException {
     if (delimiter != null) {
       return delimiter;
     }
-    return chosen == Format.POSTGRES_TEXT || hasSuffix(path, ".tsv") ? '\t' : ',';
+    if (chosen == Format.POSTGRES_TEXT || hasSuffix(path, ".tsv")) {
+      return '\t';
+    }
+    boolean hasHeader = chosen == Format.CSV && !lacksHeader && columns == null;
+    Matcher header = HEADER_START.matcher(readPreview(path));
+    return hasHeader && header.lookingAt() ? header.group(1).charAt(0) : ',';
   }
 
   private Format chooseFormat(Path path) throws IOException {
@@ -144,14 +158,27 @@ public final class FormatOptions {
     if (hasSuffix(path, ".csv")) {
       return Format.CSV;
     }
+    String start = readPreview(path);
+    if (TAB_SEPARATED_NAME.matcher(path.toString()).matches() && !JSON_START.matcher(start).lookingAt()) {
+      return Format.POSTGRES_TEXT;
+    }
+    return isMongoExport(path) ? Format.MONGOEXPORT : Format.JSONL;
+  }
+
+  private String readPreview(Path path) throws IOException {
     InputFile.requireRegularFile(path);
     try (InputStream input = Files.newInputStream(path)) {
-      String start = new String(input.readNBytes(PREVIEW_BYTES), charset);
-      if (TAB_SEPARATED_NAME.matcher(path.toString()).matches()
-          && !JSON_START.matcher(start).lookingAt()) {
-        return Format.POSTGRES_TEXT;
-      }
-      return MONGOEXPORT_START.matcher(start).lookingAt() ? Format.MONGOEXPORT : Format.JSONL;
+      return new String(input.readNBytes(PREVIEW_BYTES), charset);
+    }
+  }
+
+  private boolean isMongoExport(Path path) {
+    try (BufferedReader reader = Files.newBufferedReader(path, charset)) {
+      InputFile.skipByteOrderMark(reader);
+      return MongoExportParser.recognizesStart(reader);
+    } catch (IOException _) {
+      // The parser of jsonl reports the error with its line.
+      return false;
     }
   }
 

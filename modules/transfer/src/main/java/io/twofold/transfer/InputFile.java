@@ -46,10 +46,7 @@ public record InputFile(Path path, Charset charset, Supplier<RecordParser> parse
   void readRecords(Consumer<InputRecord> consumer) {
     RecordParser parser = parserFactory.get();
     try (BufferedReader reader = Files.newBufferedReader(path, charset)) {
-      reader.mark(1);
-      if (reader.read() != BYTE_ORDER_MARK) {
-        reader.reset();
-      }
+      skipByteOrderMark(reader);
       parser.parseRecords(reader, consumer);
     } catch (TwofoldException e) {
       throw createError(parser.getLineNumber(), String.valueOf(e.getMessage()));
@@ -57,6 +54,13 @@ public record InputFile(Path path, Charset charset, Supplier<RecordParser> parse
       throw createReadError(parser.getLineNumber(), e);
     } catch (UncheckedIOException e) {
       throw createReadError(parser.getLineNumber(), requireNonNull(e.getCause()));
+    }
+  }
+
+  static void skipByteOrderMark(BufferedReader reader) throws IOException {
+    reader.mark(1);
+    if (reader.read() != BYTE_ORDER_MARK) {
+      reader.reset();
     }
   }
 

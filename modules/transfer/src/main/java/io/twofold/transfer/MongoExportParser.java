@@ -1,5 +1,6 @@
 package io.twofold.transfer;
 
+import java.util.Objects;
 import static io.twofold.transfer.FieldParser.createError;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class MongoExportParser implements RecordParser {
   private static final String ID_FIELD = "_id";
   private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?([eE][+-]?\\d+)?");
-  private static final String UUID_SUBTYPE = "04";
+  private static final Set<String> UUID_SUBTYPES = Set.of("04", "4");
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
           .streamReadConstraints(
@@ -51,6 +52,22 @@ final class MongoExportParser implements RecordParser {
 
   MongoExportParser(ImportTarget target) {
     this.target = target;
+  }
+
+  /** Returns whether the text starts with an array, or with an object that has {@code _id}. */
+  static boolean recognizesStart(BufferedReader reader) throws IOException {
+    try (JsonParser parser = FACTORY.createParser(reader)) {
+      if (parser.nextToken() == JsonToken.START_ARRAY) {
+        return true;
+      }
+      for (String name; (name = parser.nextFieldName()) != null; parser.skipChildren()) {
+        if (name.equals(ID_FIELD)) {
+          return true;
+        }
+        parser.nextToken();
+      }
+      return false;
+    }
   }
 
   @Override
@@ -93,7 +110,7 @@ final class MongoExportParser implements RecordParser {
     }
     if (id == null) {
       throw createError(
-          "the document has no _id; for lines of {\"key\", \"value\"} use --format jsonl");
+          "the document has no _id; for objects of {\"key\", \"value\"}, put one on each line and use --format jsonl");
     }
     return "{\"key\":"
         + (id.startsWith("\"") ? id : quote(id))
@@ -177,6 +194,11 @@ final class MongoExportParser implements RecordParser {
   }
 
   private static String convertObject(Map<String, String> fields) {
+    if (fields.keySet().equals(Set.of("$binary", "$type"))) {
+      // Extended JSON v1, which mongoexport wrote before version 4.2.
+      JsonFields binary = JsonInput.parse("$binary", formatObject(fields)).asObject();
+      return quote(convertBinary(binary.getString("$binary"), binary.getString("$type")));
+    }
     String plain = fields.size() == 1 ? unwrap(fields.entrySet().iterator().next()) : null;
     return plain != null ? plain : formatObject(fields);
   }
@@ -186,7 +208,7 @@ final class MongoExportParser implements RecordParser {
     String name = field.getKey();
     String json = field.getValue();
     return switch (name) {
-      case "$oid" -> json;
+      case "$oid", "$uuid" -> json;
       case "$numberInt", "$numberLong", "$numberDouble", "$numberDecimal" -> {
         String digits = JsonInput.parse(name, json).asString();
         yield NUMBER.matcher(digits).matches() ? digits : null;
@@ -195,19 +217,19 @@ final class MongoExportParser implements RecordParser {
           switch (JsonInput.parse(name, json).asColumnValue()) {
             case Value.Int64(long timeMs) -> quote(Instant.ofEpochMilli(timeMs).toString());
             case Value.Text(String text)
-                when ColumnType.TIMESTAMP.parseValue(text)
-                    instanceof Value.Timestamp(Instant time) ->
-                quote(time.toString());
+                -> quote(Objects.toString(FieldParser.findInstant(text), text));
             default -> json;
           };
-      case "$binary" -> quote(convertBinary(JsonInput.parse(name, json).asObject()));
+      case "$binary" -> {
+        JsonFields binary = JsonInput.parse(name, json).asObject();
+        yield quote(convertBinary(binary.getString("base64"), binary.getString("subType")));
+      }
       default -> null;
     };
   }
 
-  private static String convertBinary(JsonFields binary) {
-    String base64 = binary.getString("base64");
-    if (binary.getString("subType").equals(UUID_SUBTYPE)
+  private static String convertBinary(String base64, String subtype) {
+if (UUID_SUBTYPES.contains(subtype)
         && ColumnType.BYTES.parseValue(base64) instanceof Value.Bytes(byte[] bytes)
         && bytes.length == 2 * Long.BYTES) {
       ByteBuffer buffer = ByteBuffer.wrap(bytes);

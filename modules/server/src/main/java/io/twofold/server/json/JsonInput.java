@@ -1,5 +1,6 @@
 package io.twofold.server.json;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -59,6 +60,9 @@ public final class JsonInput {
   /** Bounds the values in memory. No request has so many fields outside its arrays. */
   private static final int MAX_RETAINED_VALUES = 200_000;
 
+  /** RFC 8259 lets a parser ignore this prefix, which Windows programs write. */
+  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
+
   private static final int MAX_QUOTED_CHARS = 60;
   private static final int VALIDATION_BUFFER_CHARS = 4096;
 
@@ -100,7 +104,9 @@ public final class JsonInput {
     if (!isValidUtf8(utf8)) {
       throw malformed(name + " is not valid UTF-8");
     }
-    return parse(name, utf8, 0, utf8.length);
+    int markLength = Math.min(BYTE_ORDER_MARK.length, utf8.length);
+    boolean hasMark = Arrays.equals(utf8, 0, markLength, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length);
+    return parse(name, utf8, hasMark ? markLength : 0, utf8.length);
   }
 
   public static JsonInput parse(String name, String source) {

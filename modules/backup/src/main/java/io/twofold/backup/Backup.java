@@ -1,5 +1,7 @@
 package io.twofold.backup;
 
+import io.twofold.backup.migration.EarlierManifests;
+import java.util.function.UnaryOperator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -33,6 +35,7 @@ public final class Backup {
 
   private final Path directory;
   private final Manifest manifest;
+private final UnaryOperator<byte[]> documentConverter;
 
   /** Receives rows, table by table. */
   public interface RowHandler {
@@ -49,9 +52,10 @@ public final class Backup {
     void accept(String id, byte[] outcome) throws IOException;
   }
 
-  private Backup(Path directory, Manifest manifest) {
+  private Backup(Path directory, Manifest manifest, UnaryOperator<byte[]> documentConverter) {
     this.directory = directory;
     this.manifest = manifest;
+this.documentConverter = documentConverter;
   }
 
   /** Reads every file once, and throws {@link BackupException} naming one that is damaged. */
@@ -60,7 +64,17 @@ public final class Backup {
     for (DataFile file : manifest.files()) {
       verifyFile(DataFile.getPath(directory, file.shard()), file);
     }
-    return new Backup(directory, manifest);
+    return new Backup(directory, manifest, UnaryOperator.identity());
+  }
+
+  /** Returns whether a typed value of MongoDB and an ordinary object may have the same text. */
+  public boolean hasAmbiguousExtendedJson() throws IOException {
+    return EarlierManifests.hasAmbiguousExtendedJson(Files.readAllBytes(directory.resolve(Manifest.FILE_NAME)));
+  }
+
+  /** Returns a view of this backup that passes each document's JSON through {@code converter}. */
+  public Backup withDocumentConverter(UnaryOperator<byte[]> converter) {
+    return new Backup(directory, manifest, converter);
   }
 
   public Manifest getManifest() {
@@ -117,7 +131,8 @@ public final class Backup {
         }
       }
       for (FileCursor cursor = queue.poll(); cursor != null; cursor = queue.poll()) {
-        handler.accept(cursor.entry);
+        KeyValue entry = cursor.entry;
+handler.accept(role == Role.DOCUMENT ? new KeyValue(entry.key(), documentConverter.apply(entry.value())) : entry);
         if (cursor.advance()) {
           queue.add(cursor);
         }

@@ -1,5 +1,6 @@
 package io.twofold.cli;
 
+import io.twofold.backup.Backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.backup.BackupWriter;
@@ -111,6 +112,7 @@ class CompatibilityTest {
   @ParameterizedTest
   @MethodSource("listReleases")
   void backupRestores(Path release) throws IOException {
+assertThat(Backup.open(release.resolve("backup")).hasAmbiguousExtendedJson()).isEqualTo(release.endsWith("0.2.0") || release.endsWith("0.3.0"));
     Path configFile =
         EmbeddedCluster.writeConfig(directory, new ShardCounts(1, 2, 2), Settings.DEFAULTS);
 

@@ -1,5 +1,8 @@
 package io.twofold.cli;
 
+import java.nio.ByteBuffer;
+import io.twofold.runtime.Checksums;
+import org.bson.types.ObjectId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
@@ -252,7 +255,44 @@ final class MongoRestrictionsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"typed", "literal"})
+  void wrapperInABackupOfAnEarlierReleaseNeedsAnInterpretation(String mode) throws IOException {
+    String id = "0123456789abcdef01234567";
+    Path backup = directory.resolve("backup");
+    try (EmbeddedCluster source = ImportFixtures.startCluster(directory.resolve("source"))) {
+      ImportFixtures.changeSchema(source, new SchemaChange.CreateCollection("c"));
+      source.commit("put", Operations.putDocument("c", "k", "{\"b\":{\"$oid\":\"" + id + "\"}}"));
+      CommandRun.run("backup", "--connect", source.getGrpcAddress(), "--output", backup).assertSuccess();
+    }
+    setFormatsOfRelease030(backup.resolve("manifest"));
+    Path configFile = writeConfig(database.getName());
+    List<Object> arguments = new ArrayList<>(List.of("restore", "--backup", backup, "--config", configFile, "--name", EmbeddedCluster.NODE_NAME));
+
+    CommandRun.run(arguments.toArray()).assertFailure("document 'k' of collection c", "--extended-json typed");
+    arguments.add("--extended-json=" + mode);
+    CommandRun.run(arguments.toArray()).assertSuccess();
+
+    try (var _ = new EmbeddedCluster(configFile, false)) {
+      waitUntil(() -> database.getCollection("c").countDocuments() == 1);
+    }
+    assertThat(database.getCollection("c").find().first().get("b")).isEqualTo(mode.equals("typed") ? new ObjectId(id) : new Document("$oid", id));
+  }
+
+  private static void setFormatsOfRelease030(Path manifest) throws IOException {
+    byte[] bytes = Files.readAllBytes(manifest);
+    int catalogFormatOffset = 11;
+    bytes[0] = 2;
+    bytes[catalogFormatOffset] = 3;
+    int length = bytes.length - Integer.BYTES;
+    Files.write(manifest, ByteBuffer.wrap(bytes).putInt(length, Checksums.computeCrc(bytes, 0, length)).array());
+  }
+
   private EmbeddedCluster startCluster(String databaseName) throws IOException {
+    return new EmbeddedCluster(writeConfig(databaseName), true);
+  }
+
+  private Path writeConfig(String databaseName) throws IOException {
     DatabaseUrls urls = new DatabaseUrls(List.of(), List.of(server.getUrl(databaseName)));
     Path configFile =
         EmbeddedCluster.writeConfig(
@@ -260,7 +300,7 @@ final class MongoRestrictionsTest {
             new ShardCounts(1, 1, 1),
             urls.addServerCounts(Settings.DEFAULTS));
     urls.writeBeside(configFile);
-    return new EmbeddedCluster(configFile, true);
+    return configFile;
   }
 
   private static void waitUntil(BooleanSupplier condition) {

@@ -1,8 +1,8 @@
 package io.twofold.mongodb;
 
+import io.twofold.mongodb.migration.WrapperInterpretation;
 import static io.twofold.document.store.DocumentStore.Consistency.LINEARIZABLE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
@@ -69,8 +69,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.commons.support.ReflectionSupport;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Runs the store on a simulated loop, against a real server. */
 abstract class MongoStoreContract extends DocumentStoreContract {
@@ -395,18 +393,13 @@ abstract class MongoStoreContract extends DocumentStoreContract {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "release 0.3.0 wrote the same text for the object and for an ObjectId",
-      withExceptions = MultipleFailuresError.class)
   void restoreOfAnEarlierBackupKeepsAnObjectInTheFormOfAWrapper() {
     String id = "0123456789abcdef01234567";
     write(DocumentKeys.encode(1, "registers the database"));
 
-    BsonValue restored = restoreDocument(toBytes("{\"b\":{\"$oid\":\"" + id + "\"}}")).get("b");
+    byte[] text = toBytes("{\"b\":{\"$oid\":\"" + id + "\"}}");
 
-    assertSoftly(
-        softly ->
-            softly.assertThat(restored).isEqualTo(new BsonDocument("$oid", new BsonString(id))));
+    assertThat(restoreDocument(WrapperInterpretation.LITERAL.convertDocument(text)).get("b")).isEqualTo(new BsonDocument("$oid", new BsonString(id)));
   }
 
   private BsonValue restoreAttachedValue(BsonValue value) {

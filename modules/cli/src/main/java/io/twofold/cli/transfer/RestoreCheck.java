@@ -48,10 +48,12 @@ final class RestoreCheck {
     try {
       MongoStore.checkDocument(json);
     } catch (EditException e) {
-      throw new CommandException(
-          "cannot restore document '%s' of collection %s: %s"
-              .formatted(key, collection, e.getMessage()));
+      throw createDocumentError(collection, key, String.valueOf(e.getMessage()));
     }
+  }
+
+  static CommandException createDocumentError(String collection, String key, String cause) {
+    return new CommandException("cannot restore document '%s' of collection %s: %s".formatted(key, collection, cause));
   }
 
   private static void checkTables(Backup backup, RowDatabase database) {

@@ -64,7 +64,8 @@ public final class RestoreCommand implements Callable<Integer> {
   @ArgGroup(exclusive = false)
   private @Nullable NodeOptions node;
 
-  @Mixin private OutputOption output;
+  @Mixin private ExtendedJsonOption extendedJson;
+@Mixin private OutputOption output;
   @Spec private CommandSpec command;
 
   /** Returns where a node keeps its checkpoints, or throws if a restore there was interrupted. */
@@ -85,7 +86,7 @@ public final class RestoreCommand implements Callable<Integer> {
       backup = Backup.open(backupDirectory);
       requireAcceptedLoss(backup.getManifest().salvage(), config);
       DatabaseUrls urls = layout.getDatabases().getUrls();
-      checkRestore(backup, urls);
+      backup = prepareBackup(backup, urls);
       try (var _ = OutputDirectory.claim(directory)) {
         restoreLocalCluster(backup, config, urls, directory);
       }
@@ -95,7 +96,7 @@ public final class RestoreCommand implements Callable<Integer> {
       NodeConfig self = ConfigFile.getNode(config, node.getName());
       backup = Backup.open(backupDirectory);
       requireAcceptedLoss(backup.getManifest().salvage(), config);
-      checkRestore(backup, DatabaseUrls.readBeside(node.getFile(), config.settings()));
+      backup = prepareBackup(backup, DatabaseUrls.readBeside(node.getFile(), config.settings()));
       restoreNode(backup, config, self, node.getDataDirectory());
     } else {
       throw new CommandException("give either --dir, or --config and --name");
@@ -116,14 +117,16 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private void checkRestore(Backup backup, DatabaseUrls urls) throws IOException {
+  private Backup prepareBackup(Backup stored, DatabaseUrls urls) throws IOException {
+Backup backup = extendedJson.interpretBackup(stored, urls);
     RestoreCheck.requireRestorable(backup, urls);
     RestoreCheck.listOmissions(backup.getManifest().catalog(), urls)
         .forEach(command.commandLine().getErr()::println);
+return backup;
   }
 
   /** Writes the configuration last, so that an interrupted restore leaves nothing to start. */
-  private static void restoreLocalCluster(
+  private void restoreLocalCluster(
       Backup backup, ClusterConfig config, DatabaseUrls urls, Path directory) throws IOException {
     Path configFile = directory.resolve(LocalCluster.CONFIG_FILE_NAME);
     config.nodes().parallelStream()
@@ -140,7 +143,7 @@ public final class RestoreCommand implements Callable<Integer> {
     ConfigFile.write(configFile, config);
   }
 
-  private static void restoreNode(
+  private void restoreNode(
       Backup backup, ClusterConfig config, NodeConfig node, Path dataDirectory) throws IOException {
     DataDirectory target = new DataDirectory(dataDirectory, config, node);
     try (var _ = target.claimForRestore()) {
@@ -149,7 +152,7 @@ public final class RestoreCommand implements Callable<Integer> {
       try (StorageEngine engine = RocksStorageEngine.open(stagingDirectory, config.settings())) {
         NodeRestorer.restoreNode(backup, config, node.id(), engine);
       }
-      target.recordRestore(backup.getManifest().toRestoreSource().format());
+      target.recordRestore(extendedJson.createRestoreSource(backup).format());
       Files.move(stagingDirectory, checkpointDirectory, StandardCopyOption.ATOMIC_MOVE);
     }
     Directories.sync(dataDirectory);

@@ -46,8 +46,8 @@ public final class JsonToBson extends BsonSource {
   static final String ESCAPE_PREFIX = "\\u00";
 
   // The index in a name of the escaped letter that gives it a NameSpelling.
-  static final int LITERAL_ESCAPE_INDEX = 1;
-  static final int IRREGULAR_ESCAPE_INDEX = 2;
+  public static final int LITERAL_ESCAPE_INDEX = 1;
+  public static final int IRREGULAR_ESCAPE_INDEX = 2;
 
   private static final int MAX_COPIED_BYTES = 32 << 10;
 

@@ -1,0 +1,55 @@
+package io.twofold.cli.transfer;
+
+import io.twofold.backup.Backup;
+import io.twofold.configuration.CommandException;
+import io.twofold.configuration.credentials.DatabaseUrls;
+import io.twofold.document.json.EditException;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import io.twofold.topology.identity.RestoreSource;
+import io.twofold.mongodb.migration.WrapperInterpretation;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import picocli.CommandLine.Option;
+
+/** The option of {@code twofold restore} that interprets the Extended JSON of an earlier backup. */
+final class ExtendedJsonOption {
+  @Option(
+      names = "--extended-json",
+      paramLabel = "MODE",
+      description = "For MongoDB and a backup of 0.2.0 or 0.3.0: typed stores {\"$oid\": ...} and the like as their BSON types, and literal as objects.")
+  private @Nullable WrapperInterpretation interpretation;
+
+  private String backupIdSuffix = "";
+
+  /** Throws {@link CommandException} if {@code backup} needs the option and lacks it. */
+  Backup interpretBackup(Backup backup, DatabaseUrls urls) throws IOException {
+    if (urls.documentStores().isEmpty() || !backup.hasAmbiguousExtendedJson()) {
+      return backup;
+    }
+    backup.readDocuments(this::checkDocument);
+    if (interpretation == null) {
+      return backup;
+    }
+    backupIdSuffix = "/" + interpretation;
+    return backup.withDocumentConverter(interpretation::convertDocument);
+  }
+
+  /** Machines that interpret one backup differently hold different data, and so must not join. */
+  RestoreSource createRestoreSource(Backup backup) {
+RestoreSource source = backup.getManifest().toRestoreSource();
+return new RestoreSource(source.backupId() + backupIdSuffix, source.historyId());
+  }
+
+  private void checkDocument(String collection, String key, String json) {
+    try {
+      if (WrapperInterpretation.isAmbiguous(json.getBytes(UTF_8)) && interpretation == null) {
+        throw RestoreCheck.createDocumentError(
+            collection,
+            key,
+            "it has Extended JSON such as $date or $oid, and a backup of 0.2.0 or 0.3.0 does not record whether MongoDB held a typed value or an ordinary object. Give --extended-json typed, unless another program stored such objects; then give --extended-json literal");
+      }
+    } catch (EditException e) {
+      throw RestoreCheck.createDocumentError(collection, key, String.valueOf(e.getMessage()));
+    }
+  }
+}

@@ -42,7 +42,7 @@ public final class IssueCommand {
     hosts.addFirst(ConfigFile.getNode(config.readConfig(), name).host());
     Path file =
         CredentialDirectory.locateBeside(config.getFile()).issueNodeCertificate(name, hosts);
-    report("Wrote " + file + ". Copy it to the node, and start or restart the node.");
+    report("Wrote " + file + ". Copy it to the node, which loads it without a restart.");
   }
 
   @Command(name = "token", description = "Create a token.")
@@ -62,7 +62,7 @@ public final class IssueCommand {
           Permission right)
       throws IOException {
     Path file = CredentialDirectory.locateBeside(config.getFile()).issueToken(name, right);
-    report("Wrote " + file + ". Copy token-hashes to every node, and restart them one at a time.");
+    report("Wrote " + file + ". Copy token-hashes to every node; they load it without a restart.");
   }
 
   private void report(String message) {

@@ -1,5 +1,7 @@
 package io.twofold.node.imports;
 
+import io.twofold.model.Result;
+import io.twofold.node.SnapshotScan;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.model.Catalog;
@@ -38,7 +40,7 @@ public final class ImportService {
   private final Topology topology;
   private final Gateway gateway;
   private final CatalogPublisher publisher;
-  private final StoreScanner scanner;
+  private final SnapshotService snapshots;
   private final ImportWriter writer;
   private final int deletionBatchSize;
 
@@ -51,7 +53,7 @@ public final class ImportService {
     this.topology = topology;
     this.gateway = gateway;
     this.publisher = publisher;
-    this.scanner = new StoreScanner(snapshots);
+    this.snapshots = snapshots;
     this.writer = new ImportWriter(gateway);
     this.deletionBatchSize = limits.applyAsInt(DELETION_BATCH_SIZE);
   }
@@ -204,14 +206,17 @@ public final class ImportService {
   }
 
   private CompletableFuture<?> requireEmptyStores(Catalog catalog, List<StoreName> stores) {
-    return scanner.scanStores(
+    return scanExistingStores(
         catalog,
         stores,
         1,
-        (_, deletions) -> {
+        (store, page, _) -> {
+          if (page instanceof Result.Rows rows ? rows.rows().isEmpty() : ((Result.Documents) page).documents().isEmpty()) {
+            return CompletableFuture.allOf();
+          }
           throw TwofoldException.invalid(
               ErrorCode.ALREADY_EXISTS,
-              StoreName.of(deletions.getFirst())
+              store
                   + " is not empty, and an export goes only into empty tables and collections. Nothing was imported. Drop it, or import the export's files one at a time with --table or --collection");
         });
   }
@@ -240,13 +245,18 @@ public final class ImportService {
         .publishCatalog(catalog)
         .thenCompose(
             _ ->
-                scanner.scanStores(
+                scanExistingStores(
                     catalog,
                     record.stores(),
                     deletionBatchSize,
-                    (pageName, deletions) -> writer.writeBatch(record, pageName, deletions)))
+                    (store, page, pageId) -> writer.deletePage(record, catalog, store, page, pageId)))
         .thenCompose(_ -> changePhase(record, Phase.EMPTIED))
         .thenCompose(emptied -> advanceImport(emptied, record.token()));
+  }
+
+  private CompletableFuture<?> scanExistingStores(Catalog catalog, List<StoreName> stores, int pageSize, SnapshotScan.PageHandler handler) {
+    List<StoreName> existing = stores.stream().filter(store -> store.existsIn(catalog)).toList();
+    return new SnapshotScan(snapshots::submitForImport, existing, pageSize, handler).scanStores();
   }
 
   private CompletableFuture<Catalog> changePhase(ImportRecord record, Phase next) {

@@ -1,5 +1,15 @@
 package io.twofold.node.imports;
 
+import io.twofold.model.Catalog;
+import java.util.Map;
+import io.twofold.model.Result;
+import io.twofold.node.SnapshotScan;
+import io.twofold.model.StoreName;
+import io.twofold.model.TableSchema;
+import java.util.TreeMap;
+import java.util.UUID;
+import io.twofold.model.Value;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.coordinator.CoordinatorRequest;
@@ -29,6 +39,26 @@ record ImportWriter(Gateway gateway) {
           "batch name '%s' must match %s".formatted(batchName, ImportRecord.BATCH_NAME));
     }
     return submitBatch(holder, batchName, operations, 0);
+  }
+
+  /** Deletes the records of a page of a {@link SnapshotScan}. */
+  CompletableFuture<?> deletePage(ImportRecord holder, Catalog catalog, StoreName store, Result page, String pageId) {
+    List<Operation> deletions = listDeletions(catalog, store, page);
+    String digest = UUID.nameUUIDFromBytes(pageId.getBytes(UTF_8)).toString().replace("-", "");
+    return deletions.isEmpty() ? CompletableFuture.allOf() : writeBatch(holder, digest + "/0", deletions);
+  }
+
+  private static List<Operation> listDeletions(Catalog catalog, StoreName store, Result page) {
+    return page instanceof Result.Rows rows
+        ? rows.rows().stream().map(row -> createDeletion(catalog.getTable(store.name()).schema(), row)).toList()
+        : ((Result.Documents) page).documents().stream().<Operation>map(document -> new Operation.DocumentDelete(store.name(), document.key())).toList();
+  }
+
+  private static Operation createDeletion(TableSchema schema, Map<String, Value> row) {
+    Map<String, Value> key = new TreeMap<>(row);
+    key.keySet().removeIf(name -> !schema.isKeyColumn(name));
+    key.replaceAll((name, value) -> schema.getColumn(name).type().allowExtendedYear(value));
+    return new Operation.RowDelete(schema.name(), key);
   }
 
   /** An id that an earlier call left aborted stays so, and the batch moves on to a derived id. */

@@ -1,5 +1,6 @@
 package io.twofold.simulator.scripted;
 
+import io.twofold.snapshot.cut.ShardRequest;
 import static io.twofold.simulator.scripted.Messages.matchEndpoint;
 import static io.twofold.simulator.scripted.Messages.matchSender;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -366,7 +367,7 @@ final class DelayedChangeTest extends ScriptedCluster {
   void boundsWhoseScanWasDelayedDoNotUndoARepeatedCreation() {
     startCluster(StoreKind.ROWS);
     ClusterService service = getGateway().node().cluster();
-    Interceptor scan = network.hold(matchEndpoint(Endpoint.PARTICIPANT, first.shard()));
+    Interceptor scan = network.hold(Messages.matchViewRequests(ShardRequest.Kind.EXECUTE, first.shard()));
     CompletableFuture<Catalog> abandoned =
         service.changeSchema(SET_MAX_COUNT, waitFor(service.issueChangeToken()));
     waitUntilCaptured(scan);

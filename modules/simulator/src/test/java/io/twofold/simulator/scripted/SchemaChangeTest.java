@@ -1,5 +1,6 @@
 package io.twofold.simulator.scripted;
 
+import io.twofold.snapshot.cut.ShardRequest;
 import static io.twofold.simulator.scripted.Messages.matchEndpoint;
 import static io.twofold.simulator.scripted.Messages.matchRequests;
 import static io.twofold.simulator.scripted.Messages.matchResponses;
@@ -95,6 +96,18 @@ final class SchemaChangeTest extends ScriptedCluster {
   }
 
   @Test
+  void checkOfNewBoundsTakesNoLockAndWaitsForNone() {
+    startCluster(StoreKind.ROWS);
+    String idleHandle = beginWith(ID, first.add(5));
+    Interceptor lockRequests = network.record(matchRequests(ParticipantRequest.Execute.class, second.shard()));
+
+    waitFor(getGateway().node().cluster().changeSchema(MAX_OF_ONE));
+
+    assertThat(lockRequests.messages()).isEmpty();
+    assertThat(call(createCommit(idleHandle)).status()).isEqualTo(Status.RETRY);
+  }
+
+  @Test
   void attemptThatUsedTheOldBoundsCannotCommit() {
     startCluster(StoreKind.ROWS);
     String handle = beginWith(ID, first.read());
@@ -135,8 +148,7 @@ final class SchemaChangeTest extends ScriptedCluster {
         getGateway().node().cluster().changeSchema(createBounds(10, 200));
     waitUntilCaptured(replication);
     commit(first.add(count - 50));
-    Interceptor secondScan =
-        network.hold(matchRequests(ParticipantRequest.Execute.class, first.shard()));
+    Interceptor secondScan = network.hold(Messages.matchViewRequests(ShardRequest.Kind.EXECUTE, first.shard()));
     replication.release();
     waitUntilCaptured(secondScan);
 
@@ -161,8 +173,7 @@ final class SchemaChangeTest extends ScriptedCluster {
     ChangeToken token = waitFor(service.issueChangeToken());
     CompletableFuture<Catalog> change = service.changeSchema(MAX_OF_ONE, token);
     waitUntilCaptured(replication);
-    Interceptor secondScan =
-        network.hold(matchRequests(ParticipantRequest.Execute.class, first.shard()));
+    Interceptor secondScan = network.hold(Messages.matchViewRequests(ShardRequest.Kind.EXECUTE, first.shard()));
     replication.release();
     waitUntilCaptured(secondScan);
     cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total"));
@@ -204,8 +215,7 @@ final class SchemaChangeTest extends ScriptedCluster {
     CompletableFuture<Catalog> change = getGateway().node().cluster().changeSchema(DISJOINT_BOUNDS);
     waitUntilCaptured(replication);
     commit(setLevel(first, Value.of(5)), setLevel(second, Value.of(5)));
-    Interceptor secondScan =
-        network.hold(matchRequests(ParticipantRequest.Execute.class, first.shard()));
+    Interceptor secondScan = network.hold(Messages.matchViewRequests(ShardRequest.Kind.EXECUTE, first.shard()));
     replication.release();
     waitUntilCaptured(secondScan);
 
@@ -235,8 +245,7 @@ final class SchemaChangeTest extends ScriptedCluster {
     var _ = getGateway().node().cluster().changeSchema(MAX_OF_ONE);
     waitUntilCaptured(replication);
     commit(first.add(count));
-    Interceptor secondScan =
-        network.hold(matchRequests(ParticipantRequest.Execute.class, first.shard()));
+    Interceptor secondScan = network.hold(Messages.matchViewRequests(ShardRequest.Kind.EXECUTE, first.shard()));
     replication.release();
     waitUntilCaptured(secondScan);
     cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total"));

@@ -1,0 +1,117 @@
+package io.twofold.node;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import io.twofold.model.ErrorCode;
+import java.util.function.Function;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.Result;
+import io.twofold.model.StoreName;
+import io.twofold.model.TwofoldException;
+import java.util.Queue;
+
+/**
+ * Reads whole stores for administration, from a snapshot, so that it delays no transaction. If the
+ * snapshot is lost, the scan continues in a new one. A document is listed without its value.
+ */
+public final class SnapshotScan {
+  private static final int LEASE_MS = 10_000;
+
+  /** Keeps a page of documents small, since hardly any has a value at this path. */
+  private static final String ABSENT_PATH = "/twofold-absent-member";
+
+  /** Receives one page at a time. */
+  public interface PageHandler {
+    /** {@code pageId} differs between all pages of all scans. */
+    CompletableFuture<?> handlePage(StoreName store, Result page, String pageId);
+  }
+
+  private final Function<Request.SnapshotRequest, CompletableFuture<Reply>> submitter;
+  private final Queue<StoreName> remainingStores;
+  private final int pageSize;
+  private final PageHandler handler;
+  private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+  private @Nullable String snapshot;
+  private @Nullable String cursor;
+
+  /** The number of pages read from {@link #snapshot}. */
+  private long pageCount;
+
+  public SnapshotScan(Function<Request.SnapshotRequest, CompletableFuture<Reply>> submitter, List<StoreName> stores, int pageSize, PageHandler handler) {
+    this.submitter = submitter;
+    this.remainingStores = new ArrayDeque<>(stores);
+    this.pageSize = pageSize;
+    this.handler = handler;
+  }
+
+  /** Completes once the snapshot is closed. Fails with the handler's failure, or with RETRY. */
+  public CompletableFuture<?> scanStores() {
+    runNextStep();
+    return completion.handle((_, _) -> closeSnapshot()).thenCompose(closed -> closed).thenCompose(_ -> completion);
+  }
+
+  private void runNextStep() {
+    if (remainingStores.isEmpty()) {
+      completion.complete(true);
+      return;
+    }
+    var _ =
+        (snapshot == null ? openSnapshot() : readPage(snapshot))
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure == null) {
+                    runNextStep();
+                  } else {
+                    completion.completeExceptionally(failure);
+                  }
+                });
+  }
+
+  private CompletableFuture<Void> openSnapshot() {
+    pageCount = 0;
+    return submitter.apply(new Request.OpenSnapshot(LEASE_MS)).thenAccept(reply -> snapshot = requireSuccess(reply).handle());
+  }
+
+  private CompletableFuture<Void> closeSnapshot() {
+    return snapshot == null
+        ? CompletableFuture.allOf()
+        : submitter.apply(new Request.CloseSnapshot(snapshot)).thenAccept(_ -> snapshot = null);
+  }
+
+  private CompletableFuture<Void> readPage(String snapshotName) {
+    StoreName store = remainingStores.element();
+    Operation scan =
+        store.isTable()
+            ? new Operation.RowScan(store.name(), Map.of(), Map.of(), Map.of(), pageSize, cursor)
+            : new Operation.DocumentScan(store.name(), "", "", "", ABSENT_PATH, pageSize, cursor);
+    return submitter
+        .apply(new Request.ReadSnapshot(snapshotName, List.of(scan), 0))
+        .thenCompose(
+            reply -> {
+              if (pageCount > 0 && reply.error() != null && reply.error().code() == ErrorCode.SNAPSHOT_LOST) {
+                return closeSnapshot();
+              }
+              Result page = requireSuccess(reply).results().getFirst();
+              return handler.handlePage(store, page, snapshotName + "/" + pageCount++).thenRun(() -> advancePast(page));
+            });
+  }
+
+  private void advancePast(Result page) {
+    cursor = page instanceof Result.Rows rows ? rows.cursor() : ((Result.Documents) page).cursor();
+    if (cursor == null) {
+      remainingStores.remove();
+    }
+  }
+
+  private Reply requireSuccess(Reply reply) {
+    if (reply.error() != null) {
+      throw TwofoldException.unavailable("cannot scan " + remainingStores.element() + ": " + reply.error().message());
+    }
+    return reply;
+  }
+}

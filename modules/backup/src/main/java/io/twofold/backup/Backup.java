@@ -1,10 +1,9 @@
 package io.twofold.backup;
 
-import io.twofold.backup.migration.EarlierManifests;
-import java.util.function.UnaryOperator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.backup.migration.EarlierManifests;
 import io.twofold.coordinator.CoordinatorKeys;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
@@ -26,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 
@@ -35,7 +35,7 @@ public final class Backup {
 
   private final Path directory;
   private final Manifest manifest;
-private final UnaryOperator<byte[]> documentConverter;
+  private final UnaryOperator<byte[]> documentConverter;
 
   /** Receives rows, table by table. */
   public interface RowHandler {
@@ -55,7 +55,7 @@ private final UnaryOperator<byte[]> documentConverter;
   private Backup(Path directory, Manifest manifest, UnaryOperator<byte[]> documentConverter) {
     this.directory = directory;
     this.manifest = manifest;
-this.documentConverter = documentConverter;
+    this.documentConverter = documentConverter;
   }
 
   /** Reads every file once, and throws {@link BackupException} naming one that is damaged. */
@@ -69,7 +69,8 @@ this.documentConverter = documentConverter;
 
   /** Returns whether a typed value of MongoDB and an ordinary object may have the same text. */
   public boolean hasAmbiguousExtendedJson() throws IOException {
-    return EarlierManifests.hasAmbiguousExtendedJson(Files.readAllBytes(directory.resolve(Manifest.FILE_NAME)));
+    return EarlierManifests.hasAmbiguousExtendedJson(
+        Files.readAllBytes(directory.resolve(Manifest.FILE_NAME)));
   }
 
   /** Returns a view of this backup that passes each document's JSON through {@code converter}. */
@@ -132,7 +133,10 @@ this.documentConverter = documentConverter;
       }
       for (FileCursor cursor = queue.poll(); cursor != null; cursor = queue.poll()) {
         KeyValue entry = cursor.entry;
-handler.accept(role == Role.DOCUMENT ? new KeyValue(entry.key(), documentConverter.apply(entry.value())) : entry);
+        handler.accept(
+            role == Role.DOCUMENT
+                ? new KeyValue(entry.key(), documentConverter.apply(entry.value()))
+                : entry);
         if (cursor.advance()) {
           queue.add(cursor);
         }

@@ -1,8 +1,8 @@
 package io.twofold.cli;
 
-import io.twofold.backup.Backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.backup.Backup;
 import io.twofold.backup.BackupWriter;
 import io.twofold.client.TwofoldClient;
 import io.twofold.localcluster.LocalCluster;
@@ -112,7 +112,8 @@ class CompatibilityTest {
   @ParameterizedTest
   @MethodSource("listReleases")
   void backupRestores(Path release) throws IOException {
-assertThat(Backup.open(release.resolve("backup")).hasAmbiguousExtendedJson()).isEqualTo(release.endsWith("0.2.0") || release.endsWith("0.3.0"));
+    assertThat(Backup.open(release.resolve("backup")).hasAmbiguousExtendedJson())
+        .isEqualTo(release.endsWith("0.2.0") || release.endsWith("0.3.0"));
     Path configFile =
         EmbeddedCluster.writeConfig(directory, new ShardCounts(1, 2, 2), Settings.DEFAULTS);
 

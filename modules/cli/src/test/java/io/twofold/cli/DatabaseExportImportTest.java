@@ -272,7 +272,8 @@ class DatabaseExportImportTest {
           {'$binary':'8j5FZ+ibEtOkVkJmFBdAAA==','$type':'4'}   | f23e4567-e89b-12d3-a456-426614174000
           {'$uuid':'f23e4567-e89b-12d3-a456-426614174000'}     | f23e4567-e89b-12d3-a456-426614174000
           """)
-  void wrapperIsConvertedInAFileWhoseIdIsNotFirst(String wrapper, String expected) throws IOException {
+  void wrapperIsConvertedInAFileWhoseIdIsNotFirst(String wrapper, String expected)
+      throws IOException {
     String line = "\uFEFF{'Value':" + wrapper + ",'_id':'a'}";
 
     runImport("--collection", writeLines("a.json", line.replace('\'', '"'))).assertSuccess();

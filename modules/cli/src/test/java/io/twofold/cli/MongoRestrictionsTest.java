@@ -1,8 +1,5 @@
 package io.twofold.cli;
 
-import java.nio.ByteBuffer;
-import io.twofold.runtime.Checksums;
-import org.bson.types.ObjectId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
@@ -22,9 +19,11 @@ import io.twofold.model.Result;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.TransactionError;
+import io.twofold.runtime.Checksums;
 import io.twofold.runtime.Settings;
 import io.twofold.runtime.process.Waiting;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,6 +34,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.bson.Document;
+import org.bson.types.ObjectId;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -263,20 +263,32 @@ final class MongoRestrictionsTest {
     try (EmbeddedCluster source = ImportFixtures.startCluster(directory.resolve("source"))) {
       ImportFixtures.changeSchema(source, new SchemaChange.CreateCollection("c"));
       source.commit("put", Operations.putDocument("c", "k", "{\"b\":{\"$oid\":\"" + id + "\"}}"));
-      CommandRun.run("backup", "--connect", source.getGrpcAddress(), "--output", backup).assertSuccess();
+      CommandRun.run("backup", "--connect", source.getGrpcAddress(), "--output", backup)
+          .assertSuccess();
     }
     setFormatsOfRelease030(backup.resolve("manifest"));
     Path configFile = writeConfig(database.getName());
-    List<Object> arguments = new ArrayList<>(List.of("restore", "--backup", backup, "--config", configFile, "--name", EmbeddedCluster.NODE_NAME));
+    List<Object> arguments =
+        new ArrayList<>(
+            List.of(
+                "restore",
+                "--backup",
+                backup,
+                "--config",
+                configFile,
+                "--name",
+                EmbeddedCluster.NODE_NAME));
 
-    CommandRun.run(arguments.toArray()).assertFailure("document 'k' of collection c", "--extended-json typed");
+    CommandRun.run(arguments.toArray())
+        .assertFailure("document 'k' of collection c", "--extended-json typed");
     arguments.add("--extended-json=" + mode);
     CommandRun.run(arguments.toArray()).assertSuccess();
 
     try (var _ = new EmbeddedCluster(configFile, false)) {
       waitUntil(() -> database.getCollection("c").countDocuments() == 1);
     }
-    assertThat(database.getCollection("c").find().first().get("b")).isEqualTo(mode.equals("typed") ? new ObjectId(id) : new Document("$oid", id));
+    assertThat(database.getCollection("c").find().first().get("b"))
+        .isEqualTo(mode.equals("typed") ? new ObjectId(id) : new Document("$oid", id));
   }
 
   private static void setFormatsOfRelease030(Path manifest) throws IOException {
@@ -285,7 +297,9 @@ final class MongoRestrictionsTest {
     bytes[0] = 2;
     bytes[catalogFormatOffset] = 3;
     int length = bytes.length - Integer.BYTES;
-    Files.write(manifest, ByteBuffer.wrap(bytes).putInt(length, Checksums.computeCrc(bytes, 0, length)).array());
+    Files.write(
+        manifest,
+        ByteBuffer.wrap(bytes).putInt(length, Checksums.computeCrc(bytes, 0, length)).array());
   }
 
   private EmbeddedCluster startCluster(String databaseName) throws IOException {

@@ -42,7 +42,8 @@ public record Column(
                   name,
                   type.getLabel(),
                   isDecimal
-                      ? "needs a precision from 1 to 18 and a scale from 0 to the precision, got precision %d and scale %d".formatted(precision, scale)
+                      ? "needs a precision from 1 to 18 and a scale from 0 to the precision, got precision %d and scale %d"
+                          .formatted(precision, scale)
                       : "cannot have precision or scale"));
     }
     ValueConverter converter = new ValueConverter(name, type, precision, scale);

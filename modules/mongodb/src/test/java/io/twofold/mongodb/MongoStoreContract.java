@@ -1,6 +1,5 @@
 package io.twofold.mongodb;
 
-import io.twofold.mongodb.migration.WrapperInterpretation;
 import static io.twofold.document.store.DocumentStore.Consistency.LINEARIZABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,6 +31,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
+import io.twofold.mongodb.migration.WrapperInterpretation;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.ValueCache;
@@ -399,7 +399,8 @@ abstract class MongoStoreContract extends DocumentStoreContract {
 
     byte[] text = toBytes("{\"b\":{\"$oid\":\"" + id + "\"}}");
 
-    assertThat(restoreDocument(WrapperInterpretation.LITERAL.convertDocument(text)).get("b")).isEqualTo(new BsonDocument("$oid", new BsonString(id)));
+    assertThat(restoreDocument(WrapperInterpretation.LITERAL.convertDocument(text)).get("b"))
+        .isEqualTo(new BsonDocument("$oid", new BsonString(id)));
   }
 
   private BsonValue restoreAttachedValue(BsonValue value) {

@@ -1,10 +1,9 @@
 package io.twofold.node;
 
-import io.twofold.model.StoreName;
-
 import io.twofold.model.Column;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Result;
+import io.twofold.model.StoreName;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TransactionService;
 import io.twofold.model.TwofoldException;
@@ -25,7 +24,9 @@ record BoundsCheck(TransactionService transactions, TableSchema schema, Column c
           ((Result.Rows) page).rows().forEach(this::checkRow);
           return CompletableFuture.allOf();
         };
-    return new SnapshotScan(transactions::submit, List.of(StoreName.ofTable(schema.name())), PAGE_ROWS, pageChecker).scanStores();
+    return new SnapshotScan(
+            transactions::submit, List.of(StoreName.ofTable(schema.name())), PAGE_ROWS, pageChecker)
+        .scanStores();
   }
 
   static boolean isViolation(Throwable failure) {

@@ -1,19 +1,19 @@
 package io.twofold.node;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
 import io.twofold.model.ErrorCode;
-import java.util.function.Function;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.StoreName;
 import io.twofold.model.TwofoldException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads whole stores for administration, from a snapshot, so that it delays no transaction. If the
@@ -42,7 +42,11 @@ public final class SnapshotScan {
   /** The number of pages read from {@link #snapshot}. */
   private long pageCount;
 
-  public SnapshotScan(Function<Request.SnapshotRequest, CompletableFuture<Reply>> submitter, List<StoreName> stores, int pageSize, PageHandler handler) {
+  public SnapshotScan(
+      Function<Request.SnapshotRequest, CompletableFuture<Reply>> submitter,
+      List<StoreName> stores,
+      int pageSize,
+      PageHandler handler) {
     this.submitter = submitter;
     this.remainingStores = new ArrayDeque<>(stores);
     this.pageSize = pageSize;
@@ -52,7 +56,10 @@ public final class SnapshotScan {
   /** Completes once the snapshot is closed. Fails with the handler's failure, or with RETRY. */
   public CompletableFuture<?> scanStores() {
     runNextStep();
-    return completion.handle((_, _) -> closeSnapshot()).thenCompose(closed -> closed).thenCompose(_ -> completion);
+    return completion
+        .handle((_, _) -> closeSnapshot())
+        .thenCompose(closed -> closed)
+        .thenCompose(_ -> completion);
   }
 
   private void runNextStep() {
@@ -74,7 +81,9 @@ public final class SnapshotScan {
 
   private CompletableFuture<Void> openSnapshot() {
     pageCount = 0;
-    return submitter.apply(new Request.OpenSnapshot(LEASE_MS)).thenAccept(reply -> snapshot = requireSuccess(reply).handle());
+    return submitter
+        .apply(new Request.OpenSnapshot(LEASE_MS))
+        .thenAccept(reply -> snapshot = requireSuccess(reply).handle());
   }
 
   private CompletableFuture<Void> closeSnapshot() {
@@ -93,11 +102,15 @@ public final class SnapshotScan {
         .apply(new Request.ReadSnapshot(snapshotName, List.of(scan), 0))
         .thenCompose(
             reply -> {
-              if (pageCount > 0 && reply.error() != null && reply.error().code() == ErrorCode.SNAPSHOT_LOST) {
+              if (pageCount > 0
+                  && reply.error() != null
+                  && reply.error().code() == ErrorCode.SNAPSHOT_LOST) {
                 return closeSnapshot();
               }
               Result page = requireSuccess(reply).results().getFirst();
-              return handler.handlePage(store, page, snapshotName + "/" + pageCount++).thenRun(() -> advancePast(page));
+              return handler
+                  .handlePage(store, page, snapshotName + "/" + pageCount++)
+                  .thenRun(() -> advancePast(page));
             });
   }
 
@@ -110,7 +123,8 @@ public final class SnapshotScan {
 
   private Reply requireSuccess(Reply reply) {
     if (reply.error() != null) {
-      throw TwofoldException.unavailable("cannot scan " + remainingStores.element() + ": " + reply.error().message());
+      throw TwofoldException.unavailable(
+          "cannot scan " + remainingStores.element() + ": " + reply.error().message());
     }
     return reply;
   }

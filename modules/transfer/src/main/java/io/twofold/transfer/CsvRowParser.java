@@ -36,8 +36,8 @@ final class CsvRowParser implements RecordParser {
 
   private boolean hasEmptyFieldForNull;
 
-/** Whether a space follows each separator of the header, and so may be a part of it. */
-private boolean isHeaderSpaced;
+  /** Whether a space follows each separator of the header, and so may be a part of it. */
+  private boolean isHeaderSpaced;
 
   CsvRowParser(ImportTarget.Table table, Dialect dialect) {
     this.table = table;
@@ -49,7 +49,7 @@ private boolean isHeaderSpaced;
             .setDelimiter(dialect.delimiter())
             .setNullString(Objects.requireNonNullElse(dialect.nullText(), ""))
             .setIgnoreSurroundingSpaces(dialect.spaces() == Dialect.Spaces.TRIM)
-.setQuoteMode(QuoteMode.ALL_NON_NULL)
+            .setQuoteMode(QuoteMode.ALL_NON_NULL)
             .get();
   }
 
@@ -63,7 +63,12 @@ private boolean isHeaderSpaced;
       if (!isEmptyRow(row, header)) {
         if (header == null) {
           header = parseHeader(row);
-isHeaderSpaced = header.size() > 1 && row.stream().limit(header.size()).skip(1).allMatch(name -> name.startsWith(" "));
+          isHeaderSpaced =
+              header.size() > 1
+                  && row.stream()
+                      .limit(header.size())
+                      .skip(1)
+                      .allMatch(name -> name.startsWith(" "));
         } else {
           int size = row.stream().mapToInt(text -> text == null ? 1 : text.length() + 1).sum();
           consumer.accept(
@@ -140,7 +145,9 @@ isHeaderSpaced = header.size() > 1 && row.stream().limit(header.size()).skip(1).
     }
     if (field != null && column.type() == ColumnType.STRING) {
       if (isHeaderSpaced && dialect.spaces() == null && field.startsWith(" ")) {
-        throw createError("the value '%.80s' of column %s starts with a space, like the header's names. Give --spaces trim or --spaces keep".formatted(field, column.name()));
+        throw createError(
+            "the value '%.80s' of column %s starts with a space, like the header's names. Give --spaces trim or --spaces keep"
+                .formatted(field, column.name()));
       }
       return Value.of(field);
     }

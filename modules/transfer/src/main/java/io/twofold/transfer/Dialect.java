@@ -1,7 +1,7 @@
 package io.twofold.transfer;
 
-import java.util.Locale;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +15,8 @@ record Dialect(
     char delimiter,
     @Nullable String nullText,
     @Nullable List<String> columns,
-    BytesFields.@Nullable Encoding bytesEncoding, @Nullable Spaces spaces) {
+    BytesFields.@Nullable Encoding bytesEncoding,
+    @Nullable Spaces spaces) {
   /** What becomes of the spaces around an unquoted CSV field of a string column. */
   enum Spaces {
     KEEP,

@@ -1,12 +1,12 @@
 package io.twofold.transfer;
 
-import java.time.Instant;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -88,7 +88,9 @@ record FieldParser(@Nullable ZoneId timeZone, boolean isExport) {
   static @Nullable Instant findInstant(String text) {
     Matcher parts = TIMESTAMP.matcher(text);
     try {
-      return parts.matches() && parts.group(3) != null ? parseLocalTime(parts).atZone(parseOffset(parts)).toInstant() : null;
+      return parts.matches() && parts.group(3) != null
+          ? parseLocalTime(parts).atZone(parseOffset(parts)).toInstant()
+          : null;
     } catch (DateTimeException _) {
       return null;
     }
@@ -100,8 +102,7 @@ record FieldParser(@Nullable ZoneId timeZone, boolean isExport) {
       return isExport ? column.type().allowExtendedYear(Value.of(text)) : Value.of(text);
     }
     LocalDateTime local = parseLocalTime(parts);
-    ZoneId zone =
-        parts.group(3) == null ? timeZone : parseOffset(parts);
+    ZoneId zone = parts.group(3) == null ? timeZone : parseOffset(parts);
     if (zone == null) {
       throw createError(
           "time '%s' of column %s has no offset; name its zone, as in --time-zone UTC"

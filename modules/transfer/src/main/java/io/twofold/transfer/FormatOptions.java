@@ -1,10 +1,9 @@
 package io.twofold.transfer;
 
-import java.io.BufferedReader;
-import java.util.regex.Matcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twofold.configuration.CommandException;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
@@ -14,6 +13,7 @@ import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -49,7 +49,8 @@ public final class FormatOptions {
   @Option(
       names = "--delimiter",
       paramLabel = "CHARACTER",
-      description = "The field separator. Default: a tab for postgres-text and .tsv, else the header's, else a comma.")
+      description =
+          "The field separator. Default: a tab for postgres-text and .tsv, else the header's, else a comma.")
   private @Nullable Character delimiter;
 
   @Option(
@@ -83,7 +84,11 @@ public final class FormatOptions {
           "base64 or hex, for csv and postgres-text. Default: base64, where that is evident.")
   private BytesFields.@Nullable Encoding bytesEncoding;
 
-  @Option(names = "--spaces", paramLabel = "MODE", description = "keep or trim the spaces around unquoted text in csv. Default: keep, unless the header has a space after each separator.")
+  @Option(
+      names = "--spaces",
+      paramLabel = "MODE",
+      description =
+          "keep or trim the spaces around unquoted text in csv. Default: keep, unless the header has a space after each separator.")
   private Dialect.@Nullable Spaces spaces;
 
   @Option(names = "--encoding", paramLabel = "NAME", description = "Default: UTF-8.")
@@ -96,7 +101,7 @@ public final class FormatOptions {
   public InputFile openFile(Path path, ImportTarget target) throws IOException {
     Format chosen = chooseFormat(path);
     char separator = chooseDelimiter(path, chosen);
-return new InputFile(path, charset, () -> createParser(separator, chosen, target));
+    return new InputFile(path, charset, () -> createParser(separator, chosen, target));
   }
 
   /** Returns all that makes two imports of one file differ. An import of release 0.1.0 resumes. */
@@ -114,9 +119,9 @@ return new InputFile(path, charset, () -> createParser(separator, chosen, target
       text += "hex";
     }
     if (spaces == Dialect.Spaces.TRIM) {
-text += "trim";
-}
-boolean hasDefaults = nullText == null && !lacksHeader && columns == null && timeZone == null;
+      text += "trim";
+    }
+    boolean hasDefaults = nullText == null && !lacksHeader && columns == null && timeZone == null;
     return hasDefaults ? text : text + Arrays.asList(nullText, lacksHeader, columns, timeZone);
   }
 
@@ -127,10 +132,12 @@ boolean hasDefaults = nullText == null && !lacksHeader && columns == null && tim
       return new MongoExportParser(target);
     } else if (target instanceof ImportTarget.Table table) {
       Dialect dialect =
-          new Dialect(separator,
+          new Dialect(
+              separator,
               nullText,
               columns == null && lacksHeader ? table.listColumnNames() : columns,
-              bytesEncoding, spaces);
+              bytesEncoding,
+              spaces);
       return chosen == Format.CSV
           ? new CsvRowParser(table, dialect)
           : new PostgresTextParser(table, dialect, format == null);
@@ -159,7 +166,8 @@ boolean hasDefaults = nullText == null && !lacksHeader && columns == null && tim
       return Format.CSV;
     }
     String start = readPreview(path);
-    if (TAB_SEPARATED_NAME.matcher(path.toString()).matches() && !JSON_START.matcher(start).lookingAt()) {
+    if (TAB_SEPARATED_NAME.matcher(path.toString()).matches()
+        && !JSON_START.matcher(start).lookingAt()) {
       return Format.POSTGRES_TEXT;
     }
     return isMongoExport(path) ? Format.MONGOEXPORT : Format.JSONL;

@@ -1,6 +1,5 @@
 package io.twofold.transfer;
 
-import java.util.Objects;
 import static io.twofold.transfer.FieldParser.createError;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -21,6 +20,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.UUID;
@@ -216,8 +216,8 @@ final class MongoExportParser implements RecordParser {
       case "$date" ->
           switch (JsonInput.parse(name, json).asColumnValue()) {
             case Value.Int64(long timeMs) -> quote(Instant.ofEpochMilli(timeMs).toString());
-            case Value.Text(String text)
-                -> quote(Objects.toString(FieldParser.findInstant(text), text));
+            case Value.Text(String text) ->
+                quote(Objects.toString(FieldParser.findInstant(text), text));
             default -> json;
           };
       case "$binary" -> {
@@ -229,7 +229,7 @@ final class MongoExportParser implements RecordParser {
   }
 
   private static String convertBinary(String base64, String subtype) {
-if (UUID_SUBTYPES.contains(subtype)
+    if (UUID_SUBTYPES.contains(subtype)
         && ColumnType.BYTES.parseValue(base64) instanceof Value.Bytes(byte[] bytes)
         && bytes.length == 2 * Long.BYTES) {
       ByteBuffer buffer = ByteBuffer.wrap(bytes);

@@ -1,14 +1,15 @@
 package io.twofold.cli.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.twofold.backup.Backup;
 import io.twofold.configuration.CommandException;
 import io.twofold.configuration.credentials.DatabaseUrls;
 import io.twofold.document.json.EditException;
+import io.twofold.mongodb.migration.WrapperInterpretation;
+import io.twofold.topology.identity.RestoreSource;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
-import io.twofold.topology.identity.RestoreSource;
-import io.twofold.mongodb.migration.WrapperInterpretation;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import picocli.CommandLine.Option;
 
 /** The option of {@code twofold restore} that interprets the Extended JSON of an earlier backup. */
@@ -16,7 +17,8 @@ final class ExtendedJsonOption {
   @Option(
       names = "--extended-json",
       paramLabel = "MODE",
-      description = "For MongoDB and a backup of 0.2.0 or 0.3.0: typed stores {\"$oid\": ...} and the like as their BSON types, and literal as objects.")
+      description =
+          "For MongoDB and a backup of 0.2.0 or 0.3.0: typed stores {\"$oid\": ...} and the like as their BSON types, and literal as objects.")
   private @Nullable WrapperInterpretation interpretation;
 
   private String backupIdSuffix = "";
@@ -36,8 +38,8 @@ final class ExtendedJsonOption {
 
   /** Machines that interpret one backup differently hold different data, and so must not join. */
   RestoreSource createRestoreSource(Backup backup) {
-RestoreSource source = backup.getManifest().toRestoreSource();
-return new RestoreSource(source.backupId() + backupIdSuffix, source.historyId());
+    RestoreSource source = backup.getManifest().toRestoreSource();
+    return new RestoreSource(source.backupId() + backupIdSuffix, source.historyId());
   }
 
   private void checkDocument(String collection, String key, String json) {

@@ -53,7 +53,8 @@ final class RestoreCheck {
   }
 
   static CommandException createDocumentError(String collection, String key, String cause) {
-    return new CommandException("cannot restore document '%s' of collection %s: %s".formatted(key, collection, cause));
+    return new CommandException(
+        "cannot restore document '%s' of collection %s: %s".formatted(key, collection, cause));
   }
 
   private static void checkTables(Backup backup, RowDatabase database) {

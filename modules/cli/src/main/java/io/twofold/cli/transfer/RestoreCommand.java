@@ -65,7 +65,7 @@ public final class RestoreCommand implements Callable<Integer> {
   private @Nullable NodeOptions node;
 
   @Mixin private ExtendedJsonOption extendedJson;
-@Mixin private OutputOption output;
+  @Mixin private OutputOption output;
   @Spec private CommandSpec command;
 
   /** Returns where a node keeps its checkpoints, or throws if a restore there was interrupted. */
@@ -118,11 +118,11 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private Backup prepareBackup(Backup stored, DatabaseUrls urls) throws IOException {
-Backup backup = extendedJson.interpretBackup(stored, urls);
+    Backup backup = extendedJson.interpretBackup(stored, urls);
     RestoreCheck.requireRestorable(backup, urls);
     RestoreCheck.listOmissions(backup.getManifest().catalog(), urls)
         .forEach(command.commandLine().getErr()::println);
-return backup;
+    return backup;
   }
 
   /** Writes the configuration last, so that an interrupted restore leaves nothing to start. */
@@ -143,8 +143,8 @@ return backup;
     ConfigFile.write(configFile, config);
   }
 
-  private void restoreNode(
-      Backup backup, ClusterConfig config, NodeConfig node, Path dataDirectory) throws IOException {
+  private void restoreNode(Backup backup, ClusterConfig config, NodeConfig node, Path dataDirectory)
+      throws IOException {
     DataDirectory target = new DataDirectory(dataDirectory, config, node);
     try (var _ = target.claimForRestore()) {
       Path checkpointDirectory = getCheckpointDirectory(dataDirectory);

@@ -67,11 +67,6 @@ public record Verification(
         Workload.SCHEMA.forEach(change -> client.await(client.changeSchema(change)));
         Workload workload =
             new Workload(historyClient, Scheduler.of(executor), seed, workloadOptions);
-        if (seed % 4 != 0) {
-          ImportObserver.SCHEMA.forEach(change -> client.await(client.changeSchema(change)));
-          var _ =
-              workload.startImports(client::runImportStep, OutcomeImport.encodeSyntheticCommit());
-        }
         DetachmentWorkload.SCHEMA.forEach(change -> client.await(client.changeSchema(change)));
         DetachmentWorkload detachments =
             new DetachmentWorkload(
@@ -97,6 +92,10 @@ public record Verification(
     checkIns.loadFleet();
     if (seed % 2 != 0) {
       workload.followFeed(client.getFeed().enable(), client::getCatalog);
+    }
+    if (seed % 4 != 0) {
+      ImportObserver.SCHEMA.forEach(change -> client.await(client.changeSchema(change)));
+      var _ = workload.startImports(client::runImportStep, OutcomeImport.encodeSyntheticCommit());
     }
     workload.start();
     Settings settings = cluster.getConfig().settings();

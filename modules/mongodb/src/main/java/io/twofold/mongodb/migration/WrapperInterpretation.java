@@ -1,11 +1,13 @@
 package io.twofold.mongodb.migration;
 
-import java.util.Arrays;
-import io.twofold.mongodb.bson.BsonMapping;
-import java.io.ByteArrayOutputStream;
-import io.twofold.mongodb.bson.JsonToBson;
-import java.util.Locale;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.twofold.mongodb.bson.BsonMapping;
+import io.twofold.mongodb.bson.JsonToBson;
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import java.util.Locale;
+
 /**
  * What an object in the form of Extended JSON denotes in a backup of release 0.2.0 or 0.3.0. Those
  * wrote the same text for a typed value and for an ordinary object with its wrapper's members.
@@ -23,7 +25,10 @@ public enum WrapperInterpretation {
 
   /** Returns the spelling of compact {@code json} that has only this interpretation. */
   public byte[] convertDocument(byte[] json) {
-    byte[] escaped = escapeNames(json, this == LITERAL ? JsonToBson.LITERAL_ESCAPE_INDEX : JsonToBson.IRREGULAR_ESCAPE_INDEX);
+    byte[] escaped =
+        escapeNames(
+            json,
+            this == LITERAL ? JsonToBson.LITERAL_ESCAPE_INDEX : JsonToBson.IRREGULAR_ESCAPE_INDEX);
     return escaped.length == json.length ? json : BsonMapping.INSTANCE.normalize(escaped);
   }
 

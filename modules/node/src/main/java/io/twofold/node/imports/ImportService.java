@@ -1,7 +1,5 @@
 package io.twofold.node.imports;
 
-import io.twofold.model.Result;
-import io.twofold.node.SnapshotScan;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.model.Catalog;
@@ -9,9 +7,11 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.ImportRecord;
 import io.twofold.model.ImportRecord.Phase;
 import io.twofold.model.ImportStep;
+import io.twofold.model.Result;
 import io.twofold.model.StoreName;
 import io.twofold.model.TwofoldException;
 import io.twofold.node.CatalogPublisher;
+import io.twofold.node.SnapshotScan;
 import io.twofold.replication.LeaderService;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.snapshot.SnapshotService;
@@ -211,7 +211,8 @@ public final class ImportService {
         stores,
         1,
         (store, page, _) -> {
-          if (page instanceof Result.Rows rows ? rows.rows().isEmpty() : ((Result.Documents) page).documents().isEmpty()) {
+          if ((page instanceof Result.Rows rows && rows.rows().isEmpty())
+              || (page instanceof Result.Documents documents && documents.documents().isEmpty())) {
             return CompletableFuture.allOf();
           }
           throw TwofoldException.invalid(
@@ -249,12 +250,14 @@ public final class ImportService {
                     catalog,
                     record.stores(),
                     deletionBatchSize,
-                    (store, page, pageId) -> writer.deletePage(record, catalog, store, page, pageId)))
+                    (store, page, pageId) ->
+                        writer.deletePage(record, catalog, store, page, pageId)))
         .thenCompose(_ -> changePhase(record, Phase.EMPTIED))
         .thenCompose(emptied -> advanceImport(emptied, record.token()));
   }
 
-  private CompletableFuture<?> scanExistingStores(Catalog catalog, List<StoreName> stores, int pageSize, SnapshotScan.PageHandler handler) {
+  private CompletableFuture<?> scanExistingStores(
+      Catalog catalog, List<StoreName> stores, int pageSize, SnapshotScan.PageHandler handler) {
     List<StoreName> existing = stores.stream().filter(store -> store.existsIn(catalog)).toList();
     return new SnapshotScan(snapshots::submitForImport, existing, pageSize, handler).scanStores();
   }

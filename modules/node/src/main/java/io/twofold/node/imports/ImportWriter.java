@@ -1,28 +1,28 @@
 package io.twofold.node.imports;
 
-import io.twofold.model.Catalog;
-import java.util.Map;
-import io.twofold.model.Result;
-import io.twofold.node.SnapshotScan;
-import io.twofold.model.StoreName;
-import io.twofold.model.TableSchema;
-import java.util.TreeMap;
-import java.util.UUID;
-import io.twofold.model.Value;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.coordinator.outcome.OutcomeImport;
+import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ImportRecord;
 import io.twofold.model.ImportStep;
 import io.twofold.model.Operation;
 import io.twofold.model.Request;
+import io.twofold.model.Result;
 import io.twofold.model.Status;
+import io.twofold.model.StoreName;
+import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
+import io.twofold.model.Value;
+import io.twofold.node.SnapshotScan;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -42,16 +42,25 @@ record ImportWriter(Gateway gateway) {
   }
 
   /** Deletes the records of a page of a {@link SnapshotScan}. */
-  CompletableFuture<?> deletePage(ImportRecord holder, Catalog catalog, StoreName store, Result page, String pageId) {
+  CompletableFuture<?> deletePage(
+      ImportRecord holder, Catalog catalog, StoreName store, Result page, String pageId) {
     List<Operation> deletions = listDeletions(catalog, store, page);
     String digest = UUID.nameUUIDFromBytes(pageId.getBytes(UTF_8)).toString().replace("-", "");
-    return deletions.isEmpty() ? CompletableFuture.allOf() : writeBatch(holder, digest + "/0", deletions);
+    return deletions.isEmpty()
+        ? CompletableFuture.allOf()
+        : writeBatch(holder, digest + "/0", deletions);
   }
 
   private static List<Operation> listDeletions(Catalog catalog, StoreName store, Result page) {
     return page instanceof Result.Rows rows
-        ? rows.rows().stream().map(row -> createDeletion(catalog.getTable(store.name()).schema(), row)).toList()
-        : ((Result.Documents) page).documents().stream().<Operation>map(document -> new Operation.DocumentDelete(store.name(), document.key())).toList();
+        ? rows.rows().stream()
+            .map(row -> createDeletion(catalog.getTable(store.name()).schema(), row))
+            .toList()
+        : ((Result.Documents) page)
+            .documents().stream()
+                .<Operation>map(
+                    document -> new Operation.DocumentDelete(store.name(), document.key()))
+                .toList();
   }
 
   private static Operation createDeletion(TableSchema schema, Map<String, Value> row) {

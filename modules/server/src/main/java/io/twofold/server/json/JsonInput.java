@@ -1,6 +1,5 @@
 package io.twofold.server.json;
 
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -25,6 +24,7 @@ import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CoderResult;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -105,7 +105,8 @@ public final class JsonInput {
       throw malformed(name + " is not valid UTF-8");
     }
     int markLength = Math.min(BYTE_ORDER_MARK.length, utf8.length);
-    boolean hasMark = Arrays.equals(utf8, 0, markLength, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length);
+    boolean hasMark =
+        Arrays.equals(utf8, 0, markLength, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length);
     return parse(name, utf8, hasMark ? markLength : 0, utf8.length);
   }
 

@@ -1,7 +1,9 @@
 package io.twofold.server.json;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
 class JsonInputTest {
   @Test
   void byteOrderMarkIsIgnored() {

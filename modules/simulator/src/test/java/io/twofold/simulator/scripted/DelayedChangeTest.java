@@ -1,6 +1,5 @@
 package io.twofold.simulator.scripted;
 
-import io.twofold.snapshot.cut.ShardRequest;
 import static io.twofold.simulator.scripted.Messages.matchEndpoint;
 import static io.twofold.simulator.scripted.Messages.matchSender;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,6 +24,7 @@ import io.twofold.model.Value;
 import io.twofold.replication.Endpoint;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
+import io.twofold.snapshot.cut.ShardRequest;
 import io.twofold.topology.NodeConfig;
 import java.util.ArrayList;
 import java.util.List;
@@ -367,7 +367,8 @@ final class DelayedChangeTest extends ScriptedCluster {
   void boundsWhoseScanWasDelayedDoNotUndoARepeatedCreation() {
     startCluster(StoreKind.ROWS);
     ClusterService service = getGateway().node().cluster();
-    Interceptor scan = network.hold(Messages.matchViewRequests(ShardRequest.Kind.EXECUTE, first.shard()));
+    Interceptor scan =
+        network.hold(Messages.matchViewRequests(ShardRequest.Kind.EXECUTE, first.shard()));
     CompletableFuture<Catalog> abandoned =
         service.changeSchema(SET_MAX_COUNT, waitFor(service.issueChangeToken()));
     waitUntilCaptured(scan);

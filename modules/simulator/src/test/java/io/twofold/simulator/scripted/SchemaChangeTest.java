@@ -1,6 +1,5 @@
 package io.twofold.simulator.scripted;
 
-import io.twofold.snapshot.cut.ShardRequest;
 import static io.twofold.simulator.scripted.Messages.matchEndpoint;
 import static io.twofold.simulator.scripted.Messages.matchRequests;
 import static io.twofold.simulator.scripted.Messages.matchResponses;
@@ -23,6 +22,7 @@ import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.replication.Endpoint;
 import io.twofold.simulation.Interceptor;
+import io.twofold.snapshot.cut.ShardRequest;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse;
 import java.util.List;
@@ -99,7 +99,8 @@ final class SchemaChangeTest extends ScriptedCluster {
   void checkOfNewBoundsTakesNoLockAndWaitsForNone() {
     startCluster(StoreKind.ROWS);
     String idleHandle = beginWith(ID, first.add(5));
-    Interceptor lockRequests = network.record(matchRequests(ParticipantRequest.Execute.class, second.shard()));
+    Interceptor lockRequests =
+        network.record(matchRequests(ParticipantRequest.Execute.class, second.shard()));
 
     waitFor(getGateway().node().cluster().changeSchema(MAX_OF_ONE));
 
@@ -148,7 +149,8 @@ final class SchemaChangeTest extends ScriptedCluster {
         getGateway().node().cluster().changeSchema(createBounds(10, 200));
     waitUntilCaptured(replication);
     commit(first.add(count - 50));
-    Interceptor secondScan = network.hold(Messages.matchViewRequests(ShardRequest.Kind.EXECUTE, first.shard()));
+    Interceptor secondScan =
+        network.hold(Messages.matchViewRequests(ShardRequest.Kind.EXECUTE, first.shard()));
     replication.release();
     waitUntilCaptured(secondScan);
 
@@ -173,7 +175,8 @@ final class SchemaChangeTest extends ScriptedCluster {
     ChangeToken token = waitFor(service.issueChangeToken());
     CompletableFuture<Catalog> change = service.changeSchema(MAX_OF_ONE, token);
     waitUntilCaptured(replication);
-    Interceptor secondScan = network.hold(Messages.matchViewRequests(ShardRequest.Kind.EXECUTE, first.shard()));
+    Interceptor secondScan =
+        network.hold(Messages.matchViewRequests(ShardRequest.Kind.EXECUTE, first.shard()));
     replication.release();
     waitUntilCaptured(secondScan);
     cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total"));
@@ -215,7 +218,8 @@ final class SchemaChangeTest extends ScriptedCluster {
     CompletableFuture<Catalog> change = getGateway().node().cluster().changeSchema(DISJOINT_BOUNDS);
     waitUntilCaptured(replication);
     commit(setLevel(first, Value.of(5)), setLevel(second, Value.of(5)));
-    Interceptor secondScan = network.hold(Messages.matchViewRequests(ShardRequest.Kind.EXECUTE, first.shard()));
+    Interceptor secondScan =
+        network.hold(Messages.matchViewRequests(ShardRequest.Kind.EXECUTE, first.shard()));
     replication.release();
     waitUntilCaptured(secondScan);
 
@@ -245,7 +249,8 @@ final class SchemaChangeTest extends ScriptedCluster {
     var _ = getGateway().node().cluster().changeSchema(MAX_OF_ONE);
     waitUntilCaptured(replication);
     commit(first.add(count));
-    Interceptor secondScan = network.hold(Messages.matchViewRequests(ShardRequest.Kind.EXECUTE, first.shard()));
+    Interceptor secondScan =
+        network.hold(Messages.matchViewRequests(ShardRequest.Kind.EXECUTE, first.shard()));
     replication.release();
     waitUntilCaptured(secondScan);
     cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total"));

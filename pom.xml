@@ -36,6 +36,8 @@
     <module>modules/coordinator</module>
     <module>modules/snapshot</module>
     <module>modules/backup</module>
+    <module>modules/archive</module>
+    <module>modules/s3</module>
     <module>modules/node</module>
     <module>modules/api</module>
     <module>modules/client</module>
@@ -80,6 +82,13 @@
         <groupId>com.fasterxml.jackson</groupId>
         <artifactId>jackson-bom</artifactId>
         <version>2.23.0</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>software.amazon.awssdk</groupId>
+        <artifactId>bom</artifactId>
+        <version>2.59.7</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>

@@ -5,8 +5,9 @@ readonly REQUIRED_JAVA_VERSION=25
 
 # All checkouts share one installation of each database server.
 readonly DATABASE_PACKAGES=${XDG_CACHE_HOME:-${HOME:-$TWOFOLD_ROOT/.build}/.cache}/twofold
-readonly POSTGRESQL_PACKAGE=postgresql-18.6 MONGODB_PACKAGE=mongodb-8.3.7
+readonly POSTGRESQL_PACKAGE=postgresql-18.6 MONGODB_PACKAGE=mongodb-8.3.7 SEAWEEDFS_PACKAGE=seaweedfs-4.18
 PATH=$PATH:$DATABASE_PACKAGES/$POSTGRESQL_PACKAGE/bin:$DATABASE_PACKAGES/$MONGODB_PACKAGE/bin
+PATH=$PATH:$DATABASE_PACKAGES/$SEAWEEDFS_PACKAGE/bin
 
 exit_with_error() {
   echo "twofold: $*" >&2
@@ -97,6 +98,14 @@ install_databases() {
     flock 9
     command -v initdb >/dev/null || install_package "$POSTGRESQL_PACKAGE"
     command -v mongod >/dev/null || install_package "$MONGODB_PACKAGE"
+  ) 9>"$DATABASE_PACKAGES/lock"
+}
+
+# Installs the S3 server of the archive's tests, after install_databases.
+install_object_store() {
+  (
+    flock 9
+    command -v weed >/dev/null || install_package "$SEAWEEDFS_PACKAGE"
   ) 9>"$DATABASE_PACKAGES/lock"
 }
 

@@ -59,6 +59,13 @@
     </dependency>
     <dependency>
       <groupId>io.twofold</groupId>
+      <artifactId>twofold-s3</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.twofold</groupId>
       <artifactId>twofold-document-store</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

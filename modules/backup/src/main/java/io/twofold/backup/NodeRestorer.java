@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.coordinator.CoordinatorKeys;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
+import io.twofold.model.Catalog;
 import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
@@ -61,7 +62,8 @@ public final class NodeRestorer {
       }
       if (!seeds.isEmpty()) {
         switch (role) {
-          case METADATA -> restoreCatalog();
+          case METADATA ->
+              putCatalog(manifest.catalog(), requireNonNull(seeds.get(ShardId.METADATA)));
           case COORDINATOR -> restoreOutcomes();
           case ROW -> restoreRows();
           case DOCUMENT -> restoreDocuments();
@@ -76,10 +78,10 @@ public final class NodeRestorer {
     }
   }
 
-  private void restoreCatalog() throws IOException {
-    Message catalog =
-        writer -> CatalogCodec.encode(manifest.catalog().withoutDetachments(), writer);
-    put(ShardId.METADATA, new byte[] {MetadataService.RESTORED_CATALOG_KEY}, catalog.toBytes());
+  /** Writes the only record with which the metadata shard of a restored cluster starts. */
+  public static void putCatalog(Catalog catalog, ReplicaSeed seed) throws IOException {
+    Message value = writer -> CatalogCodec.encode(catalog.withoutDetachments(), writer);
+    seed.put(new byte[] {MetadataService.RESTORED_CATALOG_KEY}, value.toBytes());
   }
 
   private void restoreOutcomes() throws IOException {

@@ -1,6 +1,7 @@
 package io.twofold.bench;
 
 import io.twofold.bench.fleet.FleetSchema;
+import io.twofold.model.ArchiveService;
 import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
@@ -155,6 +156,11 @@ final class FakeCluster implements TransactionService, ClusterService {
 
   @Override
   public CompletableFuture<ImportStep.Response> runImportStep(ImportStep step) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public ArchiveService getArchive() {
     throw new UnsupportedOperationException();
   }
 }

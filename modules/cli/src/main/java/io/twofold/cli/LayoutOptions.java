@@ -82,6 +82,17 @@ public final class LayoutOptions {
     return databases;
   }
 
+  void setDefaultSetting(Setting<?> setting, String value) {
+    settings.putIfAbsent(setting.key(), value);
+  }
+
+  /** Replaces the defaults of the shard counts that the user did not give. */
+  public void setDefaultShardCounts(ShardCounts counts) {
+    coordinatorShards = Objects.requireNonNullElse(coordinatorShards, counts.coordinator());
+    rowShards = Objects.requireNonNullElse(rowShards, counts.row());
+    documentShards = Objects.requireNonNullElse(documentShards, counts.document());
+  }
+
   /** Returns the layout of a new cluster, asking {@code findBasePort} unless one was given. */
   public LocalLayout createLayout(IntSupplier findBasePort) {
     return createLayout(findBasePort, databases.getUrls());

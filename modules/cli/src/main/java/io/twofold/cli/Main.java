@@ -8,6 +8,7 @@ import io.twofold.cli.admin.SnapshotCommand;
 import io.twofold.cli.admin.StatusCommand;
 import io.twofold.cli.admin.TableCommand;
 import io.twofold.cli.admin.TransactionCommand;
+import io.twofold.cli.archive.ArchiveCommand;
 import io.twofold.cli.security.InitCommand;
 import io.twofold.cli.security.IssueCommand;
 import io.twofold.cli.transfer.BackupCommand;
@@ -61,6 +62,7 @@ public final class Main {
           BenchCommand.class,
           MergeReportsCommand.class,
           VerifyCommand.class,
+          ArchiveCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
           ExportCommand.class,

@@ -101,6 +101,7 @@ record NodeProcess(
             runtime,
             engine,
             createDatabases(security.databaseUrls(), config, memory),
+            security.archiveStores(),
             config,
             load);
     ApiServer server =

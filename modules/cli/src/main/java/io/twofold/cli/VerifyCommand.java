@@ -1,6 +1,10 @@
 package io.twofold.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.twofold.archive.ArchiveSettings;
 import io.twofold.checker.workload.WorkloadOptions;
+import io.twofold.cli.verify.ArchiveCheck;
 import io.twofold.cli.verify.Fault;
 import io.twofold.cli.verify.FaultInjector;
 import io.twofold.cli.verify.Verification;
@@ -15,6 +19,7 @@ import io.twofold.localcluster.TemporaryDatabases;
 import io.twofold.runtime.process.Ports;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +69,13 @@ final class VerifyCommand implements Callable<Integer> {
               + " Those of --row-store and --document-store never do.")
   private boolean startsDatabases;
 
+  @Option(
+      names = "--restores",
+      paramLabel = "N",
+      description =
+          "Archive the cluster, and check N restores: of a random time, of the latest point, and of further random times. Default: 1, or 0 with external databases.")
+  private @Nullable Integer restoreCount;
+
   @Option(names = "--keep-logs", description = "Keep the nodes' logs even if nothing is found.")
   private boolean keepsLogs;
 
@@ -72,6 +84,7 @@ final class VerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    layoutOptions.setDefaultSetting(ArchiveSettings.BASE_INTERVAL, "15s");
     LocalLayout layout = layoutOptions.createLayout(Ports::findRandomFreeRange);
     if (durationSeconds < 1 || rate < 1 || layout.replicas() < 3) {
       throw new CommandException(
@@ -109,9 +122,11 @@ final class VerifyCommand implements Callable<Integer> {
             .toList();
   }
 
-  private int runChecks(LocalLayout layout, DatabaseUrls urls, @Nullable LocalDatabases databases) {
-    try (TemporaryCluster temporary =
-        TemporaryCluster.start(layout.createTemporaryConfig(), urls)) {
+  private int runChecks(LocalLayout layout, DatabaseUrls urls, @Nullable LocalDatabases databases)
+      throws IOException {
+    int checkedRestoreCount = requireNonNullElse(restoreCount, urls.isEmpty() ? 1 : 0);
+    try (TemporaryCluster temporary = TemporaryCluster.start(layout.createTemporaryConfig(), urls);
+        ArchiveCheck archive = checkedRestoreCount < 1 ? null : startArchive(temporary)) {
       temporary.setKeepsLogs(true);
       LocalCluster cluster = temporary.getCluster();
       FaultInjector injector =
@@ -128,11 +143,26 @@ final class VerifyCommand implements Callable<Integer> {
                   () ->
                       injector.injectRandomFaults(
                           listFaults(layout), Duration.ofSeconds(durationSeconds)));
-      report.violations().stream().limit(50).forEach(System.err::println);
-      output.print(summarize(report, injector.getFaultCounts()));
-      temporary.setKeepsLogs(keepsLogs || !report.violations().isEmpty());
-      return report.violations().isEmpty() ? 0 : 1;
+      Map<String, Object> fields = summarize(report, injector.getFaultCounts());
+      List<String> violations = new ArrayList<>(report.violations());
+      if (archive != null && violations.isEmpty()) {
+        ArchiveCheck.Report restores = archive.checkRestores(checkedRestoreCount);
+        violations.addAll(restores.violations());
+        fields.put("violations", violations.size());
+        fields.put("archive_points", restores.pointCount());
+        fields.put("restores", checkedRestoreCount);
+        fields.put("max_restore_lag_ms", restores.maxLagMs());
+      }
+      violations.stream().limit(50).forEach(System.err::println);
+      output.print(fields);
+      temporary.setKeepsLogs(keepsLogs || !violations.isEmpty());
+      return violations.isEmpty() ? 0 : 1;
     }
+  }
+
+  private ArchiveCheck startArchive(TemporaryCluster temporary) {
+    return new ArchiveCheck(
+        temporary.getCluster(), temporary.getDirectory().resolve("data"), seed, System.err);
   }
 
   private Map<String, Object> summarize(

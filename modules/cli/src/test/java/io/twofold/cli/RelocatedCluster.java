@@ -1,6 +1,7 @@
 package io.twofold.cli;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.twofold.archive.store.DirectoryObjectStore;
 import io.twofold.configuration.ConfigFile;
 import io.twofold.configuration.credentials.DatabaseUrls;
 import io.twofold.localcluster.LocalCluster;
@@ -69,7 +70,14 @@ final class RelocatedCluster implements AutoCloseable {
               DatabaseUrls.readBeside(configFile, settings),
               config,
               MemoryPlan.createSimulated(Settings.DEFAULTS));
-      nodes.add(Node.start(runtime, engines.get(index), databases, config, MachineLoad.NONE));
+      nodes.add(
+          Node.start(
+              runtime,
+              engines.get(index),
+              databases,
+              DirectoryObjectStore.FACTORY,
+              config,
+              MachineLoad.NONE));
     }
   }
 

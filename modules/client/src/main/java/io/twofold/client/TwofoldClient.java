@@ -15,6 +15,7 @@ import io.twofold.api.SchemaProtos;
 import io.twofold.api.TopologyProtos;
 import io.twofold.api.v1.Proto;
 import io.twofold.api.v1.TwofoldGrpc;
+import io.twofold.model.ArchiveService;
 import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
@@ -332,6 +333,11 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
     return unaryCaller
         .callWithLargeMessage(TwofoldGrpc.getRunImportStepMethod(), ImportProtos.toProto(step))
         .thenApply(ImportProtos::fromProto);
+  }
+
+  @Override
+  public ArchiveService getArchive() {
+    return new ArchiveClient(this, unaryCaller);
   }
 
   @Override

@@ -42,7 +42,11 @@ final class UnaryCaller {
   private static final int SILENT_TRY_COUNT = 3;
 
   private static final Set<MethodDescriptor<?, ?>> CHANGE_METHODS =
-      Set.of(TwofoldGrpc.getChangeSchemaMethod(), TwofoldGrpc.getChangeClusterMethod());
+      Set.of(
+          TwofoldGrpc.getChangeSchemaMethod(),
+          TwofoldGrpc.getChangeClusterMethod(),
+          TwofoldGrpc.getStartArchiveMethod(),
+          TwofoldGrpc.getStopArchiveMethod());
 
   private final EventLoop loop;
   private final ClientOptions options;

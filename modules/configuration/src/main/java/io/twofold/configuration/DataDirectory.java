@@ -24,6 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /** A node's data directory, as the commands that prepare a new cluster see it. */
 public record DataDirectory(Path path, ClusterConfig config, NodeConfig node) {
+  public static final String CHECKPOINT_DIRECTORY = "checkpoints";
+
   private static final Logger logger = LoggerFactory.getLogger(DataDirectory.class);
 
   /** Holds a deadline and the result of {@link #readLockIdentity}. */
@@ -100,6 +102,10 @@ public record DataDirectory(Path path, ClusterConfig config, NodeConfig node) {
     Object birthTime = attributes.get("creationTime");
     boolean hasBirthTime = !Objects.equals(birthTime, attributes.get("lastModifiedTime"));
     return attributes.get("ino") + " " + (hasBirthTime ? birthTime : attributes.get("ctime"));
+  }
+
+  public Path getCheckpointDirectory() {
+    return path.resolve(CHECKPOINT_DIRECTORY);
   }
 
   /** Claims the directory, which may hold only the files of {@link #requestBootstrap}. */

@@ -2,6 +2,7 @@ package io.twofold.embedded;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.twofold.archive.store.DirectoryObjectStore;
 import io.twofold.node.ExternalDatabases;
 import io.twofold.node.MachineLoad;
 import io.twofold.node.Node;
@@ -73,7 +74,14 @@ public final class EmbeddedNodes implements AutoCloseable {
             JvmMemory.planEmbeddedNode(config.settings(), config.nodes().size()));
     Node node;
     try {
-      node = Node.start(runtime, engine, ExternalDatabases.NONE, config, MachineLoad.NONE);
+      node =
+          Node.start(
+              runtime,
+              engine,
+              ExternalDatabases.NONE,
+              DirectoryObjectStore.FACTORY,
+              config,
+              MachineLoad.NONE);
       resources.push(node::close);
     } finally {
       // The loops must stop before the node closes its stores.

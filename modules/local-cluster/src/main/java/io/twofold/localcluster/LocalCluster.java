@@ -105,7 +105,7 @@ public final class LocalCluster implements NodeProcesses {
   }
 
   /** Returns this cluster, set to start nodes that exit when this process does. */
-  LocalCluster bindToThisProcess() {
+  public LocalCluster bindToThisProcess() {
     return new LocalCluster(configFile, config, true);
   }
 

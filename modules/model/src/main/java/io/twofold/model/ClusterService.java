@@ -49,4 +49,6 @@ public interface ClusterService {
 
   /** Runs one step of the {@code import} command's load of an export. */
   CompletableFuture<ImportStep.Response> runImportStep(ImportStep step);
+
+  ArchiveService getArchive();
 }

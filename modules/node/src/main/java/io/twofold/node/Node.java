@@ -1,6 +1,10 @@
 package io.twofold.node;
 
 import io.twofold.api.wire.FeedWire;
+import io.twofold.archive.ArchiveSettings;
+import io.twofold.archive.ClusterArchive;
+import io.twofold.archive.store.ObjectStore;
+import io.twofold.archive.upload.NodeUploader;
 import io.twofold.coordinator.CoordinatorSettings;
 import io.twofold.coordinator.feed.FeedShards;
 import io.twofold.coordinator.gateway.CallService;
@@ -89,6 +93,7 @@ public final class Node implements AutoCloseable {
               DocumentSettings.ALL,
               ExternalRowSettings.ALL,
               BackupSettings.ALL,
+              ArchiveSettings.ALL,
               ReplicationSettings.ALL)
           .flatMap(List::stream)
           .toList();
@@ -123,6 +128,7 @@ public final class Node implements AutoCloseable {
   private final FeedService feedService;
   private final ImportService importService;
   private final ViewResources viewResources;
+  private final ClusterArchive archive;
   private final ClusterService clusterService;
   private final DocumentServices documentServices;
   private final ReplicaHost replicaHost;
@@ -134,6 +140,7 @@ public final class Node implements AutoCloseable {
       RelayingRuntime runtime,
       StorageEngine engine,
       ExternalDatabases databases,
+      ObjectStore.Factory archiveStores,
       ClusterConfig config)
       throws IOException {
     ShardCounts shardCounts = config.shardCounts();
@@ -235,6 +242,9 @@ public final class Node implements AutoCloseable {
             externalStores,
             new FlushChecker(firstLoop, context),
             new PendingBounds(topology, gateway, catalogPublisher));
+    archive =
+        new ClusterArchive(
+            runtime, topology, config.settings(), viewClient, cutScheduler, archiveStores, engine);
     clusterService =
         new NodeClusterService(
             new ClusterInspector(runtime.loops().getLast(), context, topology),
@@ -243,10 +253,19 @@ public final class Node implements AutoCloseable {
             schemaChanger,
             backupDriver,
             importService,
+            archive,
             rowBinder,
             documentBinder);
     documentServices = new DocumentServices(context, runtime.createWorker("document-parser", 2));
     replicaHost = ReplicaHost.open(runtime, engine, config.settings(), this::getRedundancy);
+    replicaHost.setReplicaListener(
+        new NodeUploader(
+                runtime,
+                config.settings(),
+                topology::getMetadata,
+                archive.getConnection(),
+                replicaHost::getLogBytes)
+            ::addReplica);
     viewResources =
         new ViewResources(
             snapshotWorker, replicaHost::isShortOfSpace, context.budgets(), runtime.meters());
@@ -261,10 +280,11 @@ public final class Node implements AutoCloseable {
       NodeRuntime runtime,
       StorageEngine engine,
       ExternalDatabases databases,
+      ObjectStore.Factory archiveStores,
       ClusterConfig config,
       MachineLoad load)
       throws IOException {
-    Node node = new Node(new RelayingRuntime(runtime), engine, databases, config);
+    Node node = new Node(new RelayingRuntime(runtime), engine, databases, archiveStores, config);
     PreparedAttemptGauge.registerEmptySeries(runtime.meters());
     node.topology.start(node.replicas, node.recovery);
     node.firstLoop.execute(() -> node.watchMachine(load));
@@ -307,6 +327,7 @@ public final class Node implements AutoCloseable {
   public void close() {
     replicaHost.close();
     externalStores.close();
+    archive.close();
   }
 
   private Redundancy getRedundancy() {
@@ -354,6 +375,7 @@ public final class Node implements AutoCloseable {
         services.add(catalogPublisher.createService());
         services.add(importService.createService());
         services.add(new Detacher(schemaChanger).createService());
+        services.add(archive.getLeaderService());
       }
       case COORDINATOR -> {
         services.add(

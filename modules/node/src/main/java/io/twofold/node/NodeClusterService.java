@@ -1,6 +1,7 @@
 package io.twofold.node;
 
 import io.twofold.document.participant.DocumentBinder;
+import io.twofold.model.ArchiveService;
 import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
@@ -27,6 +28,7 @@ final class NodeClusterService implements ClusterService {
   private final SchemaChanger schemaChanger;
   private final BackupDriver backupDriver;
   private final ImportService importService;
+  private final ArchiveService archive;
   private final RowBinder rowBinder;
   private final DocumentBinder documentBinder;
 
@@ -37,6 +39,7 @@ final class NodeClusterService implements ClusterService {
       SchemaChanger schemaChanger,
       BackupDriver backupDriver,
       ImportService importService,
+      ArchiveService archive,
       RowBinder rowBinder,
       DocumentBinder documentBinder) {
     this.inspector = inspector;
@@ -45,6 +48,7 @@ final class NodeClusterService implements ClusterService {
     this.schemaChanger = schemaChanger;
     this.backupDriver = backupDriver;
     this.importService = importService;
+    this.archive = archive;
     this.rowBinder = rowBinder;
     this.documentBinder = documentBinder;
   }
@@ -99,6 +103,11 @@ final class NodeClusterService implements ClusterService {
   @Override
   public CompletableFuture<ImportStep.Response> runImportStep(ImportStep step) {
     return importService.runStep(step);
+  }
+
+  @Override
+  public ArchiveService getArchive() {
+    return archive;
   }
 
   private ShardId findShard(Target target, Catalog catalog) {

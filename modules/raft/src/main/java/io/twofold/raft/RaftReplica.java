@@ -214,7 +214,8 @@ public final class RaftReplica implements RaftGroup {
     }
     long releasableIndex = getReleasableIndex();
     boolean retaining = releasableIndex < Long.MAX_VALUE && state.log.tryExtendRetention();
-    checkpointer.releaseLog(retaining ? releasableIndex : Long.MAX_VALUE);
+    checkpointer.releaseLog(
+        Math.min(retaining ? releasableIndex : Long.MAX_VALUE, stateMachine.getReleasableIndex()));
   }
 
   private long getReleasableIndex() {

@@ -38,6 +38,11 @@ public interface StateMachine {
    */
   void checkpoint(byte[] metadata, Runnable onDurable);
 
+  /** Returns the last index that the log may discard once a checkpoint covers it. Raft polls it. */
+  default long getReleasableIndex() {
+    return Long.MAX_VALUE;
+  }
+
   /** Opens the newest durable checkpoint, which stays readable until the source is closed. */
   SnapshotSource openSnapshot();
 

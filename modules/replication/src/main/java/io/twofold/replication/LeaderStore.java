@@ -93,6 +93,11 @@ final class LeaderStore implements ReplicatedStore {
   }
 
   @Override
+  public long getAppliedIndex() {
+    return raft.getStatus().appliedIndex();
+  }
+
+  @Override
   public Dependencies getDependencies() {
     return dependencyWriter.dependencies;
   }

@@ -42,6 +42,7 @@ public final class ReplicaHost implements AutoCloseable {
   private final StorageResources resources;
   private final CatchUpBandwidth catchUpBandwidth = new CatchUpBandwidth();
   private final Map<ShardId, HostedReplica> replicas = new ConcurrentSkipListMap<>();
+  private volatile Consumer<LocalReplica> replicaListener = _ -> {};
 
   /** Decides whether a replica that has never run may found its shard. */
   public interface BootstrapPolicy {
@@ -157,6 +158,16 @@ public final class ReplicaHost implements AutoCloseable {
     return replica != null && replica.hasRecovered();
   }
 
+  /** Passes each replica to {@code listener}, on its loop, when it starts or restarts. */
+  public void setReplicaListener(Consumer<LocalReplica> listener) {
+    replicaListener = listener;
+  }
+
+  /** Returns the size of the node's log. Thread-safe. */
+  public long getLogBytes() {
+    return log.getSizeBytes();
+  }
+
   /** Returns whether the disk is {@link DiskLevel#FULL}. Thread-safe. */
   public boolean isShortOfSpace() {
     return log.hasReached(DiskLevel.FULL);
@@ -198,6 +209,7 @@ public final class ReplicaHost implements AutoCloseable {
             catchUpBandwidth);
     RaftGroup raft = RaftReplica.start(options, loop, groupLog, stateMachine, runtime.meters());
     stateMachine.attach(raft);
+    replicaListener.accept(new LocalReplica(shard, loop, groupLog, store, raft, stateMachine));
     return raft;
   }
 

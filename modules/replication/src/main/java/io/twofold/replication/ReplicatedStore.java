@@ -29,6 +29,9 @@ public interface ReplicatedStore {
 
   long term();
 
+  /** Returns the index of the last log entry that is committed and applied. It has this term. */
+  long getAppliedIndex();
+
   /**
    * Returns what this shard's later writes rest on, and under its own code the position that it has
    * committed. What the caller records there is durable no later than any following write (R39).

@@ -11,6 +11,7 @@ import io.twofold.storage.state.SnapshotInstaller;
 import io.twofold.storage.state.SnapshotReader;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ final class ShardStateMachine implements StateMachine {
   private final BooleanSupplier isLogCongested;
   private final Consumer<String> onRepairRequested;
   private final LeaderService service;
+  private LongSupplier releasableIndex = () -> Long.MAX_VALUE;
   private @Nullable RaftGroup raft;
   private @Nullable LeaderStore leaderStore;
 
@@ -50,6 +52,15 @@ final class ShardStateMachine implements StateMachine {
   @Override
   public byte @Nullable [] getCheckpointMetadata() {
     return localStore.getCheckpointMetadata();
+  }
+
+  void setReleasableIndex(LongSupplier index) {
+    releasableIndex = index;
+  }
+
+  @Override
+  public long getReleasableIndex() {
+    return releasableIndex.getAsLong();
   }
 
   @Override

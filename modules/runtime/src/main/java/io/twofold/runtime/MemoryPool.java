@@ -30,6 +30,8 @@ public enum MemoryPool {
   DOCUMENT_BODIES("document bodies", Region.DRAINING, 2, 24, 24),
   /** Large values on their way from a memtable to a file. */
   CHECKPOINTS("checkpoint values", Region.DRAINING, 1, 16),
+  /** Log entries on their way to the archive, and their encoded segment. */
+  ARCHIVE_SEGMENTS("archive segments", Region.DRAINING, 2, 32, 64),
   /** Small messages that await a loop. */
   INBOXES("unhandled messages", Region.DRAINING, 1, 12),
   /** Large messages from their first fragment until their handler returns. */
@@ -44,6 +46,9 @@ public enum MemoryPool {
   LOG_CACHE("cached log entries", Region.FIXED, 1, 16),
   /** Unsynced log entries. The unacknowledged ones for each peer have the same limit. */
   LOG_BACKLOG("unsynced log entries", Region.FIXED, 1, 16),
+
+  /** The index of the log entries that a node keeps only for the archive. */
+  ARCHIVE_BACKLOG("unarchived log entries", Region.FIXED, 1, 48),
 
   /** The received bytes of gRPC messages that are incomplete or unread. */
   UPLOADS("arriving requests", Region.DIRECT, 1, 2, 512);

@@ -6,6 +6,7 @@ import io.twofold.client.ClientBuilder;
 import io.twofold.client.TwofoldClient;
 import io.twofold.coordinator.gateway.CallService;
 import io.twofold.coordinator.gateway.ClientCall;
+import io.twofold.model.ArchiveService;
 import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
@@ -202,6 +203,11 @@ final class StubCluster implements ClusterService, AutoCloseable {
 
   @Override
   public CompletableFuture<ImportStep.Response> runImportStep(ImportStep step) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public ArchiveService getArchive() {
     throw new UnsupportedOperationException();
   }
 }

@@ -2,6 +2,7 @@ package io.twofold.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.archive.store.ObjectStore;
 import io.twofold.node.ExternalDatabases;
 import io.twofold.node.MachineLoad;
 import io.twofold.node.Node;
@@ -32,6 +33,7 @@ public final class Host implements MachineLoad {
   private final NodeConfig config;
   private ExternalDatabases databases;
   private final SimulatedNode machine;
+  private final ObjectStore objectStore;
   private MemoryStorageEngine engine = new MemoryStorageEngine();
   private ClusterConfig clusterConfig;
   private @Nullable Node node;
@@ -45,7 +47,9 @@ public final class Host implements MachineLoad {
       ClusterConfig clusterConfig,
       NodeConfig config,
       int loopCount,
-      ExternalDatabases databases) {
+      ExternalDatabases databases,
+      ObjectStore objectStore) {
+    this.objectStore = objectStore;
     this.databases = databases;
     this.config = config;
     this.clusterConfig = clusterConfig;
@@ -178,7 +182,7 @@ public final class Host implements MachineLoad {
 
   private void startNode(NodeRuntime runtime) {
     try {
-      node = Node.start(runtime, engine, databases, clusterConfig, this);
+      node = Node.start(runtime, engine, databases, _ -> objectStore, clusterConfig, this);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,5 +1,6 @@
 package io.twofold.simulator;
 
+import io.twofold.archive.ArchiveSettings;
 import io.twofold.checker.workload.WorkloadOptions;
 import io.twofold.coordinator.CoordinatorSettings;
 import io.twofold.document.participant.DocumentSettings;
@@ -139,6 +140,8 @@ record Scenario(
         CoordinatorSettings.ADMISSION_WINDOW,
         List.of("2", CoordinatorSettings.ADMISSION_WINDOW.defaultValue()));
     choose.accept(RuntimeSettings.BUFFER_BUDGET, List.of("96MiB"));
+    choose.accept(ArchiveSettings.BASE_INTERVAL, List.of("1s", "1s", "6h"));
+    choose.accept(ArchiveSettings.BACKLOG_LIMIT, List.of("256KiB", "8GiB"));
     choose.accept(TopologySettings.DEAD_NODE_TIMEOUT, List.of("600ms", "5m"));
     choose.accept(TopologySettings.ROW_STORE_SERVERS, List.of("0", "0", "0", "0", "1", "2"));
     if ("store".equals(overrides.get(DocumentSettings.PLACEMENT.key()))) {

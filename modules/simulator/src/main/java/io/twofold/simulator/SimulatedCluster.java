@@ -35,6 +35,7 @@ public final class SimulatedCluster {
   private final int loopCount;
   private final ExternalDatabases databases;
   private ClusterConfig config;
+  private final SimulatedObjectStore objectStore;
   private final List<Host> hosts = new ArrayList<>();
   private final Set<Integer> removalNodeIds = new HashSet<>();
   private final Set<Integer> expelledNodeIds = new HashSet<>();
@@ -50,9 +51,13 @@ public final class SimulatedCluster {
     this.databases = databases;
     config.settings().validate(Node.SETTINGS);
     this.world = world;
+    this.objectStore = new SimulatedObjectStore(world.random());
     this.config = config;
     this.loopCount = loopCount;
-    config.nodes().forEach(node -> hosts.add(new Host(world, config, node, loopCount, databases)));
+    config
+        .nodes()
+        .forEach(
+            node -> hosts.add(new Host(world, config, node, loopCount, databases, objectStore)));
   }
 
   /** Returns a configuration with one node for each element of {@code nodeRoles}. */
@@ -91,7 +96,7 @@ public final class SimulatedCluster {
     NodeConfig node =
         NodeLayout.inferFrom(config.nodes().getFirst()).createNode(hosts.size(), roles);
     config = config.withAddedNodes(List.of(node));
-    hosts.add(new Host(world, config, node, loopCount, databases));
+    hosts.add(new Host(world, config, node, loopCount, databases, objectStore));
     return hosts.getLast();
   }
 
@@ -113,6 +118,10 @@ public final class SimulatedCluster {
     return databases.documents() == null
         ? new SimulatedDocumentDatabase(world)
         : (SimulatedDocumentDatabase) databases.documents().apply(config::clusterId);
+  }
+
+  public SimulatedObjectStore getObjectStore() {
+    return objectStore;
   }
 
   /** Returns the hosts, indexed by node id. */

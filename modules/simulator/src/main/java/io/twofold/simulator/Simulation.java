@@ -22,6 +22,7 @@ import io.twofold.topology.TopologySettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -107,6 +108,7 @@ public final class Simulation {
       schemaWriter.start();
     }
 
+    Optional<ArchiveTrial> archive = ArchiveTrial.startAtRandom(cluster, timeline);
     LongConsumer roundRunner =
         world.random().nextInt(3) == 0 ? startImports()::runFor : world::runFor;
     DetachmentWorkload detachments = startDetachments();
@@ -125,9 +127,11 @@ public final class Simulation {
 
     schemaWriter.stop();
     CompletableFuture<DetachmentWorkload.Report> detachmentReport = detachments.finish();
+    archive.ifPresent(ArchiveTrial::endFaults);
     checkHistory(finishWorkload());
     checkDetachments(cluster.waitFor("all is attached again and read", detachmentReport));
     cluster.waitUntilSettled();
+    archive.ifPresent(ArchiveTrial::checkArchive);
     checkProgress();
     cluster.waitUntil(
         "no transaction, lock or intent is left", CLEANUP_TIMEOUT_MS, this::isClusterIdle);

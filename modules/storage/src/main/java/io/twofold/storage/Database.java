@@ -38,6 +38,9 @@ public interface Database extends AutoCloseable {
    */
   default void setServesReads(boolean servesReads) throws IOException {}
 
+  /** Returns the files of the newest committed state. The caller closes them. */
+  DatabaseExport exportFiles() throws IOException;
+
   /** Returns whether updates should wait, because each would make reads slower still. */
   boolean isCompactionBehind() throws IOException;
 

@@ -20,9 +20,8 @@ import org.jspecify.annotations.Nullable;
  * generation with a marker is the database, and everything else is deleted on opening.
  */
 final class RocksDatabase implements Database {
-  static final String DELETED_SUFFIX = ".deleted";
 
-  private static final String MARKER_FILE = "COMPLETE";
+  static final String MARKER_FILE = "COMPLETE";
 
   private final Path directory;
   private final RocksOptions options;
@@ -55,9 +54,14 @@ final class RocksDatabase implements Database {
     }
   }
 
+  static Path getGenerationDirectory(Path directory, long generation) {
+    return directory.resolve(String.format(Locale.ROOT, "%010d", generation));
+  }
+
   /** Renames first, so that a crash leaves no partial database under {@code directory}. */
   static void delete(Path directory) throws IOException {
-    Path renamed = directory.resolveSibling(directory.getFileName() + DELETED_SUFFIX);
+    Path renamed =
+        directory.resolveSibling(directory.getFileName() + StorageEngine.TEMPORARY_SUFFIX);
     if (Files.exists(directory)) {
       Files.move(directory, renamed, StandardCopyOption.ATOMIC_MOVE);
       Directories.sync(requireNonNull(directory.getParent()));
@@ -163,6 +167,11 @@ final class RocksDatabase implements Database {
   }
 
   @Override
+  public DatabaseExport exportFiles() throws IOException {
+    return RocksExport.create(getCurrent(), requireNonNull(directory.getParent()));
+  }
+
+  @Override
   public boolean isCompactionBehind() throws IOException {
     return getCurrent().countLevel0Files() > RocksOptions.LEVEL0_MAX_FILE_COUNT;
   }
@@ -193,7 +202,7 @@ final class RocksDatabase implements Database {
 
   private synchronized RocksInstance createGeneration() throws IOException {
     checkOpen();
-    Path generation = directory.resolve(String.format(Locale.ROOT, "%010d", nextGeneration++));
+    Path generation = getGenerationDirectory(directory, nextGeneration++);
     RocksInstance instance = RocksInstance.create(generation, options);
     instances.removeIf(RocksInstance::isClosed);
     instances.add(instance);

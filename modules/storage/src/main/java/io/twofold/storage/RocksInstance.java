@@ -134,6 +134,17 @@ final class RocksInstance {
         });
   }
 
+  /** Creates {@code target} as a copy of this instance that shares its table files. */
+  void linkFiles(Path target) throws IOException {
+    callNative(
+        () -> {
+          try (org.rocksdb.Checkpoint copier = org.rocksdb.Checkpoint.create(rocksDb)) {
+            copier.createCheckpoint(target.toString());
+          }
+          return true;
+        });
+  }
+
   void awaitWriteQuota(long byteCount) throws IOException {
     callNative(
         () -> {

@@ -33,7 +33,7 @@ public final class RocksStorageEngine implements StorageEngine {
     loadNativeLibrary();
     Directories.createDurably(directory.toAbsolutePath());
     for (Path database : Directories.list(directory)) {
-      if (database.toString().endsWith(RocksDatabase.DELETED_SUFFIX)) {
+      if (database.toString().endsWith(StorageEngine.TEMPORARY_SUFFIX)) {
         Directories.deleteRecursively(database);
       }
     }
@@ -61,6 +61,11 @@ public final class RocksStorageEngine implements StorageEngine {
     } catch (FileSystemException e) {
       throw Disk.isNoSpaceError(e) ? new DiskFullException(e.toString()) : e;
     }
+  }
+
+  @Override
+  public DatabaseImport beginImport(String name) throws IOException {
+    return new RocksImport(directory.resolve(name));
   }
 
   @Override

@@ -4,8 +4,14 @@ import java.io.IOException;
 
 /** The databases of one node, one for each shard replica. Thread-safe. */
 public interface StorageEngine extends AutoCloseable {
+  /** Opening an engine deletes the databases whose names end with this. */
+  String TEMPORARY_SUFFIX = ".deleted";
+
   /** Opens a database, creating an empty one if it is absent. */
   Database openDatabase(String name) throws IOException;
+
+  /** Begins or resumes the creation of an absent database from exported files. */
+  DatabaseImport beginImport(String name) throws IOException;
 
   /** Deletes a database that is not open. A crash leaves it whole or absent. */
   void deleteDatabase(String name) throws IOException;

@@ -1,14 +1,23 @@
 package io.twofold.cli.transfer;
 
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.archive.BlockingTask;
+import io.twofold.archive.format.Archive;
+import io.twofold.archive.store.ArchiveUrl;
+import io.twofold.archive.store.ObjectStore;
 import io.twofold.backup.Backup;
 import io.twofold.backup.NodeRestorer;
 import io.twofold.backup.OutputDirectory;
 import io.twofold.cli.LayoutOptions;
 import io.twofold.cli.NodeOptions;
 import io.twofold.cli.OutputOption;
+import io.twofold.cli.archive.ArchiveRestore;
+import io.twofold.cli.archive.RestoreMarker;
 import io.twofold.configuration.CommandException;
 import io.twofold.configuration.ConfigFile;
 import io.twofold.configuration.DataDirectory;
+import io.twofold.configuration.credentials.ArchiveStores;
 import io.twofold.configuration.credentials.DatabaseUrls;
 import io.twofold.localcluster.LocalCluster;
 import io.twofold.runtime.process.Ports;
@@ -23,6 +32,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -36,7 +48,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "restore",
     description = {
-      "Build a new cluster from a backup, with any number of shards and nodes.",
+      "Build a new cluster from a backup or an archive, with any number of nodes.",
       "Use --dir for a local cluster. For separate machines, run it on each with --config and"
           + " --name before any node starts."
     })
@@ -44,8 +56,21 @@ import picocli.CommandLine.Spec;
 public final class RestoreCommand implements Callable<Integer> {
   private static final String STAGING_DIRECTORY = "restore-in-progress";
 
-  @Option(names = "--backup", required = true, paramLabel = "B", description = "The backup.")
-  private Path backupDirectory;
+  @Option(names = "--backup", paramLabel = "B", description = "A backup.")
+  private @Nullable Path backupDirectory;
+
+  @Option(
+      names = "--archive",
+      paramLabel = "DIRECTORY_OR_S3_URL",
+      description = "An archive. Repeat an interrupted command to resume it.")
+  private @Nullable String archiveLocation;
+
+  @Option(
+      names = "--time",
+      paramLabel = "TIME",
+      description =
+          "For --archive: restore the last point at or before this RFC 3339 time. Default: the latest.")
+  private @Nullable String time;
 
   @Option(
       names = "--dir",
@@ -74,13 +99,66 @@ public final class RestoreCommand implements Callable<Integer> {
       throw new CommandException(
           "the restore into " + dataDirectory + " did not finish; delete it and restore again");
     }
-    return dataDirectory.resolve("checkpoints");
+    if (Files.exists(dataDirectory.resolve(RestoreMarker.FILE_NAME))) {
+      throw new CommandException(
+          "the restore into " + dataDirectory + " did not finish; repeat its command to resume it");
+    }
+    return dataDirectory.resolve(DataDirectory.CHECKPOINT_DIRECTORY);
   }
 
   @Override
   public Integer call() throws IOException {
+    if ((directory == null) == (node == null)) {
+      throw new CommandException("give either --dir, or --config and --name");
+    }
+    if (backupDirectory != null && archiveLocation == null && time == null) {
+      restoreBackup(backupDirectory);
+    } else if (backupDirectory == null && archiveLocation != null) {
+      restoreArchive(
+          ArchiveStores.parseLocation(archiveLocation), time == null ? null : parseTime(time));
+    } else {
+      throw new CommandException("give either --backup, or --archive with an optional --time");
+    }
+    if (directory != null) {
+      System.err.println("Restored. Start it with `twofold local start --dir " + directory + "`.");
+    }
+    return 0;
+  }
+
+  private static Instant parseTime(String text) {
+    try {
+      return OffsetDateTime.parse(text.strip().replaceFirst(" ", "T")).toInstant();
+    } catch (DateTimeParseException e) {
+      throw new CommandException(
+          "--time is '%s', expected an RFC 3339 time such as 2027-01-09T13:20:00Z".formatted(text),
+          e);
+    }
+  }
+
+  private void restoreArchive(ArchiveUrl url, @Nullable Instant maxTime) {
+    try (ObjectStore store =
+        new ArchiveStores(node == null ? null : node.getFile()).openStore(url)) {
+      ArchiveRestore restore = new ArchiveRestore(Archive.open(store, url), maxTime);
+      if (node == null) {
+        layout.setDefaultShardCounts(restore.getPoint().countShards());
+        ClusterConfig config = layout.createLayout(Ports::findFreeRange).createConfig();
+        ConfigFile.validate(config);
+        restore.restoreLocalCluster(config, requireNonNull(directory));
+      } else {
+        ClusterConfig config = node.readConfig();
+        restore.restoreNode(
+            new DataDirectory(
+                node.getDataDirectory(), config, ConfigFile.getNode(config, node.getName())));
+      }
+      output.print(restore.describeRestore());
+    } catch (IOException e) {
+      throw new CommandException(BlockingTask.describeException(e), e);
+    }
+  }
+
+  private void restoreBackup(Path backupDirectory) throws IOException {
     Backup backup;
-    if (directory != null && node == null) {
+    if (directory != null) {
       ClusterConfig config = layout.createLayout(Ports::findFreeRange).createConfig();
       ConfigFile.validate(config);
       backup = Backup.open(backupDirectory);
@@ -90,19 +168,15 @@ public final class RestoreCommand implements Callable<Integer> {
       try (var _ = OutputDirectory.claim(directory)) {
         restoreLocalCluster(backup, config, urls, directory);
       }
-      System.err.println("Restored. Start it with `twofold local start --dir " + directory + "`.");
-    } else if (directory == null && node != null) {
-      ClusterConfig config = node.readConfig();
+    } else {
+      ClusterConfig config = requireNonNull(node).readConfig();
       NodeConfig self = ConfigFile.getNode(config, node.getName());
       backup = Backup.open(backupDirectory);
       requireAcceptedLoss(backup.getManifest().salvage(), config);
       backup = prepareBackup(backup, DatabaseUrls.readBeside(node.getFile(), config.settings()));
       restoreNode(backup, config, self, node.getDataDirectory());
-    } else {
-      throw new CommandException("give either --dir, or --config and --name");
     }
     output.print(BackupCommand.describeBackup(backup.getManifest()));
-    return 0;
   }
 
   private void requireAcceptedLoss(@Nullable Salvage salvage, ClusterConfig config) {

@@ -12,11 +12,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * How a node protects its ports, and logs in to its databases.
+ * How a node protects its ports, and logs in to its databases and its archive.
  *
  * @param credentials null for plain text
  */
-public record NodeSecurity(@Nullable NodeCredentials credentials, DatabaseUrls databaseUrls) {
+public record NodeSecurity(
+    @Nullable NodeCredentials credentials, DatabaseUrls databaseUrls, ArchiveStores archiveStores) {
   private static final Logger LOG = LoggerFactory.getLogger(NodeSecurity.class);
 
   /** Reads a node's credentials, if the configuration or {@code bindHost} calls for them. */
@@ -26,12 +27,13 @@ public record NodeSecurity(@Nullable NodeCredentials credentials, DatabaseUrls d
     if (isEnabled(config, bindHost)) {
       return new NodeSecurity(
           new NodeCredentials(CredentialDirectory.locateBeside(configFile), nodeName),
-          databaseUrls);
+          databaseUrls,
+          new ArchiveStores(configFile));
     }
     if (!Hosts.isLoopback(bindHost)) {
       LOG.warn("security is none: whoever reaches {} can read and change all data", bindHost);
     }
-    return new NodeSecurity(null, databaseUrls);
+    return new NodeSecurity(null, databaseUrls, new ArchiveStores(configFile));
   }
 
   public @Nullable NodeCertificate certificate() {

@@ -183,7 +183,7 @@ public final class SharedLog implements AutoCloseable {
     return writer.hasReached(level);
   }
 
-  long getSizeBytes() {
+  public long getSizeBytes() {
     return space.getLogSize();
   }
 

@@ -35,6 +35,11 @@ public abstract class ForwardingStore implements ReplicatedStore {
   }
 
   @Override
+  public long getAppliedIndex() {
+    return delegate.getAppliedIndex();
+  }
+
+  @Override
   public Dependencies getDependencies() {
     return delegate.getDependencies();
   }

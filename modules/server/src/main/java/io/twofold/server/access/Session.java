@@ -2,6 +2,9 @@ package io.twofold.server.access;
 
 import io.twofold.api.Requests;
 import io.twofold.api.wire.RequestWire;
+import io.twofold.model.ArchiveService;
+import io.twofold.model.ArchiveStatus;
+import io.twofold.model.ArchiveVerification;
 import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
@@ -178,6 +181,34 @@ public final class Session {
     requirePermission(Permission.ADMIN);
     requireChangeToken(token);
     return services.cluster().changeCluster(change, token);
+  }
+
+  public CompletableFuture<ArchiveStatus> startArchive(
+      String url, @Nullable String retention, @Nullable ChangeToken token) {
+    requirePermission(Permission.ADMIN);
+    return services.cluster().getArchive().startArchive(url, retention, token);
+  }
+
+  public CompletableFuture<ArchiveStatus> stopArchive(@Nullable ChangeToken token) {
+    requirePermission(Permission.ADMIN);
+    requireChangeToken(token);
+    return services.cluster().getArchive().stopArchive(token);
+  }
+
+  public CompletableFuture<ArchiveStatus> getArchiveStatus() {
+    return services.cluster().getArchive().getArchiveStatus();
+  }
+
+  /**
+   * Polls the verification with {@code verificationId}, or without one runs a whole verification.
+   */
+  public CompletableFuture<ArchiveVerification> verifyArchive(
+      @Nullable String verificationId, boolean isDeep) {
+    requirePermission(Permission.ADMIN);
+    ArchiveService archive = services.cluster().getArchive();
+    return verificationId == null
+        ? archive.verifyArchive(isDeep)
+        : archive.pollVerification(verificationId, isDeep);
   }
 
   public CompletableFuture<Catalog> getCatalog() {

@@ -11,6 +11,7 @@ import io.grpc.netty.shaded.io.netty.util.concurrent.EventExecutor;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
+import io.twofold.api.ArchiveProtos;
 import io.twofold.api.GrpcErrors;
 import io.twofold.api.ImportProtos;
 import io.twofold.api.InspectionProtos;
@@ -180,6 +181,48 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
         observer,
         session -> session.runImportStep(ImportProtos.fromProto(request)),
         ImportProtos::toProto);
+  }
+
+  @Override
+  public void startArchive(
+      Proto.StartArchiveRequest request, StreamObserver<Proto.ArchiveStatus> observer) {
+    respond(
+        observer,
+        session ->
+            session.startArchive(
+                request.getUrl(),
+                request.hasRetention() ? request.getRetention() : null,
+                request.hasChangeToken() ? ChangeToken.parse(request.getChangeToken()) : null),
+        ArchiveProtos::toProto);
+  }
+
+  @Override
+  public void stopArchive(
+      Proto.StopArchiveRequest request, StreamObserver<Proto.ArchiveStatus> observer) {
+    respond(
+        observer,
+        session ->
+            session.stopArchive(
+                request.hasChangeToken() ? ChangeToken.parse(request.getChangeToken()) : null),
+        ArchiveProtos::toProto);
+  }
+
+  @Override
+  public void getArchiveStatus(
+      Proto.GetArchiveStatusRequest request, StreamObserver<Proto.ArchiveStatus> observer) {
+    respond(observer, Session::getArchiveStatus, ArchiveProtos::toProto);
+  }
+
+  @Override
+  public void verifyArchive(
+      Proto.VerifyArchiveRequest request, StreamObserver<Proto.ArchiveVerification> observer) {
+    respond(
+        observer,
+        session ->
+            session.verifyArchive(
+                request.hasVerificationId() ? request.getVerificationId() : null,
+                request.getDeep()),
+        ArchiveProtos::toProto);
   }
 
   @Override

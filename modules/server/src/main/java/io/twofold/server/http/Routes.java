@@ -175,6 +175,10 @@ final class Routes {
     add("POST", "/v1/cluster/recover", Routes::recoverCluster);
     add("GET", "/v1/locate", call -> respond(locate(call), StatusJson::encodeShard));
     add("GET", "/v1/inspection", call -> respond(call.openSession().inspect(), RecordJson::encode));
+    add("GET", "/v1/archive", ArchiveRoutes::getStatus);
+    add("POST", "/v1/archive/start", ArchiveRoutes::startArchive);
+    add("POST", "/v1/archive/stop", ArchiveRoutes::stopArchive);
+    add("POST", "/v1/archive/verify", ArchiveRoutes::verifyArchive);
     add("GET", "/health", Routes::getHealth);
     add("GET", "/metrics", call -> scrapeMetrics(call, meters));
     Dashboard.loadResponsesByPath()

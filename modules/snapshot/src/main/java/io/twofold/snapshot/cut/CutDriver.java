@@ -1,5 +1,7 @@
 package io.twofold.snapshot.cut;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.coordinator.commit.CommitRecord;
 import io.twofold.coordinator.feed.FeedCursor;
 import io.twofold.coordinator.feed.FeedState;
@@ -8,6 +10,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.TwofoldException;
+import io.twofold.raft.LogPosition;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ReplicatedStore;
@@ -66,6 +69,7 @@ final class CutDriver {
   private final Set<Long> catalogVersions = new HashSet<>();
   private final List<FeedState> feedStates = new ArrayList<>();
   private long holdDurationMs;
+  private long heldTimeMs;
 
   CutDriver(
       EventLoop loop,
@@ -94,7 +98,7 @@ final class CutDriver {
         new ByteWriter().writeBoolean(leases.stream().anyMatch(Lease::isForBackup)).toByteArray();
     return checkCatalogVersions()
         .thenCompose(_ -> runStep(_ -> true, Kind.PROBE, _ -> isForBackup, (_, _) -> {}))
-        .thenCompose(_ -> openViews())
+        .thenCompose(_ -> runHold(Kind.OPEN, this::addFeedState))
         .thenCompose(_ -> checkCatalogVersions())
         .thenCompose(
             _ -> runStep(_ -> true, Kind.SETTLE, this::encodeInDoubtResolution, (_, _) -> {}))
@@ -111,13 +115,34 @@ final class CutDriver {
                                 views,
                                 findFeedCursor()))
                     .toList())
-        .whenCompleteAsync(
-            (_, failure) -> {
-              if (failure != null) {
-                var _ = client.broadcastRequest(views, new ShardRequest(Kind.CANCEL, cutId, 0));
-              }
-            },
-            loop);
+        .whenCompleteAsync((_, failure) -> cancelIfFailed(failure), loop);
+  }
+
+  /** Like {@link #takeCut}, without views. */
+  CompletableFuture<LogCut> takeLogCut() {
+    Map<ShardId, LogPosition> positions = new HashMap<>();
+    return checkCatalogVersions()
+        .thenCompose(_ -> runStep(_ -> true, Kind.PROBE, _ -> new byte[0], (_, _) -> {}))
+        .thenCompose(
+            _ ->
+                runHold(Kind.MARK, (shard, body) -> positions.put(shard, LogPosition.decode(body))))
+        .thenCompose(
+            _ -> runStep(_ -> true, Kind.SETTLE, this::encodeInDoubtResolution, (_, _) -> {}))
+        .thenCompose(_ -> checkCatalogVersions())
+        .thenApply(
+            catalog ->
+                new LogCut(
+                    heldTimeMs,
+                    catalog,
+                    views.stream()
+                        .map(
+                            view ->
+                                new LogCut.ShardPosition(
+                                    view.shard(),
+                                    view.nodeId(),
+                                    requireNonNull(positions.get(view.shard()))))
+                        .toList()))
+        .whenCompleteAsync((_, failure) -> cancelIfFailed(failure), loop);
   }
 
   /** Returns for how long the cut may have delayed commits. */
@@ -125,32 +150,46 @@ final class CutDriver {
     return Math.min(holdDurationMs, holdTimeoutMs);
   }
 
-  private CompletableFuture<Void> openViews() {
+  private void cancelIfFailed(@Nullable Throwable failure) {
+    if (failure != null) {
+      var _ = client.broadcastRequest(views, new ShardRequest(Kind.CANCEL, cutId, 0));
+    }
+  }
+
+  /** Runs steps 1 to 3. {@code stateReader} gets what follows each shard's catalog version. */
+  private CompletableFuture<Void> runHold(Kind kind, BiConsumer<ShardId, ByteReader> stateReader) {
+    BiConsumer<ShardId, ByteReader> onOpened =
+        (shard, body) -> {
+          viewTokens.put(shard, body.readLong());
+          catalogVersions.add(body.readVarint());
+          stateReader.accept(shard, body);
+          heldTimeMs = loop.wallClockMs();
+        };
     long startMs = loop.nowMs();
     Predicate<ShardId> isCoordinator = shard -> shard.role() == Role.COORDINATOR;
     Function<ShardId, byte[]> noBody = _ -> new byte[0];
-    return runStep(isCoordinator, Kind.OPEN, noBody, this::onOpened)
-        .thenCompose(_ -> runStep(isCoordinator.negate(), Kind.OPEN, noBody, this::onOpened))
+    return runStep(isCoordinator, kind, noBody, onOpened)
+        .thenCompose(_ -> runStep(isCoordinator.negate(), kind, noBody, onOpened))
         .thenCompose(
             _ ->
                 runStep(
                     isCoordinator,
                     Kind.RELEASE,
                     _ -> encodeFeedStamp(),
-                    (_, body) -> onReleased(body)))
+                    kind == Kind.OPEN ? (_, body) -> onReleased(body) : (_, _) -> {}))
         .whenComplete((_, _) -> holdDurationMs = loop.nowMs() - startMs);
   }
 
-  private void onOpened(ShardId shard, ByteReader body) {
-    viewTokens.put(shard, body.readLong());
-    catalogVersions.add(body.readVarint());
+  private void addFeedState(ShardId shard, ByteReader body) {
     if (shard.role() == Role.COORDINATOR) {
       feedStates.add(FeedState.decode(body));
     }
   }
 
   private byte[] encodeFeedStamp() {
-    return new ByteWriter().writeLong(FeedState.getMaxWatermark(feedStates)).toByteArray();
+    return new ByteWriter()
+        .writeLong(feedStates.isEmpty() ? 0 : FeedState.getMaxWatermark(feedStates))
+        .toByteArray();
   }
 
   private @Nullable FeedCursor findFeedCursor() {
@@ -177,10 +216,10 @@ final class CutDriver {
         .toBytes();
   }
 
-  private CompletableFuture<Void> checkCatalogVersions() {
+  private CompletableFuture<Catalog> checkCatalogVersions() {
     return catalogFetcher
         .get()
-        .thenAcceptAsync(
+        .thenApplyAsync(
             catalog -> {
               catalogVersions.add(catalog.version());
               // The feed could have a pending change on either side of the cut.
@@ -188,6 +227,7 @@ final class CutDriver {
                 throw TwofoldException.unavailable(
                     "a schema changed while the snapshot was opened");
               }
+              return catalog;
             },
             loop);
   }
@@ -199,7 +239,7 @@ final class CutDriver {
       BiConsumer<ShardId, ByteReader> onResponse) {
     long timeoutMs =
         switch (kind) {
-          case OPEN -> holdTimeoutMs;
+          case OPEN, MARK -> holdTimeoutMs;
           case SETTLE -> SETTLE_TIMEOUT_MS;
           default -> STEP_TIMEOUT_MS;
         };

@@ -56,6 +56,7 @@ public final class CutScheduler {
   private final Supplier<CompletableFuture<Catalog>> catalogFetcher;
   private Map<Lease, CompletableFuture<Cut>> waiting = new LinkedHashMap<>();
   private boolean isBusy;
+  private long nextLogCutMs = Long.MIN_VALUE;
 
   /** Creates a node's scheduler. {@code catalogFetcher} reads the catalog linearizably. */
   public CutScheduler(
@@ -130,6 +131,27 @@ public final class CutScheduler {
       takeNextCut();
     }
     return cut;
+  }
+
+  /** Returns a cut without views that begins after this call. Called on the loop. */
+  public CompletableFuture<LogCut> requestLogCut() {
+    CompletableFuture<CutDriver> ready = new CompletableFuture<>();
+    loop.schedule(
+        Math.max(nextLogCutMs, loop.nowMs()) - loop.nowMs(),
+        () -> ready.complete(new CutDriver(loop, context, client, catalogFetcher, List.of())));
+    return ready.thenCompose(
+        driver ->
+            driver
+                .takeLogCut()
+                .whenComplete(
+                    (_, _) -> {
+                      long holdMs = driver.getHoldDurationMs();
+                      nextLogCutMs = loop.nowMs() + PAUSE_PER_HOLD * holdMs;
+                      context
+                          .meters()
+                          .timer("twofold.archive.hold")
+                          .record(Duration.ofMillis(holdMs));
+                    }));
   }
 
   private void onForwarded(ByteReader request, Consumer<Message> responder) {

@@ -20,7 +20,10 @@ public record ShardRequest(Kind kind, long cutId, long token, byte[] body) imple
 
   /** What is asked. */
   public enum Kind {
-    /** Succeeds if an OPEN could. The body says whether the cut is for a backup. */
+    /**
+     * Succeeds if an OPEN could. The body says whether the cut is for a backup, and is empty before
+     * a MARK.
+     */
     PROBE,
     /**
      * Opens the view, and returns its token and catalog version. A coordinator shard first holds
@@ -43,7 +46,12 @@ public record ShardRequest(Kind kind, long cutId, long token, byte[] body) imple
     EXECUTE,
     RENEW,
     /** Ends a lease, and with the last one the view. */
-    CLOSE
+    CLOSE,
+    /**
+     * Like OPEN, for a {@link LogCut}: returns the token, the catalog version and the log position.
+     * RELEASE and SETTLE then only confirm the leadership.
+     */
+    MARK
   }
 
   /** The vote of a committed attempt whose commit the shard may not have applied. */

@@ -64,7 +64,10 @@ public final class ViewClient {
             : "its replica did not answer within "
                 + timeoutMs
                 + " ms"
-                + (request.kind() == ShardRequest.Kind.OPEN ? " (backup_hold_timeout)" : "");
+                + (request.kind() == ShardRequest.Kind.OPEN
+                        || request.kind() == ShardRequest.Kind.MARK
+                    ? " (backup_hold_timeout)"
+                    : "");
     return callNode(
         view.nodeId(),
         Endpoint.BACKUP.getAddress(view.shard()),
@@ -114,7 +117,11 @@ public final class ViewClient {
         .handle((_, failure) -> failure == null);
   }
 
-  CompletableFuture<ByteReader> callNode(
+  /**
+   * Returns the body of the {@link ShardResponse} from any address, resending like {@link
+   * #callView}.
+   */
+  public CompletableFuture<ByteReader> callNode(
       int nodeId,
       int address,
       Message request,

@@ -10,6 +10,7 @@ import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
+import io.twofold.raft.LogPosition;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.LeaderService;
@@ -77,6 +78,7 @@ public final class ShardViews implements LeaderService {
     @Nullable CompletableFuture<Message> settled;
     CompletableFuture<Message> confirmed = CompletableFuture.completedFuture(NO_BODY);
     long pinnedBytes;
+    boolean isOpen;
 
     Session(long cutId, ReplicatedStore store) {
       this.cutId = cutId;
@@ -118,7 +120,7 @@ public final class ShardViews implements LeaderService {
   private void onLeadershipLost() {
     leaderStore = null;
     for (Session session : List.copyOf(sessions.values())) {
-      if (session.heldGate != null || session.reader == null || !session.confirmed.isDone()) {
+      if (session.heldGate != null || !session.isOpen || !session.confirmed.isDone()) {
         session.heldGate = null;
         closeSession(session);
       }
@@ -138,10 +140,15 @@ public final class ShardViews implements LeaderService {
     ByteReader body = new ByteReader(request.body());
     return switch (request.kind()) {
       case PROBE -> {
-        ReplicatedStore store = requireRoom(body.readBoolean());
-        yield resources.isWarm().getAndSet(true) ? confirmLeadership(store) : warmUp();
+        ReplicatedStore store =
+            body.hasRemaining() ? requireRoom(body.readBoolean()) : requireLeader();
+        yield request.body().length == 0 || resources.isWarm().getAndSet(true)
+            ? confirmLeadership(store)
+            : warmUp();
       }
-      case OPEN -> openSession(request.cutId(), false);
+      case OPEN ->
+          openSession(request.cutId(), requireRoom(true), session -> openView(session, false));
+      case MARK -> openSession(request.cutId(), requireLeader(), ShardViews::describePosition);
       case RELEASE -> {
         Session session = getOpenedSession(request);
         requireNonNull(session.feed).raiseWatermark(body.readLong());
@@ -152,7 +159,8 @@ public final class ShardViews implements LeaderService {
               releaseGate(session);
               session.store.confirmLeadership(() -> released.complete(NO_BODY));
             });
-        yield released.thenCompose(_ -> requireNonNull(session.reader).readCommitRecords());
+        ViewReader reader = session.reader;
+        yield reader == null ? released : released.thenCompose(_ -> reader.readCommitRecords());
       }
       case SETTLE ->
           settleView(getOpenedSession(request), ShardRequest.InDoubtResolution.decode(body));
@@ -182,15 +190,24 @@ public final class ShardViews implements LeaderService {
     };
   }
 
-  /** Returns the leader's store, or throws why no view of it can be opened. */
-  private ReplicatedStore requireRoom(boolean isForBackup) {
+  private ReplicatedStore requireLeader() {
     ReplicatedStore store = leaderStore;
     if (store == null || (shard.role() == Role.COORDINATOR && coordinators.apply(shard) == null)) {
       throw ShardResponse.createError(ErrorCode.UNAVAILABLE, shard, "its leader is changing");
     }
+    return store;
+  }
+
+  /** Returns the leader's store, or throws why no view of it can be opened. */
+  private ReplicatedStore requireRoom(boolean isForBackup) {
+    ReplicatedStore store = requireLeader();
+    long viewCount =
+        sessions.values().stream()
+            .filter(session -> session.reader != null || !session.isOpen)
+            .count();
     String violation = null;
-    if (sessions.size() >= maxViewCount + (isForBackup ? BACKUP_VIEW_COUNT : 0)) {
-      violation = sessions.size() + " snapshots and backups are already open";
+    if (viewCount >= maxViewCount + (isForBackup ? BACKUP_VIEW_COUNT : 0)) {
+      violation = viewCount + " snapshots and backups are already open";
     } else if (!isForBackup
         && resources.pinnedBytes().get() > context.settings().get(BackupSettings.SNAPSHOT_MEMORY)) {
       violation = "open snapshots fill its node's snapshot_memory";
@@ -212,7 +229,7 @@ public final class ShardViews implements LeaderService {
   /** Opens and closes a view, so that no cut holds decisions back while that code is linked. */
   private CompletableFuture<Message> warmUp() {
     long cutId = loop.random().nextLong();
-    return openSession(cutId, true)
+    return openSession(cutId, requireRoom(true), session -> openView(session, true))
         .thenApply(
             body -> {
               Session session = requireNonNull(sessions.get(cutId));
@@ -222,32 +239,22 @@ public final class ShardViews implements LeaderService {
   }
 
   /** A duplicate request gets no response. */
-  private CompletableFuture<Message> openSession(long cutId, boolean isWarmUp) {
+  private CompletableFuture<Message> openSession(
+      long cutId, ReplicatedStore store, Function<Session, Message> opener) {
     CompletableFuture<Message> opened = new CompletableFuture<>();
     if (sessions.containsKey(cutId)) {
       return opened;
     }
-    Session session = new Session(cutId, requireRoom(true));
+    Session session = new Session(cutId, store);
     sessions.put(cutId, session);
-    Runnable openView =
+    Runnable open =
         () -> {
           if (session.equals(sessions.get(cutId))) {
-            session.reader =
-                new ViewReader(
-                    loop,
-                    shard,
-                    session.store.openView(),
-                    session.catalog,
-                    resources,
-                    context.budgets().participants());
-            // A warm-up must not count against the probes of the same snapshot on other shards.
-            session.pinnedBytes = isWarmUp ? 0 : session.reader.getCost().pinnedBytes();
-            resources.pinnedBytes().addAndGet(session.pinnedBytes);
-            resources.viewCounts().merge(shard, 1, Integer::sum);
-            Message feedState = session.feed == null ? NO_BODY : session.feed.getState();
+            Message state = opener.apply(session);
+            session.isOpen = true;
             opened.complete(
                 writer ->
-                    feedState.encode(
+                    state.encode(
                         writer
                             .writeLong(session.viewToken)
                             .writeVarint(session.catalog.version())));
@@ -256,14 +263,34 @@ public final class ShardViews implements LeaderService {
     if (shard.role() == Role.COORDINATOR) {
       holdGate(session);
       // RELEASE confirms the leadership, so the view need only include the decisions made so far.
-      session.store.whenDurable(openView);
+      session.store.whenDurable(open);
     } else {
       // The view has all that this leader has acknowledged. SETTLE awaits the proof that no
       // successor has acknowledged more, which keeps that round out of the hold.
-      openView.run();
+      open.run();
       session.confirmed = confirmLeadership(session.store);
     }
     return opened;
+  }
+
+  private Message openView(Session session, boolean isWarmUp) {
+    session.reader =
+        new ViewReader(
+            loop,
+            shard,
+            session.store.openView(),
+            session.catalog,
+            resources,
+            context.budgets().participants());
+    // A warm-up must not count against the probes of the same snapshot on other shards.
+    session.pinnedBytes = isWarmUp ? 0 : session.reader.getCost().pinnedBytes();
+    resources.pinnedBytes().addAndGet(session.pinnedBytes);
+    resources.viewCounts().merge(shard, 1, Integer::sum);
+    return session.feed == null ? NO_BODY : session.feed.getState();
+  }
+
+  private static Message describePosition(Session session) {
+    return new LogPosition(session.store.term(), session.store.getAppliedIndex())::encode;
   }
 
   private void holdGate(Session session) {
@@ -283,7 +310,9 @@ public final class ShardViews implements LeaderService {
 
   private CompletableFuture<Message> settleView(
       Session session, ShardRequest.InDoubtResolution inDoubtResolution) {
-    if (session.settled == null) {
+    if (session.settled == null && session.reader == null) {
+      session.settled = session.confirmed;
+    } else if (session.settled == null) {
       session.settled =
           session
               .confirmed
@@ -310,7 +339,7 @@ public final class ShardViews implements LeaderService {
 
   private Session getOpenedSession(ShardRequest request) {
     Session session = sessions.get(request.cutId());
-    if (session == null || session.reader == null || session.viewToken != request.token()) {
+    if (session == null || !session.isOpen || session.viewToken != request.token()) {
       throw ShardResponse.createError(
           ErrorCode.UNAVAILABLE, shard, "its view has ended, after a restart or a lapsed hold");
     }

@@ -77,8 +77,9 @@ public final class LocalStore {
   /** The links before {@link #memtables} that a disk read may still need, oldest first. */
   private final ArrayDeque<MemtableChain> retiredLinks = new ArrayDeque<>();
 
-  private final List<Runnable> viewScanStopHandlers = new ArrayList<>();
+  private final List<Runnable> stopHandlers = new ArrayList<>();
   private int openViewCount;
+  private boolean isCheckpointRequested;
   private long appliedBytes;
 
   /** This store's part of the node's total. */
@@ -158,10 +159,26 @@ public final class LocalStore {
     reclaimer.start(isSpaceScarce);
   }
 
+  /** Returns the database, which only this store may write. */
+  public Database getDatabase() {
+    return database;
+  }
+
+  /** Runs {@code callback} on the loop after {@link #stop}. */
+  public void onStop(Runnable callback) {
+    stopHandlers.add(callback);
+  }
+
+  /** Makes a checkpoint due. */
+  public void requestCheckpoint() {
+    isCheckpointRequested = true;
+  }
+
   /** Returns whether a checkpoint is due, assuming that none is in progress. */
   public boolean needsCheckpoint() {
     reportUsedBytes();
     return reportedBytes > resources.getMemtableAllowance() * checkpointFraction
+        || isCheckpointRequested
         || reclaimer.isCheckpointRequested()
         || (!memtables.equals(active)
             && memtables.listFrozen().size() > loop.getLimit(MAX_FROZEN_COUNT))
@@ -368,7 +385,7 @@ public final class LocalStore {
         checkpoint.retain(),
         memtables.listFrozen(),
         diskTasks,
-        viewScanStopHandlers,
+        stopHandlers,
         () -> appliedBytes - startBytes,
         () -> openViewCount--);
   }
@@ -376,6 +393,7 @@ public final class LocalStore {
   /** Makes everything applied so far durable, atomically with {@code metadata}. One at a time. */
   public void writeCheckpoint(byte[] metadata, Runnable onDurable) {
     reclaimer.onCheckpointStarted();
+    isCheckpointRequested = false;
     freezeActiveMemtable();
     MemtableChain laterWrites = active;
     CheckpointTask task =
@@ -438,7 +456,7 @@ public final class LocalStore {
   /** Releases the store's memory budget, and fails its views' scans. No other callback follows. */
   public void stop() {
     diskTasks.close();
-    viewScanStopHandlers.forEach(loop::execute);
+    stopHandlers.forEach(loop::execute);
     scanShare.close();
     endLeadership();
     tables.release();

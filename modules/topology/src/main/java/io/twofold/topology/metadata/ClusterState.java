@@ -46,7 +46,7 @@ public record ClusterState(
     return new ClusterState(newFoundingId, newClusterVersion, settings, createdShards);
   }
 
-  ClusterState withSetting(String key, String value) {
+  public ClusterState withSetting(String key, String value) {
     return new ClusterState(foundingId, clusterVersion, settings.with(key, value), createdShards);
   }
 

@@ -7,6 +7,8 @@ import io.twofold.storage.Checkpoint;
 import io.twofold.storage.CheckpointWriter;
 import io.twofold.storage.DamagedDataException;
 import io.twofold.storage.Database;
+import io.twofold.storage.DatabaseExport;
+import io.twofold.storage.DatabaseImport;
 import io.twofold.storage.DiskFullException;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.Page;
@@ -34,6 +36,7 @@ public final class MemoryStorageEngine implements StorageEngine {
   /** Each state is immutable once it is stored here. */
   private final Map<String, NavigableMap<byte[], byte[]>> states = new TreeMap<>();
 
+  private final Map<String, DatabaseImport> imports = new TreeMap<>();
   private final Set<String> damagedNames = new HashSet<>();
   private final Set<String> quarantinedNames = new TreeSet<>();
   private boolean diskFull;
@@ -99,6 +102,11 @@ public final class MemoryStorageEngine implements StorageEngine {
   }
 
   @Override
+  public DatabaseImport beginImport(String name) {
+    return imports.computeIfAbsent(name, _ -> new MemoryImport(state -> states.put(name, state)));
+  }
+
+  @Override
   public void deleteDatabase(String name) {
     states.remove(name);
     damagedNames.remove(name);
@@ -155,6 +163,11 @@ public final class MemoryStorageEngine implements StorageEngine {
     @Override
     public CheckpointWriter beginReplacement(long maxGrowthBytes) {
       return new MemoryWriter(this, createState(), maxGrowthBytes);
+    }
+
+    @Override
+    public DatabaseExport exportFiles() throws IOException {
+      return new MemoryExport(getState(), damagedNames.contains(name));
     }
 
     @Override

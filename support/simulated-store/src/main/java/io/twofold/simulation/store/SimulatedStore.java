@@ -91,6 +91,11 @@ public final class SimulatedStore implements ReplicatedStore {
   }
 
   @Override
+  public long getAppliedIndex() {
+    throw new UnsupportedOperationException("a simulated store has no log");
+  }
+
+  @Override
   public Dependencies getDependencies() {
     return dependencies;
   }

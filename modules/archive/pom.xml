@@ -1,0 +1,21 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.twofold</groupId>
+    <artifactId>twofold-parent</artifactId>
+    <version>0.5.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>twofold-archive</artifactId>
+  <description>Continuous backup to an object store, and point-in-time restore.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.twofold</groupId>
+      <artifactId>twofold-backup</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,72 @@
+package io.twofold.archive;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.model.ErrorCode;
+import io.twofold.model.TwofoldException;
+import io.twofold.runtime.Setting;
+import io.twofold.runtime.Settings;
+import io.twofold.topology.metadata.ClusterMetadata;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the cluster's metadata records of its archive, among its settings. It holds no secret.
+ *
+ * @param retention a duration, as the operator wrote it
+ */
+public record ArchiveConfig(ArchiveTarget target, String retention, boolean isRunning) {
+  private static final String URL_KEY = "archive_url";
+  private static final String ID_KEY = "archive_id";
+  private static final String RUNNING_KEY = "archive_running";
+  private static final Setting<Long> RETENTION =
+      Setting.addMinimum(
+          "1s", Setting.ofDuration("archive_retention", "14d", "Age of the oldest restore point."));
+
+  /** Returns null if no archive was ever started. */
+  public static @Nullable ArchiveConfig find(ClusterMetadata metadata) {
+    Settings settings = metadata.state().settings();
+    Map<String, String> values = settings.overrides();
+    String url = values.get(URL_KEY);
+    return url == null
+        ? null
+        : new ArchiveConfig(
+            new ArchiveTarget(url, requireNonNull(values.get(ID_KEY))),
+            settings.getText(RETENTION),
+            Boolean.parseBoolean(values.get(RUNNING_KEY)));
+  }
+
+  /** Returns null unless an archive is started and not stopped. */
+  public static @Nullable ArchiveTarget findRunningTarget(ClusterMetadata metadata) {
+    ArchiveConfig config = find(metadata);
+    return config != null && config.isRunning ? config.target : null;
+  }
+
+  static String getDefaultRetention() {
+    return RETENTION.defaultValue();
+  }
+
+  /** Throws an INVALID {@link TwofoldException} unless {@code retention} is a valid duration. */
+  static void validateRetention(String retention) {
+    try {
+      var _ = RETENTION.parser().apply(retention);
+    } catch (IllegalArgumentException e) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED, "retention is '%s': %s".formatted(retention, e.getMessage()));
+    }
+  }
+
+  public long getRetentionMs() {
+    return RETENTION.parser().apply(retention);
+  }
+
+  ClusterMetadata applyTo(ClusterMetadata metadata) {
+    return metadata.withState(
+        metadata
+            .state()
+            .withSetting(URL_KEY, target.url())
+            .withSetting(ID_KEY, target.archiveId())
+            .withSetting(RETENTION.key(), retention)
+            .withSetting(RUNNING_KEY, Boolean.toString(isRunning)));
+  }
+}

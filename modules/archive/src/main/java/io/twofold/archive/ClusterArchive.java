@@ -1,0 +1,243 @@
+package io.twofold.archive;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.twofold.api.ArchiveProtos;
+import io.twofold.archive.driver.DriverContext;
+import io.twofold.archive.format.ArchiveHeader;
+import io.twofold.archive.store.ArchiveUrl;
+import io.twofold.archive.store.ObjectStore;
+import io.twofold.model.ArchiveService;
+import io.twofold.model.ArchiveStatus;
+import io.twofold.model.ArchiveVerification;
+import io.twofold.model.ChangeToken;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.ShardId;
+import io.twofold.model.TwofoldException;
+import io.twofold.replication.Endpoint;
+import io.twofold.replication.LeaderService;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.Message;
+import io.twofold.runtime.NodeRuntime;
+import io.twofold.runtime.Settings;
+import io.twofold.snapshot.cut.CutScheduler;
+import io.twofold.snapshot.cut.ViewClient;
+import io.twofold.storage.StorageEngine;
+import io.twofold.topology.Administration;
+import io.twofold.topology.Topology;
+import io.twofold.topology.TopologySettings;
+import io.twofold.topology.metadata.ChangeSubject;
+import io.twofold.topology.metadata.ClusterMetadata;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A node's {@link ArchiveService}, and its part in the uploads. */
+public final class ClusterArchive implements ArchiveService, AutoCloseable {
+  private static final ChangeSubject SUBJECT = new ChangeSubject("the archive", List.of());
+  private static final int LEADER_TIMEOUT_MS = 1_500;
+  private static final int MAX_VERIFICATION_ID_LENGTH = 128;
+
+  private final DriverContext context;
+  private final Topology topology;
+  private final ArchiveLeader leader;
+  private final ObjectStore.Factory stores;
+
+  /** Creates the service. Deep verifications use {@code engine} for their temporary database. */
+  public ClusterArchive(
+      NodeRuntime runtime,
+      Topology topology,
+      Settings settings,
+      ViewClient client,
+      CutScheduler cuts,
+      ObjectStore.Factory stores,
+      StorageEngine engine) {
+    this.topology = topology;
+    this.stores = stores;
+    context =
+        new DriverContext(
+            runtime.loops().getFirst(),
+            topology,
+            settings,
+            client,
+            cuts::requestLogCut,
+            new ArchiveConnection(stores),
+            runtime.createWorker("archive-driver", 3),
+            runtime.meters());
+    leader =
+        new ArchiveLeader(
+            context,
+            new VerificationRunner(
+                runtime, runtime.getMemoryPlan(settings), context.connection(), engine));
+  }
+
+  /** Returns the service of the metadata shard's leader. */
+  public LeaderService getLeaderService() {
+    return leader;
+  }
+
+  public ArchiveConnection getConnection() {
+    return context.connection();
+  }
+
+  @Override
+  public CompletableFuture<ArchiveStatus> startArchive(
+      String url, @Nullable String retention, @Nullable ChangeToken token) {
+    return CompletableFuture.completedFuture(url)
+        .thenApply(ArchiveUrl::parse)
+        .thenCompose(parsed -> recordStart(parsed, retention, token))
+        .thenCompose(_ -> getArchiveStatus());
+  }
+
+  @Override
+  public CompletableFuture<ArchiveStatus> stopArchive(@Nullable ChangeToken token) {
+    return topology
+        .getAdministration()
+        .receive(token, "stop", SUBJECT)
+        .applyOnce(
+            metadata -> {
+              ArchiveConfig config = ArchiveConfig.find(metadata);
+              return config == null
+                  ? metadata
+                  : new ArchiveConfig(config.target(), config.retention(), false).applyTo(metadata);
+            })
+        .thenCompose(_ -> getArchiveStatus());
+  }
+
+  @Override
+  public CompletableFuture<ArchiveStatus> getArchiveStatus() {
+    return callLeader(null).thenApply(body -> ArchiveProtos.decodeStatus(body.readBytes()));
+  }
+
+  @Override
+  public CompletableFuture<ArchiveVerification> pollVerification(
+      String verificationId, boolean isDeep) {
+    if (verificationId.length() > MAX_VERIFICATION_ID_LENGTH) {
+      return CompletableFuture.failedFuture(
+          createRefusal(
+              "verification_id is longer than " + MAX_VERIFICATION_ID_LENGTH + " characters"));
+    }
+    return callLeader(new VerificationRunner.Job(verificationId, isDeep))
+        .thenApply(body -> ArchiveProtos.decodeVerification(body.readBytes()));
+  }
+
+  @Override
+  public void close() {
+    context.connection().close();
+  }
+
+  private CompletableFuture<?> recordStart(
+      ArchiveUrl url, @Nullable String retention, @Nullable ChangeToken token) {
+    if (retention != null) {
+      ArchiveConfig.validateRetention(retention);
+    }
+    if (hasExternalDatabases(context.settings())) {
+      throw createRefusal(
+          "a cluster with data in PostgreSQL or MongoDB cannot be archived; use `twofold backup`");
+    }
+    Administration.Change change =
+        topology.getAdministration().receive(token, "start " + url + " " + retention, SUBJECT);
+    return change
+        .checkApplicable()
+        .thenComposeAsync(
+            isApplicable ->
+                isApplicable
+                    ? prepareTarget(url)
+                        .thenCompose(
+                            target ->
+                                change.applyOnce(
+                                    metadata ->
+                                        addArchive(metadata, target, retention, token != null)))
+                    : topology.fetchMetadata(),
+            context.loop());
+  }
+
+  /** Returns whether a cluster with {@code settings} keeps data outside its shards' files. */
+  public static boolean hasExternalDatabases(Settings settings) {
+    return settings.get(TopologySettings.ROW_STORE_SERVERS) > 0
+        || settings.get(TopologySettings.DOCUMENT_STORE_SERVERS) > 0;
+  }
+
+  private CompletableFuture<ArchiveTarget> prepareTarget(ArchiveUrl url) {
+    requireNoOtherArchive(topology.getMetadata(), url.toString());
+    String historyId = topology.getServedHistory().historyId();
+    if (historyId == null) {
+      throw TwofoldException.unavailable("this node has not heard from its cluster");
+    }
+    int randomNumber = context.loop().random().nextInt();
+    return BlockingTask.submit(
+        context.worker(),
+        context.loop(),
+        () -> {
+          ArchiveHeader header;
+          try (ObjectStore store = stores.openStore(url)) {
+            header = ArchiveHeader.createIfAbsent(store, historyId, randomNumber);
+          } catch (IOException e) {
+            throw createRefusal(
+                "cannot start an archive at %s: %s"
+                    .formatted(url, BlockingTask.describeException(e)));
+          }
+          if (!header.historyId().equals(historyId)) {
+            throw TwofoldException.invalid(
+                ErrorCode.ALREADY_EXISTS,
+                url
+                    + " holds the archive of another cluster, or of this one before a restore; choose another location");
+          }
+          return new ArchiveTarget(url.toString(), header.archiveId());
+        });
+  }
+
+  private static ClusterMetadata addArchive(
+      ClusterMetadata metadata,
+      ArchiveTarget target,
+      @Nullable String retention,
+      boolean hasToken) {
+    requireNoOtherArchive(metadata, target.url());
+    ArchiveConfig current = ArchiveConfig.find(metadata);
+    if (current == null || !current.target().equals(target)) {
+      return new ArchiveConfig(
+              target, requireNonNullElse(retention, ArchiveConfig.getDefaultRetention()), true)
+          .applyTo(metadata);
+    }
+    ArchiveConfig changed =
+        new ArchiveConfig(target, requireNonNullElse(retention, current.retention()), true);
+    if (changed.getRetentionMs() < current.getRetentionMs() && !hasToken) {
+      throw createRefusal("a shorter retention deletes restore points, so it needs a change_token");
+    }
+    return changed.applyTo(metadata);
+  }
+
+  private static void requireNoOtherArchive(ClusterMetadata metadata, String url) {
+    ArchiveTarget running = ArchiveConfig.findRunningTarget(metadata);
+    if (running != null && !running.url().equals(url)) {
+      throw TwofoldException.invalid(
+          ErrorCode.ALREADY_EXISTS,
+          "the cluster archives to " + running.url() + "; stop that archive first");
+    }
+  }
+
+  /** Asks for the status, or for the progress of {@code job}. */
+  private CompletableFuture<ByteReader> callLeader(VerificationRunner.@Nullable Job job) {
+    return CompletableFuture.completedFuture(ShardId.METADATA)
+        .thenComposeAsync(
+            shard ->
+                context
+                    .client()
+                    .callNode(
+                        topology.getRouter().getLeaderNodeId(Endpoint.METADATA, shard),
+                        ArchiveLeader.ADDRESS,
+                        writer -> writer.writeOptional(job, Message::encode),
+                        LEADER_TIMEOUT_MS / 2,
+                        LEADER_TIMEOUT_MS,
+                        LEADER_TIMEOUT_MS,
+                        () ->
+                            TwofoldException.unavailable(
+                                "the metadata shard's leader, which runs the archive, did not answer")),
+            context.loop());
+  }
+
+  private static TwofoldException createRefusal(String message) {
+    return TwofoldException.invalid(ErrorCode.MALFORMED, message);
+  }
+}

@@ -1,0 +1,218 @@
+package io.twofold.archive.driver;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.archive.ArchiveTarget;
+import io.twofold.archive.format.Archive;
+import io.twofold.archive.format.Base;
+import io.twofold.archive.format.ChainEnd;
+import io.twofold.archive.format.PointSearch;
+import io.twofold.archive.format.RestorePoint;
+import io.twofold.archive.upload.ArchivedIndexes;
+import io.twofold.model.ShardId;
+import io.twofold.snapshot.cut.LogCut;
+import io.twofold.topology.NodeConfig;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Publishes consecutive points, from what it has read in the store until another writer takes a
+ * number. A deposed leader may run one too, so it overwrites nothing.
+ */
+final class PointWriter {
+  /** Leaves a chain's id the digits for a random number, which tells concurrent writers apart. */
+  private static final int CHAIN_IDS_PER_MS = 1_000;
+
+  /**
+   * What a writer starts from.
+   *
+   * @param lastNumber the highest number of a point, readable or not, or 0
+   */
+  record StoredState(
+      long lastNumber,
+      @Nullable RestorePoint earliest,
+      @Nullable RestorePoint latest,
+      Map<ShardId, ShardBases.Newest> bases) {
+
+    static StoredState read(Archive archive, Collection<ShardId> shards) throws IOException {
+      PointSearch search = new PointSearch(archive);
+      long lastNumber = archive.findLastPointNumber().orElse(0);
+      RestorePoint latest = search.findLatestPoint();
+      Map<ShardId, ShardBases.Newest> bases = new TreeMap<>();
+      for (ShardId shard : shards) {
+        long minNumber =
+            findState(latest, shard).map(RestorePoint.ShardState::baseNumber).orElse(0L);
+        bases.put(shard, ShardBases.Newest.read(archive.getShard(shard), minNumber));
+      }
+      return new StoredState(lastNumber, search.findEarliestPoint(), latest, bases);
+    }
+  }
+
+  private record ShardProgress(ShardChain chain, ShardBases bases) {
+    boolean hasBase() {
+      return isBaseOf(bases.getNewestBase(), chain.getEnd());
+    }
+  }
+
+  private final DriverContext context;
+  private final ArchiveTarget target;
+  private final StoredState stored;
+  private final long epochId;
+  private final Map<ShardId, ShardProgress> shards = new TreeMap<>();
+  private long lastNumber;
+  private long lastTimeMs;
+  private @Nullable RestorePoint published;
+  private boolean isActive = true;
+
+  PointWriter(DriverContext context, ArchiveTarget target, StoredState stored) {
+    this.context = context;
+    this.target = target;
+    this.stored = stored;
+    this.epochId = context.topology().getEpoch().id();
+    this.lastNumber = stored.lastNumber;
+    this.lastTimeMs = stored.latest == null ? 0 : stored.latest.timeMs();
+  }
+
+  boolean isActive() {
+    return isActive && epochId == context.topology().getEpoch().id();
+  }
+
+  void close() {
+    isActive = false;
+  }
+
+  /** Returns how many shards hold the next point up because their chain has no base yet. */
+  int countShardsWithoutBase() {
+    return (int) shards.values().stream().filter(shard -> !shard.hasBase()).count();
+  }
+
+  Optional<String> findBaseProblem() {
+    return shards.values().stream()
+        .flatMap(shard -> Stream.ofNullable(shard.bases.getProblem()))
+        .findFirst();
+  }
+
+  /** Takes a cut and archives the log up to it. Completes with no point while a base is missing. */
+  CompletableFuture<Optional<RestorePoint>> writePoint() {
+    Map<ShardId, Base.@Nullable Summary> basesBeforeCut = new TreeMap<>();
+    shards.forEach((shard, progress) -> basesBeforeCut.put(shard, progress.bases.getNewestBase()));
+    stored.bases.forEach((shard, newest) -> basesBeforeCut.putIfAbsent(shard, newest.summary()));
+    return context
+        .cutTaker()
+        .get()
+        .thenCompose(
+            cut -> {
+              lastTimeMs =
+                  Math.max(lastTimeMs + 1, ArchiveDriver.correctTime(context, cut.timeMs()));
+              return extendChains(cut).thenCompose(_ -> publishPoint(cut, basesBeforeCut));
+            });
+  }
+
+  private CompletableFuture<?> extendChains(LogCut cut) {
+    long newChainId =
+        lastTimeMs * CHAIN_IDS_PER_MS + context.loop().random().nextInt(CHAIN_IDS_PER_MS);
+    return CompletableFuture.allOf(
+            cut.positions().stream()
+                .map(position -> getProgress(position.shard()).chain.extendTo(position, newChainId))
+                .toArray(CompletableFuture<?>[]::new))
+        .whenComplete((_, _) -> onChainsExtended(cut));
+  }
+
+  private void onChainsExtended(LogCut cut) {
+    if (!isActive()) {
+      return;
+    }
+    if (shards.values().stream().anyMatch(shard -> shard.chain.hasDiverged())) {
+      // The other shards may have lost entries too, and reached the same positions again (B3).
+      shards.values().forEach(shard -> shard.chain.endChain());
+    }
+    Map<ShardId, Long> indexes = new TreeMap<>();
+    for (LogCut.ShardPosition position : cut.positions()) {
+      ShardProgress progress = getProgress(position.shard());
+      ChainEnd end = progress.chain.getEnd();
+      indexes.put(position.shard(), end == null ? position.position().index() : end.getIndex());
+      if (end != null) {
+        progress.bases.uploadIfDue(end.chainId(), position, lastTimeMs);
+      }
+    }
+    for (NodeConfig node : context.topology().getMetadata().listNodes()) {
+      if (context.topology().getHealth().isReachable(node.id())) {
+        context.loop().send(node.id(), ArchivedIndexes.ADDRESS, new ArchivedIndexes(indexes));
+      }
+    }
+  }
+
+  /** B4: every shard must have a base, and its chain must reach from there to the cut. */
+  private CompletableFuture<Optional<RestorePoint>> publishPoint(
+      LogCut cut, Map<ShardId, Base.@Nullable Summary> bases) {
+    List<RestorePoint.ShardState> states = new ArrayList<>();
+    for (LogCut.ShardPosition position : cut.positions()) {
+      ChainEnd end = getProgress(position.shard()).chain.getEnd();
+      Base.Summary base = bases.get(position.shard());
+      if (!isActive()
+          || !isBaseOf(base, end)
+          || !requireNonNull(end).position().equals(position.position())) {
+        return CompletableFuture.completedFuture(Optional.empty());
+      }
+      states.add(new RestorePoint.ShardState(position.shard(), requireNonNull(base).number(), end));
+    }
+    long number = lastNumber + 1;
+    long timeMs = lastTimeMs;
+    RestorePoint previous = published;
+    return context
+        .submitTask(
+            () -> {
+              Archive archive = context.connection().getArchive(target);
+              RestorePoint point =
+                  new RestorePoint(
+                      number,
+                      timeMs,
+                      epochId,
+                      archive.putCatalog(cut.catalog(), number, previous),
+                      states);
+              return archive.putPoint(point) ? Optional.of(point) : Optional.<RestorePoint>empty();
+            })
+        .thenApply(
+            point -> {
+              lastNumber = number;
+              published = point.orElse(null);
+              isActive &= point.isPresent();
+              return point;
+            });
+  }
+
+  private ShardProgress getProgress(ShardId shard) {
+    return shards.computeIfAbsent(
+        shard,
+        _ -> {
+          boolean continuesEpoch = stored.latest != null && stored.latest.epochId() == epochId;
+          ChainEnd end =
+              findState(continuesEpoch ? stored.latest : null, shard)
+                  .map(RestorePoint.ShardState::end)
+                  .orElse(null);
+          ShardBases.Newest newest = stored.bases.getOrDefault(shard, ShardBases.Newest.NONE);
+          return new ShardProgress(
+              new ShardChain(context, target, shard, end, this::isActive),
+              new ShardBases(context, target, shard, newest, this::isActive));
+        });
+  }
+
+  private static boolean isBaseOf(Base.@Nullable Summary base, @Nullable ChainEnd end) {
+    return base != null && end != null && base.chainId() == end.chainId();
+  }
+
+  private static Optional<RestorePoint.ShardState> findState(
+      @Nullable RestorePoint point, ShardId shard) {
+    return point == null
+        ? Optional.empty()
+        : point.shards().stream().filter(state -> state.shard().equals(shard)).findAny();
+  }
+}

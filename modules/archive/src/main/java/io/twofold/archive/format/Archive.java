@@ -1,0 +1,116 @@
+package io.twofold.archive.format;
+
+import io.twofold.archive.store.ArchiveUrl;
+import io.twofold.archive.store.ObjectStore;
+import io.twofold.model.Catalog;
+import io.twofold.model.ShardId;
+import io.twofold.runtime.Message;
+import io.twofold.topology.metadata.CatalogCodec;
+import java.io.IOException;
+import java.util.OptionalLong;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The objects of one archive. Thread-safe.
+ *
+ * <pre>
+ * twofold-archive                         {@link ArchiveHeader}
+ * ID/points/NUMBER                        {@link RestorePoint}
+ * ID/catalogs/POINT-HASH                  a catalog, and the first point that has it
+ * ID/SHARD/bases/NUMBER                   {@link Base}
+ * ID/SHARD/parts/BASE/KEY                 {@link Base.Part}
+ * ID/SHARD/log/CHAIN/LAST_INDEX-PREVIOUS  {@link LogSegment}
+ * </pre>
+ */
+public final class Archive {
+  private static final int POINT_LEAF_DIGIT_COUNT = 3;
+
+  private final ObjectStore store;
+  private final ArchiveUrl url;
+  private final ArchiveHeader header;
+  private final NumberedObjects points;
+
+  private Archive(ObjectStore store, ArchiveUrl url, ArchiveHeader header) {
+    this.store = store;
+    this.url = url;
+    this.header = header;
+    this.points =
+        new NumberedObjects(store, header.archiveId() + "/points", POINT_LEAF_DIGIT_COUNT);
+  }
+
+  /** Reads the header in {@code store}, which is at {@code url} and which the caller closes. */
+  public static Archive open(ObjectStore store, ArchiveUrl url) throws IOException {
+    ArchiveHeader header = ArchiveHeader.find(store);
+    if (header == null) {
+      throw new DamagedArchiveException(
+          "%s holds no archive: object %s is missing".formatted(url, ArchiveHeader.OBJECT_NAME));
+    }
+    return new Archive(store, url, header);
+  }
+
+  public ArchiveUrl getUrl() {
+    return url;
+  }
+
+  public ArchiveHeader getHeader() {
+    return header;
+  }
+
+  public ShardArchive getShard(ShardId shard) {
+    return new ShardArchive(store, header.archiveId() + "/" + shard);
+  }
+
+  public OptionalLong findFirstPointNumber() throws IOException {
+    return points.findFirstNumber();
+  }
+
+  public OptionalLong findLastPointNumber() throws IOException {
+    return points.findLastNumber();
+  }
+
+  public RestorePoint readPoint(long number) throws IOException {
+    return ObjectCodec.readObject(store, points.getName(number), RestorePoint::decode);
+  }
+
+  /** Publishes a point, unless another writer has taken its number. Returns whether it did. */
+  public boolean putPoint(RestorePoint point) throws IOException {
+    String name = points.getName(point.number());
+    return store.putObjectIfAbsent(name, ObjectCodec.encodeObject(name, point).toByteArray());
+  }
+
+  /** Stores the catalog of a new point unless {@code previous} has the same. Returns its name. */
+  public String putCatalog(Catalog catalog, long pointNumber, @Nullable RestorePoint previous)
+      throws IOException {
+    Message body = writer -> CatalogCodec.encode(catalog, writer);
+    String suffix = "-" + UUID.nameUUIDFromBytes(body.toBytes());
+    if (previous != null && previous.catalogName().endsWith(suffix)) {
+      return previous.catalogName();
+    }
+    String catalogName = NumberedObjects.formatNumber(pointNumber) + suffix;
+    String objectName = getCatalogObjectName(catalogName);
+    store.putObject(objectName, ObjectCodec.encodeObject(objectName, body));
+    return catalogName;
+  }
+
+  public Catalog readCatalog(RestorePoint point) throws IOException {
+    return ObjectCodec.readObject(
+        store, getCatalogObjectName(point.catalogName()), CatalogCodec::decode);
+  }
+
+  /** Deletes the points before {@code first}, and then the catalogs that only they have (B7). */
+  public void deletePointsBefore(RestorePoint first) throws IOException {
+    points.deleteBelow(first.number());
+    String minName = first.catalogName().split("-", 2)[0];
+    store.deleteObjects(
+        store.listChildren(header.archiveId() + "/catalogs").stream()
+            .filter(name -> name.compareTo(minName) < 0)
+            .map(this::getCatalogObjectName)
+            .toList());
+    store.deleteInterruptedWrites(header.archiveId());
+  }
+
+  private String getCatalogObjectName(String catalogName) {
+    return header.archiveId() + "/catalogs/" + catalogName;
+  }
+}

@@ -1,0 +1,127 @@
+package io.twofold.archive.upload;
+
+import io.twofold.archive.BlockingTask;
+import io.twofold.archive.PolledJob;
+import io.twofold.archive.format.ChainEnd;
+import io.twofold.archive.format.LogSegment;
+import io.twofold.archive.format.ShardArchive;
+import io.twofold.model.TwofoldException;
+import io.twofold.raft.LogPosition;
+import io.twofold.raft.RaftFormats;
+import io.twofold.raft.log.GroupLog;
+import io.twofold.raft.log.LogEntry;
+import io.twofold.replication.LocalReplica;
+import io.twofold.runtime.ByteWindow;
+import io.twofold.runtime.Checksums;
+import io.twofold.runtime.InternalLimit;
+import io.twofold.runtime.Message;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Uploads the committed entries of one replica's log, one segment at a time. */
+final class SegmentUploader {
+  static final InternalLimit MAX_SEGMENT_BYTES =
+      new InternalLimit("archive_segment_bytes", 8 << 20, 4 << 10);
+
+  private final NodeUploader node;
+  private final LocalReplica replica;
+  private final GroupLog log;
+  private final ByteWindow.Share memory;
+  private final PolledJob<Message> job;
+
+  SegmentUploader(NodeUploader node, LocalReplica replica) {
+    this.node = node;
+    this.replica = replica;
+    this.log = replica.getLog();
+    this.memory = node.segmentWindow.openShare(replica.getLoop(), Long.MAX_VALUE);
+    this.job = new PolledJob<>(replica.getLoop());
+    replica.onStop(memory::close);
+  }
+
+  /** The key omits {@code maxIndex}, so that a slow upload still counts after the next cut. */
+  CompletableFuture<Optional<Message>> pollUpload(UploadRequest.ForSegment request) {
+    return job.pollResult(List.of(request.target(), request.end()), () -> startUpload(request));
+  }
+
+  private CompletableFuture<Message> startUpload(UploadRequest.ForSegment request) {
+    ChainEnd end = request.end();
+    long maxIndex = Math.min(request.maxIndex(), replica.getAppliedIndex());
+    if (maxIndex < Math.min(request.maxIndex(), end.getIndex() + 1)) {
+      return CompletableFuture.failedFuture(TwofoldException.unavailable("its replica is behind"));
+    }
+    if (end.getIndex() < log.getBaseIndex()) {
+      return CompletableFuture.completedFuture(
+          new SegmentResult(SegmentResult.Kind.DISCARDED, end));
+    }
+    if (log.getTerm(end.getIndex()) != end.position().term()) {
+      return CompletableFuture.completedFuture(new SegmentResult(SegmentResult.Kind.DIVERGED, end));
+    }
+    // The chain's last entry is read again for its checksum, if the log still has it.
+    long firstIndex = Math.max(end.getIndex(), log.getBaseIndex() + 1);
+    if (firstIndex > maxIndex) {
+      return CompletableFuture.completedFuture(
+          new SegmentResult(SegmentResult.Kind.CONTINUED, end));
+    }
+    int byteCount = measureEntries(firstIndex, end.getIndex() + 1, maxIndex);
+    CompletableFuture<List<LogEntry>> entries = new CompletableFuture<>();
+    memory.reserveBytes(byteCount, () -> log.read(firstIndex, byteCount, entries::complete));
+    return entries
+        .thenCompose(
+            read ->
+                BlockingTask.<Message>submit(
+                    node.segmentWorker,
+                    replica.getLoop(),
+                    () -> putSegment(request, read, maxIndex)))
+        .whenComplete((_, _) -> memory.releaseBytes(byteCount));
+  }
+
+  /** Returns the size of a read that reaches {@code minIndex}, unless {@code maxIndex} is lower. */
+  private int measureEntries(long firstIndex, long minIndex, long maxIndex) {
+    int byteCount = 0;
+    for (long index = firstIndex;
+        index <= maxIndex && (index <= minIndex || byteCount < node.maxSegmentBytes);
+        index++) {
+      byteCount += Math.max(1, log.getSize(index));
+    }
+    return byteCount;
+  }
+
+  private SegmentResult putSegment(
+      UploadRequest.ForSegment request, List<LogEntry> read, long maxIndex) throws IOException {
+    if (read.isEmpty()) {
+      throw new IOException("its log was compacted during the read");
+    }
+    ChainEnd end = request.end();
+    if (read.getFirst().index() == end.getIndex()
+        && end.checksum() != ChainEnd.NO_CHECKSUM
+        && end.checksum() != computeChecksum(read.getFirst())) {
+      return new SegmentResult(SegmentResult.Kind.DIVERGED, end);
+    }
+    List<LogEntry> entries =
+        read.stream()
+            .filter(entry -> entry.index() > end.getIndex() && entry.index() <= maxIndex)
+            .toList();
+    if (entries.isEmpty()) {
+      return new SegmentResult(SegmentResult.Kind.CONTINUED, end);
+    }
+    LogSegment segment =
+        new LogSegment(
+            end.position(),
+            entries.stream()
+                .map(entry -> new LogSegment.Entry(entry.term(), RaftFormats.getCommand(entry)))
+                .toList());
+    ShardArchive archive = node.connection.getArchive(request.target()).getShard(request.shard());
+    node.segmentByteCounter.increment(archive.putSegment(end.chainId(), segment));
+    LogEntry last = entries.getLast();
+    return new SegmentResult(
+        SegmentResult.Kind.CONTINUED,
+        new ChainEnd(
+            end.chainId(), new LogPosition(last.term(), last.index()), computeChecksum(last)));
+  }
+
+  private static int computeChecksum(LogEntry entry) {
+    return Checksums.computeCrc(entry.payload(), 0, entry.payload().length);
+  }
+}

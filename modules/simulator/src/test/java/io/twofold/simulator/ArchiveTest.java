@@ -1,0 +1,458 @@
+package io.twofold.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twofold.archive.driver.ArchiveDriver;
+import io.twofold.archive.format.ArchiveHeader;
+import io.twofold.archive.format.Base;
+import io.twofold.archive.format.ChainEnd;
+import io.twofold.archive.format.LogSegment;
+import io.twofold.archive.format.PointSearch;
+import io.twofold.archive.format.RestorePoint;
+import io.twofold.model.ArchiveService;
+import io.twofold.model.ArchiveStatus;
+import io.twofold.model.ArchiveStatus.State;
+import io.twofold.model.ClusterChange;
+import io.twofold.model.ClusterService;
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardCounts;
+import io.twofold.model.ShardId;
+import io.twofold.model.Value;
+import io.twofold.replication.Endpoint;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.Settings;
+import io.twofold.simulation.CrashMode;
+import io.twofold.simulation.Interceptor;
+import io.twofold.simulation.SimulatedWorld;
+import io.twofold.simulator.SimulatedObjectStore.Condition;
+import io.twofold.snapshot.cut.ShardRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The rules of the archive, each under the fault that it answers. */
+class ArchiveTest {
+  private static final List<Role> ALL_ROLES = List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT);
+  private static final ShardId ROW_SHARD = new ShardId(Role.ROW, 0);
+  private static final ShardId COORDINATOR_SHARD = new ShardId(Role.COORDINATOR, 0);
+
+  private final SimulatedWorld world = new SimulatedWorld(1);
+  private SimulatedCluster cluster;
+  private SimulatedObjectStore store;
+  private ArchiveTrial trial;
+
+  /** B1 and B2. */
+  @Test
+  void eachPointHasExactlyTheOutcomesBeforeItsTime() {
+    startArchive("14d");
+    delayMarks(COORDINATOR_SHARD, 90);
+    List<RestorePoint> points = Stream.generate(trial::awaitNextPoint).limit(8).toList();
+    finishWorkload();
+
+    for (RestorePoint point : points) {
+      assertThat(trial.getWorkload().findTimeViolations(trial.checkRestore(point), point.timeMs()))
+          .isEmpty();
+      assertThat(findPoint(point.timeMs() + 1)).isEqualTo(point);
+    }
+    assertThat(findPoint(points.getLast().timeMs() - 1).number())
+        .isEqualTo(points.getLast().number() - 1);
+    assertThatThrownBy(() -> findPoint(0)).hasMessageContaining("its earliest time is");
+  }
+
+  @Test
+  void cutWhoseHoldLapsesGivesNoPoint() {
+    startArchive("14d");
+    delayMarks(COORDINATOR_SHARD, 100);
+    delayMarks(ROW_SHARD, 100);
+    world.runFor(10_000);
+
+    assertThat(getStatus().latestTime()).isNull();
+    assertThat(getStatus().problem()).contains("lapsed hold");
+  }
+
+  /** B3. The store is unreachable until the shards have passed the archived positions again. */
+  @Test
+  void rollbackOfAllDisksStartsNewChains() {
+    startArchive("14d");
+    trial.awaitNextPoint();
+    finishWorkload();
+    cluster.hosts().forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
+    List<Host.Image> images = cluster.hosts().stream().map(Host::takeImage).toList();
+    cluster.hosts().forEach(host -> host.machine().start());
+    commitDocuments("lost", 20);
+    trial.awaitNextPoint();
+    RestorePoint before = trial.awaitNextPoint();
+    store.setCondition(Condition.UNREACHABLE);
+    for (Host host : cluster.hosts()) {
+      host.machine().crash(CrashMode.POWER_LOSS);
+      host.restoreImage(images.get(host.id()));
+    }
+    cluster.hosts().forEach(host -> host.machine().start());
+    commitDocuments("kept", 100);
+    world.runFor(10_000);
+    store.setCondition(Condition.HEALTHY);
+
+    assertThat(listChainIds(trial.awaitNextPoint()))
+        .doesNotContainAnyElementsOf(listChainIds(before));
+    trial.checkArchive();
+  }
+
+  /** B4. */
+  @ParameterizedTest
+  @ValueSource(strings = {"row-0/parts", "row-0/bases", "document-1/log", "catalogs"})
+  void noPointPrecedesAnObjectThatItNeeds(String directory) {
+    startArchive("14d");
+    store.failWrites(name -> name.contains(directory));
+    world.runFor(5_000);
+
+    assertThat(store.getObjects().keySet()).noneMatch(name -> name.contains("/points/"));
+    assertThat(getStatus().state()).isEqualTo(State.STARTING);
+    assertThat(getStatus().problem()).contains("the object store is full");
+    store.failWrites(_ -> false);
+    trial.checkArchive();
+  }
+
+  /** B5. The next leader continues from the last point, and so repeats the later segments. */
+  @Test
+  void entryInTwoSegmentsAppliesOnce() {
+    startArchive("14d");
+    trial.awaitNextPoint();
+    store.failWrites(name -> name.contains("/points/"));
+    world.runFor(2_000);
+    restartLeader(ShardId.METADATA);
+    store.failWrites(_ -> false);
+
+    trial.checkArchive();
+    List<String> previousIndexes =
+        listObjects("document-0/log").stream()
+            .map(name -> name.substring(name.lastIndexOf('-')))
+            .toList();
+    assertThat(Set.copyOf(previousIndexes)).hasSizeLessThan(previousIndexes.size());
+  }
+
+  /** B6. The log grows to many times {@code log_retention_size}, and changes its leader. */
+  @ParameterizedTest
+  @CsvSource({"8GiB,BEHIND", "16KiB,GAP"})
+  void fullStoreDelaysNoCommit(String backlogLimit, State expectedState) {
+    startArchive("14d", "archive_backlog_limit", backlogLimit, "log_retention_size", "64KiB");
+    RestorePoint before = trial.awaitNextPoint();
+    store.setCondition(Condition.FULL);
+    commitDocuments("backlog", 1_500);
+    restartLeader(COORDINATOR_SHARD);
+
+    assertThat(getStatus().state()).isEqualTo(expectedState);
+    assertThat(getStatus().lagMs()).isGreaterThan(5_000);
+    assertThat(getStatus().latestTime()).isEqualTo(before.getTime());
+    store.setCondition(Condition.HEALTHY);
+    assertThat(listChainIds(trial.awaitNextPoint()).equals(listChainIds(before)))
+        .isEqualTo(expectedState == State.BEHIND);
+    trial.checkArchive();
+  }
+
+  /** B7. */
+  @Test
+  void retentionKeepsWhatItsPointsNeedAndNoMore() {
+    startArchive("3s", "archive_base_interval", "1s");
+    world.runFor(8_000);
+    int earlierCount = listObjects("/log/").size();
+    world.runFor(16_000);
+
+    ArchiveStatus status = getStatus();
+    assertThat(status.state()).isEqualTo(State.CURRENT);
+    assertThat(Duration.between(status.earliestTime(), status.latestTime()).toMillis())
+        .isBetween(3_000L, 4_000L);
+    assertThat(listObjects("/log/")).hasSizeLessThan(earlierCount * 3 / 2);
+    assertThat(listObjects("row-0/bases")).hasSizeBetween(3, 6);
+    assertThat(listObjects("row-0/parts")).hasSizeLessThan(30);
+    trial.checkArchive();
+  }
+
+  @Test
+  void baseUploadsOnlyNewFiles() {
+    startArchive("2s", "archive_base_interval", "1s");
+    world.runFor(1_000);
+    finishWorkload();
+    world.runFor(3_000);
+    for (int count = 0; count < 3; count++) {
+      restartLeader(ROW_SHARD);
+    }
+
+    Base base =
+        trial.readArchive(
+            archive ->
+                archive
+                    .getShard(ROW_SHARD)
+                    .readBase(archive.getShard(ROW_SHARD).listBaseNumbers().getLast()));
+    assertThat(base.listParts()).anyMatch(part -> part.baseNumber() < base.summary().number());
+    trial.checkArchive();
+  }
+
+  @Test
+  void archiveContinuesWhileAllReplicasMove() {
+    startArchive("14d", "archive_base_interval", "1s");
+    RestorePoint before = trial.awaitNextPoint();
+    List<String> oldNames = cluster.hosts().stream().map(Host::toString).toList();
+    ClusterService service = cluster.hosts().getFirst().node().cluster();
+    List<ClusterChange.NewNode> newNodes =
+        Stream.generate(() -> cluster.startJoiningHost(ALL_ROLES).config().toNewNode())
+            .limit(3)
+            .toList();
+    cluster.waitFor("the addition", service.changeCluster(new ClusterChange.AddNodes(newNodes)));
+    cluster.waitFor("the drain", service.changeCluster(new ClusterChange.DrainNodes(oldNames)));
+    cluster.waitUntilSettled();
+
+    assertThat(listChainIds(trial.awaitNextPoint())).isEqualTo(listChainIds(before));
+    trial.checkArchive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/points/", "/catalogs/", "row-0/bases", "row-0/parts", "row-0/log"})
+  void verificationNamesADamagedOrMissingObject(String directory) {
+    startArchive("14d");
+    world.runFor(3_000);
+    stopArchive();
+    String name = listObjects(directory).get(listObjects(directory).size() / 2);
+
+    store.getObjects().get(name)[3] ^= 1;
+    assertThat(verifyArchive(false)).singleElement().asString().contains(name + " is damaged");
+    store.getObjects().remove(name);
+    assertThat(verifyArchive(false)).singleElement().asString().contains(name + " is missing");
+  }
+
+  @Test
+  void onlyADeepVerificationFindsALogThatContradictsTheNextBase() {
+    startArchive("14d", "archive_base_interval", "2s");
+    ChainEnd start = trial.awaitNextPoint().shards().getLast().end();
+    world.runFor(1_000);
+    RestorePoint.ShardState state = trial.awaitNextPoint().shards().getLast();
+    world.runFor(3_000);
+    stopArchive();
+    store
+        .getObjects()
+        .keySet()
+        .removeIf(
+            name ->
+                name.contains(state.shard() + "/log")
+                    && LongStream.range(start.getIndex(), state.end().getIndex())
+                        .anyMatch(index -> name.endsWith("-" + index)));
+    LogSegment emptied =
+        new LogSegment(
+            start.position(),
+            Collections.nCopies(
+                (int) (state.end().getIndex() - start.getIndex()),
+                new LogSegment.Entry(start.position().term(), new byte[0])));
+    trial.readArchive(
+        archive -> archive.getShard(state.shard()).putSegment(start.chainId(), emptied));
+
+    assertThat(verifyArchive(false)).isEmpty();
+    assertThat(verifyArchive(true))
+        .singleElement()
+        .asString()
+        .contains("restore different contents");
+  }
+
+  @Test
+  void damagedLatestPointIsAnErrorAndNoOlderRestore() {
+    startArchive("14d");
+    world.runFor(3_000);
+    stopArchive();
+    RestorePoint previous = findPoint(findPoint(Long.MAX_VALUE).timeMs() - 1);
+    String name = listObjects("/points/").getLast();
+    store.getObjects().put(name, new byte[0]);
+
+    assertThatThrownBy(() -> findPoint(Long.MAX_VALUE))
+        .hasMessageContainingAll(name, previous.getTime().toString());
+    assertThat(findPoint(previous.timeMs())).isEqualTo(previous);
+  }
+
+  @Test
+  void stoppedArchiveStaysAsItIsUntilItResumes() {
+    startArchive("14d");
+    RestorePoint first = trial.awaitNextPoint();
+    stopArchive();
+    List<String> names = listObjects("");
+    world.runFor(3_000);
+
+    assertThat(listObjects("")).isEqualTo(names);
+    assertThat(getStatus().state()).isEqualTo(State.STOPPED);
+    assertThat(
+            trial
+                .callArchive(archive -> archive.startArchive(ArchiveTrial.URL, null, null))
+                .earliestTime())
+        .isEqualTo(first.getTime());
+    trial.checkArchive();
+  }
+
+  @Test
+  void emptiedLocationGetsNoPointUntilTheNextStart() {
+    startArchive("14d");
+    trial.awaitNextPoint();
+    store.getObjects().clear();
+    world.runFor(6_000);
+
+    assertThat(getStatus().state()).isEqualTo(State.BEHIND);
+    assertThat(getStatus().problem()).contains("holds no archive");
+    trial.callArchive(archive -> archive.startArchive(ArchiveTrial.URL, null, null));
+    trial.checkArchive();
+  }
+
+  @Test
+  void startRefusesTheArchiveOfAnotherHistory() throws IOException {
+    startCluster();
+    ArchiveHeader.createIfAbsent(store, "other", 1);
+
+    assertThatThrownBy(() -> callStart("/archive", null)).hasMessageContaining("another cluster");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"row_store_servers", "document_store_servers"})
+  void startRefusesExternalDatabases(String key) {
+    startCluster(key, "1");
+
+    assertThatThrownBy(() -> callStart("/archive", null))
+        .hasMessageContaining("PostgreSQL or MongoDB");
+    assertThat(store.getObjects()).isEmpty();
+  }
+
+  @Test
+  void startRefusesBadArguments() {
+    startArchive("14d");
+
+    assertThatThrownBy(() -> callStart("/other", null))
+        .hasMessageContaining("stop that archive first");
+    assertThatThrownBy(() -> callStart("/archive", "1d"))
+        .hasMessageContaining("needs a change_token");
+    assertThatThrownBy(() -> callStart("/archive", "14")).hasMessageContaining("retention is '14'");
+    assertThatThrownBy(() -> callStart("s3://key:secret@bucket/a", null))
+        .hasMessageContaining("without credentials")
+        .hasMessageNotContaining("secret");
+  }
+
+  private void startCluster(String... keysAndValues) {
+    Settings settings =
+        Settings.DEFAULTS.with("log_retention_size", "256KiB").with("disk_reserve", "16KiB");
+    for (int index = 0; index < keysAndValues.length; index += 2) {
+      settings = settings.with(keysAndValues[index], keysAndValues[index + 1]);
+    }
+    world.setLimits(
+        limit -> limit.equals(ArchiveDriver.POINT_INTERVAL_MS) ? 200 : limit.defaultValue());
+    cluster =
+        new SimulatedCluster(
+            world,
+            SimulatedCluster.createConfig(
+                Collections.nCopies(3, ALL_ROLES), new ShardCounts(2, 1, 2), 3, settings),
+            2);
+    store = cluster.getObjectStore();
+    cluster.waitUntilHealthy();
+  }
+
+  private void startArchive(String retention, String... keysAndValues) {
+    startCluster(keysAndValues);
+    trial = new ArchiveTrial(cluster, new Timeline(world, null), retention);
+  }
+
+  private void callStart(String url, String retention) {
+    cluster.waitFor(
+        "the start",
+        cluster.callGateway(service -> service.getArchive().startArchive(url, retention, null)));
+  }
+
+  private void stopArchive() {
+    trial.callArchive(archive -> archive.stopArchive(null));
+    world.runFor(500);
+  }
+
+  private ArchiveStatus getStatus() {
+    return trial.callArchive(ArchiveService::getArchiveStatus);
+  }
+
+  private List<String> verifyArchive(boolean isDeep) {
+    return trial.callArchive(archive -> archive.verifyArchive(isDeep)).problems();
+  }
+
+  private RestorePoint findPoint(long timeMs) {
+    return trial.readArchive(archive -> new PointSearch(archive).getPointAt(timeMs));
+  }
+
+  private List<String> listObjects(String directory) {
+    return store.getObjects().keySet().stream().filter(name -> name.contains(directory)).toList();
+  }
+
+  private static List<Long> listChainIds(RestorePoint point) {
+    return point.shards().stream().map(state -> state.end().chainId()).toList();
+  }
+
+  private void finishWorkload() {
+    cluster.waitFor("the workload ends", trial.getWorkload().finish());
+  }
+
+  private void restartLeader(ShardId shard) {
+    Host leader = cluster.findLeader(cluster.hosts().getFirst(), shard).orElseThrow();
+    leader.machine().crash(CrashMode.PROCESS_KILL);
+    world.runFor(2_000);
+    leader.machine().start();
+    cluster.waitUntilSettled();
+  }
+
+  /** Commits transactions that each write a row and a document, and that none may refuse. */
+  private void commitDocuments(String prefix, int count) {
+    cluster.waitUntilSettled();
+    cluster.changeSchema(new SchemaChange.CreateCollection("notes"));
+    for (int index = 0; index < count; index++) {
+      List<Operation> writes =
+          List.of(
+              new Operation.DocumentPut(
+                  "notes", prefix + index, world.random().longs(20).boxed().toList().toString()),
+              new Operation.RowPut(
+                  "transfers", Map.of("id", Value.of(-1)), Map.of("client", Value.of(index))));
+      Reply reply =
+          cluster.waitFor(
+              "a commit",
+              cluster
+                  .hosts()
+                  .getFirst()
+                  .node()
+                  .transactions()
+                  .submit(new Request.OneShot(prefix + index, writes)));
+      assertThat(reply.isCommitted()).as("%s", reply).isTrue();
+      world.runFor(10);
+    }
+  }
+
+  /** Delays every MARK for {@code shard}. */
+  private void delayMarks(ShardId shard, int delayMs) {
+    Interceptor[] marks = new Interceptor[1];
+    marks[0] =
+        world
+            .network()
+            .hold(
+                message -> {
+                  if (message.address() != Endpoint.BACKUP.getAddress(shard)) {
+                    return false;
+                  }
+                  ByteReader reader = message.openReader();
+                  reader.readVarint();
+                  reader.readLong();
+                  boolean isMark = ShardRequest.decode(reader).kind() == ShardRequest.Kind.MARK;
+                  if (isMark) {
+                    world.schedule(delayMs, marks[0]::release);
+                    world.schedule(delayMs + 20, () -> delayMarks(shard, delayMs));
+                  }
+                  return isMark;
+                });
+  }
+}

@@ -36,7 +36,9 @@ public enum MemoryPool {
   INBOXES("unhandled messages", Region.DRAINING, 1, 12),
   /** Large messages from their first fragment until their handler returns. */
   INCOMING_MESSAGES("arriving messages", Region.DRAINING, 1, 8),
-  /** Small messages that await a slow link. */
+  /** The first fragments of large messages that wait for {@link #INCOMING_MESSAGES}. */
+DEFERRED_FRAGMENTS("deferred fragments", Region.DRAINING, 1, 32),
+/** Small messages that await a slow link. */
   OUTGOING_RUNS("unsent messages", Region.DRAINING, 1, 8),
   /** Large messages, most of whose bytes another pool or another peer's queue counts too. */
   OUTGOING_MESSAGES("unsent large messages", Region.DRAINING, 0.25, 6),

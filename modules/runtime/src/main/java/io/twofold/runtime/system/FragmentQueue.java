@@ -59,6 +59,7 @@ final class FragmentQueue {
   private long bulkSeriesEndNs = Long.MIN_VALUE;
   private long completedBulkCount;
   private boolean isBulkSeriesLong;
+private boolean areLargeMessagesPaused;
 
   FragmentQueue(MemoryPlan plan) {
     runMemory = plan.getBudget(MemoryPool.OUTGOING_RUNS).openAccount();
@@ -67,6 +68,15 @@ final class FragmentQueue {
 
   boolean isEmpty() {
     return streams.isEmpty();
+  }
+
+  void setLargeMessagesPaused(boolean isPaused) {
+    areLargeMessagesPaused = isPaused;
+  }
+
+  /** Returns whether {@link #writeFragments} has anything to write. */
+  boolean hasSendableFragments() {
+    return streams.size() > (areLargeMessagesPaused && streams.containsKey(Fragments.LARGE_MESSAGE_STREAM) ? 1 : 0);
   }
 
   boolean isSaturated(long nowNs) {
@@ -101,9 +111,12 @@ final class FragmentQueue {
     boolean isSaturated = isSaturated(nowNs);
     int startIndex = frame.writerIndex();
     int endIndex = startIndex + byteCount;
-    while (!isEmpty() && frame.writerIndex() < endIndex) {
+    while (hasSendableFragments() && frame.writerIndex() < endIndex) {
       int streamId = streams.firstIntKey();
       ArrayDeque<Entry> stream = streams.getAndMoveToLast(streamId);
+if (areLargeMessagesPaused && streamId == Fragments.LARGE_MESSAGE_STREAM) {
+continue;
+}
       while (!stream.isEmpty()
           && frame.writerIndex() < endIndex
           && !followsRun(stream.getFirst())) {

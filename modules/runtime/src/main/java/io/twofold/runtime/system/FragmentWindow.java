@@ -50,6 +50,10 @@ final class FragmentWindow {
 
   private record Sample(long timeNs, int byteCount) {}
 
+/** Whether the receiver's {@link FragmentAssembler} waits for memory. */
+boolean areLargeMessagesPaused;
+
+
   private final ArrayDeque<Sample> unacknowledgedFrames = new ArrayDeque<>();
   private final SlidingSum intervalBytes = new SlidingSum();
   private final SlidingSum roundTripBytes = new SlidingSum();

@@ -32,7 +32,7 @@ final class Fragments {
 
   private static final int HEADER_BYTES = 1 + Long.BYTES + 5 * Integer.BYTES;
   static final int OVERHEAD_BYTES = AddressTable.RUN_HEADER_BYTES + HEADER_BYTES;
-  private static final int LARGE_MESSAGE_STREAM = -1;
+  static final int LARGE_MESSAGE_STREAM = -1;
   private static final int SAME_SEGMENT = -1;
 
   final int address;
@@ -77,6 +77,14 @@ final class Fragments {
         true,
         List.of(ByteSlice.of(messages)),
         messages.length);
+  }
+
+  /** Returns the length of what a fragment, from its id on, starts, or 0 if it continues it. */
+  static int peekStartedLength(ByteReader fragment) {
+    ByteReader header = new ByteReader(fragment.array(), fragment.position(), fragment.remaining());
+    header.skip(Long.BYTES + Integer.BYTES);
+    int length = header.readInt();
+    return header.readInt() == 0 ? length : 0;
   }
 
   /** Reads a fragment from its id on, and returns what it starts or continues, if anything. */

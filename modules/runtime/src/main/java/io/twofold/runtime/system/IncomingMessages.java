@@ -10,8 +10,7 @@ import java.util.List;
 
 /**
  * Admits the large messages that a node receives from all peers, from their first fragment until
- * their handler has returned. A message that is alone is always admitted. A refused one is lost,
- * and its sender repeats it. Only the thread that receives fragments may reserve; any thread may
+ * their handler has returned. A message that is alone is always admitted.  Only the thread that receives fragments may reserve; any thread may
  * release.
  */
 final class IncomingMessages {
@@ -24,20 +23,40 @@ final class IncomingMessages {
   private static final long SLOW_TRANSFER_NS = SECONDS.toNanos(1);
 
   private final ByteBudget budget;
+private final ByteBudget deferrals;
   private final List<Fragments> messages = new ArrayList<>();
 
   IncomingMessages(MemoryPlan plan) {
     budget = plan.getBudget(MemoryPool.INCOMING_MESSAGES);
-  }
+deferrals = plan.getBudget(MemoryPool.DEFERRED_FRAGMENTS);
+}
+
+ByteBudget.Account openDeferralAccount() {
+return deferrals.openAccount();
+}
+
+/** Ignores the shared heap, since fragments are deferred when that is full. */
+boolean mayDeferMore() {
+return deferrals.getUsedBytes() < deferrals.getCapacityBytes();
+}
 
   /**
    * Returns whether {@code message} may be received. If so, it counts until its {@link
    * Fragments#releaseMemory}.
    */
   synchronized boolean tryReserve(Fragments message, long nowNs) {
-    for (Fragments earlier : List.copyOf(messages)) {
+    if (!tryFreeMemory(message.length, nowNs)) {
+      return false;
+    }
+    budget.forceReserve(message.length);
+    return messages.add(message);
+  }
+
+  /** Discards stalled messages as needed, and returns whether one of {@code length} fits then. */
+  synchronized boolean tryFreeMemory(int length, long nowNs) {
+  for (Fragments earlier : List.copyOf(messages)) {
       if (earlier.getStallDurationNs(nowNs) >= STALL_TIMEOUT_NS
-          && message.length > budget.getFreeBytes()) {
+          && length > budget.getFreeBytes()) {
         earlier.discard();
       }
     }
@@ -47,11 +66,7 @@ final class IncomingMessages {
             .mapToInt(earlier -> earlier.length)
             .max()
             .orElse(0);
-    if (budget.getUsedBytes() > exemptBytes && message.length > budget.getFreeBytes()) {
-      return false;
-    }
-    budget.forceReserve(message.length);
-    return messages.add(message);
+    return budget.getUsedBytes() <= exemptBytes || length <= budget.getFreeBytes();
   }
 
   synchronized void release(Fragments message) {

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One end of a connection between two nodes. The dialer sends a {@link Handshake}, the other end
  * answers with its own, and then both send batches if {@link PeerAdmission} allows it. An empty
- * frame is a heartbeat.
+ * frame is a heartbeat, and one of a single byte pauses or resumes the large messages.
  *
  * <p>The answering end believes nothing until an {@link AddressProbe} has found the dialer's
  * process at its node's address (R42).
@@ -39,7 +39,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   /** Limits the rate at which a refused dialer causes probes. */
   private static final long REFUSAL_DELAY_MS = 500;
 
-  /** The channel event after which a connection repeats its admission check. */
+  private static final long MEMORY_POLL_INTERVAL_MS = 5;
+
+/** The channel event after which a connection repeats its admission check. */
   static final Object ADMISSION_CHANGED = new Object();
 
   private final PeerTransport transport;
@@ -53,6 +55,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private @Nullable PeerLink link;
   private @Nullable Handshake peerHandshake;
+private boolean isPeerPaused;
 
   /** Installs the handlers of a connection that {@code dialingLink} opened, or else the peer. */
   static void install(PeerTransport transport, Channel channel, @Nullable PeerLink dialingLink) {
@@ -205,11 +208,31 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
       source.scheduleFragments();
       return;
     }
+    if (body.remaining() == 1) {
+      fragmentWindow.areLargeMessagesPaused = body.readBoolean();
+      source.scheduleFragments();
+      return;
+    }
     if (transport.dispatchBatch(source.getPeerNodeId(), body, fragmentAssembler)) {
+      if (fragmentAssembler.isPaused() && !isPeerPaused) {
+        retryDeferredFragments(source.getPeerNodeId());
+      }
       send(FragmentWindow.createAcknowledgement(LoopThread.readClockNs()));
       if (fragmentAssembler.isSenderSaturated()) {
         source.markSaturated();
       }
+    }
+  }
+
+  /** Keeps the peer's large messages paused until the node has memory for the next one. */
+  private void retryDeferredFragments(int peerNodeId) {
+    fragmentAssembler.retryDeferred().forEach(message -> transport.dispatchLarge(peerNodeId, message));
+    if (isPeerPaused != fragmentAssembler.isPaused() && channel.isOpen()) {
+      isPeerPaused = fragmentAssembler.isPaused();
+      send(Frames.begin(1).writeBoolean(isPeerPaused));
+    }
+    if (fragmentAssembler.isPaused()) {
+      channel.eventLoop().schedule(() -> retryDeferredFragments(peerNodeId), MEMORY_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
   }
 

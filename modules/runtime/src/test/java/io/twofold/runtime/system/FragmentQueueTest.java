@@ -114,7 +114,7 @@ class FragmentQueueTest {
       assertThat(offerRun(address, 1_000_000)).isTrue();
     }
     offerRun(30, 20_000);
-    FragmentAssembler assembler = new FragmentAssembler(new IncomingMessages(memory), () -> 0);
+    FragmentAssembler assembler = new FragmentAssembler(new IncomingMessages(memory), () -> 0, 0);
     Set<Integer> incompleteStreams = new HashSet<>();
     List<Integer> addresses = new ArrayList<>();
 
@@ -165,7 +165,7 @@ class FragmentQueueTest {
 
   /** Drains the queue, and returns the lengths of its elements in the order of their arrival. */
   private List<Integer> receiveLengths() {
-    FragmentAssembler assembler = new FragmentAssembler(new IncomingMessages(memory), () -> 0);
+    FragmentAssembler assembler = new FragmentAssembler(new IncomingMessages(memory), () -> 0, 0);
     List<Integer> lengths = new ArrayList<>();
     drainQueue(
         fragment -> {

@@ -1,5 +1,6 @@
 package io.twofold.runtime.system;
 
+import io.twofold.runtime.MemoryPool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -21,8 +22,8 @@ final class IncomingMessagesTest {
   private long nowNs;
   private final MemoryPlan memory = new MemoryPlan(MemoryPlan.MIN_HEAP_BYTES, Settings.DEFAULTS);
   private final IncomingMessages budget = new IncomingMessages(memory);
-  private final FragmentAssembler first = new FragmentAssembler(budget, () -> nowNs);
-  private final FragmentAssembler second = new FragmentAssembler(budget, () -> nowNs);
+  private final FragmentAssembler first = new FragmentAssembler(budget, () -> nowNs, 0);
+  private final FragmentAssembler second = new FragmentAssembler(budget, () -> nowNs, 0);
   private final Fragments started = createMessage(PAYLOAD);
 
   @BeforeEach
@@ -71,7 +72,7 @@ final class IncomingMessagesTest {
     transferBytes(createMessage(PAYLOAD), 100, second);
     nowNs += IncomingMessages.STALL_TIMEOUT_NS / 3;
 
-    assertThat(isReceived(PAYLOAD, new FragmentAssembler(budget, () -> nowNs))).isFalse();
+    assertThat(isReceived(PAYLOAD, new FragmentAssembler(budget, () -> nowNs, 0))).isFalse();
   }
 
   @Test
@@ -80,6 +81,21 @@ final class IncomingMessagesTest {
 
     assertThat(isReceived(PAYLOAD, second)).isTrue();
     assertThat(transferBytes(started, PAYLOAD.length, first)).isNull();
+  }
+
+  @Test
+  void messageWithoutMemoryWaitsForItUntilTheLongestPause() {
+    FragmentAssembler waiting = new FragmentAssembler(budget, () -> nowNs, 10);
+    
+
+    assertThat(transferBytes(createMessage(PAYLOAD), 100, waiting)).isNull();
+    nowNs += 9;
+    waiting.retryDeferred();
+    assertThat(waiting.isPaused()).isTrue();
+    nowNs++;
+    waiting.retryDeferred();
+    assertThat(waiting.isPaused()).isFalse();
+    assertThat(memory.getBudget(MemoryPool.DEFERRED_FRAGMENTS).getUsedBytes()).isZero();
   }
 
   private static Fragments createMessage(byte[] payload) {

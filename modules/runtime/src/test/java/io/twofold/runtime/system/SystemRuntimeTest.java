@@ -1,5 +1,9 @@
 package io.twofold.runtime.system;
 
+import java.time.Duration;
+import io.twofold.runtime.process.Waiting;
+import io.twofold.runtime.MemoryPool;
+import io.twofold.runtime.ByteBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -269,7 +273,7 @@ class SystemRuntimeTest {
     Fragments second = Fragments.wrap(ADDRESS, List.of(ByteSlice.of(payload)), payload.length);
     FragmentAssembler assembler =
         new FragmentAssembler(
-            new IncomingMessages(MemoryPlan.createSimulated(Settings.DEFAULTS)), () -> 0);
+            new IncomingMessages(MemoryPlan.createSimulated(Settings.DEFAULTS)), () -> 0, 0);
     assembler.addFragment(takeFragment(first));
     takeFragment(second);
 
@@ -363,7 +367,29 @@ class SystemRuntimeTest {
   }
 
   @Test
-  void countsTheMessagesThatAFullInboxDrops() throws Exception {
+  void largeMessageWaitsForTheReceiversMemoryAndSmallOnesPassIt() throws Exception {
+    SystemRuntime sender = startNode(1);
+    SystemRuntime receiver = startNode(2);
+    sender.setPeerAddress(2, "127.0.0.1", receiver.getPeerPort());
+    MemoryPlan memory = receiver.getMemoryPlan(Settings.DEFAULTS);
+    ByteBudget incoming = memory.getBudget(MemoryPool.INCOMING_MESSAGES);
+    ByteBudget deferred = memory.getBudget(MemoryPool.DEFERRED_FRAGMENTS);
+    incoming.forceReserve(incoming.getCapacityBytes());
+    EventLoop loop = sender.loops().getFirst();
+    byte[] large = new byte[20 << 20];
+    byte[] small = new byte[100_000];
+
+    loop.execute(() -> loop.send(2, ADDRESS, writer -> writer.writeBytes(large)));
+    assertThat(Waiting.waitUntil(Duration.ofSeconds(30), () -> deferred.getUsedBytes() > 0)).isTrue();
+    loop.execute(() -> loop.send(2, ADDRESS, writer -> writer.writeBytes(small)));
+
+    assertThat(received.take().payload).hasSameSizeAs(small);
+    assertThat(deferred.getUsedBytes()).isLessThan(5 << 20);
+    incoming.release(incoming.getCapacityBytes());
+    assertThat(received.take().payload).hasSameSizeAs(large);
+  }
+
+  @Test void countsTheMessagesThatAFullInboxDrops() throws Exception {
     SystemRuntime runtime = startNode(1);
     EventLoop loop = runtime.loops().get(1);
     byte[] payload = new byte[8 << 20];

@@ -34,8 +34,6 @@ import io.twofold.model.ShardId;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.external.ReadCancellation;
 import io.twofold.runtime.ByteKey;
-import io.twofold.runtime.MemoryPlan;
-import io.twofold.runtime.Settings;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -191,8 +189,8 @@ final class DeferredWritesTest extends MongoStoreContract {
             silent,
             () -> catalog,
             new BodyWorker(records.loop(), Runnable::run, 0),
-            new BodyWindows(MemoryPlan.createSimulated(Settings.DEFAULTS)),
-            budget,
+            new BodyWindows(memory),
+            memory,
             _ -> {})
         .start((_, reported) -> states.add(reported), () -> {});
     world.runFor(1_000);

@@ -85,8 +85,9 @@ abstract class MongoStoreContract extends DocumentStoreContract {
   ExternalDocumentStore external;
   ClusterStatus.DatabaseState state;
 
-  final ByteBudget budget =
-      MemoryPlan.createSimulated(Settings.DEFAULTS.with("buffer_budget", "96MiB")).participants();
+  final MemoryPlan memory =
+      MemoryPlan.createSimulated(Settings.DEFAULTS.with("buffer_budget", "96MiB"));
+  final ByteBudget budget = memory.participants();
 
   @BeforeAll
   static void startServer(@TempDir Path directory) {
@@ -105,8 +106,8 @@ abstract class MongoStoreContract extends DocumentStoreContract {
             awaitEachCall(),
             () -> catalog,
             worker,
-            new BodyWindows(MemoryPlan.createSimulated(Settings.DEFAULTS)),
-            budget,
+            new BodyWindows(memory),
+            memory,
             attachment -> Objects.checkIndex(attachment.length, 2));
     ExternalDocumentStore opened = external;
     // A deposed leader keeps reporting, and its state must not pass for its successor's.

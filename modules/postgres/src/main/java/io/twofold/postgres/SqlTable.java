@@ -35,7 +35,7 @@ final class SqlTable {
   private static final int VARIABLE_LENGTH_ROW_COUNT = 32;
 
   /** A result ends with the row with which its variable-length values reach this size. */
-  private static final int MAX_RESULT_BYTES = 2 << 20;
+  static final int MAX_RESULT_BYTES = 2 << 20;
 
   private final Catalog.Table table;
   private final TableLayout layout;

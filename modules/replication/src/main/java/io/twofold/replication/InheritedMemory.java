@@ -8,6 +8,7 @@ import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.MemoryPool;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Counts one kind of state that a new leader loads from its predecessor, until the leader is rid of
@@ -79,6 +80,25 @@ public final class InheritedMemory {
   public void finishLoading() {
     share.forceReserve(loadedBytes);
     share.releaseBytes(isAdmitted ? windowBytes : 0);
+  }
+
+  /** Ends the loading of unflushed writes, which stay counted until few bytes are unflushed. */
+  public void holdUntilFlushed(LongSupplier unflushedBytes) {
+    if (isAdmitted) {
+      finishLoading();
+      releaseFlushedBytes(unflushedBytes);
+    }
+  }
+
+  private void releaseFlushedBytes(LongSupplier unflushedBytes) {
+    long remainingBytes = Math.min(loadedBytes, unflushedBytes.getAsLong());
+    share.releaseBytes(loadedBytes - remainingBytes);
+    loadedBytes = remainingBytes;
+    if (loadedBytes < store.loop().getLimit(MAX_UNADMITTED_BYTES)) {
+      share.close();
+    } else {
+      store.loop().schedule(POLL_INTERVAL_MS, () -> releaseFlushedBytes(unflushedBytes));
+    }
   }
 
   /** Releases bytes of {@link #addBytes}, after {@link #finishLoading}. */

@@ -37,8 +37,8 @@ public enum MemoryPool {
   /** Large messages from their first fragment until their handler returns. */
   INCOMING_MESSAGES("arriving messages", Region.DRAINING, 1, 8),
   /** The first fragments of large messages that wait for {@link #INCOMING_MESSAGES}. */
-DEFERRED_FRAGMENTS("deferred fragments", Region.DRAINING, 1, 32),
-/** Small messages that await a slow link. */
+  DEFERRED_FRAGMENTS("deferred fragments", Region.DRAINING, 1, 32),
+  /** Small messages that await a slow link. */
   OUTGOING_RUNS("unsent messages", Region.DRAINING, 1, 8),
   /** Large messages, most of whose bytes another pool or another peer's queue counts too. */
   OUTGOING_MESSAGES("unsent large messages", Region.DRAINING, 0.25, 6),

@@ -86,7 +86,7 @@ public final class DocumentServices {
               context.catalog(),
               createWorker(host),
               windows,
-              context.budgets().participants(),
+              context.budgets(),
               attachment -> Intent.decode(attachment).patch().decodeEdits());
       store.start(monitor, () -> startParticipant(host, host.shard(), store, false));
       ReplicatedStore viewSource =

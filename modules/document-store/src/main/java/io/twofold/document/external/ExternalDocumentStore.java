@@ -28,6 +28,7 @@ import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteWindow;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.MemoryPlan;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.NavigableMap;
@@ -90,14 +91,14 @@ public final class ExternalDocumentStore
       Supplier<Catalog> catalog,
       BodyWorker worker,
       BodyWindows windows,
-      ByteBudget budget,
+      MemoryPlan memory,
       Consumer<byte[]> attachmentValidator) {
     this.log = log;
     this.loop = log.loop();
     this.database = database;
     this.worker = worker;
     this.planWindow = windows.largeRewrites().openShare(loop, Long.MAX_VALUE);
-    this.account = budget.openAccount();
+    this.account = memory.participants().openAccount();
     log.onClose(planWindow::close);
     log.onClose(account::close);
     this.collections = new CollectionDirectory(catalog);
@@ -107,7 +108,7 @@ public final class ExternalDocumentStore
         new DatabaseSession(
             log, database, collections, health, problems, attachmentValidator, this::isDrained);
     this.absentVersions = new AbsentVersions(loop, session.issueVersion());
-    this.changes = new UnflushedChanges(log, account);
+    this.changes = new UnflushedChanges(log, memory, account);
     this.flusher = new ChangeFlusher(this, changes);
     this.projections = new ProjectionQueue(worker, session);
   }

@@ -6,6 +6,7 @@ import io.twofold.document.json.Edit;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.Versions;
+import io.twofold.replication.InheritedMemory;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.TransientLog;
 import io.twofold.replication.external.OldestWriteTime;
@@ -14,6 +15,7 @@ import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
+import io.twofold.runtime.MemoryPlan;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -34,6 +36,7 @@ final class UnflushedChanges {
 
   private final EventLoop loop;
   private final TransientLog records;
+  private final InheritedMemory inherited;
   private final ByteBudget.Account account;
   private final Map<ByteKey, List<Change>> changesByKey = new HashMap<>();
   private final Map<Long, Entry> entriesByVersion = new HashMap<>();
@@ -41,7 +44,8 @@ final class UnflushedChanges {
   private boolean isRecovered;
   private long patchBytes;
 
-  UnflushedChanges(ReplicatedStore log, ByteBudget.Account account) {
+  UnflushedChanges(ReplicatedStore log, MemoryPlan memory, ByteBudget.Account account) {
+    this.inherited = new InheritedMemory(log, memory);
     this.account = account;
     this.loop = log.loop();
     this.oldestWrite = new OldestWriteTime(log, OLDEST_WRITE_KEY);
@@ -54,7 +58,9 @@ final class UnflushedChanges {
 
   private void recoverChanges(Runnable onRecovered) {
     records.recover(
+        inherited,
         (record, handle) -> {
+          inherited.addBytes(record.value().length);
           Change change = Change.decode(new ByteReader(record.value()));
           // No attempt of this term has reserved an inherited attachment.
           index(change, handle, change.result().attachment().length, oldestWrite.getTimeMs());
@@ -62,6 +68,7 @@ final class UnflushedChanges {
         () -> {
           Comparator<Change> byVersion = Comparator.comparingLong(Change::version);
           changesByKey.values().forEach(changes -> changes.sort(byVersion));
+          inherited.holdUntilFlushed(() -> patchBytes);
           isRecovered = true;
           onRecovered.run();
         });

@@ -292,6 +292,10 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
     put(row.key(), row.value());
   }
 
+  long getDirtyBytes() {
+    return dirtySet.getByteCount();
+  }
+
   boolean hasDirtyRows() {
     return dirtySet.getRowCount() > 0;
   }

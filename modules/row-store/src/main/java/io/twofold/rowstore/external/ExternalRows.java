@@ -9,6 +9,7 @@ import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.ClusterContext;
+import io.twofold.replication.InheritedMemory;
 import io.twofold.replication.LeaderService;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.external.DatabaseMonitor;
@@ -319,15 +320,16 @@ public final class ExternalRows implements ExternalStore {
       OldestWriteTime oldestWrite) {
     DatabaseWorkers server = servers.get(store.shard().index() % servers.size());
     DatabaseLink link = new DatabaseLink(server, foundingId.get(), store.shard(), context, loop);
-    store.scan(
+    InheritedMemory inherited = new InheritedMemory(store, context.budgets());
+    inherited.scanRecords(
         DirtySet.FIRST_KEY,
         DirtySet.END_KEY,
-        Integer.MAX_VALUE,
-        Integer.MAX_VALUE,
         records -> {
           ExternalRowStore rows =
               new ExternalRowStore(
                   store, link, monitor, state, retainedBatches, records, oldestWrite, dirtyMemory);
+          records.forEach(row -> inherited.addBytes(row.value().length));
+          inherited.holdUntilFlushed(rows::getDirtyBytes);
           rows.start(
               () -> {
                 rowStore.start(rows, rows);

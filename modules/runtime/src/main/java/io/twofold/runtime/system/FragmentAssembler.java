@@ -1,13 +1,14 @@
 package io.twofold.runtime.system;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongSupplier;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.ArrayDeque;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteReader;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Joins the {@link Fragments} that arrive on one connection.
  *
@@ -21,7 +22,9 @@ final class FragmentAssembler {
   private final LongSupplier clockNs;
   private final long maxPauseNs;
 
-  /** Fragments of large messages, from their id on. They fit the sender's {@link FragmentWindow}. */
+  /**
+   * Fragments of large messages, from their id on. They fit the sender's {@link FragmentWindow}.
+   */
   private final ArrayDeque<byte[]> deferredFragments = new ArrayDeque<>();
 
   private final ByteBudget.Account deferredMemory;
@@ -105,7 +108,8 @@ final class FragmentAssembler {
 
   private @Nullable Fragments joinFragment(int stream, ByteReader fragment) {
     Fragments received =
-        Fragments.receive(incompleteByStream.remove(stream), stream, fragment, messages, clockNs.getAsLong());
+        Fragments.receive(
+            incompleteByStream.remove(stream), stream, fragment, messages, clockNs.getAsLong());
     if (received != null && received.getRemainingBytes() > 0) {
       incompleteByStream.put(stream, received);
       return null;

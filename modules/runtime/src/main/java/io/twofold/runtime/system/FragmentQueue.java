@@ -59,7 +59,7 @@ final class FragmentQueue {
   private long bulkSeriesEndNs = Long.MIN_VALUE;
   private long completedBulkCount;
   private boolean isBulkSeriesLong;
-private boolean areLargeMessagesPaused;
+  private boolean areLargeMessagesPaused;
 
   FragmentQueue(MemoryPlan plan) {
     runMemory = plan.getBudget(MemoryPool.OUTGOING_RUNS).openAccount();
@@ -76,7 +76,8 @@ private boolean areLargeMessagesPaused;
 
   /** Returns whether {@link #writeFragments} has anything to write. */
   boolean hasSendableFragments() {
-    return streams.size() > (areLargeMessagesPaused && streams.containsKey(Fragments.LARGE_MESSAGE_STREAM) ? 1 : 0);
+    return streams.size()
+        > (areLargeMessagesPaused && streams.containsKey(Fragments.LARGE_MESSAGE_STREAM) ? 1 : 0);
   }
 
   boolean isSaturated(long nowNs) {
@@ -114,9 +115,9 @@ private boolean areLargeMessagesPaused;
     while (hasSendableFragments() && frame.writerIndex() < endIndex) {
       int streamId = streams.firstIntKey();
       ArrayDeque<Entry> stream = streams.getAndMoveToLast(streamId);
-if (areLargeMessagesPaused && streamId == Fragments.LARGE_MESSAGE_STREAM) {
-continue;
-}
+      if (areLargeMessagesPaused && streamId == Fragments.LARGE_MESSAGE_STREAM) {
+        continue;
+      }
       while (!stream.isEmpty()
           && frame.writerIndex() < endIndex
           && !followsRun(stream.getFirst())) {

@@ -50,9 +50,8 @@ final class FragmentWindow {
 
   private record Sample(long timeNs, int byteCount) {}
 
-/** Whether the receiver's {@link FragmentAssembler} waits for memory. */
-boolean areLargeMessagesPaused;
-
+  /** Whether the receiver's {@link FragmentAssembler} waits for memory. */
+  boolean areLargeMessagesPaused;
 
   private final ArrayDeque<Sample> unacknowledgedFrames = new ArrayDeque<>();
   private final SlidingSum intervalBytes = new SlidingSum();

@@ -10,8 +10,8 @@ import java.util.List;
 
 /**
  * Admits the large messages that a node receives from all peers, from their first fragment until
- * their handler has returned. A message that is alone is always admitted.  Only the thread that receives fragments may reserve; any thread may
- * release.
+ * their handler has returned. A message that is alone is always admitted. Only the thread that
+ * receives fragments may reserve; any thread may release.
  */
 final class IncomingMessages {
   static final int MAX_UNCOUNTED_BYTES = 4 << 20;
@@ -23,22 +23,22 @@ final class IncomingMessages {
   private static final long SLOW_TRANSFER_NS = SECONDS.toNanos(1);
 
   private final ByteBudget budget;
-private final ByteBudget deferrals;
+  private final ByteBudget deferrals;
   private final List<Fragments> messages = new ArrayList<>();
 
   IncomingMessages(MemoryPlan plan) {
     budget = plan.getBudget(MemoryPool.INCOMING_MESSAGES);
-deferrals = plan.getBudget(MemoryPool.DEFERRED_FRAGMENTS);
-}
+    deferrals = plan.getBudget(MemoryPool.DEFERRED_FRAGMENTS);
+  }
 
-ByteBudget.Account openDeferralAccount() {
-return deferrals.openAccount();
-}
+  ByteBudget.Account openDeferralAccount() {
+    return deferrals.openAccount();
+  }
 
-/** Ignores the shared heap, since fragments are deferred when that is full. */
-boolean mayDeferMore() {
-return deferrals.getUsedBytes() < deferrals.getCapacityBytes();
-}
+  /** Ignores the shared heap, since fragments are deferred when that is full. */
+  boolean mayDeferMore() {
+    return deferrals.getUsedBytes() < deferrals.getCapacityBytes();
+  }
 
   /**
    * Returns whether {@code message} may be received. If so, it counts until its {@link
@@ -54,9 +54,8 @@ return deferrals.getUsedBytes() < deferrals.getCapacityBytes();
 
   /** Discards stalled messages as needed, and returns whether one of {@code length} fits then. */
   synchronized boolean tryFreeMemory(int length, long nowNs) {
-  for (Fragments earlier : List.copyOf(messages)) {
-      if (earlier.getStallDurationNs(nowNs) >= STALL_TIMEOUT_NS
-          && length > budget.getFreeBytes()) {
+    for (Fragments earlier : List.copyOf(messages)) {
+      if (earlier.getStallDurationNs(nowNs) >= STALL_TIMEOUT_NS && length > budget.getFreeBytes()) {
         earlier.discard();
       }
     }

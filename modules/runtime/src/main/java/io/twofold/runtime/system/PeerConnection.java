@@ -41,7 +41,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private static final long MEMORY_POLL_INTERVAL_MS = 5;
 
-/** The channel event after which a connection repeats its admission check. */
+  /** The channel event after which a connection repeats its admission check. */
   static final Object ADMISSION_CHANGED = new Object();
 
   private final PeerTransport transport;
@@ -55,7 +55,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private @Nullable PeerLink link;
   private @Nullable Handshake peerHandshake;
-private boolean isPeerPaused;
+  private boolean isPeerPaused;
 
   /** Installs the handlers of a connection that {@code dialingLink} opened, or else the peer. */
   static void install(PeerTransport transport, Channel channel, @Nullable PeerLink dialingLink) {
@@ -226,13 +226,20 @@ private boolean isPeerPaused;
 
   /** Keeps the peer's large messages paused until the node has memory for the next one. */
   private void retryDeferredFragments(int peerNodeId) {
-    fragmentAssembler.retryDeferred().forEach(message -> transport.dispatchLarge(peerNodeId, message));
+    fragmentAssembler
+        .retryDeferred()
+        .forEach(message -> transport.dispatchLarge(peerNodeId, message));
     if (isPeerPaused != fragmentAssembler.isPaused() && channel.isOpen()) {
       isPeerPaused = fragmentAssembler.isPaused();
       send(Frames.begin(1).writeBoolean(isPeerPaused));
     }
     if (fragmentAssembler.isPaused()) {
-      channel.eventLoop().schedule(() -> retryDeferredFragments(peerNodeId), MEMORY_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+      channel
+          .eventLoop()
+          .schedule(
+              () -> retryDeferredFragments(peerNodeId),
+              MEMORY_POLL_INTERVAL_MS,
+              TimeUnit.MILLISECONDS);
     }
   }
 

@@ -38,7 +38,9 @@ final class PeerLink implements FlushScheduler.Link {
   private @Nullable ByteBuf frame;
   private int expectedFrameSize;
 
-  /** Unless it is empty, {@link #frame} is not null or a {@link FragmentWindow} is closed or paused. */
+  /**
+   * Unless it is empty, {@link #frame} is not null or a {@link FragmentWindow} is closed or paused.
+   */
   private final FragmentQueue fragmentQueue;
 
   private volatile long saturationEndNs = Long.MIN_VALUE;
@@ -237,7 +239,7 @@ final class PeerLink implements FlushScheduler.Link {
 
   private synchronized boolean canSendFragments(FragmentWindow window) {
     fragmentQueue.setLargeMessagesPaused(window.areLargeMessagesPaused);
-return fragmentQueue.hasSendableFragments() && window.isOpen();
+    return fragmentQueue.hasSendableFragments() && window.isOpen();
   }
 
   private void dial() {

@@ -43,9 +43,8 @@ import org.jspecify.annotations.Nullable;
 final class PeerTransport {
   private static final int CONNECT_TIMEOUT_MS = 1_000;
 
-/** Only transfers over slow links hold the memory for arriving messages longer. */
-private static final long MAX_PAUSE_NS = TimeUnit.SECONDS.toNanos(3);
-
+  /** Only transfers over slow links hold the memory for arriving messages longer. */
+  private static final long MAX_PAUSE_NS = TimeUnit.SECONDS.toNanos(3);
 
   private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(2 << 20, 4 << 20);
   private static final RecvByteBufAllocator READ_BUFFERS =
@@ -244,11 +243,11 @@ private static final long MAX_PAUSE_NS = TimeUnit.SECONDS.toNanos(3);
 
   FragmentAssembler createAssembler() {
     return new FragmentAssembler(incomingMessages, LoopThread::readClockNs, MAX_PAUSE_NS);
-}
+  }
 
-void dispatchLarge(int senderNodeId, Fragments message) {
-addresses.dispatchLarge(senderNodeId, message);
-}
+  void dispatchLarge(int senderNodeId, Fragments message) {
+    addresses.dispatchLarge(senderNodeId, message);
+  }
 
   /** Delivers a batch, and returns whether it has fragments. */
   boolean dispatchBatch(int senderNodeId, ByteReader batch, FragmentAssembler assembler) {

@@ -1,6 +1,5 @@
 package io.twofold.runtime.system;
 
-import io.twofold.runtime.MemoryPool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -9,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.MemoryPool;
 import io.twofold.runtime.Settings;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +86,6 @@ final class IncomingMessagesTest {
   @Test
   void messageWithoutMemoryWaitsForItUntilTheLongestPause() {
     FragmentAssembler waiting = new FragmentAssembler(budget, () -> nowNs, 10);
-    
 
     assertThat(transferBytes(createMessage(PAYLOAD), 100, waiting)).isNull();
     nowNs += 9;

@@ -1,9 +1,5 @@
 package io.twofold.runtime.system;
 
-import java.time.Duration;
-import io.twofold.runtime.process.Waiting;
-import io.twofold.runtime.MemoryPool;
-import io.twofold.runtime.ByteBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,21 +8,25 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.MemoryPool;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.PeerIdentity;
 import io.twofold.runtime.Settings;
 import io.twofold.runtime.UrgentHandler;
+import io.twofold.runtime.process.Waiting;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -380,7 +380,8 @@ class SystemRuntimeTest {
     byte[] small = new byte[100_000];
 
     loop.execute(() -> loop.send(2, ADDRESS, writer -> writer.writeBytes(large)));
-    assertThat(Waiting.waitUntil(Duration.ofSeconds(30), () -> deferred.getUsedBytes() > 0)).isTrue();
+    assertThat(Waiting.waitUntil(Duration.ofSeconds(30), () -> deferred.getUsedBytes() > 0))
+        .isTrue();
     loop.execute(() -> loop.send(2, ADDRESS, writer -> writer.writeBytes(small)));
 
     assertThat(received.take().payload).hasSameSizeAs(small);
@@ -389,7 +390,8 @@ class SystemRuntimeTest {
     assertThat(received.take().payload).hasSameSizeAs(large);
   }
 
-  @Test void countsTheMessagesThatAFullInboxDrops() throws Exception {
+  @Test
+  void countsTheMessagesThatAFullInboxDrops() throws Exception {
     SystemRuntime runtime = startNode(1);
     EventLoop loop = runtime.loops().get(1);
     byte[] payload = new byte[8 << 20];

@@ -388,6 +388,7 @@ public final class Attempt implements AttemptRef {
             partOffset == NO_PART
                 ? view.wrap(NO_COMMANDS)
                 : PartCursor.wrapCommands(work, partOffset, view))
+        .setSendTime(coordinator.loop.nowMs())
         .setEarlierWaitMs((int) (stepStartLoopTimeMs - getQueueTimeMs()))
         .setGroup(transaction.isGroupRunning());
   }

@@ -7,6 +7,7 @@ import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ShardRouter.Availability;
 import io.twofold.runtime.Message;
+import io.twofold.transaction.ParticipantRequest;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
@@ -14,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Watches the unanswered requests of a round that has lasted for several ticks. */
 final class RoundMonitor {
-  /** The participant's own timeout comes first, because its refusal can name the key. */
-  private static final int GRACE_MS = 4 * Coordinator.TICK_MS;
 
   private final ParticipantLinks links;
   private final Enlistments participants;
@@ -40,7 +39,8 @@ final class RoundMonitor {
         if (links.getAvailability(shardCode) == Availability.UNAVAILABLE) {
           return describeMissingLeader(shardCode);
         }
-        if (links.nowMs() >= deadlinesMs.applyAsLong(shardCode) + GRACE_MS) {
+        if (links.nowMs()
+            >= deadlinesMs.applyAsLong(shardCode) + ParticipantRequest.Execute.GRACE_MS) {
           return createError(shardCode, "did not answer within the timeout");
         }
       }

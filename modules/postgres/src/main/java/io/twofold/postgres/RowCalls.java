@@ -57,11 +57,12 @@ final class RowCalls {
           List<FencingToken> fences = new ArrayList<>();
           for (Map.Entry<SqlTable, List<byte[]>> group :
               groupByTable(tables, keys, key -> key).entrySet()) {
-            if (rows.stream().mapToLong(row -> row.value().length).sum() >= SqlTable.MAX_RESULT_BYTES) {
-unreadKeys.addAll(group.getValue());
-continue;
-}
-SqlTable.Result result = group.getKey().readRows(session, caller, group.getValue());
+            if (rows.stream().mapToLong(row -> row.value().length).sum()
+                >= SqlTable.MAX_RESULT_BYTES) {
+              unreadKeys.addAll(group.getValue());
+              continue;
+            }
+            SqlTable.Result result = group.getKey().readRows(session, caller, group.getValue());
             rows.addAll(result.rows());
             unreadKeys.addAll(result.unreadKeys());
             fences.add(result.fence());

@@ -21,6 +21,7 @@ final class AdmissionCheck {
   private final int maxAttemptCount;
   private final TransactionError attemptLimitError;
   private final TransactionError congestionError;
+  private final TransactionError expiryError;
 
   AdmissionCheck(
       ShardId shard, ClusterContext context, Participant<?> participant, BranchTable<?> branches) {
@@ -32,13 +33,20 @@ final class AdmissionCheck {
     this.attemptLimitError =
         new TransactionError(
             ErrorCode.OVERLOADED, "shard " + shard + " has too many open transactions");
+    this.expiryError =
+        new TransactionError(
+            ErrorCode.OVERLOADED, "the timeout passed in the queue of shard " + shard);
     this.congestionError =
         new TransactionError(
             ErrorCode.OVERLOADED, "the log or storage of shard " + shard + " is congested");
   }
 
   /** Returns why {@code request} is refused, or null. {@code branch} is null for a new attempt. */
-  @Nullable TransactionError findRefusal(@Nullable Branch branch, Execute request) {
+  @Nullable TransactionError findRefusal(
+      @Nullable Branch branch, Execute request, int remainingMs) {
+    if (remainingMs < -Execute.GRACE_MS) {
+      return expiryError;
+    }
     if (!branches.hasLocks(request, branch, request.lockToken())) {
       return branches.lockLostError;
     }

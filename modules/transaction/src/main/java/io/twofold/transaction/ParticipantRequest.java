@@ -22,6 +22,15 @@ public sealed interface ParticipantRequest extends AttemptMessage {
 
   /** Locks keys and runs commands in order. Answered by Executed or Refused. */
   final class Execute extends Flyweight implements ParticipantRequest {
+    /**
+     * How long a coordinator waits past the timeout, since a participant's refusal can name the
+     * key.
+     */
+    public static final int GRACE_MS = 100;
+
+    /** The send time of a request whose timeout starts at its arrival. */
+    static final int UNTIMED = 0;
+
     private static final int TYPE = 0;
 
     private final ByteSlice commands = new ByteSlice();
@@ -32,6 +41,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
     private long stepStartTimeMs;
     private long catalogVersion;
     private int timeoutMs;
+    private int sendTimeMs = UNTIMED;
     private boolean isPreemptible;
     private boolean isCommitting;
     private int earlierWaitMs;
@@ -86,6 +96,16 @@ public sealed interface ParticipantRequest extends AttemptMessage {
     public Execute setEarlierWaitMs(int earlierWaitMs) {
       this.earlierWaitMs = earlierWaitMs;
       return this;
+    }
+
+    /** Starts the timeout at {@code nowMs} on the sender's monotonic clock. */
+    public Execute setSendTime(long nowMs) {
+      sendTimeMs = (int) nowMs;
+      return this;
+    }
+
+    int sendTimeMs() {
+      return sendTimeMs;
     }
 
     /** Says that the commands are a write group's, and their operation indexes its members. */
@@ -158,6 +178,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
           .writeSignedVarint(stepStartTimeMs - startTimeMs)
           .writeVarint(catalogVersion)
           .writeVarint(timeoutMs)
+          .writeInt(sendTimeMs)
           .writeBoolean(isPreemptible)
           .writeBoolean(isCommitting)
           .writeVarint(earlierWaitMs)
@@ -184,6 +205,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       stepStartTimeMs = startTimeMs + reader.readSignedVarint();
       catalogVersion = reader.readVarint();
       timeoutMs = reader.readVarintAsInt();
+      sendTimeMs = reader.readInt();
       isPreemptible = reader.readBoolean();
       isCommitting = reader.readBoolean();
       earlierWaitMs = reader.readVarintAsInt();

@@ -38,6 +38,7 @@ public final class ParticipantServer<A extends Branch> {
   private final LockTable lockTable;
   private final BranchTable<A> branches;
   private final AdmissionCheck admission;
+  private final TransitDelays transitDelays;
   private final RequestRunner<A> runner;
   private final EarlyRequests earlyRequests;
   private ParticipantRequest.Decoder decoder = new ParticipantRequest.Decoder();
@@ -71,6 +72,7 @@ public final class ParticipantServer<A extends Branch> {
             new WaitReporter(loop, shard, context.router()),
             participant);
     this.branches = new BranchTable<>(loop, shard, hostTerm, context);
+    this.transitDelays = new TransitDelays(context.shardCounts().coordinator());
     this.admission = new AdmissionCheck(shard, context, participant, branches);
     this.runner =
         new RequestRunner<>(loop, shard, context, stamp, participant, branches, lockTable);
@@ -196,11 +198,17 @@ public final class ParticipantServer<A extends Branch> {
     if (known != null && handleRepeatedRequest(known, senderNodeId, request.requestNumber())) {
       return;
     }
-    TransactionError error = admission.findRefusal(known, request);
+    int remainingMs =
+        request.timeoutMs()
+            - (request.sendTimeMs() == Execute.UNTIMED
+                ? 0
+                : transitDelays.measureDelayMs(request, request.sendTimeMs(), loop.nowMs()));
+    TransactionError error = admission.findRefusal(known, request, remainingMs);
     if (error != null) {
       runner.refuse(senderNodeId, request, request.requestNumber(), error);
     } else {
-      runner.execute(known != null ? known : runner.addBranch(request), senderNodeId, request);
+      runner.execute(
+          known != null ? known : runner.addBranch(request), senderNodeId, request, remainingMs);
     }
   }
 

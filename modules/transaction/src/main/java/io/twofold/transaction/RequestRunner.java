@@ -98,7 +98,7 @@ final class RequestRunner<A extends Branch> {
     }
   }
 
-  void execute(A branch, int senderNodeId, Execute request) {
+  void execute(A branch, int senderNodeId, Execute request, int remainingMs) {
     beginRequest(branch, senderNodeId, request.requestNumber(), State.EXECUTING);
     branch.isDistributed = request.mode() != Mode.CONFIRM;
     branch.isPrepareRequested = request.mode() == Mode.PREPARE;
@@ -110,7 +110,7 @@ final class RequestRunner<A extends Branch> {
     branch.stepStartTimeMs =
         clockOffsets.convertToLoopTimeMs(senderNodeId, request.stepStartTimeMs());
     branch.earlierWaitMs = request.earlierWaitMs();
-    branch.lockDeadlineMs = loop.nowMs() + request.timeoutMs();
+    branch.lockDeadlineMs = loop.nowMs() + remainingMs;
     memory.releaseResults(branch);
     branch.content = null;
     ByteSlice commands = request.commands();

@@ -13,7 +13,9 @@ import io.twofold.model.Status;
 import io.twofold.replication.Endpoint;
 import io.twofold.simulation.Envelope;
 import io.twofold.transaction.ParticipantRequest;
+import io.twofold.transaction.ParticipantResponse;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -110,6 +112,23 @@ final class OverloadGoodputTest extends ScriptedCluster {
     waitUntilNothingIsPrepared();
   }
 
+  @Test
+  void requestThatExpiredInAQueueDoesNotRun() {
+    startCluster(StoreKind.ROWS);
+    submitBurst(first.increment());
+    messageDelayMs = 2_000;
+    delayMessages(Messages.matchRequests(ParticipantRequest.Execute.class, first.shard()));
+    List<Envelope> votes = new ArrayList<>();
+    network.drop(
+        Messages.matchResponses(ParticipantResponse.Executed.class, first.shard()).and(votes::add));
+
+    assertThat(waitFor(submit(createOneShot(ID, 500, first.increment()))).status())
+        .isEqualTo(Status.RETRY);
+    world.runFor(2L * messageDelayMs);
+
+    assertThat(votes).isEmpty();
+  }
+
   /** The delay makes each LOCK_TIMEOUT arrive after the coordinator's own timeout. */
   @Test
   void waitersOfOneKeyLimitNoOtherTransactionOnTheirShard() {
@@ -117,7 +136,7 @@ final class OverloadGoodputTest extends ScriptedCluster {
     Tally otherRow = createTally(first.shard());
     beginWith(ID, first.readForUpdate());
     messageDelayMs = 150;
-    delayMessages(Messages.matchEndpoint(Endpoint.PARTICIPANT, first.shard()));
+    delayMessages(Messages.matchResponses(ParticipantResponse.Refused.class, first.shard()));
     CompletableFuture<Reply> firstWaiter =
         submit(createOneShot(createId(), TIMEOUT_MS, first.read()));
     for (int index = 0; index < 700; index++) {

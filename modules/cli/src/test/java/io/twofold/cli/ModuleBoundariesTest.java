@@ -1,5 +1,13 @@
 package io.twofold.cli;
 
+import org.junit.jupiter.params.provider.MethodSource;
+import java.io.File;
+import java.util.List;
+import java.util.stream.Stream;
+import java.nio.file.Path;
+import java.io.IOException;
+import io.twofold.storage.Directories;
+import static org.assertj.core.api.Assertions.assertThat;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
@@ -18,36 +26,60 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Maven forbids cycles between modules. This forbids what its transitive dependencies allow. */
 class ModuleBoundariesTest {
-  private static final JavaClasses CLASSES =
-      new ClassFileImporter()
-          .withImportOption(new ImportOption.DoNotIncludeTests())
-          .withImportOption(location -> !location.contains("-tests.jar"))
-          .importPackages("io.twofold");
+  private static final List<Path> MODULES = Arrays.stream(new File("..").listFiles()).map(File::toPath).toList();
+  private static final JavaClasses CLASSES = new ClassFileImporter().importPaths(MODULES.stream().map(module -> module.resolve("target/classes")).toList());
+
+  private static final String DEPENDENCIES =
+      """
+      model                | model
+      runtime              | runtime
+      raft                 | runtime
+      storage              | runtime
+      replication          | model runtime raft storage
+      document.json        | model runtime
+      document.store       | model runtime replication document.json
+      transaction          | model runtime replication api
+      rowstore             | model runtime replication transaction api.wire
+      document.participant | model runtime replication transaction api.wire document.json document.store document.external
+      document.external    | model runtime replication document.json document.store
+      mongodb              | model runtime replication document.json document.store document.external
+      postgres             | model runtime replication rowstore
+      coordinator          | model runtime replication transaction api
+      api                  | model
+      client               | model api
+      checker              | model
+      bench                | model api client
+      topology             | model runtime raft replication api
+      snapshot             | model runtime storage replication transaction api topology rowstore document coordinator
+      backup               | model runtime storage replication transaction topology rowstore document coordinator snapshot
+      node                 | model runtime raft storage replication transaction api topology rowstore document coordinator snapshot
+      server               | model runtime api coordinator
+      embedded             | model runtime storage topology node server client
+      databases            | runtime
+      configuration        | model runtime storage topology document.participant backup node server
+      localcluster         | model runtime storage replication topology rowstore postgres mongodb databases client bench configuration
+      transfer             | model runtime storage topology rowstore document coordinator postgres mongodb backup server client configuration
+      simulator            | model runtime simulation raft storage replication transaction api topology rowstore document coordinator snapshot backup node checker
+      """;
+
+  static Stream<String[]> listDependencies() {
+    return DEPENDENCIES.lines().map(line -> line.split(" +\\| "));
+  }
+
+  @Test
+  void everyModuleBelowTheCommandHasARule() throws IOException {
+    List<String> names = listDependencies().map(rule -> rule[0].replaceFirst("\\..*", "")).toList();
+
+    for (Path module : MODULES) {
+      assertThat(Directories.list(module.resolve("src/main/java/io/twofold")))
+          .map(path -> path.getFileName().toString())
+          .filteredOn(name -> !name.equals("cli"))
+          .isSubsetOf(names);
+    }
+  }
 
   @ParameterizedTest(name = "{0} uses only {1}")
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          model                | model
-          runtime              | runtime
-          raft                 | runtime
-          storage              | runtime
-          replication          | model runtime raft storage
-          document.json        | model runtime
-          document.store       | model runtime replication document.json
-          transaction          | model runtime replication api
-          rowstore             | model runtime replication transaction api.wire
-          document.participant | model runtime replication transaction api.wire document.json document.store document.external
-          document.external    | model runtime replication document.json document.store
-          mongodb              | model runtime replication document.json document.store document.external
-          postgres             | model runtime replication rowstore
-          coordinator          | model runtime replication transaction api
-          api                  | model
-          client               | model api
-          checker              | model
-          bench                | model api client
-          """)
+  @MethodSource("listDependencies")
   void packageUsesOnlyItsDependencies(String name, String dependencies) {
     String[] allowed = toPatterns(name + " " + dependencies);
 

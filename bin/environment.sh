@@ -9,6 +9,9 @@ readonly POSTGRESQL_PACKAGE=postgresql-18.6 MONGODB_PACKAGE=mongodb-8.3.7 SEAWEE
 PATH=$PATH:$DATABASE_PACKAGES/$POSTGRESQL_PACKAGE/bin:$DATABASE_PACKAGES/$MONGODB_PACKAGE/bin
 PATH=$PATH:$DATABASE_PACKAGES/$SEAWEEDFS_PACKAGE/bin
 
+# Precedes the choice of a collector: the JVM refuses a second one beside that of JAVA_TOOL_OPTIONS.
+readonly DISABLE_COLLECTORS=(-XX:-Use{Serial,Parallel,G1,Z,Shenandoah}GC)
+
 exit_with_error() {
   echo "twofold: $*" >&2
   exit 1
@@ -55,7 +58,7 @@ build_library() {
   local library=$1 output=$TWOFOLD_ROOT/modules/cli/target/lib
   echo "twofold: building (the first build downloads dependencies)" >&2
   rm -rf "$output"
-  MAVEN_OPTS="-XX:TieredStopAtLevel=1 -XX:+UseParallelGC ${MAVEN_OPTS:-}" run_maven --quiet \
+  MAVEN_OPTS="${DISABLE_COLLECTORS[*]} -XX:+UseParallelGC ${MAVEN_OPTS:-}" run_maven --quiet \
     --threads 4 -Dquick -Dmaven.test.skip --projects modules/cli --also-make package >&2 ||
     exit_with_error "the build failed."
   cp "$TWOFOLD_ROOT"/modules/cli/target/twofold-cli.jar "$output"

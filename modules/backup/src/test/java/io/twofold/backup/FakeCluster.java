@@ -55,7 +55,11 @@ final class FakeCluster implements UnaryOperator<byte[]> {
         List<ViewAddress> views =
             shards.keySet().stream().map(shard -> new ViewAddress(shard, 0)).toList();
         Cut cut = new Cut(1, new Lease(1, 1, true), 1_000, catalog.version(), views, null);
-        yield new ByteWriter().writeRaw(cut.toBytes()).writeString("history").toByteArray();
+        yield new ByteWriter()
+            .writeRaw(cut.toBytes())
+            .writeString("history")
+            .writeBoolean(false)
+            .toByteArray();
       }
       case DriverRequest.Call call -> answer(call.view().shard(), call.request()).toBytes();
       case DriverRequest.Broadcast broadcast -> {

@@ -12,6 +12,7 @@ import io.twofold.localcluster.LocalLayout;
 import io.twofold.model.Operation;
 import io.twofold.runtime.process.Ports;
 import io.twofold.storage.Directories;
+import io.twofold.topology.ProductVersions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -76,7 +77,7 @@ class LocalCommandTest {
     assertThat(runSuccessfully("status")).contains("outcome_retention: 60s");
     runSuccessfully("cluster set outcome_retention=7d");
     assertThat(runSuccessfully("status"))
-        .contains("outcome_retention: 7d", "cluster version: 4")
+        .contains("outcome_retention: 7d", "cluster version: " + ProductVersions.MAX_CLUSTER)
         .containsPattern("STATE +VERSION +ROLES");
   }
 

@@ -1,33 +1,34 @@
 package io.twofold.cli;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import java.io.File;
-import java.util.List;
-import java.util.stream.Stream;
-import java.nio.file.Path;
-import java.io.IOException;
-import io.twofold.storage.Directories;
-import static org.assertj.core.api.Assertions.assertThat;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
-import com.tngtech.archunit.core.importer.ImportOption;
 import io.twofold.replication.ReplicatedStore;
+import io.twofold.storage.Directories;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Maven forbids cycles between modules. This forbids what its transitive dependencies allow. */
 class ModuleBoundariesTest {
-  private static final List<Path> MODULES = Arrays.stream(new File("..").listFiles()).map(File::toPath).toList();
-  private static final JavaClasses CLASSES = new ClassFileImporter().importPaths(MODULES.stream().map(module -> module.resolve("target/classes")).toList());
+  private static final List<Path> MODULES =
+      Arrays.stream(new File("..").listFiles()).map(File::toPath).toList();
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .importPaths(MODULES.stream().map(module -> module.resolve("target/classes")).toList());
 
   private static final String DEPENDENCIES =
       """

@@ -50,27 +50,47 @@ final class SharedMemorySyncMarker implements SyncMarker {
 
   static SyncMarker open(String clusterId, int nodeId, Settings settings) throws IOException {
     Path directory = settings.get(RuntimeSettings.SYNC_MARKER_DIRECTORY);
-    if (!isInMemory(directory)) {
-      LOG.info(
-          "{} is not a directory in memory, so after a restart this node must hear from all replicas",
-          directory);
-      return new SharedMemorySyncMarker(ByteBuffer.allocate(FILE_SIZE), directory);
+    Path file = getFile(clusterId, nodeId, settings);
+    String cause = "it is not a directory in memory";
+    if (isInMemory(directory)) {
+      try {
+        return new SharedMemorySyncMarker(mapFile(file), directory);
+      } catch (IOException e) {
+        // A later start would trust a file that this process has not kept current.
+        if (Files.exists(file, NOFOLLOW_LINKS) && !file.toFile().delete()) {
+          throw new IOException("cannot write or delete " + file + ": " + e.getMessage(), e);
+        }
+        cause = e.toString();
+      }
     }
+    LOG.info(
+        "Cannot use {} {}, so a restart of this node counts as a reboot: {}",
+        RuntimeSettings.SYNC_MARKER_DIRECTORY.key(),
+        directory,
+        cause);
+    return new SharedMemorySyncMarker(ByteBuffer.allocate(FILE_SIZE), directory);
+  }
+
+  static Path getFile(String clusterId, int nodeId, Settings settings) {
+    return settings
+        .get(RuntimeSettings.SYNC_MARKER_DIRECTORY)
+        .resolve(formatPrefix(clusterId) + nodeId);
+  }
+
+  private static ByteBuffer mapFile(Path file) throws IOException {
     try (FileChannel channel =
         FileChannel.open(
-            directory.resolve(formatPrefix(clusterId) + nodeId),
+            file,
             Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS),
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
-      return new SharedMemorySyncMarker(
-          channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_SIZE), directory);
+      // Allocates the page. On a full file system its first access would raise SIGBUS instead.
+      channel.write(ByteBuffer.allocate(1), FILE_SIZE);
+      return channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_SIZE);
     }
   }
 
   static void delete(String clusterId, int nodeId, Settings settings) throws IOException {
-    Files.deleteIfExists(
-        settings
-            .get(RuntimeSettings.SYNC_MARKER_DIRECTORY)
-            .resolve(formatPrefix(clusterId) + nodeId));
+    Files.deleteIfExists(getFile(clusterId, nodeId, settings));
   }
 
   static void deleteAll(String clusterId, Settings settings) throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.runtime.Settings;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -18,6 +19,15 @@ class SharedMemorySyncMarkerTest {
     assertThat(writeAndReopen(Settings.DEFAULTS)).containsExactly(7);
     assertThat(SharedMemorySyncMarker.open(CLUSTER_ID, 1, Settings.DEFAULTS).read()).isNull();
     SharedMemorySyncMarker.deleteAll(CLUSTER_ID, Settings.DEFAULTS);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void fileThatCannotBeWrittenIsDeletedAndProvesNothing() throws IOException {
+    Path file = SharedMemorySyncMarker.getFile(CLUSTER_ID, 1, Settings.DEFAULTS);
+    Files.createSymbolicLink(file, Path.of("missing"));
+
+    assertThat(writeAndReopen(Settings.DEFAULTS)).isNull();
   }
 
   @Test

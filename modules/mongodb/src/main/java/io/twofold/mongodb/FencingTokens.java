@@ -110,7 +110,10 @@ record FencingTokens(Supplier<MongoCollection<BsonDocument>> collection) {
 
   /** Stops every leader whose catalog is older than {@code version}, until it has the newer one. */
   void requireCatalogVersion(long version) {
-    collection.get().updateMany(Filters.exists(FENCE), Updates.max(MIN_CATALOG_VERSION, version));
+    collection
+        .get()
+        .updateMany(
+            Filters.regex(RecordFormat.ID, ID_PATTERN), Updates.max(MIN_CATALOG_VERSION, version));
   }
 
   List<BsonValue> readSessionIds() {

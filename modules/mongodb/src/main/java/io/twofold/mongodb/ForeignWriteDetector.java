@@ -50,7 +50,7 @@ final class ForeignWriteDetector {
   /** The errors that no retry passes: a lost history, and two for an event that is too large. */
   private static final Set<Integer> GAP_ERROR_CODES = Set.of(286, 10334, 16490);
 
-  private static final List<String> REMOVAL_TYPES = List.of("drop", "rename");
+  private static final List<String> DEFINITION_CHANGE_TYPES = List.of("drop", "rename", "modify");
   private static final List<String> INDEX_CHANGE_TYPES = List.of("createIndexes", "dropIndexes");
   private static final int MAX_EVENT_COUNT = 10_000;
   private static final int MAX_TIMEOUT_FACTOR = 256;
@@ -71,7 +71,7 @@ final class ForeignWriteDetector {
   private final MongoConnection connection;
   private final Supplier<MongoCollection<BsonDocument>> metadata;
   private final ForeignWriteLog foreignWriteLog;
-  private final Runnable onCollectionRemoved;
+  private final Runnable onDefinitionChanged;
   private final Consumer<Registration> onIndexesChanged;
   private final AtomicBoolean isRestartRequested = new AtomicBoolean();
 
@@ -97,16 +97,16 @@ final class ForeignWriteDetector {
   private int timeoutFactor = 1;
 
   /**
-   * Runs {@code onCollectionRemoved} after any drop or rename in the database, Twofold's too, and
-   * {@code onIndexesChanged} whenever an index may have been created or dropped.
+   * Runs {@code onDefinitionChanged} after any drop, rename or collMod in the database, Twofold's
+   * too, and {@code onIndexesChanged} whenever an index may have been created or dropped.
    */
   ForeignWriteDetector(
       MongoConnection connection,
       ForeignWriteLog foreignWriteLog,
-      Runnable onCollectionRemoved,
+      Runnable onDefinitionChanged,
       Consumer<Registration> onIndexesChanged) {
     this.onIndexesChanged = onIndexesChanged;
-    this.onCollectionRemoved = onCollectionRemoved;
+    this.onDefinitionChanged = onDefinitionChanged;
     this.connection = connection;
     this.foreignWriteLog = foreignWriteLog;
     this.metadata = () -> Registration.getCollection(connection);
@@ -267,8 +267,8 @@ final class ForeignWriteDetector {
         break;
       }
       previousTime = time;
-      if (REMOVAL_TYPES.contains(event.getOperationTypeString())) {
-        onCollectionRemoved.run();
+      if (DEFINITION_CHANGE_TYPES.contains(event.getOperationTypeString())) {
+        onDefinitionChanged.run();
         foreignCount += time > start.time ? recordRename(registration, event) : 0;
       } else if (INDEX_CHANGE_TYPES.contains(event.getOperationTypeString())) {
         hasIndexChange = true;
@@ -382,7 +382,8 @@ final class ForeignWriteDetector {
         Aggregates.match(
             Filters.and(
                 Filters.nin("lsid.id", new FencingTokens(metadata).readSessionIds()),
-                Filters.or(isFenceUpdate, isWrite, Filters.in("operationType", REMOVAL_TYPES)))),
+                Filters.or(
+                    isFenceUpdate, isWrite, Filters.in("operationType", DEFINITION_CHANGE_TYPES)))),
         Aggregates.project(
             Projections.include(
                 "operationType", "ns", "to", "documentKey", "clusterTime", "lsid", "txnNumber")));

@@ -62,7 +62,9 @@ final class ForeignWriteLog {
       String problem) {
     /** Returns a filter that matches until a later write is recorded. */
     BsonDocument createFilter() {
-      return new BsonDocument("collectionId", new BsonInt32(collectionId))
+      return Filters.regex(RecordFormat.ID, "^" + PREFIX)
+          .toBsonDocument()
+          .append("collectionId", new BsonInt32(collectionId))
           .append("time", new BsonTimestamp(time));
     }
   }

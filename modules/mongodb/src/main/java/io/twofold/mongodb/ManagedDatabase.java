@@ -56,7 +56,7 @@ final class ManagedDatabase {
   private final MongoStore.Owner owner;
   private final int serverIndex;
   private final List<Integer> shardIndexes;
-  private final MongoCollections collections;
+
   private final FencingTokens fences;
   private final AttachmentMarkers attachments;
   private final ForeignWriteLog foreignWriteLog;
@@ -68,6 +68,7 @@ final class ManagedDatabase {
   private final Map<Integer, ReadLimiter> slowReadLimiters = new ConcurrentHashMap<>();
   private volatile @Nullable Registration verified;
   private volatile @Nullable UpdateFailure updateFailure;
+  private volatile Map<Integer, String> guardProblems = Map.of();
   private volatile IntFunction<CompletableFuture<?>> acceptancePublisher =
       _ -> CompletableFuture.allOf();
 
@@ -83,7 +84,7 @@ final class ManagedDatabase {
     this.owner = owner;
     this.serverIndex = serverIndex;
     this.shardIndexes = shardIndexes;
-    this.collections = new MongoCollections(connection, connection.database());
+
     this.foreignWriteLog =
         new ForeignWriteLog(() -> Registration.getCollection(connection), shardIndexes);
     this.detector =
@@ -197,7 +198,7 @@ final class ManagedDatabase {
     for (Catalog.DocumentCollection collection : next.collections().values()) {
       if (collection.id() >= current.nextId()) {
         awaitCatalog(current);
-        collections.requireUnused(collection.name());
+        getCollections().requireUnused(collection.name());
         attachments.remove(collection.name());
       }
     }
@@ -284,6 +285,15 @@ final class ManagedDatabase {
         + (failure != null ? failure.problem : "no document shard has applied it yet");
   }
 
+  /** Describes each collection, by its id, in which another validator has replaced the guard. */
+  Map<Integer, String> getGuardProblems() {
+    return guardProblems;
+  }
+
+  private MongoCollections getCollections() {
+    return new MongoCollections(connection, connection.database());
+  }
+
   private boolean isUpdateDue(Catalog catalog) {
     Registration known = verified;
     UpdateFailure failure = updateFailure;
@@ -300,8 +310,12 @@ final class ManagedDatabase {
     }
     // An interrupted update may have dropped a collection that is still registered.
     CollectionDirectory directory = new CollectionDirectory(() -> catalog);
-    collections.requireIntact(
-        current.collections().stream().filter(each -> !directory.isDropped(each.id())).toList());
+    guardProblems =
+        getCollections()
+            .requireIntact(
+                current.collections().stream()
+                    .filter(each -> !directory.isDropped(each.id()))
+                    .toList());
     verified = current;
     return current;
   }
@@ -313,7 +327,7 @@ final class ManagedDatabase {
   }
 
   private void register(Catalog catalog) {
-    catalog.collections().keySet().forEach(collections::requireUnused);
+    catalog.collections().keySet().forEach(getCollections()::requireUnused);
     Registration.getCollection(connection)
         .updateOne(
             Registration.FILTER,
@@ -351,7 +365,7 @@ final class ManagedDatabase {
         if (catalog.isDetached(collection.id())) {
           new DetachedCollections(connection).addCollection(collection);
         } else {
-          collections.drop(collection);
+          getCollections().drop(collection);
         }
       }
     }
@@ -361,9 +375,9 @@ final class ManagedDatabase {
 
   /** Records a document that preceded the validator as a foreign write, unless it was attached. */
   private ManagedCollection createCollection(Catalog.DocumentCollection collection) {
-    ManagedCollection created = collections.create(collection);
+    ManagedCollection created = getCollections().create(collection);
     BsonValue documentId =
-        attachments.contains(created) ? null : collections.findAnyId(created.name());
+        attachments.contains(created) ? null : getCollections().findAnyId(created.name());
     // Once another node has registered the collection, the document can be a flushed one.
     if (documentId != null
         && readRegistration(Catalog.EMPTY).collections().stream()

@@ -24,7 +24,9 @@ import io.twofold.mongodb.bson.BsonToJson;
 import io.twofold.mongodb.bson.PlainBson;
 import io.twofold.runtime.ByteWriter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.bson.BsonArray;
@@ -105,19 +107,23 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
 
   /** Sets the validator, but never replaces one of the user's. */
   private void addGuard(String name, BsonDocument description) {
-    BsonDocument options = description.getDocument("options");
     if (hasGuard(description)) {
       return;
     }
-    BsonValue validator = options.get("validator", new BsonDocument());
+
     requireNoViolation(
         name,
-        isHarmless("validator", validator) ? List.of() : List.of("it has the option validator"));
+        hasForeignValidator(description) ? List.of("it has the option validator") : List.of());
     BsonDocument command =
         new BsonDocument("collMod", new BsonString(name))
             .append("collectionUUID", getUuid(description));
     command.putAll(GUARD);
     runDurably(command);
+  }
+
+  private static boolean hasForeignValidator(BsonDocument description) {
+    return !isHarmless(
+        "validator", description.getDocument("options").get("validator", new BsonDocument()));
   }
 
   private static boolean hasGuard(BsonDocument description) {
@@ -188,20 +194,30 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
 
   /**
    * Throws if a collection has been dropped, or replaced, as {@code mongorestore} does. Sets each
-   * missing validator.
+   * missing validator, and returns by id the problems of those that have another.
    */
-  void requireIntact(List<ManagedCollection> collections) {
+  Map<Integer, String> requireIntact(List<ManagedCollection> collections) {
+    Map<Integer, String> problems = new HashMap<>();
     for (ManagedCollection collection : collections) {
       BsonDocument description = findDescription(collection.name());
       if (description == null || !getUuid(description).equals(collection.uuid())) {
         throw TwofoldException.unavailable(
             "it has lost collection " + collection.name() + ", which was dropped or replaced");
       }
-      if (!hasGuard(description)
-          && !new DetachedCollections(connection).containsCollection(collection)) {
+      if (hasGuard(description)
+          || new DetachedCollections(connection).containsCollection(collection)) {
+        continue;
+      }
+      if (hasForeignValidator(description)) {
+        problems.put(
+            collection.id(),
+            "another validator has replaced the guard of collection %1$s; run db.runCommand({collMod: '%1$s', validator: {}})"
+                .formatted(collection.name()));
+      } else {
         addGuard(collection.name(), description);
       }
     }
+    return problems;
   }
 
   /** Returns the _id of any document, even if that is not majority-committed yet, or null. */
@@ -371,6 +387,7 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
         getCollection(name)
             .withReadConcern(ReadConcern.LOCAL)
             .find(filter)
+            .hint(ID_INDEX)
             .projection(Projections.include(RecordFormat.ID))
             .first();
     return document == null ? null : document.get(RecordFormat.ID);

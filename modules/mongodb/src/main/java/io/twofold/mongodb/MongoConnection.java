@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.mongodb.ConnectionString;
+import com.mongodb.MongoClientException;
 import com.mongodb.MongoClientSettings;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoCompressor;
@@ -16,6 +17,7 @@ import com.mongodb.WriteConcern;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoDatabase;
+import com.mongodb.spi.dns.DnsClient;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -36,12 +38,18 @@ import javax.net.ssl.SSLException;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonTimestamp;
+import org.jspecify.annotations.Nullable;
 
 /** A driver's client for one URL. What safety rests on overrides the URL's options. Thread-safe. */
 final class MongoConnection implements AutoCloseable {
   static final WriteConcern WRITE_CONCERN = WriteConcern.MAJORITY.withJournal(true);
   static final int UNAUTHORIZED = 13;
   private static final int SNAPSHOT_TOO_OLD = 239;
+  private static final DnsClient NO_DNS = (_, _) -> List.of();
+
+  /** MongoDB opens no change stream on these. */
+  private static final Set<String> INTERNAL_DATABASES = Set.of("admin", "config", "local");
+
   private static final long TIMEOUT_MS = 5_000;
 
   /** As long as a client waits for an attachment. */
@@ -76,33 +84,49 @@ final class MongoConnection implements AutoCloseable {
   private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final String name;
+  private final String url;
+  private final String databaseName;
+
+  /** Lacks the options from a {@code mongodb+srv} URL's TXT record. */
   private final MongoClientSettings settings;
-  private volatile MongoClient client;
-  private volatile MongoDatabase database;
+
+  private volatile @Nullable MongoClient client;
   private long lastReconnectNanos = System.nanoTime() - RECONNECT_INTERVAL_NANOS;
   private boolean isClosed;
 
-  private MongoConnection(String name, MongoClientSettings settings, String databaseName) {
-    this.name = name;
-    this.settings = settings;
-    this.client = MongoClients.create(settings);
-    this.database = client.getDatabase(databaseName);
+  private MongoConnection(String url) {
+    ConnectionString parsed = parseUrl(url, new HashMap<>(), NO_DNS);
+    this.url = url;
+    this.databaseName = requireNonNull(parsed.getDatabase());
+    this.name =
+        (parsed.isSrvProtocol() ? "mongodb+srv://" : "mongodb://")
+            + String.join(",", parsed.getHosts())
+            + "/"
+            + databaseName;
+    this.settings = createSettings(url, NO_DNS);
+    if (INTERNAL_DATABASES.contains(databaseName)) {
+      throw new IllegalArgumentException(
+          "a MongoDB URL names the internal database %1$s; name another one, and add authSource=%1$s if that has the user"
+              .formatted(databaseName));
+    }
   }
 
-  /** Connects lazily. Throws {@link IllegalArgumentException} if {@code url} is invalid. */
+  /**
+   * Uses neither the server nor DNS. Throws {@link IllegalArgumentException} if {@code url} is
+   * invalid.
+   */
   static MongoConnection open(String url) {
-    ConnectionString parsed = parseUrl(url, new HashMap<>());
-    String databaseName = requireNonNull(parsed.getDatabase());
-    String scheme = parsed.isSrvProtocol() ? "mongodb+srv://" : "mongodb://";
-    return new MongoConnection(
-        scheme + String.join(",", parsed.getHosts()) + "/" + databaseName,
-        createSettings(url),
-        databaseName);
+    return new MongoConnection(url);
   }
 
+  /** Throws {@link MongoException} if a DNS lookup fails. */
   static MongoClientSettings createSettings(String url) {
+    return createSettings(url, null);
+  }
+
+  private static MongoClientSettings createSettings(String url, @Nullable DnsClient dnsClient) {
     Map<String, File> tlsFiles = new HashMap<>();
-    ConnectionString parsed = parseUrl(url, tlsFiles);
+    ConnectionString parsed = parseUrl(url, tlsFiles, dnsClient);
     if (parsed.getTimeout() != null && parsed.getTimeout() <= 0) {
       throw new IllegalArgumentException(
           "a MongoDB URL has timeoutMS=%d, expected a positive value"
@@ -158,11 +182,21 @@ final class MongoConnection implements AutoCloseable {
    * Like {@link #database}, the result must not be kept: {@link #reconnectIfLoggedOut} closes it.
    */
   MongoClient client() {
-    return client;
+    MongoClient current = client;
+    return current != null ? current : createClient();
   }
 
   MongoDatabase database() {
-    return database;
+    return client().getDatabase(databaseName);
+  }
+
+  private synchronized MongoClient createClient() {
+    if (isClosed) {
+      throw new MongoClientException("the connection is closed");
+    }
+    MongoClient created = client != null ? client : MongoClients.create(createSettings(url));
+    client = created;
+    return created;
   }
 
   /**
@@ -170,13 +204,12 @@ final class MongoConnection implements AutoCloseable {
    * out the connections of a dropped user, and the driver authenticates only new ones.
    */
   synchronized void reconnectIfLoggedOut(MongoException failure) {
-    if (!isClosed
+    MongoClient previous = client;
+    if (previous != null
         && failure.getCode() == UNAUTHORIZED
         && String.valueOf(failure.getMessage()).contains("requires authentication")
         && System.nanoTime() - lastReconnectNanos >= RECONNECT_INTERVAL_NANOS) {
-      MongoClient previous = client;
-      client = MongoClients.create(settings);
-      database = client.getDatabase(database.getName());
+      client = null;
       previous.close();
       lastReconnectNanos = System.nanoTime();
     }
@@ -184,7 +217,7 @@ final class MongoConnection implements AutoCloseable {
 
   /** Returns the database with a long timeout, for work that grows with a collection's size. */
   MongoDatabase getDatabaseForScans() {
-    return database.withTimeout(Math.max(SCAN_TIMEOUT_MS, getTimeoutMs()), TimeUnit.MILLISECONDS);
+    return database().withTimeout(Math.max(SCAN_TIMEOUT_MS, getTimeoutMs()), TimeUnit.MILLISECONDS);
   }
 
   long getTimeoutMs() {
@@ -192,7 +225,7 @@ final class MongoConnection implements AutoCloseable {
   }
 
   BsonDocument runCommand(BsonDocument command) {
-    return database.runCommand(command, BsonDocument.class);
+    return database().runCommand(command, BsonDocument.class);
   }
 
   BsonTimestamp readClusterTime() {
@@ -200,7 +233,7 @@ final class MongoConnection implements AutoCloseable {
   }
 
   BsonDocument runAdminCommand(BsonDocument command) {
-    return client.getDatabase("admin").runCommand(command, BsonDocument.class);
+    return client().getDatabase("admin").runCommand(command, BsonDocument.class);
   }
 
   /** Returns a write command's reply. The driver does not inspect that of a raw command. */
@@ -224,7 +257,8 @@ final class MongoConnection implements AutoCloseable {
       case MongoCommandException error -> error.getErrorCodeName() + ": " + error.getErrorMessage();
       case MongoTimeoutException _
           when settings.getSslSettings().isEnabled()
-              && client.getClusterDescription().getServerDescriptions().stream()
+              && client != null
+              && client().getClusterDescription().getServerDescriptions().stream()
                   .anyMatch(MongoTls::hasHandshakeFailed) ->
           "the TLS handshake failed (%s): %s".formatted(MongoTls.REMEDY, failure.getMessage());
       default -> String.valueOf(failure.getMessage());
@@ -234,10 +268,14 @@ final class MongoConnection implements AutoCloseable {
   @Override
   public synchronized void close() {
     isClosed = true;
-    client.close();
+    MongoClient current = client;
+    if (current != null) {
+      current.close();
+    }
   }
 
-  private static ConnectionString parseUrl(String url, Map<String, File> tlsFiles) {
+  private static ConnectionString parseUrl(
+      String url, Map<String, File> tlsFiles, @Nullable DnsClient dnsClient) {
     String[] parts = url.split("\\?", 2);
     StringJoiner rest = new StringJoiner("&", parts[0] + "?", "").setEmptyValue(parts[0]);
     try {
@@ -255,7 +293,7 @@ final class MongoConnection implements AutoCloseable {
       if (MISPLACED_CREDENTIALS.matcher(rest.toString()).find()) {
         throw new IllegalArgumentException("part of a password would be taken for a host");
       }
-      return new ConnectionString(rest.toString());
+      return new ConnectionString(rest.toString(), dnsClient);
     } catch (IllegalArgumentException | UnsupportedOperationException e) {
       // The driver's message can quote any part of the URL, so it is dropped.
       throw new IllegalArgumentException(

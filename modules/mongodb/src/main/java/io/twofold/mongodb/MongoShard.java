@@ -190,7 +190,19 @@ record MongoShard(
           ForeignWriteLog.Report report = database.getForeignWriteLog().report(shard.index());
           lastReport.set(report);
           problems.putAll(registration.selectManaged(report.stopped()));
-          return new ForeignWrites(problems, registration.selectManaged(report.describeResuming()));
+          Map<Integer, String> refusals = new HashMap<>(database.getGuardProblems());
+          refusals.putAll(registration.selectManaged(report.describeResuming()));
+          if (database.hasUpdateFailed()) {
+            registration.collections().stream()
+                .filter(each -> !collections.containsKey(each.id()))
+                .forEach(
+                    each ->
+                        refusals.put(
+                            each.id(),
+                            "it still manages collection %s, since %s"
+                                .formatted(each.name(), database.describePendingChange())));
+          }
+          return new ForeignWrites(problems, refusals);
         });
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import com.mongodb.WriteConcern;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoCollection;
+import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.InsertManyOptions;
 import com.mongodb.client.model.InsertOneOptions;
@@ -1135,6 +1136,38 @@ final class DeferredWritesTest extends MongoStoreContract {
       awaitProblem("Unauthorized");
     } finally {
       failCommand("aggregate", 0, "errorCode: 13");
+    }
+  }
+
+  @Test
+  void foreignValidatorStopsOnlyItsCollectionUntilItIsRemoved() {
+    catalog = catalog.apply(new SchemaChange.CreateCollection("notes"));
+    writeAndFlushArray();
+
+    database.runCommand(BsonDocument.parse("{collMod: 'trips', validator: {a: {$exists: true}}}"));
+    awaitProblem("guard of collection trips");
+    assertThat(store.findOutage(DocumentKeys.encode(2, "note"))).isNull();
+
+    database.runCommand(BsonDocument.parse("{collMod: 'trips', validator: {}}"));
+    world.runUntil("the collection serves", 5_000, () -> state.isServing());
+    assertThatThrownBy(() -> trips.insertOne(new BsonDocument()))
+        .hasMessageContaining("validation");
+  }
+
+  @Test
+  void collectionIsCreatedResumedAndDroppedWithoutCollectionScans() {
+    MongoDatabase admin = client.getDatabase("admin");
+    admin.runCommand(BsonDocument.parse("{setParameter: 1, notablescan: true}"));
+    try {
+      writeAndFlushArray();
+      trips.deleteMany(new BsonDocument());
+      awaitProblem("collection trips");
+      acceptContents();
+      catalog = catalog.apply(new SchemaChange.DropCollection("trips"));
+      world.runFor(1_000);
+      assertThat(database.listCollectionNames()).doesNotContain("trips");
+    } finally {
+      admin.runCommand(BsonDocument.parse("{setParameter: 1, notablescan: false}"));
     }
   }
 

@@ -68,7 +68,8 @@ public interface DocumentDatabase {
    * @param stopped the collections that must not be read or written
    * @param resuming the collections whose change is accepted, but which a shard has not drained.
    *     They may finish prepared transactions, but confirm and prepare no other: that could have
-   *     seen the earlier state on such a shard.
+   *     seen the earlier state on such a shard. Also those whose guard is missing, or whose removal
+   *     has failed.
    */
   record ForeignWrites(Map<Integer, String> stopped, Map<Integer, String> resuming) {}
 

@@ -62,7 +62,8 @@ public final class TemporaryCluster implements AutoCloseable {
       return;
     }
     isClosed = true;
-    cluster.killAll();
+    // Nodes may have been added since the start.
+    LocalCluster.open(directory).killAll();
     leases.close();
     try {
       SystemRuntime.deleteSyncMarkers(

@@ -35,6 +35,7 @@ final class FaultInjector {
   private final Operator operator;
   private final MistakeInjector mistakes;
   private final SchemaChurn schemaChurn;
+  private final RecoveryInjector recoveries;
   private final Set<Runnable> pendingRepairs = new LinkedHashSet<>();
   private Cancellable nextFault = () -> {};
 
@@ -49,10 +50,12 @@ final class FaultInjector {
     this.disks = new DiskFaultInjector(cluster, timeline);
     this.operator = new Operator(cluster, timeline);
     this.mistakes = new MistakeInjector(cluster, disks);
+    this.recoveries = new RecoveryInjector(cluster, disks, network, operator, timeline);
     this.schemaChurn = new SchemaChurn(cluster, timeline);
   }
 
   void start() {
+    recoveries.startRound();
     if (!operator.isChangingReplicaCount()) {
       disks.setReplicaCount(operator.getReplicaCount());
     }
@@ -86,7 +89,10 @@ final class FaultInjector {
         needsLeader || random.nextBoolean()
             ? cluster.findLeader(anyHost, shard).orElse(anyHost)
             : anyHost;
-    int durationMs = drawDurationMs(needsLeader ? 600 : 20);
+    int durationMs =
+        fault == Fault.OUTAGE_WITH_RECOVERY
+            ? drawDurationMs(800)
+            : drawDurationMs(needsLeader ? 600 : 20);
     timeline.count("fault." + fault.name().toLowerCase(Locale.ROOT));
     timeline.log("FAULT %s on %s (%s) for %d ms", fault, host, shard, durationMs);
     Runnable undo = inject(fault, host, shard);
@@ -142,6 +148,7 @@ final class FaultInjector {
       case EMPTY_DISK -> disks.replaceWithEmptyDisk(host);
       case OLD_DISK -> disks.replaceWithOldDisk(host);
       case HOST_MOVE -> disks.moveToOtherHost(host);
+      case OUTAGE_WITH_RECOVERY -> recoveries.beginOutage();
       case BIT_ROT -> disks.corrupt(host);
       case DAMAGED_LOG -> disks.corruptLog(host);
       case TWO_DAMAGED_DISKS -> disks.damageWithPeer(host);

@@ -58,6 +58,15 @@ final class Operator {
     }
   }
 
+  /** Adds nodes with the roles of {@code lost}, until one is in its zone. */
+  void addReplacement(Host lost) {
+    Host added;
+    do {
+      added = cluster.startJoiningHost(lost.config().roles());
+      addNode(added);
+    } while (!added.config().zone().equals(lost.config().zone()));
+  }
+
   /** Drains a node, and returns what puts it back into service. */
   Runnable drainNode(Host host) {
     request(new ClusterChange.DrainNodes(List.of(host.config().name())));

@@ -77,6 +77,10 @@ record Scenario(
   private static List<Fault> drawFaults(Choices choices, boolean changesReplicaCount) {
     int percent = choices.pick(0, 10, 30, 100);
     List<Fault> faults = new ArrayList<>(List.of(choices.pick(LEADER_FAULTS)));
+    // Among many other faults, every survivor rarely answers a recovery.
+    if (choices.random().nextInt(8) == 0) {
+      faults.add(Fault.OUTAGE_WITH_RECOVERY);
+    }
     for (Fault fault : Fault.values()) {
       if (choices.random().nextInt(100) < percent) {
         faults.add(fault);

@@ -52,6 +52,7 @@ class SimulationTest {
             "twofold.coordinator.presumed.aborts",
             "twofold.deadlock.wounds",
             "twofold.document.inherited.intents",
+            "recovery.completed",
             "twofold.log.disk.reads",
             "twofold.log.repairs",
             "twofold.raft.snapshots.installed",

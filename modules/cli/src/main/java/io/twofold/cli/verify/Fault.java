@@ -38,6 +38,11 @@ public enum Fault {
   TWO_OLD_DISKS,
   /** The replica count falls to 3 and rises again. A node is killed during each change. */
   CHANGE_REPLICA_COUNT,
+  /**
+   * One node of each role is lost while all others reboot. It is expelled, returns and is replaced.
+   * Once in a run.
+   */
+  RECOVERY,
   /** SIGKILL of PostgreSQL, or of every member of MongoDB's replica set. */
   KILL_DATABASE,
   /** A clean shutdown of PostgreSQL or of MongoDB's primary. */

@@ -46,15 +46,17 @@ public final class FaultInjector {
   private static final long MAX_FAULT_MS = 3_000;
   private static final Duration MOVE_TIMEOUT = Duration.ofMinutes(10);
 
-  private final LocalCluster cluster;
   private final @Nullable DatabaseFaults databaseFaults;
-  private final DiskFaults diskFaults;
+
   private final Random random;
   private final PrintStream progress;
-  private final List<String> nodeNames;
+  private final Path imageDirectory;
   private final Collection<List<String>> nodeNamesByRole;
-  private final List<List<String>> damageableNamesByRole;
   private final Map<Fault, Integer> faultCounts = new EnumMap<>(Fault.class);
+  private LocalCluster cluster;
+  private DiskFaults diskFaults;
+  private List<String> nodeNames;
+  private List<List<String>> damageableNamesByRole;
 
   /** Creates an injector that keeps copies of data directories in {@code imageDirectory}. */
   public FaultInjector(
@@ -65,6 +67,7 @@ public final class FaultInjector {
       PrintStream progress) {
     this.cluster = cluster;
     this.diskFaults = new DiskFaults(cluster, imageDirectory);
+    this.imageDirectory = imageDirectory;
     this.random = new Random(seed);
     this.progress = progress;
     databaseFaults =
@@ -76,7 +79,9 @@ public final class FaultInjector {
                 Collectors.groupingBy(
                     node -> node.roles().getFirst(),
                     TreeMap::new,
-                    Collectors.mapping(NodeConfig::name, Collectors.toList())))
+                    Collectors.mapping(
+                        NodeConfig::name,
+                        Collectors.<String, List<String>>toCollection(ArrayList::new))))
             .values();
     damageableNamesByRole = chooseOfEachRole(cluster.getConfig().replicationFactor() / 2);
   }
@@ -88,6 +93,12 @@ public final class FaultInjector {
     while (System.nanoTime() - endNanos < 0) {
       if (round.isEmpty()) {
         round.addAll(kinds);
+        if (faultCounts.containsKey(Fault.RECOVERY)
+            && round.removeIf(Fault.RECOVERY::equals)
+            && round.isEmpty()) {
+          sleepRandomly();
+          continue;
+        }
         Collections.shuffle(round, random);
       }
       Fault fault = round.removeLast();
@@ -105,6 +116,10 @@ public final class FaultInjector {
     if (fault.hitsDatabase()) {
       Runnable end = requireNonNull(databaseFaults).begin(fault);
       runFault(() -> {}, end);
+      return;
+    }
+    if (fault == Fault.RECOVERY) {
+      injectRecovery();
       return;
     }
     boolean isGlobal =
@@ -145,6 +160,15 @@ public final class FaultInjector {
 
   public Map<Fault, Integer> getFaultCounts() {
     return faultCounts;
+  }
+
+  private void injectRecovery() {
+    RecoveryFault recovery = new RecoveryFault(cluster, random, progress);
+    cluster = recovery.inject();
+    nodeNames = nodeNames.stream().map(recovery::getCurrentName).toList();
+    nodeNamesByRole.forEach(names -> names.replaceAll(recovery::getCurrentName));
+    diskFaults = new DiskFaults(cluster, imageDirectory);
+    damageableNamesByRole = chooseOfEachRole(cluster.getConfig().replicationFactor() / 2);
   }
 
   private void runFault(Runnable begin, Runnable end) {

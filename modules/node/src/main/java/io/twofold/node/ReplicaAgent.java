@@ -1,5 +1,6 @@
 package io.twofold.node;
 
+import io.twofold.node.leadership.LeadershipPolicy;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ShardId;
@@ -54,7 +55,7 @@ final class ReplicaAgent {
   /** Begins to steer a group that has just started. Called on the replica's loop. */
   void attach(RaftGroup group) {
     raft = group;
-    policy = new LeadershipPolicy(shard, loop, topology, group, nextSheddingMs);
+    policy = new LeadershipPolicy(shard, loop, topology.getHealth(), group, nextSheddingMs);
     metadataVersion = -1;
     timer.cancel();
     timer = loop.scheduleRepeating(LeadershipPolicy.POLL_INTERVAL_MS, this::poll);

@@ -1,5 +1,6 @@
 package io.twofold.simulator;
 
+import io.twofold.model.ClusterStatus;
 import static io.twofold.simulation.CrashMode.POWER_LOSS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -133,6 +134,41 @@ class PartialFailureTest {
     }
 
     assertThat(returnCount).isEqualTo(1);
+  }
+
+  @Test
+  void clusterIsSettledWhileANodeThatWasSlowTwiceBacksOff() {
+    for (int episode = 0; episode < 2; episode++) {
+      cluster.waitUntil("node 6 leads its shards", 15_000, () -> countDocumentLeaderships().getFirst() == 2);
+      world.network().setSendDelayMs(6, 150);
+      world.runFor(2 * RECOVERY_MS);
+      world.network().setSendDelayMs(6, 0);
+    }
+    world.runFor(RECOVERY_MS);
+
+    ClusterStatus status = cluster.hosts().get(GATEWAY).node().cluster().getStatus().join();
+    assertThat(status.isSettled()).isTrue();
+    assertThat(status.nodes().get(6).warnings()).singleElement().asString().contains("after 30 s");
+    assertThat(listLeaders()).doesNotContain("node-6");
+    world.runFor(30_000);
+    assertThat(countDocumentLeaderships()).containsExactly(2, 2, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void nodeThatWasSilentDoesNotBackOff(boolean isPaused) {
+    if (isPaused) {
+      world.getNode(6).pause();
+    } else {
+      world.network().isolate(6);
+    }
+    world.runFor(RECOVERY_MS);
+    world.getNode(6).resume();
+    world.network().heal();
+
+    world.runFor(4_000);
+
+    assertThat(countDocumentLeaderships()).containsExactly(2, 2, 2);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.twofold.topology;
 
+import java.util.Collections;
+import io.twofold.topology.health.LeaderEligibility;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ClusterStatus;
@@ -172,12 +174,29 @@ public final class StatusBuilder {
     return new ClusterStatus.ShardStatus(
         shard,
         namesById.get(leaders.getLiveLeaderNodeId(shard)),
-        getNames(placement.replicas()),
+        getNames(listReplicas(shard)),
         moving ? getNames(placement.desired()) : List.of(),
         warnings,
         databasesByShard.get(shard),
         isStalled,
         peers.needsFullNode(leaders.getLiveLeaderNodeId(shard), shard));
+  }
+
+  /** Returns the replicas with the preferred leader first. A follower that backs off is not preferred. */
+  private List<Integer> listReplicas(ShardId shard) {
+    List<Integer> replicas = new ArrayList<>(metadata.getReplicas(shard));
+    if (isBackingOff(replicas.getFirst())) {
+      metadata.listLeadersByPreference(shard).stream()
+          .filter(nodeId -> nodeId == leaders.getLiveLeaderNodeId(shard) || !isBackingOff(nodeId))
+          .findFirst()
+          .ifPresent(nodeId -> Collections.rotate(replicas, -replicas.indexOf(nodeId)));
+    }
+    return replicas;
+  }
+
+  private boolean isBackingOff(int nodeId) {
+    Heartbeat heartbeat = peers.findHeartbeat(nodeId);
+    return heartbeat != null && heartbeat.eligibility() == LeaderEligibility.BACKING_OFF;
   }
 
   private ClusterStatus.NodeStatus describeNode(Member member) {

@@ -105,7 +105,7 @@ public final class DatabaseReachability {
         .filter(replicaId -> replicaId != nodeId)
         .map(peers::findHeartbeat)
         .filter(Objects::nonNull)
-        .filter(peer -> !peer.declinesLeadership())
+        .filter(peer -> peer.eligibility().canLead())
         .anyMatch(
             peer ->
                 arePeersServing || (!isReachable && peer.reachableDatabases().contains(database)));

@@ -10,7 +10,7 @@ import java.util.List;
  * What each node tells every other.
  *
  * @param incarnation drawn at random at each start of the node
- * @param declinesLeadership whether the node is stopping or is short of disk space
+ * @param eligibility as far as the node itself can tell
  * @param isFull whether the node's disk has no space for new data
  * @param isWarmingUp whether the node's JIT compiler is busy, so that it runs new work slowly
  * @param cpuPercent the utilization of the machine's cores
@@ -23,7 +23,7 @@ public record Heartbeat(
     long incarnation,
     long wallClockMs,
     long metadataVersion,
-    boolean declinesLeadership,
+    LeaderEligibility eligibility,
     boolean isFull,
     boolean isWarmingUp,
     int cpuPercent,
@@ -52,7 +52,7 @@ public record Heartbeat(
         reader.readLong(),
         reader.readLong(),
         reader.readVarint(),
-        reader.readBoolean(),
+ reader.readEnum(LeaderEligibility.values()),
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readVarintAsInt(),
@@ -80,7 +80,7 @@ public record Heartbeat(
         .writeLong(incarnation)
         .writeLong(wallClockMs)
         .writeVarint(metadataVersion)
-        .writeBoolean(declinesLeadership)
+        .writeEnum(eligibility)
         .writeBoolean(isFull)
         .writeBoolean(isWarmingUp)
         .writeVarint(cpuPercent)

@@ -59,7 +59,7 @@ public final class LinkMonitor {
   private final BackloggedLinks backlogs = new BackloggedLinks();
   private final AtomicLong intervalCount = new AtomicLong();
   private volatile Set<Integer> impairedNodeIds = Set.of();
-  private volatile Set<Integer> slowNodeIds = Set.of();
+  private boolean isSlow;
   private volatile boolean isCutOff;
 
   LinkMonitor(EventLoop loop, int address) {
@@ -75,9 +75,9 @@ public final class LinkMonitor {
     return impairedNodeIds.contains(nodeId);
   }
 
-  /** Returns whether a node is impaired although none of its links is silent. Thread-safe. */
-  public boolean isSlow(int nodeId) {
-    return slowNodeIds.contains(nodeId);
+  /** Returns whether the local node is impaired although no link to an unimpaired one is silent. */
+  boolean isSlow() {
+    return isSlow;
   }
 
   /** Returns whether a node has been unimpaired for long enough to take more load. Thread-safe. */
@@ -159,7 +159,7 @@ public final class LinkMonitor {
     relayRoutes.selectRelays(loop.nodeId(), nodes.values(), links);
     publishVerdict(
         findImpairedNodes(collectImpairedLinks(ownPeers.impairedIds())), ownPeers.impairedIds());
-    publishSlowNodes(ownPeers);
+    isSlow = isImpaired(loop.nodeId()) && impairedNodeIds.containsAll(ownPeers.silentIds());
   }
 
   private List<Integer> listPeers(BiPredicate<Integer, Link> filter) {
@@ -180,12 +180,7 @@ public final class LinkMonitor {
         });
   }
 
-  private void publishSlowNodes(PeerStates ownPeers) {
-    Set<Integer> nodeIds = new TreeSet<>(impairedNodeIds);
-    ownPeers.silentIds().forEach(nodeIds::remove);
-    forEachReport((_, peers) -> peers.silentIds().forEach(nodeIds::remove));
-    slowNodeIds = nodeIds;
-  }
+
 
   private void onReport(int senderNodeId, LinkReport report) {
     Link link = senderNodeId == loop.nodeId() ? ownLink : links.get(senderNodeId);

@@ -29,7 +29,8 @@ public final class NodeHealth {
   private final Set<ShardId> shardsThatNeedFullNode = new ConcurrentSkipListSet<>();
   private final DatabaseReports databaseReports;
   private final DatabaseReachability databaseReachability;
-  private boolean isStopping;
+  private final LeaderBackoff backoff = new LeaderBackoff();
+ private boolean isStopping;
   private boolean isWarmingUp;
   private int cpuPercent;
   private volatile boolean isShortOfSpace;
@@ -81,10 +82,10 @@ public final class NodeHealth {
     return links;
   }
 
-  /** Returns whether a node is reachable, unimpaired, is not stopping and has disk space. */
-  public boolean canLead(int nodeId) {
+  /** Returns what a node reports, unless it is unreachable or its peers find it impaired. */
+  public LeaderEligibility getEligibility(int nodeId) {
     Heartbeat heartbeat = peers.findHeartbeat(nodeId);
-    return heartbeat != null && !heartbeat.declinesLeadership() && !links.isImpaired(nodeId);
+    return heartbeat == null || links.isImpaired(nodeId) ? LeaderEligibility.INELIGIBLE : heartbeat.eligibility();
   }
 
   /** Returns whether a node reports a problem of a shard; for a follower, that it cannot vote. */
@@ -146,9 +147,9 @@ public final class NodeHealth {
     }
   }
 
-  /** Returns false if this node's leaders refuse work that those of another node would accept. */
-  public boolean isLeaderEligible() {
-    return !isShortOfSpace && !databaseReachability.isCutOff();
+  /** Returns whether this node's leaders fail at work that those of another node would complete. */
+  public boolean declinesLeadership() {
+    return isShortOfSpace || databaseReachability.isCutOff() || links.isCutOff();
   }
 
   /** Sets the call that succeeds if this node reaches the database with a given first shard. */
@@ -178,6 +179,7 @@ public final class NodeHealth {
   public void onHeartbeatInterval() {
     localLeaderships.forEach(CommitProbe::onHeartbeatInterval);
     links.onHeartbeatInterval();
+ backoff.onInterval(links.isSlow(), localLeaderships.size(), loop.nowMs());
     databaseReachability.onHeartbeatInterval(loop.nowMs(), databaseReports.listReports());
   }
 
@@ -188,12 +190,15 @@ public final class NodeHealth {
     if (isShortOfSpace) {
       warnings.add("its disk is full: delete or drop data, or add space");
     }
-    warnings.addAll(otherWarnings);
+    if (backoff.isActive(loop.nowMs())) {
+ warnings.add(backoff.describeDelay());
+}
+ warnings.addAll(otherWarnings);
     return new Heartbeat(
         incarnation,
         loop.wallClockMs(),
         metadataVersion,
-        isStopping || !isLeaderEligible(),
+        computeOwnEligibility(),
         isShortOfSpace,
         isWarmingUp,
         cpuPercent,
@@ -204,5 +209,15 @@ public final class NodeHealth {
         warnings,
         databaseReports.listReports(),
         databaseReachability.getReachableDatabases());
+  }
+
+  private LeaderEligibility computeOwnEligibility() {
+    if (isStopping || declinesLeadership()) {
+      return LeaderEligibility.INELIGIBLE;
+    }
+    if (backoff.isActive(loop.nowMs())) {
+      return LeaderEligibility.BACKING_OFF;
+    }
+    return isWarmingUp && localLeaderships.isEmpty() ? LeaderEligibility.COLD : LeaderEligibility.ELIGIBLE;
   }
 }

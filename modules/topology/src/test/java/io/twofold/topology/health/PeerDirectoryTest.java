@@ -27,9 +27,7 @@ final class PeerDirectoryTest {
         nodeId,
         new Heartbeat(
             1,
-            wallClockMs,
-            0,
-            false,
+            wallClockMs, 0, LeaderEligibility.ELIGIBLE,
             false,
             false,
             0,

@@ -245,7 +245,13 @@ final class LocalReplicas implements Topology.Listener {
   private EventLoop getLoop(ShardId shard, ClusterMetadata metadata) {
     boolean isPreferredLeader =
         metadata.getPlacement(shard).desired().getFirst() == runtime.nodeId();
-    List<EventLoop> loops = isPreferredLeader ? runtime.loops() : runtime.followerLoops();
+    // Outside the first leader zone a node leads nothing, or after a failover everything.
+    boolean isStandby =
+        metadata.hasMember(runtime.nodeId())
+            && metadata.getZoneRank(runtime.nodeId())
+                > metadata.getZoneRank(metadata.getPlacement(shard).desired().getFirst());
+    List<EventLoop> loops =
+        isPreferredLeader || isStandby ? runtime.loops() : runtime.followerLoops();
     return loopsByShard.computeIfAbsent(
         shard,
         _ -> {

@@ -1,9 +1,9 @@
 package io.twofold.node;
 
-import io.twofold.node.leadership.LeadershipPolicy;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ShardId;
+import io.twofold.node.leadership.LeadershipPolicy;
 import io.twofold.raft.KnownPlacement;
 import io.twofold.raft.LogPosition;
 import io.twofold.raft.RaftGroup;

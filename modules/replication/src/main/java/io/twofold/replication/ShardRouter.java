@@ -31,6 +31,11 @@ public interface ShardRouter {
     return false;
   }
 
+  /** Returns the measured round trip to the farthest zone, without queues. */
+  default long getZoneRoundTripMs() {
+    return 0;
+  }
+
   /** Sends a message to the known leader, if there is one. A node that does not lead drops it. */
   default void send(EventLoop loop, Endpoint endpoint, ShardId shard, Message message) {
     int nodeId = getLeaderNodeId(endpoint, shard);

@@ -168,6 +168,8 @@ final class FaultInjector {
       case OLD_DOCUMENT_DATABASE -> cluster.getDocumentDatabase().rollBack();
       case FULL_BUFFERS -> fillBuffers(host);
       case CHANGE_REPLICA_COUNT -> runOnce(this::changeReplicaCount);
+      case CHANGE_LEADER_ZONES ->
+          () -> operator.changeLeaderZones(host, choices.pick(cluster.hosts()));
       case ADD_NODES -> () -> operator.addNodes(host);
       case DRAIN_NODE -> operator.drainNode(host);
       case REMOVE_NODE -> () -> operator.removeNode(host);

@@ -3,10 +3,13 @@ package io.twofold.simulator;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
+import io.twofold.topology.placement.LeaderZones;
 import io.twofold.topology.placement.ReplicaCount;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Changes the cluster's nodes and replica count at random, repeating each request until it has an
@@ -65,6 +68,15 @@ final class Operator {
       added = cluster.startJoiningHost(lost.config().roles());
       addNode(added);
     } while (!added.config().zone().equals(lost.config().zone()));
+  }
+
+  void changeLeaderZones(Host first, Host second) {
+    String zones =
+        Stream.of(first, second)
+            .map(host -> host.config().zone())
+            .distinct()
+            .collect(Collectors.joining(","));
+    request(new ClusterChange.SetSetting(LeaderZones.KEY, zones));
   }
 
   /** Drains a node, and returns what puts it back into service. */

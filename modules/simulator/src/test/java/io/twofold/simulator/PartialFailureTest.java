@@ -1,9 +1,9 @@
 package io.twofold.simulator;
 
-import io.twofold.model.ClusterStatus;
 import static io.twofold.simulation.CrashMode.POWER_LOSS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.model.ClusterStatus;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
@@ -139,7 +139,8 @@ class PartialFailureTest {
   @Test
   void clusterIsSettledWhileANodeThatWasSlowTwiceBacksOff() {
     for (int episode = 0; episode < 2; episode++) {
-      cluster.waitUntil("node 6 leads its shards", 15_000, () -> countDocumentLeaderships().getFirst() == 2);
+      cluster.waitUntil(
+          "node 6 leads its shards", 15_000, () -> countDocumentLeaderships().getFirst() == 2);
       world.network().setSendDelayMs(6, 150);
       world.runFor(2 * RECOVERY_MS);
       world.network().setSendDelayMs(6, 0);

@@ -17,6 +17,7 @@ import io.twofold.topology.metadata.ChangeSubject;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.metadata.SharedSettings;
 import io.twofold.topology.metadata.TokenInvalidator;
+import io.twofold.topology.placement.LeaderZones;
 import io.twofold.topology.placement.MemberChanges;
 import io.twofold.topology.placement.ReplicaCount;
 import io.twofold.topology.recovery.RecoveryDriver;
@@ -251,16 +252,8 @@ public final class Administration {
               change,
               NODES,
               current -> MemberChanges.evacuateNodes(current, names, NodeState.LEAVING));
-      case ClusterChange.SetSetting(String key, String value) when key.equals(ReplicaCount.KEY) ->
-          applyOnce(
-              token, change, "setting " + key, current -> ReplicaCount.applyChange(current, value));
       case ClusterChange.SetSetting(String key, String value) ->
-          applyOnce(
-              token,
-              change,
-              "setting " + key,
-              current ->
-                  current.withState(sharedSettings.changeSetting(current.state(), key, value)));
+          applyOnce(token, change, "setting " + key, current -> changeSetting(current, key, value));
       case ClusterChange.Recover recover ->
           CompletableFuture.completedFuture(recover)
               .thenComposeAsync(
@@ -274,6 +267,14 @@ public final class Administration {
     if (token != null && token.startsDigest() != computeStartsDigest()) {
       throw createStaleError(token, "the set of running nodes");
     }
+  }
+
+  private ClusterMetadata changeSetting(ClusterMetadata metadata, String key, String value) {
+    return switch (key) {
+      case ReplicaCount.KEY -> ReplicaCount.applyChange(metadata, value);
+      case LeaderZones.KEY -> LeaderZones.applyChange(metadata, value);
+      default -> metadata.withState(sharedSettings.changeSetting(metadata.state(), key, value));
+    };
   }
 
   private CompletableFuture<ChangeToken> resolveToken(@Nullable ChangeToken token) {

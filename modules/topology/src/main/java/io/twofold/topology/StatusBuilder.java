@@ -1,7 +1,5 @@
 package io.twofold.topology;
 
-import java.util.Collections;
-import io.twofold.topology.health.LeaderEligibility;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ClusterStatus;
@@ -14,6 +12,7 @@ import io.twofold.topology.health.CommitProbe;
 import io.twofold.topology.health.DatabaseReports;
 import io.twofold.topology.health.Heartbeat;
 import io.twofold.topology.health.LeaderDirectory;
+import io.twofold.topology.health.LeaderEligibility;
 import io.twofold.topology.health.PeerDirectory;
 import io.twofold.topology.identity.NodeIdentity;
 import io.twofold.topology.metadata.ClusterMetadata;
@@ -22,6 +21,7 @@ import io.twofold.topology.placement.ReplicaCount;
 import io.twofold.topology.placement.ShardPlacement;
 import io.twofold.topology.recovery.Epoch;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -182,7 +182,10 @@ public final class StatusBuilder {
         peers.needsFullNode(leaders.getLiveLeaderNodeId(shard), shard));
   }
 
-  /** Returns the replicas with the preferred leader first. A follower that backs off is not preferred. */
+  /**
+   * Returns the replicas with the preferred leader first. A follower that backs off is not
+   * preferred.
+   */
   private List<Integer> listReplicas(ShardId shard) {
     List<Integer> replicas = new ArrayList<>(metadata.getReplicas(shard));
     if (isBackingOff(replicas.getFirst())) {

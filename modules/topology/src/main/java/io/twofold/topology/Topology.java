@@ -257,6 +257,7 @@ public final class Topology {
     directory.onHeartbeatInterval();
     directory.setFullShards(peers.hasFullNode() ? getStatus().listFullShards() : List.of());
     health.onHeartbeatInterval();
+    directory.setZoneRoundTripMs(health.getLinks().getMaxBaselineMs());
     queueHeartbeat();
     identity.advanceClusterIdentity(getMetadata().state());
     identity.exchangeRemovedNodes(getMetadata());

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiPredicate;
+import java.util.function.IntBinaryOperator;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
@@ -37,6 +38,7 @@ public final class SimulatedNetwork {
   private long maxLatencyUs = 500;
   private BiPredicate<Integer, Integer> saturatedLinks = (_, _) -> false;
   private BiPredicate<Integer, Integer> bulkBacklogLinks = (_, _) -> false;
+  private IntBinaryOperator linkDelaysMs = (_, _) -> 0;
   private long deliveredCount;
   private long traceHash;
 
@@ -60,6 +62,11 @@ public final class SimulatedNetwork {
   /** Adds a delay to all that one node sends to the others. */
   public void setSendDelayMs(int nodeId, long delayMs) {
     sendDelaysUsByNode.put(nodeId, delayMs * 1000);
+  }
+
+  /** Adds a one-way delay to each link, by sender and receiver id. */
+  public void setLinkDelaysMs(IntBinaryOperator delaysMs) {
+    linkDelaysMs = delaysMs;
   }
 
   /** Sets whether all links report that they are saturated. It delays no message. */
@@ -172,6 +179,7 @@ public final class SimulatedNetwork {
       long link = toLink(sender, receiver);
       long latencyUs =
           random.nextLong(minLatencyUs, maxLatencyUs + 1)
+              + 1000L * linkDelaysMs.applyAsInt(sender, receiver)
               + (sender == receiver ? 0 : sendDelaysUsByNode.get(sender));
       long arrivalUs = Math.max(events.nowUs() + latencyUs, lastArrivalUsByLink.get(link));
       lastArrivalUsByLink.put(link, arrivalUs);

@@ -28,6 +28,8 @@ public enum Fault {
   DAMAGED_LOG,
   /** The nodes of one zone exchange no message with the others. */
   CUT_ZONE,
+  /** The leaders move to one zone, which is then cut off. */
+  CUT_LEADER_ZONE,
   /** SIGKILL of two nodes of every role. */
   KILL_TWO,
   /** One node of every role is paused, while another restarts without its sync marker. */

@@ -14,6 +14,7 @@ import io.twofold.runtime.process.Waiting;
 import io.twofold.runtime.system.SystemRuntime;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
+import io.twofold.topology.placement.LeaderZones;
 import io.twofold.topology.placement.ReplicaCount;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -145,6 +146,7 @@ public final class FaultInjector {
       case CUT -> runFault(() -> cluster.cutLinks(nodeName, chooseSide()), cluster::healNetwork);
       case CUT_ZONE ->
           runFault(() -> cluster.partition(listZonePeers(nodeName)), cluster::healNetwork);
+      case CUT_LEADER_ZONE -> cutLeaderZone(nodeName);
       case KILL_TWO -> killTwoOfEachRole();
       case PAUSE_AND_REBOOT -> pauseAndReboot();
       case EMPTY_DISK -> diskFaults.restartWithEmptyDisks(List.of(nodeName));
@@ -209,16 +211,27 @@ public final class FaultInjector {
     // Three replicas tolerate only one damaged disk.
     awaitShards("become current", FaultInjector::isInPlace);
     for (int count : List.of(3, 5)) {
-      try (TwofoldClient client = cluster.connect()) {
-        client.await(
-            client.changeCluster(
-                new ClusterChange.SetSetting(ReplicaCount.KEY, Integer.toString(count))));
-      }
+      changeSetting(ReplicaCount.KEY, Integer.toString(count));
       sleepRandomly();
       runFault(() -> cluster.kill(killedNodeName), cluster::startAll);
       awaitShards(
           "get " + count + " replicas",
           shard -> shard.replicas().size() == count && isInPlace(shard));
+    }
+  }
+
+  private void cutLeaderZone(String nodeName) throws IOException {
+    cluster.awaitReady();
+    changeSetting(LeaderZones.KEY, ConfigFile.getNode(cluster.getConfig(), nodeName).zone());
+    awaitShards("settle", ClusterStatus.ShardStatus::isSettled);
+    injectNodeFault(Fault.CUT_ZONE, nodeName);
+    cluster.awaitReady();
+    changeSetting(LeaderZones.KEY, "none");
+  }
+
+  private void changeSetting(String key, String value) {
+    try (TwofoldClient client = cluster.connect()) {
+      client.await(client.changeCluster(new ClusterChange.SetSetting(key, value)));
     }
   }
 

@@ -1,14 +1,15 @@
 package io.twofold.node.leadership;
 
-import io.twofold.topology.health.LeaderEligibility;
-import io.twofold.raft.RaftGroup;
-import java.util.List;
-import java.util.Comparator;
-import io.twofold.runtime.EventLoop;
-import io.twofold.topology.health.NodeHealth;
 import io.twofold.model.ShardId;
-import io.twofold.topology.health.LinkMonitor;
 import io.twofold.raft.CampaignDelay;
+import io.twofold.raft.RaftGroup;
+import io.twofold.runtime.EventLoop;
+import io.twofold.topology.health.LeaderEligibility;
+import io.twofold.topology.health.LinkMonitor;
+import io.twofold.topology.health.NodeHealth;
+import java.util.Comparator;
+import java.util.List;
+
 /** Decides how soon a follower campaigns against a silent or impaired leader. */
 final class CampaignPolicy {
   private static final int LASTING_IMPAIRMENT_MS = 500;
@@ -61,7 +62,8 @@ final class CampaignPolicy {
         failedVoterCount >= Math.max(1, voterIds.size() / 2) || isStartingUp
             ? MAX_TOLERATED_TIMEOUTS
             : links.getPeakRoundTripMs(lastLeaderNodeId) / ROUND_TRIP_MS_PER_TIMEOUT;
-    return new CampaignDelay(hasBetterCandidate, Math.clamp(timeoutCount, 0, MAX_TOLERATED_TIMEOUTS));
+    return new CampaignDelay(
+        hasBetterCandidate, Math.clamp(timeoutCount, 0, MAX_TOLERATED_TIMEOUTS));
   }
 
   /**
@@ -69,12 +71,14 @@ final class CampaignPolicy {
    * restart the snapshot of a voter that is catching up (R29). The impairment must outlast the
    * leader's longest recent stall, which by itself impairs its links briefly.
    */
-  private void takeOverFromImpairedLeader(int leaderNodeId, List<Integer> voterIds, boolean isStartingUp) {
+  private void takeOverFromImpairedLeader(
+      int leaderNodeId, List<Integer> voterIds, boolean isStartingUp) {
     List<Integer> successorIds =
         links.isImpaired(leaderNodeId)
             ? voterIds.stream()
                 .filter(nodeId -> nodeId != leaderNodeId && health.getEligibility(nodeId).canLead())
-                .sorted(Comparator.comparing(nodeId -> !health.getEligibility(nodeId).acceptsReturn()))
+                .sorted(
+                    Comparator.comparing(nodeId -> !health.getEligibility(nodeId).acceptsReturn()))
                 .toList()
             : List.of();
     boolean hasHealthyQuorum = successorIds.size() > voterIds.size() / 2;
@@ -100,6 +104,7 @@ final class CampaignPolicy {
     }
     return leaderImpairedMs < LASTING_IMPAIRMENT_MS
         || isStartingUp
-        || successorIds.stream().anyMatch(id -> health.getCpuPercent(id) >= LeaderBalancer.SATURATED_CPU_PERCENT);
+        || successorIds.stream()
+            .anyMatch(id -> health.getCpuPercent(id) >= LeaderBalancer.SATURATED_CPU_PERCENT);
   }
 }

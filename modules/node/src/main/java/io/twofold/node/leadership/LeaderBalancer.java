@@ -1,9 +1,10 @@
 package io.twofold.node.leadership;
 
-import java.util.Optional;
 import io.twofold.topology.health.LeaderEligibility;
-import java.util.List;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
 /**
  * Selects the voter to which a shard's leader should hand over. It has no state and reads no clock.
  *
@@ -20,7 +21,13 @@ record LeaderBalancer(Voter leader, List<Voter> voters) {
 
   private static final int RETURN_MARGIN_PERCENT = 3;
 
-  record Voter(int nodeId, LeaderEligibility eligibility, boolean isCaughtUp, int cpuPercent, int leadershipCount) {}
+  record Voter(
+      int nodeId,
+      int zoneRank,
+      LeaderEligibility eligibility,
+      boolean isCaughtUp,
+      int cpuPercent,
+      int leadershipCount) {}
 
   /** Returns the voters that could replace a leader that must stop leading, the best first. */
   List<Voter> listSuccessors() {
@@ -33,19 +40,21 @@ record LeaderBalancer(Voter leader, List<Voter> voters) {
   /**
    * Returns the first voter that is preferred to the leader and ready, unless it is too busy.
    *
-   * @param hasRoleMoves whether the plan is not yet balanced, since nodes still lead their old shards
+   * @param hasRoleMoves whether the plan is not yet balanced, since nodes still lead their old
+   *     shards
    */
   Optional<Voter> findPreferredVoter(boolean hasRoleMoves) {
     return voters.stream()
         .takeWhile(voter -> voter.nodeId != leader.nodeId)
         .filter(voter -> voter.isCaughtUp && voter.eligibility.acceptsReturn())
         .findFirst()
-        .filter(voter -> hasCapacity(voter, hasRoleMoves));
+        .filter(voter -> voter.zoneRank < leader.zoneRank || hasCapacity(voter, hasRoleMoves));
   }
 
   /**
    * Returns a voter that relieves a machine which is slow, cold or shared with other work. An
-   * overload of the whole cluster saturates every voter, and so moves nothing.
+   * overload of the whole cluster saturates every voter, and so moves nothing. No shard leaves its
+   * leader zone (Z1).
    */
   Optional<Voter> findLessBusyVoter() {
     if (leader.cpuPercent < SATURATED_CPU_PERCENT || leader.leadershipCount <= 1) {
@@ -53,6 +62,7 @@ record LeaderBalancer(Voter leader, List<Voter> voters) {
     }
     return voters.stream()
         .filter(voter -> voter.isCaughtUp && voter.eligibility == LeaderEligibility.ELIGIBLE)
+        .filter(voter -> voter.zoneRank <= leader.zoneRank)
         .filter(voter -> voter.cpuPercent <= leader.cpuPercent - SHEDDING_MARGIN_PERCENT)
         .min(Comparator.comparingInt(Voter::cpuPercent));
   }
@@ -61,7 +71,8 @@ record LeaderBalancer(Voter leader, List<Voter> voters) {
   private boolean hasCapacity(Voter voter, boolean hasRoleMoves) {
     boolean isBusier =
         voter.leadershipCount > 0
-            && voter.cpuPercent >= Math.max(BUSY_CPU_PERCENT, leader.cpuPercent + RETURN_MARGIN_PERCENT);
+            && voter.cpuPercent
+                >= Math.max(BUSY_CPU_PERCENT, leader.cpuPercent + RETURN_MARGIN_PERCENT);
     return !isBusier && (!hasRoleMoves || voter.leadershipCount < leader.leadershipCount);
   }
 }

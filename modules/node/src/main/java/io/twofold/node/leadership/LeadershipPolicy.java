@@ -1,17 +1,21 @@
 package io.twofold.node.leadership;
 
+import io.twofold.model.ShardId;
+import io.twofold.node.leadership.LeaderBalancer.Voter;
 import io.twofold.raft.RaftGroup;
-import java.util.List;
 import io.twofold.raft.RaftStatus;
-import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.runtime.EventLoop;
 import io.twofold.topology.health.NodeHealth;
-import io.twofold.model.ShardId;
-import java.util.stream.Stream;
-import io.twofold.node.leadership.LeaderBalancer.Voter;
+import io.twofold.topology.metadata.ClusterMetadata;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Runs one replica's {@link CampaignPolicy}, and paces the handovers of its {@link LeaderBalancer}. */
+/**
+ * Runs one replica's {@link CampaignPolicy}, and paces the handovers of its {@link LeaderBalancer}.
+ */
 public final class LeadershipPolicy {
   public static final int POLL_INTERVAL_MS = 100;
 
@@ -40,6 +44,7 @@ public final class LeadershipPolicy {
   private final CampaignPolicy campaignPolicy;
   private final long startMs;
   private List<Integer> leaderOrder = List.of();
+  private Map<Integer, Integer> zoneRanks = Map.of();
   private long returnOffsetMs;
   private boolean hasRoleMoves;
   private int returnNodeId;
@@ -47,7 +52,8 @@ public final class LeadershipPolicy {
   private long saturatedMs;
 
   /** All replicas of a node share {@code nextSheddingMs}. */
-  public LeadershipPolicy(ShardId shard, EventLoop loop, NodeHealth health, RaftGroup raft, AtomicLong nextSheddingMs) {
+  public LeadershipPolicy(
+      ShardId shard, EventLoop loop, NodeHealth health, RaftGroup raft, AtomicLong nextSheddingMs) {
     this.shard = shard;
     this.loop = loop;
     this.health = health;
@@ -60,6 +66,8 @@ public final class LeadershipPolicy {
   public void onMetadata(ClusterMetadata metadata) {
     leaderOrder = metadata.listLeadersByPreference(shard);
     returnOffsetMs = (long) (RETURN_PERIOD_MS * metadata.getPositionAtPreferredLeader(shard));
+    zoneRanks =
+        leaderOrder.stream().collect(Collectors.toMap(nodeId -> nodeId, metadata::getZoneRank));
     hasRoleMoves = metadata.hasMoves(shard.role());
   }
 
@@ -84,7 +92,11 @@ public final class LeadershipPolicy {
       return false;
     }
     List<Voter> successors = createBalancer(status).listSuccessors();
-    successors.stream().filter(Voter::isCaughtUp).findFirst().map(Voter::nodeId).ifPresent(raft::transferLeadership);
+    successors.stream()
+        .filter(Voter::isCaughtUp)
+        .findFirst()
+        .map(Voter::nodeId)
+        .ifPresent(raft::transferLeadership);
     return !successors.isEmpty();
   }
 
@@ -130,12 +142,15 @@ public final class LeadershipPolicy {
   private LeaderBalancer createBalancer(RaftStatus status) {
     return new LeaderBalancer(
         describeVoter(loop.nodeId(), status),
-        sortByPreference(status.voters()).stream().map(nodeId -> describeVoter(nodeId, status)).toList());
+        sortByPreference(status.voters()).stream()
+            .map(nodeId -> describeVoter(nodeId, status))
+            .toList());
   }
 
   private Voter describeVoter(int nodeId, RaftStatus status) {
     return new Voter(
         nodeId,
+        zoneRanks.getOrDefault(nodeId, Integer.MAX_VALUE),
         health.getEligibility(nodeId),
         status.caughtUpNodeIds().contains(nodeId),
         health.getCpuPercent(nodeId),
@@ -144,7 +159,9 @@ public final class LeadershipPolicy {
 
   /** Voters that this node's metadata does not list yet come last. */
   private List<Integer> sortByPreference(List<Integer> voterIds) {
-    return Stream.concat(leaderOrder.stream().filter(voterIds::contains), voterIds.stream()).distinct().toList();
+    return Stream.concat(leaderOrder.stream().filter(voterIds::contains), voterIds.stream())
+        .distinct()
+        .toList();
   }
 
   private boolean isStartingUp() {

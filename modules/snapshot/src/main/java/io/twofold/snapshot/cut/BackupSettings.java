@@ -1,5 +1,6 @@
 package io.twofold.snapshot.cut;
 
+import io.twofold.replication.ClusterContext;
 import io.twofold.runtime.Setting;
 import java.util.List;
 
@@ -11,8 +12,8 @@ public final class BackupSettings {
           Setting.ofDuration(
               "backup_hold_timeout",
               "150ms",
-              "The longest time for which opening a snapshot or backup delays commits. It must exceed four"
-                  + " round trips between nodes."));
+              "The longest time for which opening a snapshot or backup delays commits. It is raised to four"
+                  + " round trips between zones."));
 
   public static final Setting<Long> SNAPSHOT_MEMORY =
       Setting.ofSize(
@@ -32,4 +33,9 @@ public final class BackupSettings {
       List.of(HOLD_TIMEOUT, SNAPSHOT_MEMORY, SNAPSHOT_WRITE_LIMIT);
 
   private BackupSettings() {}
+
+  public static long getHoldTimeoutMs(ClusterContext context) {
+    return Math.max(
+        context.settings().get(HOLD_TIMEOUT), 4 * context.router().getZoneRoundTripMs());
+  }
 }

@@ -81,7 +81,7 @@ final class CutDriver {
     this.client = client;
     this.catalogFetcher = catalogFetcher;
     this.leases = leases;
-    this.holdTimeoutMs = context.settings().get(BackupSettings.HOLD_TIMEOUT);
+    this.holdTimeoutMs = BackupSettings.getHoldTimeoutMs(context);
     this.cutId = loop.random().nextLong();
     this.views =
         Cut.listShards(context.shardCounts()).stream()

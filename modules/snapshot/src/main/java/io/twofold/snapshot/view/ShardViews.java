@@ -30,6 +30,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +53,7 @@ public final class ShardViews implements LeaderService {
   private final ViewResources resources;
   private final Function<ShardId, @Nullable Coordinator> coordinators;
   private final int maxViewCount;
-  private final long holdTimeoutMs;
+  private final LongSupplier holdTimeoutMs;
   private final long maxWrittenBytes;
   private final Counter lapsedHoldCounter;
   private final Map<Long, Session> sessions = new TreeMap<>();
@@ -104,7 +105,7 @@ public final class ShardViews implements LeaderService {
     this.resources = resources;
     this.maxViewCount = maxViewCount;
     this.coordinators = coordinators;
-    this.holdTimeoutMs = context.settings().get(BackupSettings.HOLD_TIMEOUT);
+    this.holdTimeoutMs = () -> BackupSettings.getHoldTimeoutMs(context);
     this.maxWrittenBytes = context.settings().get(BackupSettings.SNAPSHOT_WRITE_LIMIT);
     this.lapsedHoldCounter = context.meters().counter("twofold.backup.lapsed.holds");
     RpcServer.register(loop, Endpoint.BACKUP.getAddress(shard), this::onRequest);
@@ -299,7 +300,7 @@ public final class ShardViews implements LeaderService {
     session.heldGate = coordinator.getDecisionGate();
     session.heldGate.hold();
     loop.schedule(
-        holdTimeoutMs,
+        holdTimeoutMs.getAsLong(),
         () -> {
           if (session.heldGate != null) {
             lapsedHoldCounter.increment();
@@ -366,7 +367,7 @@ public final class ShardViews implements LeaderService {
     session.leases.removeEnded(loop.nowMs(), isOverLimit);
     boolean awaitsLeases =
         (session.settled == null || !session.settled.isDone())
-            && loop.nowMs() < session.startMs + holdTimeoutMs + SETTLE_TIMEOUT_MS;
+            && loop.nowMs() < session.startMs + holdTimeoutMs.getAsLong() + SETTLE_TIMEOUT_MS;
     if (session.leases.isEmpty() && !awaitsLeases) {
       closeSession(session);
     }

@@ -52,7 +52,7 @@ public record Heartbeat(
         reader.readLong(),
         reader.readLong(),
         reader.readVarint(),
- reader.readEnum(LeaderEligibility.values()),
+        reader.readEnum(LeaderEligibility.values()),
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readVarintAsInt(),

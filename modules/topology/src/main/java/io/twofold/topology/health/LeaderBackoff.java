@@ -25,8 +25,12 @@ final class LeaderBackoff {
     lastSlowTimeMs = isSlow ? nowMs : lastSlowTimeMs;
     lastLossTimeMs = leadershipCount < previousLeadershipCount ? nowMs : lastLossTimeMs;
     previousLeadershipCount = leadershipCount;
-    if (!isActive(nowMs) && Math.min(lastSlowTimeMs, lastLossTimeMs) + MAX_ELECTION_DURATION_MS >= nowMs) {
-      delayMs = nowMs < delayEndMs + RESET_AFTER_MS ? Math.min(DELAY_FACTOR * delayMs, MAX_DELAY_MS) : MIN_DELAY_MS;
+    if (!isActive(nowMs)
+        && Math.min(lastSlowTimeMs, lastLossTimeMs) + MAX_ELECTION_DURATION_MS >= nowMs) {
+      delayMs =
+          nowMs < delayEndMs + RESET_AFTER_MS
+              ? Math.min(DELAY_FACTOR * delayMs, MAX_DELAY_MS)
+              : MIN_DELAY_MS;
       delayEndMs = nowMs + delayMs;
     }
   }
@@ -36,6 +40,7 @@ final class LeaderBackoff {
   }
 
   String describeDelay() {
-    return "its links were slow while it led, so its shards return to it only after %d s".formatted(delayMs / 1000);
+    return "its links were slow while it led, so its shards return to it only after %d s"
+        .formatted(delayMs / 1000);
   }
 }

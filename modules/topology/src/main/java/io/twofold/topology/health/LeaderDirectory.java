@@ -31,6 +31,7 @@ public final class LeaderDirectory implements ShardRouter {
   private final AtomicLongArray stallsMs;
 
   private volatile Set<ShardId> fullShards = Set.of();
+  private volatile long zoneRoundTripMs;
 
   /** {@code participantHosts} maps a store shard to the shard whose leader runs its participant. */
   public LeaderDirectory(ShardCounts shardCounts, UnaryOperator<ShardId> participantHosts) {
@@ -124,5 +125,14 @@ public final class LeaderDirectory implements ShardRouter {
   private Leader getServer(Endpoint endpoint, ShardId shard) {
     return leaders.get(
         (endpoint == Endpoint.PARTICIPANT ? participantHosts.apply(shard) : shard).code());
+  }
+
+  public void setZoneRoundTripMs(long roundTripMs) {
+    zoneRoundTripMs = roundTripMs;
+  }
+
+  @Override
+  public long getZoneRoundTripMs() {
+    return zoneRoundTripMs;
   }
 }

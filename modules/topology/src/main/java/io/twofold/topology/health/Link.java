@@ -1,5 +1,6 @@
 package io.twofold.topology.health;
 
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ final class Link {
   private long echoedSendTimeMs;
   private long intervalsSinceEcho;
   private long roundTripMs;
+  private long minRoundTripMs = Long.MAX_VALUE;
   private long peakRoundTripMs;
   private long overloadMs;
   private long overloadedIntervalCount;
@@ -59,6 +61,7 @@ final class Link {
     if (received.echoedSendTimeMs() > echoedSendTimeMs && received.echoedSendTimeMs() <= nowMs) {
       echoedSendTimeMs = received.echoedSendTimeMs();
       roundTripMs = Math.max(0, nowMs - echoedSendTimeMs - received.echoDelayMs());
+      minRoundTripMs = Math.min(minRoundTripMs, roundTripMs);
       raisePeak(roundTripMs);
       intervalsSinceEcho = 0;
     }
@@ -117,6 +120,13 @@ final class Link {
   /** Returns the longest recent round trip or stall, which fades within seconds. */
   long getPeakRoundTripMs() {
     return peakRoundTripMs;
+  }
+
+  /** Returns the shortest round trip since this node's start, if any has completed. */
+  OptionalLong findMinRoundTripMs() {
+    return minRoundTripMs == Long.MAX_VALUE
+        ? OptionalLong.empty()
+        : OptionalLong.of(minRoundTripMs);
   }
 
   long getRoundTripMs() {

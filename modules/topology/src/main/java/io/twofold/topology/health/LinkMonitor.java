@@ -1,5 +1,7 @@
 package io.twofold.topology.health;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.runtime.EventLoop;
 import io.twofold.topology.NodeConfig;
 import io.twofold.topology.health.LinkReport.PeerStates;
@@ -29,7 +31,10 @@ import org.slf4j.LoggerFactory;
 public final class LinkMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(LinkMonitor.class);
 
-  /** A slow link exceeds this time, and also a multiple of the cluster's median. */
+  /**
+   * A slow link exceeds its zone's baseline by this time, and also exceeds a multiple of the
+   * cluster's median.
+   */
   private static final long MIN_SLOW_ROUND_TRIP_MS = 75;
 
   private static final int SLOW_ROUND_TRIP_FACTOR = 4;
@@ -60,6 +65,7 @@ public final class LinkMonitor {
   private final AtomicLong intervalCount = new AtomicLong();
   private volatile Set<Integer> impairedNodeIds = Set.of();
   private boolean isSlow;
+  private volatile long maxBaselineMs;
   private volatile boolean isCutOff;
 
   LinkMonitor(EventLoop loop, int address) {
@@ -90,6 +96,11 @@ public final class LinkMonitor {
   public boolean isImpairmentWidespread() {
     long unstableCount = peakRoundTripsMs.keySet().stream().filter(id -> !isStable(id)).count();
     return unstableCount > 1 + peakRoundTripsMs.size() / 10;
+  }
+
+  /** Returns the round trip to the farthest zone, without queues. Thread-safe. */
+  public long getMaxBaselineMs() {
+    return maxBaselineMs;
   }
 
   /** Returns the longest round trip to a peer in the last seconds, queues included. Thread-safe. */
@@ -134,7 +145,14 @@ public final class LinkMonitor {
     ownLink.onInterval(maxRoundTripMs, 0);
     long ownRoundTripMs = ownLink.getDelayMs();
     links.forEach((nodeId, link) -> link.setOverloadMs(loop.getLinkOverloadMs(nodeId)));
-    links.values().forEach(link -> link.onInterval(maxRoundTripMs, ownRoundTripMs));
+    Map<String, Long> baselinesMs = computeBaselinesMs();
+    maxBaselineMs = baselinesMs.values().stream().reduce(0L, Math::max);
+    links.forEach(
+        (nodeId, link) -> {
+          long baselineMs = baselinesMs.getOrDefault(getZone(nodeId), 0L);
+          link.onInterval(
+              Math.max(maxRoundTripMs, baselineMs + MIN_SLOW_ROUND_TRIP_MS), ownRoundTripMs);
+        });
     loop.send(loop.nodeId(), address, ownLink.createReport(loop.nowMs(), 0, 0, PeerStates.HEALTHY));
     links.forEach((nodeId, link) -> peakRoundTripsMs.put(nodeId, link.getPeakRoundTripMs()));
     List<Integer> saturatedIds = listPeers((nodeId, _) -> loop.isLinkSaturated(nodeId));
@@ -162,6 +180,21 @@ public final class LinkMonitor {
     isSlow = isImpaired(loop.nodeId()) && impairedNodeIds.containsAll(ownPeers.silentIds());
   }
 
+  /** Returns the shortest round trip to any node of each zone, which its distance explains. */
+  private Map<String, Long> computeBaselinesMs() {
+    Map<String, Long> baselinesMs = new TreeMap<>();
+    links.forEach(
+        (nodeId, link) ->
+            link.findMinRoundTripMs()
+                .ifPresent(
+                    roundTripMs -> baselinesMs.merge(getZone(nodeId), roundTripMs, Math::min)));
+    return baselinesMs;
+  }
+
+  private String getZone(int nodeId) {
+    return requireNonNull(nodes.get(nodeId)).zone();
+  }
+
   private List<Integer> listPeers(BiPredicate<Integer, Link> filter) {
     return links.entrySet().stream()
         .filter(entry -> filter.test(entry.getKey(), entry.getValue()))
@@ -179,8 +212,6 @@ public final class LinkMonitor {
           }
         });
   }
-
-
 
   private void onReport(int senderNodeId, LinkReport report) {
     Link link = senderNodeId == loop.nodeId() ? ownLink : links.get(senderNodeId);

@@ -30,7 +30,7 @@ public final class NodeHealth {
   private final DatabaseReports databaseReports;
   private final DatabaseReachability databaseReachability;
   private final LeaderBackoff backoff = new LeaderBackoff();
- private boolean isStopping;
+  private boolean isStopping;
   private boolean isWarmingUp;
   private int cpuPercent;
   private volatile boolean isShortOfSpace;
@@ -85,7 +85,9 @@ public final class NodeHealth {
   /** Returns what a node reports, unless it is unreachable or its peers find it impaired. */
   public LeaderEligibility getEligibility(int nodeId) {
     Heartbeat heartbeat = peers.findHeartbeat(nodeId);
-    return heartbeat == null || links.isImpaired(nodeId) ? LeaderEligibility.INELIGIBLE : heartbeat.eligibility();
+    return heartbeat == null || links.isImpaired(nodeId)
+        ? LeaderEligibility.INELIGIBLE
+        : heartbeat.eligibility();
   }
 
   /** Returns whether a node reports a problem of a shard; for a follower, that it cannot vote. */
@@ -179,7 +181,7 @@ public final class NodeHealth {
   public void onHeartbeatInterval() {
     localLeaderships.forEach(CommitProbe::onHeartbeatInterval);
     links.onHeartbeatInterval();
- backoff.onInterval(links.isSlow(), localLeaderships.size(), loop.nowMs());
+    backoff.onInterval(links.isSlow(), localLeaderships.size(), loop.nowMs());
     databaseReachability.onHeartbeatInterval(loop.nowMs(), databaseReports.listReports());
   }
 
@@ -191,9 +193,9 @@ public final class NodeHealth {
       warnings.add("its disk is full: delete or drop data, or add space");
     }
     if (backoff.isActive(loop.nowMs())) {
- warnings.add(backoff.describeDelay());
-}
- warnings.addAll(otherWarnings);
+      warnings.add(backoff.describeDelay());
+    }
+    warnings.addAll(otherWarnings);
     return new Heartbeat(
         incarnation,
         loop.wallClockMs(),
@@ -218,6 +220,8 @@ public final class NodeHealth {
     if (backoff.isActive(loop.nowMs())) {
       return LeaderEligibility.BACKING_OFF;
     }
-    return isWarmingUp && localLeaderships.isEmpty() ? LeaderEligibility.COLD : LeaderEligibility.ELIGIBLE;
+    return isWarmingUp && localLeaderships.isEmpty()
+        ? LeaderEligibility.COLD
+        : LeaderEligibility.ELIGIBLE;
   }
 }

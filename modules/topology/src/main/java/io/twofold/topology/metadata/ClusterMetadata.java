@@ -12,12 +12,14 @@ import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Message;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
+import io.twofold.topology.placement.LeaderZones;
 import io.twofold.topology.placement.Placement;
 import io.twofold.topology.placement.ReplicaCount;
 import io.twofold.topology.placement.ShardPlacement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -81,7 +83,7 @@ public record ClusterMetadata(
             version,
             catalog,
             newMembers,
-            Placement.plan(newMembers, getReplicaCount(), placement),
+            Placement.plan(newMembers, getReplicaCount(), getLeaderZones(), placement),
             changeLog,
             state);
   }
@@ -89,7 +91,8 @@ public record ClusterMetadata(
   /** Records a setting that the placement depends on, and plans the placement for it. */
   public ClusterMetadata withPlacementSetting(String key, String value) {
     ClusterMetadata changed = withState(state.withSetting(key, value));
-    return changed.withPlacement(Placement.plan(members, changed.getReplicaCount(), placement));
+    return changed.withPlacement(
+        Placement.plan(members, changed.getReplicaCount(), changed.getLeaderZones(), placement));
   }
 
   private ClusterMetadata withPlacement(NavigableMap<ShardId, ShardPlacement> newPlacement) {
@@ -160,15 +163,33 @@ public record ClusterMetadata(
   }
 
   /**
-   * Returns a shard's replicas in the order in which they should lead. The second choice alternates
-   * among the shards of one preferred leader, so that its peers share them equally if it fails.
+   * Returns a shard's replicas in the order in which they should lead. Successors follow the order
+   * of the leader zones. Within one, they alternate among the shards of one preferred leader, so
+   * that they share its shards equally if it fails.
    */
   public List<Integer> listLeadersByPreference(ShardId shard) {
-    List<Integer> nodeIds = new ArrayList<>(getReplicas(shard));
-    List<Integer> successors = nodeIds.subList(1, nodeIds.size());
-    Collections.sort(successors);
-    Collections.rotate(successors, listShardsOfPreferredLeader(shard).indexOf(shard));
+    List<Integer> nodeIds = new ArrayList<>(List.of(getReplicas(shard).getFirst()));
+    Map<Integer, List<Integer>> successorsByZoneRank =
+        getReplicas(shard).stream()
+            .skip(1)
+            .sorted()
+            .collect(Collectors.groupingBy(this::getZoneRank, TreeMap::new, Collectors.toList()));
+    for (List<Integer> successors : successorsByZoneRank.values()) {
+      Collections.rotate(successors, listShardsOfPreferredLeader(shard).indexOf(shard));
+      nodeIds.addAll(successors);
+    }
     return List.copyOf(nodeIds);
+  }
+
+  /** Returns the {@linkplain LeaderZones#getRank rank} of a member's zone. */
+  public int getZoneRank(int nodeId) {
+    Member member =
+        members.stream().filter(other -> other.id() == nodeId).findFirst().orElseThrow();
+    return getLeaderZones().getRank(member.node().zone());
+  }
+
+  private LeaderZones getLeaderZones() {
+    return LeaderZones.parse(state.settings().overrides().getOrDefault(LeaderZones.KEY, ""));
   }
 
   /**

@@ -4,6 +4,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.Setting;
 import io.twofold.runtime.Settings;
+import io.twofold.topology.placement.LeaderZones;
 import io.twofold.topology.placement.ReplicaCount;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,8 +47,8 @@ public record SharedSettings(List<Setting<?>> fixed, List<Setting<?>> replicated
     if (!keys.contains(key)) {
       throw TwofoldException.invalid(
           ErrorCode.MALFORMED,
-          "'%s' is not a cluster-wide setting; expected %s or one of %s"
-              .formatted(key, ReplicaCount.KEY, keys));
+          "'%s' is not a cluster-wide setting; expected %s, %s or one of %s"
+              .formatted(key, ReplicaCount.KEY, LeaderZones.KEY, keys));
     }
     try {
       Settings.DEFAULTS.with(key, value).validate(replicated);

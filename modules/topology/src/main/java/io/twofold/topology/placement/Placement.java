@@ -27,6 +27,7 @@ public final class Placement {
           new RolePlanner(
                   nodes,
                   new ZoneLimit(nodes, replicaCount),
+                  LeaderZones.NONE,
                   replicaCount,
                   Collections.nCopies(shards.size(), List.of()))
               .rebalance();
@@ -39,7 +40,10 @@ public final class Placement {
 
   /** Sets the desired replicas for the active ones among {@code members}. */
   public static NavigableMap<ShardId, ShardPlacement> plan(
-      List<Member> members, int replicaCount, NavigableMap<ShardId, ShardPlacement> current) {
+      List<Member> members,
+      int replicaCount,
+      LeaderZones leaderZones,
+      NavigableMap<ShardId, ShardPlacement> current) {
     NavigableMap<ShardId, ShardPlacement> placement = new TreeMap<>(current);
     for (Role role : Role.values()) {
       List<Map.Entry<ShardId, ShardPlacement>> shards =
@@ -50,6 +54,7 @@ public final class Placement {
           new RolePlanner(
               listActiveNodes(members, role),
               getZoneLimit(members, role, replicaCount),
+              leaderZones,
               replicaCount,
               replicas);
       // The metadata shard has no load to balance.

@@ -14,13 +14,14 @@ import java.util.Optional;
 
 /**
  * Plans the replicas of one role's shards on its active nodes. In order of importance: no zone
- * exceeds the {@link ZoneLimit}, a shard's replicas are spread evenly over the zones, nodes form
- * disjoint groups so that each replicates to few peers, nodes hold equal numbers of replicas and of
- * leaders, and few replicas move.
+ * exceeds the {@link ZoneLimit}, a shard's replicas are spread evenly over the zones, they include
+ * the {@link LeaderZones}, nodes form disjoint groups so that each replicates to few peers, nodes
+ * hold equal numbers of replicas and of leaders, and few replicas move.
  */
 final class RolePlanner {
   private final Map<Integer, String> zonesByNodeId = new LinkedHashMap<>();
   private final ZoneLimit zoneLimit;
+  private final LeaderZones leaderZones;
   private final int replicaCount;
 
   /** The node ids of each shard, preferred leader first. */
@@ -30,28 +31,35 @@ final class RolePlanner {
   RolePlanner(
       List<NodeConfig> activeNodes,
       ZoneLimit zoneLimit,
+      LeaderZones leaderZones,
       int replicaCount,
       List<List<Integer>> currentReplicas) {
     activeNodes.forEach(node -> zonesByNodeId.put(node.id(), node.zone()));
     this.zoneLimit = zoneLimit;
+    this.leaderZones = leaderZones;
     this.replicaCount = replicaCount;
     currentReplicas.forEach(replicas -> shards.add(new ArrayList<>(replicas)));
   }
 
-  /** Returns a plan of single moves, which forms no groups and balances no leaders. */
+  /** Returns a plan of single moves, which forms no groups. */
   List<List<Integer>> repair() {
+    moveSingleReplicas();
+    balanceLeaders();
+    return getPlan();
+  }
+
+  private void moveSingleReplicas() {
     shards.forEach(this::fillVacancies);
     boolean improved = true;
     while (improved) {
       improved = moveOneReplica();
     }
-    return getPlan();
   }
 
   List<List<Integer>> rebalance() {
     List<List<Integer>> groups = formGroups();
     if (groups.isEmpty()) {
-      repair();
+      moveSingleReplicas();
       // With uneven zones, the single moves may have found groups that interleaving misses.
       groups = formGroups();
     }
@@ -70,7 +78,7 @@ final class RolePlanner {
   private List<List<Integer>> formGroups() {
     List<Integer> bestGroup = new ArrayList<>();
     fillVacancies(bestGroup);
-    int lowestSkew = zoneLimit.computeSkew(bestGroup);
+    int lowestCost = computeZoneCost(bestGroup);
     if (zonesByNodeId.size() % replicaCount != 0 || bestGroup.size() < replicaCount) {
       return List.of();
     }
@@ -81,7 +89,7 @@ final class RolePlanner {
       for (int i = 0; i < remaining.size(); i += replicaCount) {
         groups.add(remaining.subList(i, i + replicaCount));
       }
-      if (groups.stream().allMatch(group -> zoneLimit.computeSkew(group) == lowestSkew)) {
+      if (groups.stream().allMatch(group -> computeZoneCost(group) == lowestCost)) {
         return groups;
       }
     }
@@ -181,6 +189,7 @@ final class RolePlanner {
   private Comparator<Integer> compareByZoneAndLoad(
       List<Integer> replicas, Map<Integer, Integer> loads) {
     return Comparator.comparingInt((Integer nodeId) -> zoneLimit.countInZoneOf(nodeId, replicas))
+        .thenComparingInt(nodeId -> isAloneInZone(nodeId, replicas) ? getZoneRank(nodeId) : 0)
         .thenComparingInt(nodeId -> loads.getOrDefault(nodeId, 0));
   }
 
@@ -199,7 +208,7 @@ final class RolePlanner {
         int target = findBestAddition(changed, loads).orElse(source);
         changed.add(target);
         int gain =
-            (zoneLimit.computeSkew(replicas) - zoneLimit.computeSkew(changed)) * (shards.size() + 2)
+            (computeZoneCost(replicas) - computeZoneCost(changed)) * (shards.size() + 2)
                 + loads.getOrDefault(source, 0)
                 - loads.getOrDefault(target, 0);
         if (gain > bestGain) {
@@ -214,7 +223,7 @@ final class RolePlanner {
     return bestMove != null;
   }
 
-  /** Moves preferences from busier to idler active nodes until no shard can improve the balance. */
+  /** Moves preferences to the best leader zone, and there from busier to idler active nodes. */
   private void balanceLeaders() {
     Map<Integer, Integer> loads = new HashMap<>();
     shards.forEach(replicas -> loads.merge(replicas.getFirst(), 1, Integer::sum));
@@ -226,9 +235,12 @@ final class RolePlanner {
         int idlest =
             replicas.stream()
                 .filter(zonesByNodeId::containsKey)
-                .min(Comparator.comparingInt(nodeId -> loads.getOrDefault(nodeId, 0)))
+                .min(
+                    Comparator.comparingInt(this::getZoneRank)
+                        .thenComparingInt(nodeId -> loads.getOrDefault(nodeId, 0)))
                 .orElse(leader);
-        if (loads.getOrDefault(leader, 0) > loads.getOrDefault(idlest, 0) + 1) {
+        if (getZoneRank(idlest) < getZoneRank(leader)
+            || loads.getOrDefault(leader, 0) > loads.getOrDefault(idlest, 0) + 1) {
           loads.merge(leader, -1, Integer::sum);
           loads.merge(idlest, 1, Integer::sum);
           Collections.rotate(replicas, -replicas.indexOf(idlest));
@@ -242,5 +254,21 @@ final class RolePlanner {
     Map<Integer, Integer> loads = new HashMap<>();
     shards.forEach(replicas -> replicas.forEach(nodeId -> loads.merge(nodeId, 1, Integer::sum)));
     return loads;
+  }
+
+  /** Weights the skew so that no leader zone is worth an uneven spread. */
+  private int computeZoneCost(List<Integer> replicas) {
+    int lastRank = leaderZones.zones().size();
+    return (lastRank + 1) * zoneLimit.computeSkew(replicas)
+        - replicas.stream().mapToInt(nodeId -> lastRank - getZoneRank(nodeId)).distinct().sum();
+  }
+
+  private boolean isAloneInZone(int nodeId, List<Integer> replicas) {
+    return zoneLimit.countInZoneOf(nodeId, replicas) == (replicas.contains(nodeId) ? 1 : 0);
+  }
+
+  /** An inactive node has the last rank. */
+  private int getZoneRank(int nodeId) {
+    return leaderZones.getRank(zonesByNodeId.getOrDefault(nodeId, ""));
   }
 }

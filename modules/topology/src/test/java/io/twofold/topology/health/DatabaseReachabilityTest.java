@@ -109,7 +109,7 @@ final class DatabaseReachabilityTest {
         1,
         0,
         0,
- declinesLeadership ? LeaderEligibility.INELIGIBLE : LeaderEligibility.ELIGIBLE,
+        declinesLeadership ? LeaderEligibility.INELIGIBLE : LeaderEligibility.ELIGIBLE,
         false,
         false,
         0,

@@ -27,7 +27,9 @@ final class PeerDirectoryTest {
         nodeId,
         new Heartbeat(
             1,
-            wallClockMs, 0, LeaderEligibility.ELIGIBLE,
+            wallClockMs,
+            0,
+            LeaderEligibility.ELIGIBLE,
             false,
             false,
             0,

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RolePlannerTest {
@@ -118,7 +119,8 @@ class RolePlannerTest {
     List<List<Integer>> before = createPlanner(nodes, count, planNew(nodes, 30)).rebalance();
 
     List<List<Integer>> after =
-        new RolePlanner(active, new ZoneLimit(nodes, count), count, before).rebalance();
+        new RolePlanner(active, new ZoneLimit(nodes, count), LeaderZones.NONE, count, before)
+            .rebalance();
 
     for (List<Integer> replicas : after) {
       assertThat(replicas).hasSize(count).doesNotHaveDuplicates();
@@ -128,9 +130,31 @@ class RolePlannerTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"3,3", "3,6", "5,3"})
+  void everyShardIsLedInTheFirstLeaderZoneAndHasAReplicaInTheSecond(int count, int zoneCount) {
+    List<NodeConfig> nodes = createNodes(12, zoneCount);
+
+    List<List<Integer>> plan =
+        new RolePlanner(
+                nodes,
+                new ZoneLimit(nodes, count),
+                LeaderZones.parse("z2,z0"),
+                count,
+                planNew(nodes, 24))
+            .rebalance();
+
+    assertThat(plan)
+        .allMatch(replicas -> replicas.getFirst() % zoneCount == 2)
+        .allMatch(replicas -> replicas.stream().anyMatch(id -> id % zoneCount == 0));
+    assertThat(countByNode(plan.stream().map(List::getFirst)))
+        .hasSize(12 / zoneCount)
+        .allMatch(leaderCount -> Math.abs(leaderCount - 2L * zoneCount) <= 1);
+  }
+
   private static RolePlanner createPlanner(
       List<NodeConfig> nodes, int count, List<List<Integer>> current) {
-    return new RolePlanner(nodes, new ZoneLimit(nodes, count), count, current);
+    return new RolePlanner(nodes, new ZoneLimit(nodes, count), LeaderZones.NONE, count, current);
   }
 
   private static List<List<Integer>> planNew(List<NodeConfig> nodes, int shardCount) {

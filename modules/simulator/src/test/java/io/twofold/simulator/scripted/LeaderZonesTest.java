@@ -1,0 +1,116 @@
+package io.twofold.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twofold.model.ClusterChange;
+import io.twofold.model.Role;
+import io.twofold.simulation.CrashMode;
+import io.twofold.simulator.Host;
+import io.twofold.simulator.NodeLayout;
+import io.twofold.snapshot.cut.DriverRequest;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Zones 0 and 1 are 2 ms apart, and zone 2 is 80 ms from both (Z1). */
+class LeaderZonesTest extends ScriptedCluster {
+  private static final int DISTANT_ZONE = 2;
+
+  LeaderZonesTest() {
+    nodeLayout = NodeLayout.THREE_ZONES;
+    network.setLinkDelaysMs((senderId, receiverId) -> getDelayMs(senderId % 3, receiverId % 3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void leadersAreInTheFirstZoneThatWorks(int replicaCount) {
+    replicationFactor = replicaCount;
+    nodeRoles = Collections.nCopies(6, List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT));
+    startWithLeaderZones("zone-1, zone-0");
+    assertThat(listLeaderZones()).containsOnly(1);
+    long startMs = world.nowMs();
+    assertThat(waitFor(submit(ID, first.increment(), second.increment())).isCommitted()).isTrue();
+    assertThat(world.nowMs() - startMs).isLessThan(20);
+
+    listHosts(1).forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
+    world.runFor(1_200);
+    assertThat(listLeaderZones()).containsOnly(0);
+
+    listHosts(1).forEach(host -> host.machine().start());
+    world.runFor(5_000);
+    assertThat(listLeaderZones()).containsOnly(1);
+  }
+
+  @Test
+  void saturatedLeaderShedsNothingToAnotherZone() {
+    startWithLeaderZones("zone-0");
+
+    listHosts(0).forEach(host -> host.setCpuPercent(100));
+    world.runFor(5_000);
+
+    assertThat(listLeaderZones()).containsOnly(0);
+  }
+
+  @Test
+  void distantZoneIsNotImpairedAndCanLeadAndOpenASnapshot() {
+    startWithLeaderZones("zone-2");
+    assertThat(listLeaderZones()).containsOnly(DISTANT_ZONE);
+
+    waitFor(
+        getGateway().node().cluster().exchangeBackupMessage(new DriverRequest.TakeCut().toBytes()));
+
+    assertThat(world.getCounter("twofold.backup.lapsed.holds")).isZero();
+  }
+
+  @Test
+  void noneSpreadsTheLeadersAgain() {
+    startWithLeaderZones("zone-0");
+
+    changeLeaderZones("none");
+
+    assertThat(getLeader(first.shard())).isNotEqualTo(getLeader(second.shard()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"zone-3", "zone-0,zone-0", "zone-0;zone-1"})
+  void unknownOrRepeatedZoneIsRefused(String value) {
+    startCluster(StoreKind.ROWS);
+
+    assertThatThrownBy(() -> changeLeaderZones(value))
+        .hasMessageContaining("[zone-0, zone-1, zone-2]");
+  }
+
+  private static int getDelayMs(int senderZone, int receiverZone) {
+    if (senderZone == receiverZone) {
+      return 0;
+    }
+    return senderZone == DISTANT_ZONE || receiverZone == DISTANT_ZONE ? 40 : 1;
+  }
+
+  private void startWithLeaderZones(String value) {
+    startCluster(StoreKind.ROWS);
+    changeLeaderZones(value);
+  }
+
+  private void changeLeaderZones(String value) {
+    waitFor(
+        getGateway()
+            .node()
+            .cluster()
+            .changeCluster(new ClusterChange.SetSetting("leader_zones", value)));
+    cluster.waitUntilSettled();
+  }
+
+  private List<Host> listHosts(int zone) {
+    return cluster.hosts().stream().filter(host -> host.id() % 3 == zone).toList();
+  }
+
+  private List<Integer> listLeaderZones() {
+    return cluster.config().shardCounts().listAllShards().stream()
+        .map(shard -> getLeader(shard).id() % 3)
+        .toList();
+  }
+}

@@ -254,7 +254,7 @@ public final class Topology {
   private void onHeartbeatInterval() {
     peers.onHeartbeatInterval();
     cache.onHeartbeatInterval();
-    directory.onHeartbeatInterval();
+    directory.onHeartbeatInterval(peers.isInMinority(getMetadata().members()));
     directory.setFullShards(peers.hasFullNode() ? getStatus().listFullShards() : List.of());
     health.onHeartbeatInterval();
     directory.setZoneRoundTripMs(health.getLinks().getMaxBaselineMs());

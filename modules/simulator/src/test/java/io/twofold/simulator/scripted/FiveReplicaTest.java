@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterStatus;
+import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Role;
+import io.twofold.model.Status;
 import io.twofold.replication.Endpoint;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulator.Host;
@@ -55,6 +57,19 @@ class FiveReplicaTest extends ScriptedCluster {
     network.partition(sides.get(true), sides.get(false));
 
     assertThatOutageIsBrief();
+  }
+
+  @Test
+  void isolatedGatewayReleasesItsClientsWithinASecond() {
+    startFiveNodesOfEachRole(5);
+    Host gateway = getLeader(COORDINATOR);
+    network.isolate(gateway.id());
+    long startMs = world.nowMs();
+
+    Reply reply = callGateway(gateway, createOneShot(ID, LONG_TIMEOUT_MS, first.increment()));
+
+    assertThat(reply.status()).isIn(Status.UNKNOWN, Status.RETRY);
+    assertThat(world.nowMs() - startMs).isLessThan(1_000);
   }
 
   @Test

@@ -20,6 +20,11 @@ public final class LeaderDirectory implements ShardRouter {
   private static final int ELECTING_AFTER_INTERVALS = 3;
   private static final int UNAVAILABLE_AFTER_INTERVALS = 20;
 
+  /**
+   * On the minority side of a partition no election is heard of, and clients should go elsewhere.
+   */
+  private static final int MINORITY_UNAVAILABLE_AFTER_INTERVALS = 6;
+
   private record Leader(int nodeId, long term, Availability availability) {}
 
   private final List<ShardId> shards;
@@ -64,22 +69,20 @@ public final class LeaderDirectory implements ShardRouter {
     return leaders.get(shard.code()).term;
   }
 
-  public void onHeartbeatInterval() {
+  /** {@code isInMinority} says that this node reaches fewer than half of the active members. */
+  public void onHeartbeatInterval(boolean isInMinority) {
+    int maxSilence =
+        isInMinority ? MINORITY_UNAVAILABLE_AFTER_INTERVALS : UNAVAILABLE_AFTER_INTERVALS;
     for (ShardId shard : shards) {
       if (getKnownTerm(shard) > 0) {
         stallsMs.addAndGet(shard.code(), Heartbeat.INTERVAL_MS);
       }
       int silence = ++silentIntervals[shard.code()];
-      if (silence == ELECTING_AFTER_INTERVALS || silence == UNAVAILABLE_AFTER_INTERVALS) {
-        Leader known = leaders.get(shard.code());
-        leaders.set(
-            shard.code(),
-            new Leader(
-                known.nodeId,
-                known.term,
-                silence == ELECTING_AFTER_INTERVALS
-                    ? Availability.ELECTING
-                    : Availability.UNAVAILABLE));
+      Availability availability =
+          silence >= maxSilence ? Availability.UNAVAILABLE : Availability.ELECTING;
+      Leader known = leaders.get(shard.code());
+      if (silence >= ELECTING_AFTER_INTERVALS && known.availability != availability) {
+        leaders.set(shard.code(), new Leader(known.nodeId, known.term, availability));
       }
     }
   }

@@ -1,7 +1,9 @@
 package io.twofold.topology.health;
 
 import io.twofold.model.ClusterStatus;
+import io.twofold.model.NodeState;
 import io.twofold.model.ShardId;
+import io.twofold.topology.metadata.Member;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +101,13 @@ public final class PeerDirectory {
         .map(this::findHeartbeat)
         .mapToLong(heartbeat -> heartbeat == null ? 0 : heartbeat.incarnation())
         .sum();
+  }
+
+  /** Returns whether fewer than half of the active {@code members} are reachable. */
+  public boolean isInMinority(List<Member> members) {
+    List<Member> active =
+        members.stream().filter(member -> member.state() == NodeState.ACTIVE).toList();
+    return 2 * active.stream().filter(member -> isReachable(member.id())).count() < active.size();
   }
 
   public boolean isFull(int nodeId) {

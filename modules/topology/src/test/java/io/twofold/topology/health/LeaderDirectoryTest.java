@@ -20,7 +20,7 @@ class LeaderDirectoryTest {
       for (int stallMs = 0; stallMs < 1_000; stallMs += Heartbeat.INTERVAL_MS) {
         directory.onAnnouncement(
             term % 3, new Heartbeat.Leadership(SHARD, term, false, stallMs, false));
-        directory.onHeartbeatInterval();
+        directory.onHeartbeatInterval(false);
       }
       assertThat(directory.isStalled(SHARD)).isEqualTo(term >= 5);
     }

@@ -30,6 +30,16 @@ public final class RocksStorageEngine implements StorageEngine {
 
   /** Opens the engine whose databases are subdirectories of {@code directory}. */
   public static RocksStorageEngine open(Path directory, Settings settings) throws IOException {
+    // RocksJava encodes paths in modified UTF-8, so it would look in another directory.
+    if (directory
+        .toAbsolutePath()
+        .toString()
+        .codePoints()
+        .anyMatch(Character::isSupplementaryCodePoint)) {
+      throw new IOException(
+          "the path %s has a character above U+FFFF, such as an emoji, which RocksDB cannot open; rename that directory"
+              .formatted(directory.toAbsolutePath()));
+    }
     loadNativeLibrary();
     Directories.createDurably(directory.toAbsolutePath());
     for (Path database : Directories.list(directory)) {

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,6 +48,15 @@ class RocksStorageEngineTest {
   @AfterEach
   void closeEngine() {
     engine.close();
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "sun.jnu.encoding", matches = "UTF-8")
+  void pathThatRocksDbCannotOpenIsRefused() {
+    Path path = directory.resolve("fleet-" + Character.toString(0x1F69A));
+
+    assertThatThrownBy(() -> RocksStorageEngine.open(path, Settings.DEFAULTS))
+        .hasMessageContaining("above U+FFFF");
   }
 
   @Test

@@ -23,6 +23,7 @@ Two sets of table ids, stored among the fences, patched parts of that. The same 
 - The record has the OID of the table's publication entry, so leaving the publication for a moment is detected. Restoring the publication unasked is gone.
   A table that an earlier release left outside is trusted while `relfilenode` equals its OID, since `SET UNLOGGED` rewrites it.
 - A guard function that was edited under an earlier release stops its tables at the upgrade. Before, they stopped at some later schema change. Recording them as intact instead would have accepted any write that the edit had let through.
+- A moved table with a prepared add of 0.3.0 or earlier could not be attached: the shard waited for the row, and the attachment for the shard. The fixtures found that. Now only that read waits.
 - The prefixes in `guard_version` became `guard_state`. The released tables became `is_released`, which only the migration sets.
 
 `ClusterTables` (614 lines) and `PostgresDatabase` (562) are now those two, `TableChanges`, `ChangeDryRun`, `TableAttachment`, `RowCalls`, `SqlFailures` and the package `migration`, each under 330 lines.
@@ -34,5 +35,5 @@ Two sets of table ids, stored among the fences, patched parts of that. The same 
 | Three tests of a standby that lacks a release, one an expected failure; the reproduction `postgres-5 --standby` | `DetachTableTest.standbyThatLacks...`; `dropThatIsPendingAtTheMigrationFromFormat3NeedsItsDryRun` |
 | Three tests `drop...KeepsTheReleasedTable` | `tableOfAnUnrecordedAttachmentIsNotDroppedButDetached`; `tableThatWasReleasedUnderFormat3IsNeverDeleted`. A table that loses its trigger after the upgrade, and is attached again, can be dropped. |
 | `guardPublicationIsRestored`; `lockedTableIsServedUntilItsGuardPublicationIsRestored` | `tableThatLeftTheGuardPublicationIsRefusedUntilItIsAttached`; `migrationAddsOnlyATableThatWasNeverRewrittenToThePublication` |
-| A dump is served at once, also in `PostgresCompatibilityTest`, whose fixtures are dumps | It is refused, and served after `table attach --all`. |
+| A dump is served at once, also in the reproduction `postgres-9` and in `PostgresCompatibilityTest`, whose fixtures are dumps | It is refused, and served after `table attach --all`. |
 | `olderDatabaseIsNeitherServedNorWritten`; `dropIsNotRepeatedOnAnOlderDatabase` | The same, past the replay window |

@@ -9,6 +9,7 @@ public sealed interface SchemaChange {
     return this instanceof CreateTable
         || this instanceof CreateCollection
         || this instanceof AttachTable
+        || this instanceof AttachAllTables
         || this instanceof AttachCollection
         || this instanceof AddColumn;
   }

@@ -22,6 +22,9 @@ final class SqlFailures {
 
   static DatabaseException convertFailure(SQLException failure) {
     String message = String.valueOf(failure.getMessage()).lines().findFirst().orElse("");
+    if (isConnectionLimit(failure)) {
+      return DatabaseException.ofConnectionLimit(message, failure);
+    }
     return isPermanent(failure) || REJECTION_STATES.contains(String.valueOf(failure.getSQLState()))
         ? DatabaseException.ofRejection(message, failure)
         : new DatabaseException(message, failure);

@@ -983,6 +983,19 @@ class ForeignChangesTest extends TestServer {
     assertThat(getAmount(readFromNewSnapshot(1).results().getFirst())).isEqualTo("12.55");
   }
 
+  @Test
+  void snapshotPastTheConnectionLimitIsRefusedAndWritesContinue() {
+    runSql(adminUrl, "ALTER ROLE %s CONNECTION LIMIT 3".formatted(getDatabaseName(url)));
+
+    Reply reply = cluster.submit(new Request.OpenSnapshot(0));
+
+    assertThat(reply.status()).isEqualTo(Status.RETRY);
+    assertThat(reply.error().message()).contains("too many connections");
+    cluster.commit(addOne("bills", 3));
+    cluster.waitUntilFlushed();
+    assertThat(runSql(adminUrl, "SELECT amount FROM bills WHERE id = 3")).containsExactly("11.55");
+  }
+
   private void attachAgain() {
     cluster.changeSchema(new SchemaChange.AttachTable("bills"));
     cluster.world.runFor(DETECTION_TIMEOUT_MS);

@@ -73,7 +73,8 @@ public interface ShardView {
 
   /**
    * Completes once the view has opened in its external database, or has failed to. The result is
-   * false if a concurrent schema change prevented that, so that a new view would succeed.
+   * false if a concurrent schema change prevented that, so that a new view would succeed. Fails if
+   * the database has no connection left for it.
    */
   default CompletableFuture<Boolean> confirmCatalog() {
     return CompletableFuture.completedFuture(true);

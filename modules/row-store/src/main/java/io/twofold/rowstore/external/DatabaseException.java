@@ -11,6 +11,7 @@ public final class DatabaseException extends Exception {
     STALE_CATALOG,
     CHANGED_TABLE,
     LOST_BATCHES,
+    CONNECTION_LIMIT,
     REJECTION
   }
 
@@ -53,6 +54,14 @@ public final class DatabaseException extends Exception {
 
   public static DatabaseException ofChangedTable(String message) {
     return new DatabaseException(message, null, Kind.CHANGED_TABLE, null);
+  }
+
+  public static DatabaseException ofConnectionLimit(String message, Throwable cause) {
+    return new DatabaseException(message, cause, Kind.CONNECTION_LIMIT, null);
+  }
+
+  boolean isConnectionLimit() {
+    return kind == Kind.CONNECTION_LIMIT;
   }
 
   static DatabaseException ofLostBatches(String message, long fence) {

@@ -3,6 +3,10 @@ package io.twofold.rowstore.external;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Status;
+import io.twofold.model.TransactionError;
+import io.twofold.model.TwofoldException;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.external.ReadCancellation;
@@ -112,6 +116,14 @@ final class ExternalView implements ShardView {
         },
         failure -> {
           resumeFlusher();
+          if (failure.isConnectionLimit()) {
+            // Refusing the whole snapshot frees the connections of its other shards.
+            catalogConfirmation.completeExceptionally(
+                new TwofoldException(
+                    Status.RETRY,
+                    new TransactionError(
+                        ErrorCode.OVERLOADED, link.describeProblem(failure.getMessage()))));
+          }
           catalogConfirmation.complete(!failure.isCatalogStale());
           fail(failure.getMessage());
         });

@@ -63,7 +63,8 @@ final class TableInspector {
             SELECT FROM pg_constraint WHERE conrelid = t.oid AND contype = 'p'
               AND NOT EXISTS (SELECT FROM unnest(conkey) k WHERE k <> ALL ((indkey::int2[])[0:indnkeyatts - 1])))
             THEN 'is unique'
-          WHEN indexprs IS NOT NULL OR indpred IS NOT NULL THEN 'has an expression, which could fail'
+          WHEN indexprs IS NOT NULL THEN 'has an expression, which could fail'
+          WHEN indpred IS NOT NULL THEN 'has a WHERE clause, which could fail'
           WHEN indisunique AND EXISTS (
             SELECT FROM pg_collation c WHERE c.oid = ANY (indcollation) AND NOT collisdeterministic)
             THEN 'has a nondeterministic collation'

@@ -120,6 +120,8 @@ class AttachTableTest extends TestServer {
         CREATE TABLE t (id int PRIMARY KEY, a int UNIQUE) | index t_a_key is unique
         CREATE TABLE t (id int PRIMARY KEY, a text); CREATE INDEX i ON t (a) | index i would reject
         CREATE TABLE t (id int PRIMARY KEY); CREATE INDEX i ON t ((1 / id)) | index i has an expression
+        CREATE TABLE t (id int PRIMARY KEY); CREATE INDEX i ON t (id) WHERE id > 0 | index i has a WHERE clause
+        CREATE TABLE t (id int PRIMARY KEY, n numeric(19,4)) | got precision 19 and scale 4
         CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int REFERENCES t) | constraint u_id_fkey of public.u
         CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u () INHERITS (t) | child table
         CREATE TABLE t (id int PRIMARY KEY, a int CHECK (a > id)) | CHECK (a > id)

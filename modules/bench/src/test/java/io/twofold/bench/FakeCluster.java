@@ -163,4 +163,9 @@ final class FakeCluster implements TransactionService, ClusterService {
   public ArchiveService getArchive() {
     throw new UnsupportedOperationException();
   }
+
+  @Override
+  public CompletableFuture<Void> forgetResults(String id) {
+    throw new UnsupportedOperationException();
+  }
 }

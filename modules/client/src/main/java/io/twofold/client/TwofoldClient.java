@@ -1,5 +1,6 @@
 package io.twofold.client;
 
+import io.twofold.model.Limits;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -338,6 +339,13 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
   @Override
   public ArchiveService getArchive() {
     return new ArchiveClient(this, unaryCaller);
+  }
+
+  @Override
+  public CompletableFuture<Void> forgetResults(String id) {
+    return unaryCaller
+        .call(TwofoldGrpc.getForgetResultsMethod(), Proto.OutcomeRequest.newBuilder().setId(Limits.requireWellFormed(id, "id")).build())
+        .thenAccept(reply -> {});
   }
 
   @Override

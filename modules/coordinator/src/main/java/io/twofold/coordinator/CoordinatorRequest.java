@@ -243,6 +243,14 @@ public sealed interface CoordinatorRequest extends Message {
     }
   }
 
+  /** Deletes the stored results of the id's commit, and gets its outcome or UNDECIDED. */
+  record ForgetResults(String id) implements CoordinatorRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(10).writeString(id);
+    }
+  }
+
   /** A call to the shard's part of the change feed. */
   record Feed(int timeoutMs, FeedCall call) implements CoordinatorRequest {
     @Override
@@ -289,7 +297,8 @@ public sealed interface CoordinatorRequest extends Message {
               reader.readString(), Outcome.decode(new ByteReader(reader.readBytes())));
       case 8 -> new ImportWatermark(reader.readLong());
       case 9 -> new Feed(reader.readVarintAsInt(), FeedCall.decode(reader));
-      default -> throw new DecodingException("unknown coordinator request type " + type);
+      case 10 -> new ForgetResults(reader.readString());
+default -> throw new DecodingException("unknown coordinator request type " + type);
     };
   }
 

@@ -51,4 +51,7 @@ public interface ClusterService {
   CompletableFuture<ImportStep.Response> runImportStep(ImportStep step);
 
   ArchiveService getArchive();
+
+  /** Deletes the results that a resend of {@code id} would repeat. The id keeps its outcome. */
+  CompletableFuture<Void> forgetResults(String id);
 }

@@ -110,6 +110,11 @@ final class NodeClusterService implements ClusterService {
     return archive;
   }
 
+  @Override
+  public CompletableFuture<Void> forgetResults(String id) {
+    return schemaChanger.gateway().forgetResults(id);
+  }
+
   private ShardId findShard(Target target, Catalog catalog) {
     return switch (target) {
       case Target.Row row -> rowBinder.locate(row.table(), row.partitionKey(), catalog);

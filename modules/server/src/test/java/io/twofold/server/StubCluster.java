@@ -210,4 +210,9 @@ final class StubCluster implements ClusterService, AutoCloseable {
   public ArchiveService getArchive() {
     throw new UnsupportedOperationException();
   }
+
+  @Override
+  public CompletableFuture<Void> forgetResults(String id) {
+    throw new UnsupportedOperationException();
+  }
 }

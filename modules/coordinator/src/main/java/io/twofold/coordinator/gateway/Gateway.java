@@ -1,5 +1,9 @@
 package io.twofold.coordinator.gateway;
 
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
+import static java.util.Objects.requireNonNull;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import io.twofold.api.wire.RequestView;
 import io.twofold.api.wire.RequestWire;
 import io.twofold.coordinator.Coordinator;
@@ -116,6 +120,20 @@ public final class Gateway implements CallService {
     call.lockHolder = holder;
     start(call);
     return future;
+  }
+
+  /** Fails with NOT_FOUND if {@code id} is undecided, since it could still store results. */
+  public CompletableFuture<Void> forgetResults(String id) {
+    RequestBinder.validateIdLength(Limits.requireWellFormed(id, "id").getBytes(UTF_8).length);
+    return deliver(new CoordinatorRequest.ForgetResults(id))
+        .thenAccept(
+            reply -> {
+              switch (reply.status()) {
+                case COMMITTED, ABORTED, EXPIRED -> {}
+                case UNDECIDED -> throw TwofoldException.invalid(ErrorCode.NOT_FOUND, "id " + id + " has no outcome");
+                default -> throw new TwofoldException(reply.status(), requireNonNull(reply.error()));
+              }
+            });
   }
 
   /** Completes once no coordinator shard accepts work that is bound to an older catalog. */

@@ -203,7 +203,7 @@ final class RequestBinder {
     return request.id().toString();
   }
 
-  private static void validateIdLength(int byteCount) {
+  static void validateIdLength(int byteCount) {
     if (byteCount < 1 || byteCount > Limits.MAX_ID_BYTES) {
       throw TwofoldException.invalid(
           ErrorCode.MALFORMED,

@@ -74,13 +74,15 @@ public record Outcome(
    * The results of a committed step.
    *
    * @param workFingerprint identifies the operations that they belong to; empty, like {@code
-   *     values}, if they were too large to store
+   *     values}, if they were too large to store, or were deleted
    */
   public record StoredResults(byte[] workFingerprint, List<ShardResult> values) {
+private static final StoredResults OMITTED = new StoredResults(new byte[0], List.of());
+
     public static StoredResults of(Work work, List<ShardResult> results) {
       return canStore(results)
           ? new StoredResults(work.fingerprint(), results)
-          : new StoredResults(new byte[0], List.of());
+          : OMITTED;
     }
   }
 
@@ -107,6 +109,14 @@ public record Outcome(
         && !requireNonNull(imported.outcome().origin).isDataIncomplete
         && Arrays.equals(fingerprint, request.fingerprint())
         && imported.outcome().error == null;
+  }
+
+  public boolean losesResultsTo(CoordinatorRequest request) {
+    return request instanceof CoordinatorRequest.ForgetResults && results != null && !isHiddenFrom(request);
+  }
+
+  public Outcome withoutResults() {
+    return new Outcome(attempt, fingerprint, error, StoredResults.OMITTED, commitTimeMs, stepDigests, origin);
   }
 
   /** Returns whether {@code request} is a copy of the gateway call that decided this outcome. */

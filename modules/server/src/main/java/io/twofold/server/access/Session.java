@@ -171,7 +171,12 @@ public final class Session {
     return services.cluster().exchangeBackupMessage(message);
   }
 
-  public CompletableFuture<ImportStep.Response> runImportStep(ImportStep step) {
+  public CompletableFuture<Void> forgetResults(String id) {
+    requirePermission(Permission.ADMIN);
+return services.cluster().forgetResults(id);
+}
+
+public CompletableFuture<ImportStep.Response> runImportStep(ImportStep step) {
     requirePermission(Permission.ADMIN);
     return services.cluster().runImportStep(step);
   }

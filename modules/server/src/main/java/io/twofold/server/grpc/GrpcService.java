@@ -175,6 +175,11 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
   }
 
   @Override
+  public void forgetResults(Proto.OutcomeRequest request, StreamObserver<Proto.ForgetResultsReply> observer) {
+    respond(observer, session -> session.forgetResults(request.getId()), _ -> Proto.ForgetResultsReply.getDefaultInstance());
+  }
+
+  @Override
   public void runImportStep(
       Proto.ImportStep request, StreamObserver<Proto.ImportStepResponse> observer) {
     respond(

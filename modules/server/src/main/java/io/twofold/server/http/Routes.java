@@ -80,7 +80,8 @@ final class Routes {
         "/v1/feed/read",
         call -> callFeed(call, FeedJson::readRequest, FeedJson::encodePage));
     add("POST", "/v1/outcomes/resolve", Routes::resolve);
-    add("GET", "/v1/outcomes", Routes::getOutcome);
+    add("POST", "/v1/outcomes/forget-results", Routes::forgetResults);
+add("GET", "/v1/outcomes", Routes::getOutcome);
 
     add(
         "GET",
@@ -316,6 +317,12 @@ final class Routes {
   private static CompletableFuture<Response> resolve(HttpCall call) {
     return submit(call.openSession(), call.parseBody(), RequestJson::readResolve)
         .thenApply(Response::ofOutcome);
+  }
+
+  private static CompletableFuture<Response> forgetResults(HttpCall call) {
+    Session session = call.openSession();
+    String id = call.parseBody().asObject().allowOnly("id").getString("id");
+    return respond(session.forgetResults(id), _ -> ReplyJson.encodeId(id));
   }
 
   private static CompletableFuture<Response> getOutcome(HttpCall call) {

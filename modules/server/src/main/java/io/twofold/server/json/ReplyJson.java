@@ -152,4 +152,8 @@ public final class ReplyJson {
           }
         });
   }
+
+  public static JsonOutput encodeId(String id) {
+    return JsonOutput.ofObject(json -> json.writeStringField("id", id));
+  }
 }

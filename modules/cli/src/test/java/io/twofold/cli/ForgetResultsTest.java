@@ -1,16 +1,17 @@
 package io.twofold.cli;
 
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
-import io.twofold.model.Operation;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.twofold.client.Operations;
-import java.nio.file.Path;
+import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Status;
-import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
 
 /** An administrator can delete what an id's outcome has kept of a record. */
 @Timeout(120)
@@ -36,14 +37,17 @@ class ForgetResultsTest {
     runCommand("forgotten").assertSuccess();
 
     assertResendHasNoResults("forgotten");
-    assertThat(cluster.client.transact("kept", REVIEW).results()).hasSize(2).isEqualTo(kept.results());
+    assertThat(cluster.client.transact("kept", REVIEW).results())
+        .hasSize(2)
+        .isEqualTo(kept.results());
   }
 
   @Test
   void httpCallDeletesTheResults() throws Exception {
     cluster.client.transact("http", REVIEW);
-    
-assertThat(cluster.post("/v1/outcomes/forget-results", "{\"id\": \"http\"}").statusCode()).isEqualTo(200);
+
+    assertThat(cluster.post("/v1/outcomes/forget-results", "{\"id\": \"http\"}").statusCode())
+        .isEqualTo(200);
 
     assertResendHasNoResults("http");
   }
@@ -57,11 +61,14 @@ assertThat(cluster.post("/v1/outcomes/forget-results", "{\"id\": \"http\"}").sta
 
   private static void assertResendHasNoResults(String id) {
     Reply resend = cluster.client.transact(id, REVIEW);
-    assertThat(resend.isCommitted() && resend.duplicate() && resend.resultsOmitted()).as("%s", resend).isTrue();
+    assertThat(resend.isCommitted() && resend.duplicate() && resend.resultsOmitted())
+        .as("%s", resend)
+        .isTrue();
     assertThat(resend.results()).isEmpty();
   }
 
   private static CommandRun runCommand(String id) {
-    return CommandRun.run("transaction", "forget-results", id, "--connect", cluster.getGrpcAddress());
+    return CommandRun.run(
+        "transaction", "forget-results", id, "--connect", cluster.getGrpcAddress());
   }
 }

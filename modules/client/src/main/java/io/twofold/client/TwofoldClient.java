@@ -1,6 +1,5 @@
 package io.twofold.client;
 
-import io.twofold.model.Limits;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -25,6 +24,7 @@ import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ImportStep;
 import io.twofold.model.Inspection;
+import io.twofold.model.Limits;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
@@ -344,7 +344,9 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
   @Override
   public CompletableFuture<Void> forgetResults(String id) {
     return unaryCaller
-        .call(TwofoldGrpc.getForgetResultsMethod(), Proto.OutcomeRequest.newBuilder().setId(Limits.requireWellFormed(id, "id")).build())
+        .call(
+            TwofoldGrpc.getForgetResultsMethod(),
+            Proto.OutcomeRequest.newBuilder().setId(Limits.requireWellFormed(id, "id")).build())
         .thenAccept(reply -> {});
   }
 

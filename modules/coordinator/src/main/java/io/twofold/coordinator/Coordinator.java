@@ -298,7 +298,8 @@ public final class Coordinator {
     if (hasOutcome ? !decisionLog.isRetained(key) : decisionLog.isExpired(key)) {
       replyExpired(key, call::reply);
     } else if (outcome != null && outcome.losesResultsTo(call.getRequest())) {
-      decisionLog.logOutcome(key, outcome.withoutResults(), () -> call.reply(CoordinatorReply.COMMITTED));
+      decisionLog.logOutcome(
+          key, outcome.withoutResults(), () -> call.reply(CoordinatorReply.COMMITTED));
     } else if (outcome != null && !outcome.isReplacedBy(call.getRequest())) {
       repeatOutcome(call, createReply(outcome, call.getRequest()));
     } else {
@@ -393,7 +394,8 @@ public final class Coordinator {
           startTransaction(call, running);
       case CoordinatorRequest.Step step -> continueTransaction(call, step);
       case CoordinatorRequest.Resolve _ -> resolve(call, running);
-      case CoordinatorRequest.GetOutcome _, CoordinatorRequest.ForgetResults _ -> replyUndecided(call, running);
+      case CoordinatorRequest.GetOutcome _, CoordinatorRequest.ForgetResults _ ->
+          replyUndecided(call, running);
       case CoordinatorRequest.ImportOutcome imported ->
           importOutcome(call, imported.outcome(), running);
       case CoordinatorRequest.ImportWatermark(long watermarkMs) ->

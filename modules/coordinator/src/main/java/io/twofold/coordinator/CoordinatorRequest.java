@@ -298,7 +298,7 @@ public sealed interface CoordinatorRequest extends Message {
       case 8 -> new ImportWatermark(reader.readLong());
       case 9 -> new Feed(reader.readVarintAsInt(), FeedCall.decode(reader));
       case 10 -> new ForgetResults(reader.readString());
-default -> throw new DecodingException("unknown coordinator request type " + type);
+      default -> throw new DecodingException("unknown coordinator request type " + type);
     };
   }
 

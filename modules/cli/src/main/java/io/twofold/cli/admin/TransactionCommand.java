@@ -56,9 +56,17 @@ public final class TransactionCommand {
     return queryOutcome(options, new Request.Resolve(id));
   }
 
-  @Command(name = "forget-results", description = "Delete the values that a resend of an id would return. The id keeps its outcome.")
-  void forgetResults(@Parameters(paramLabel = "ID", description = "The transaction id.") String id, @Mixin AdminOptions options) {
-    String text = options.call(client -> client.forgetResults(id).thenApply(_ -> "id " + id + " has no stored results"));
+  @Command(
+      name = "forget-results",
+      description =
+          "Delete the values that a resend of an id would return. The id keeps its outcome.")
+  void forgetResults(
+      @Parameters(paramLabel = "ID", description = "The transaction id.") String id,
+      @Mixin AdminOptions options) {
+    String text =
+        options.call(
+            client ->
+                client.forgetResults(id).thenApply(_ -> "id " + id + " has no stored results"));
     options.print(ReplyJson.encodeId(id), TextTable.escape(text));
   }
 

@@ -1,9 +1,8 @@
 package io.twofold.coordinator.gateway;
 
-import io.twofold.model.ErrorCode;
-import io.twofold.model.Limits;
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.api.wire.RequestView;
 import io.twofold.api.wire.RequestWire;
 import io.twofold.coordinator.Coordinator;
@@ -11,7 +10,9 @@ import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.coordinator.outcome.Retention;
 import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.ImportRecord;
+import io.twofold.model.Limits;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Role;
@@ -130,8 +131,11 @@ public final class Gateway implements CallService {
             reply -> {
               switch (reply.status()) {
                 case COMMITTED, ABORTED, EXPIRED -> {}
-                case UNDECIDED -> throw TwofoldException.invalid(ErrorCode.NOT_FOUND, "id " + id + " has no outcome");
-                default -> throw new TwofoldException(reply.status(), requireNonNull(reply.error()));
+                case UNDECIDED ->
+                    throw TwofoldException.invalid(
+                        ErrorCode.NOT_FOUND, "id " + id + " has no outcome");
+                default ->
+                    throw new TwofoldException(reply.status(), requireNonNull(reply.error()));
               }
             });
   }

@@ -77,12 +77,10 @@ public record Outcome(
    *     values}, if they were too large to store, or were deleted
    */
   public record StoredResults(byte[] workFingerprint, List<ShardResult> values) {
-private static final StoredResults OMITTED = new StoredResults(new byte[0], List.of());
+    private static final StoredResults OMITTED = new StoredResults(new byte[0], List.of());
 
     public static StoredResults of(Work work, List<ShardResult> results) {
-      return canStore(results)
-          ? new StoredResults(work.fingerprint(), results)
-          : OMITTED;
+      return canStore(results) ? new StoredResults(work.fingerprint(), results) : OMITTED;
     }
   }
 
@@ -112,11 +110,14 @@ private static final StoredResults OMITTED = new StoredResults(new byte[0], List
   }
 
   public boolean losesResultsTo(CoordinatorRequest request) {
-    return request instanceof CoordinatorRequest.ForgetResults && results != null && !isHiddenFrom(request);
+    return request instanceof CoordinatorRequest.ForgetResults
+        && results != null
+        && !isHiddenFrom(request);
   }
 
   public Outcome withoutResults() {
-    return new Outcome(attempt, fingerprint, error, StoredResults.OMITTED, commitTimeMs, stepDigests, origin);
+    return new Outcome(
+        attempt, fingerprint, error, StoredResults.OMITTED, commitTimeMs, stepDigests, origin);
   }
 
   /** Returns whether {@code request} is a copy of the gateway call that decided this outcome. */

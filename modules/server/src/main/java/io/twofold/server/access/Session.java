@@ -173,10 +173,10 @@ public final class Session {
 
   public CompletableFuture<Void> forgetResults(String id) {
     requirePermission(Permission.ADMIN);
-return services.cluster().forgetResults(id);
-}
+    return services.cluster().forgetResults(id);
+  }
 
-public CompletableFuture<ImportStep.Response> runImportStep(ImportStep step) {
+  public CompletableFuture<ImportStep.Response> runImportStep(ImportStep step) {
     requirePermission(Permission.ADMIN);
     return services.cluster().runImportStep(step);
   }

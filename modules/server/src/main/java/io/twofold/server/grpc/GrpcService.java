@@ -175,8 +175,12 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
   }
 
   @Override
-  public void forgetResults(Proto.OutcomeRequest request, StreamObserver<Proto.ForgetResultsReply> observer) {
-    respond(observer, session -> session.forgetResults(request.getId()), _ -> Proto.ForgetResultsReply.getDefaultInstance());
+  public void forgetResults(
+      Proto.OutcomeRequest request, StreamObserver<Proto.ForgetResultsReply> observer) {
+    respond(
+        observer,
+        session -> session.forgetResults(request.getId()),
+        _ -> Proto.ForgetResultsReply.getDefaultInstance());
   }
 
   @Override

@@ -81,7 +81,7 @@ final class Routes {
         call -> callFeed(call, FeedJson::readRequest, FeedJson::encodePage));
     add("POST", "/v1/outcomes/resolve", Routes::resolve);
     add("POST", "/v1/outcomes/forget-results", Routes::forgetResults);
-add("GET", "/v1/outcomes", Routes::getOutcome);
+    add("GET", "/v1/outcomes", Routes::getOutcome);
 
     add(
         "GET",

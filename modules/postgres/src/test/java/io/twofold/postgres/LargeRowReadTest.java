@@ -18,6 +18,7 @@ import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.RowCodec;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -28,18 +29,21 @@ class LargeRowReadTest extends TestServer {
   private static final int ROW_COUNT = 8;
   private static final Value TEXT = Value.of("é".repeat(200_000));
   private static final Value BYTES = Value.of(new byte[400_000]);
-  private static final SchemaChange CREATE_TABLE =
-      new SchemaChange.CreateTable(
-          new TableSchema(
-              "t",
-              List.of("part"),
-              List.of("id"),
-              List.of(
-                  Column.of("part", ColumnType.INT64),
-                  Column.of("id", ColumnType.INT64),
-                  Column.of("text", ColumnType.STRING),
-                  Column.of("bytes", ColumnType.BYTES),
-                  Column.of("unset", ColumnType.STRING).withNullable())));
+  private static final SchemaChange CREATE_TABLE = createTable("t");
+
+  private static SchemaChange createTable(String name) {
+    return new SchemaChange.CreateTable(
+        new TableSchema(
+            name,
+            List.of("part"),
+            List.of("id"),
+            List.of(
+                Column.of("part", ColumnType.INT64),
+                Column.of("id", ColumnType.INT64),
+                Column.of("text", ColumnType.STRING),
+                Column.of("bytes", ColumnType.BYTES),
+                Column.of("unset", ColumnType.STRING).withNullable())));
+  }
 
   @Test
   void readEndsWithTheRowThatReachesTheByteLimit() throws DatabaseException {
@@ -55,6 +59,27 @@ class LargeRowReadTest extends TestServer {
       assertThat(database.read(caller, rows.reversed().stream().map(Entry::key).toList()).entries())
           .extracting(Entry::key)
           .containsExactly(encodeKey(7), encodeKey(6), encodeKey(5));
+    }
+  }
+
+  @Test
+  void byteLimitCoversAllTablesOfARead() throws DatabaseException {
+    Catalog catalog = Catalog.EMPTY;
+    List<Entry> rows = new ArrayList<>();
+    for (int tableId = 1; tableId <= ROW_COUNT; tableId++) {
+      catalog = catalog.apply(createTable("t" + tableId));
+      rows.add(
+          new Entry(encodeKey(tableId, 0), RowCodec.encode(new Value[] {TEXT, BYTES, Value.NULL})));
+    }
+    RowDatabase.Caller caller = new RowDatabase.Caller("founding", 0, catalog);
+    try (PostgresDatabase database = new PostgresDatabase(createDatabase(), "test")) {
+      assertThat(database.applyCatalog(caller, _ -> {})).isEmpty();
+      database.write(caller, new RowDatabase.Batch(1, 0, rows));
+
+      RowDatabase.Rows read = database.read(caller, rows.stream().map(Entry::key).toList());
+
+      assertThat(read.entries()).hasSize(3);
+      assertThat(read.unreadKeys()).hasSize(ROW_COUNT - 3);
     }
   }
 
@@ -100,7 +125,11 @@ class LargeRowReadTest extends TestServer {
   }
 
   private static byte[] encodeKey(int id) {
-    ByteWriter key = new ByteWriter().writeRaw(RowKeys.encodeTablePrefix(1));
+    return encodeKey(1, id);
+  }
+
+  private static byte[] encodeKey(int tableId, int id) {
+    ByteWriter key = new ByteWriter().writeRaw(RowKeys.encodeTablePrefix(tableId));
     KeyCodec.encode(Value.of(0), key);
     KeyCodec.encode(Value.of(id), key);
     return key.toByteArray();

@@ -27,7 +27,7 @@ public final class ByteBudget {
     /**
      * For arriving requests of megabytes, so that those already accepted can be forwarded and run.
      */
-    BULK(25, 50),
+    BULK(25, 65),
     /** For a large buffer. */
     LOW(50, 70),
     /** For a large request that a gateway has validated, or the large results of one that ran. */

@@ -48,19 +48,21 @@ class ModuleBoundariesTest {
       coordinator          | model runtime replication transaction api
       api                  | model
       client               | model api
+      archive              | model runtime api raft storage replication topology snapshot backup
+      s3                   | archive.store
       checker              | model
       bench                | model api client
       topology             | model runtime raft replication api
-      snapshot             | model runtime storage replication transaction api topology rowstore document coordinator
+      snapshot             | model runtime raft storage replication transaction api topology rowstore document coordinator
       backup               | model runtime storage replication transaction topology rowstore document coordinator snapshot
-      node                 | model runtime raft storage replication transaction api topology rowstore document coordinator snapshot
+      node                 | model runtime raft storage replication transaction api topology rowstore document coordinator snapshot archive
       server               | model runtime api coordinator
-      embedded             | model runtime storage topology node server client
+      embedded             | model runtime storage topology node server client archive.store
       databases            | runtime
-      configuration        | model runtime storage topology document.participant backup node server
+      configuration        | model runtime storage topology document.participant backup node server archive.store s3
       localcluster         | model runtime storage replication topology rowstore postgres mongodb databases client bench configuration
       transfer             | model runtime storage topology rowstore document coordinator postgres mongodb backup server client configuration
-      simulator            | model runtime simulation raft storage replication transaction api topology rowstore document coordinator snapshot backup node checker
+      simulator            | model runtime simulation raft storage replication transaction api topology rowstore document coordinator snapshot backup node checker archive
       """;
 
   static Stream<String[]> listDependencies() {

@@ -163,6 +163,21 @@ class ArchiveTest {
     trial.checkArchive();
   }
 
+  /** B7. Without the count, all points but the one before the jump would be too old. */
+  @Test
+  void jumpOfAllClocksDeletesNoRecentPoint() {
+    startArchive("1m");
+    RestorePoint first = trial.awaitNextPoint();
+    world.runFor(2_000);
+    cluster
+        .hosts()
+        .forEach(host -> host.machine().setWallClockOffsetMs(Duration.ofDays(30).toMillis()));
+    world.runFor(10_000);
+
+    assertThat(getStatus().latestTime()).isAfter(first.getTime().plus(Duration.ofDays(29)));
+    assertThat(getStatus().earliestTime()).isEqualTo(first.getTime());
+  }
+
   /** B7. */
   @Test
   void retentionKeepsWhatItsPointsNeedAndNoMore() {

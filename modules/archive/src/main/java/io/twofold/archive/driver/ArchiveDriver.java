@@ -10,6 +10,7 @@ import io.twofold.archive.format.RestorePoint;
 import io.twofold.model.ArchiveStatus;
 import io.twofold.model.ShardId;
 import io.twofold.model.TwofoldException;
+import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import java.time.Instant;
@@ -43,10 +44,11 @@ public final class ArchiveDriver {
   private final EventLoop loop;
   private final ArchiveTarget target;
   private final ArchivePruner pruner = new ArchivePruner();
+  private final long startTimeMs;
+  private final Cancellable warningTimer;
   private @Nullable PointWriter writer;
   private @Nullable Instant earliestTime;
   private volatile @Nullable Instant latestTime;
-  private final long startTimeMs;
   private @Nullable String pointProblem;
   private @Nullable String pruningProblem;
   private long prunedAtMs;
@@ -64,6 +66,7 @@ public final class ArchiveDriver {
     this.startTimeMs = loop.wallClockMs();
     this.prunedAtMs = loop.nowMs() - MAX_PRUNING_INTERVAL_MS;
     this.nextWarningMs = loop.nowMs() + MAX_LAG_MS;
+    warningTimer = loop.scheduleRepeating(MAX_LAG_MS, this::warnOfProblem);
     loop.execute(this::runRound);
     loop.schedule(PolledJob.POLL_TIMEOUT_MS, () -> loaded.complete(false));
   }
@@ -74,6 +77,7 @@ public final class ArchiveDriver {
 
   public void close() {
     isClosed = true;
+    warningTimer.cancel();
     if (writer != null) {
       writer.close();
     }
@@ -134,6 +138,15 @@ public final class ArchiveDriver {
         problem);
   }
 
+  /** Runs on a timer, since a round does not end while the store hangs. */
+  private void warnOfProblem() {
+    ArchiveStatus status = describeArchive("");
+    if (status.problem() != null && loop.nowMs() >= nextWarningMs) {
+      nextWarningMs = loop.nowMs() + WARNING_INTERVAL_MS;
+      LOG.warn("The archive is {} ms behind: {}", getLagMs(), status.problem());
+    }
+  }
+
   private void runRound() {
     if (isClosed) {
       return;
@@ -151,9 +164,6 @@ public final class ArchiveDriver {
                       this::runRound);
                   if (failure == null) {
                     point.ifPresent(this::onPublished);
-                  } else if (loop.nowMs() >= nextWarningMs && !isClosed) {
-                    nextWarningMs = loop.nowMs() + WARNING_INTERVAL_MS;
-                    LOG.warn("The archive is {} ms behind: {}", getLagMs(), pointProblem);
                   }
                 });
   }

@@ -44,6 +44,7 @@ final class BaseUpload {
   private final int maxPartBytes;
   private final Queue<ExportedFile> remainingFiles;
   private final Map<String, Base.StoredFile> storedFiles = new ConcurrentSkipListMap<>();
+  private boolean hasFiles = true;
 
   /** The parts that the store has: those of the previous base by key, and the keys of this one. */
   private record StoredParts(Map<String, Base.Part> previous, Set<String> ownKeys) {
@@ -123,9 +124,19 @@ final class BaseUpload {
     }
   }
 
+  /** Frees the files at once, which makes the upload fail. Returns whether it still had them. */
+  synchronized boolean abandonFiles() throws IOException {
+    boolean hadFiles = hasFiles;
+    hasFiles = false;
+    export.close();
+    return hadFiles;
+  }
+
   /** Frees the files, and publishes the base if all of them are stored. */
   void finish(boolean isComplete) throws IOException {
-    export.close();
+    if (!abandonFiles()) {
+      throw new IOException("it is short of disk space");
+    }
     if (isComplete) {
       archive.putBase(new Base(summary, List.copyOf(storedFiles.values())));
     }

@@ -4,6 +4,7 @@ import io.twofold.archive.BlockingTask;
 import io.twofold.archive.PolledJob;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.LocalReplica;
+import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Message;
 import io.twofold.storage.Database;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 /** Uploads checkpoints of one replica as bases, one at a time. It needs no leadership. */
 final class BaseUploader {
   private static final int CHECKPOINT_POLL_INTERVAL_MS = 10;
+  private static final int SPACE_POLL_INTERVAL_MS = 250;
   private static final int CHECKPOINT_TIMEOUT_MS = 10_000;
   private static final Message NO_BYTES = _ -> {};
 
@@ -70,12 +72,14 @@ final class BaseUploader {
   }
 
   private CompletableFuture<Message> transferFiles(BaseUpload upload) {
+    Cancellable spaceWatch = watchSpace(upload);
     CompletableFuture<?> transfers =
         CompletableFuture.allOf(
             Stream.generate(() -> submitTask(upload::putRemainingFiles))
                 .limit(NodeUploader.BASE_THREAD_COUNT)
                 .toArray(CompletableFuture<?>[]::new));
     return transfers
+        .whenComplete((_, _) -> spaceWatch.cancel())
         .handle((_, failure) -> failure == null)
         .thenCompose(
             isComplete ->
@@ -85,6 +89,21 @@ final class BaseUploader {
                       return NO_BYTES;
                     }))
         .thenCombine(transfers, (result, _) -> result);
+  }
+
+  /**
+   * A slow upload keeps files that compactions have replaced, which must not fill the disk (B6).
+   */
+  private Cancellable watchSpace(BaseUpload upload) {
+    long minHeadroomBytes =
+        Math.min(2 * node.diskReserveBytes, replica.getLog().getHeadroomBytes() / 2);
+    return loop.scheduleRepeating(
+        SPACE_POLL_INTERVAL_MS,
+        () -> {
+          if (replica.getLog().getHeadroomBytes() < minHeadroomBytes) {
+            var _ = BlockingTask.submit(node.cleanupWorker, loop, upload::abandonFiles);
+          }
+        });
   }
 
   private <T> CompletableFuture<T> submitTask(BlockingTask<T> task) {

@@ -6,6 +6,7 @@ import io.twofold.archive.ArchiveConnection;
 import io.twofold.archive.ArchiveTarget;
 import io.twofold.model.ShardId;
 import io.twofold.model.TwofoldException;
+import io.twofold.raft.log.LogSettings;
 import io.twofold.replication.LocalReplica;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWindow;
@@ -37,6 +38,11 @@ public final class NodeUploader {
   final ArchiveConnection connection;
   final Executor segmentWorker;
   final Executor baseWorker;
+
+  /** Never calls the store, so it cannot hang. */
+  final Executor cleanupWorker;
+
+  final long diskReserveBytes;
 
   /** Limits the entries that are being read and uploaded. */
   final ByteWindow segmentWindow;
@@ -77,6 +83,8 @@ public final class NodeUploader {
     this.metadata = metadata;
     this.connection = connection;
     segmentWorker = runtime.createWorker("archive-segments", SEGMENT_THREAD_COUNT);
+    cleanupWorker = runtime.createWorker("archive-cleanup", 1);
+    diskReserveBytes = settings.get(LogSettings.DISK_RESERVE);
     baseWorker = runtime.createWorker("archive-bases", BASE_THREAD_COUNT);
 
     segmentWindow = memory.getWindow(MemoryPool.ARCHIVE_SEGMENTS);

@@ -127,8 +127,9 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private static Instant parseTime(String text) {
     try {
-      return OffsetDateTime.parse(text.strip().replaceFirst(" ", "T")).toInstant();
-    } catch (DateTimeParseException e) {
+      return Instant.ofEpochMilli(
+          OffsetDateTime.parse(text.strip().replaceFirst(" ", "T")).toInstant().toEpochMilli());
+    } catch (DateTimeParseException | ArithmeticException e) {
       throw new CommandException(
           "--time is '%s', expected an RFC 3339 time such as 2027-01-09T13:20:00Z".formatted(text),
           e);

@@ -4,6 +4,7 @@ import io.twofold.model.ArchiveStatus;
 import io.twofold.server.access.Session;
 import io.twofold.server.json.ArchiveJson;
 import io.twofold.server.json.JsonFields;
+import io.twofold.server.json.JsonInput;
 import io.twofold.server.json.RecordJson;
 import java.util.concurrent.CompletableFuture;
 
@@ -32,7 +33,9 @@ final class ArchiveRoutes {
 
   static CompletableFuture<Response> verifyArchive(HttpCall call) {
     Session session = call.openSession();
-    JsonFields body = call.parseBody().asObject().allowOnly("verification_id", "deep");
+    JsonInput input =
+        call.body().length == 0 ? JsonInput.parse("the request body", "{}") : call.parseBody();
+    JsonFields body = input.asObject().allowOnly("verification_id", "deep");
     return session
         .verifyArchive(body.getStringOrNull("verification_id"), body.getBooleanOrFalse("deep"))
         .thenApply(verification -> Response.ofJson(200, RecordJson.encode(verification)));

@@ -123,11 +123,14 @@ final class CutDriver {
     Map<ShardId, LogPosition> positions = new HashMap<>();
     return checkCatalogVersions()
         .thenCompose(_ -> runStep(_ -> true, Kind.PROBE, _ -> new byte[0], (_, _) -> {}))
+        .thenCompose(_ -> runHold(Kind.MARK, (_, _) -> {}))
         .thenCompose(
             _ ->
-                runHold(Kind.MARK, (shard, body) -> positions.put(shard, LogPosition.decode(body))))
-        .thenCompose(
-            _ -> runStep(_ -> true, Kind.SETTLE, this::encodeInDoubtResolution, (_, _) -> {}))
+                runStep(
+                    _ -> true,
+                    Kind.SETTLE,
+                    this::encodeInDoubtResolution,
+                    (shard, body) -> positions.put(shard, LogPosition.decode(body))))
         .thenCompose(_ -> checkCatalogVersions())
         .thenApply(
             catalog ->

@@ -47,10 +47,7 @@ public record ShardRequest(Kind kind, long cutId, long token, byte[] body) imple
     RENEW,
     /** Ends a lease, and with the last one the view. */
     CLOSE,
-    /**
-     * Like OPEN, for a {@link LogCut}: returns the token, the catalog version and the log position.
-     * RELEASE and SETTLE then only confirm the leadership.
-     */
+    /** Like OPEN without a view, for a {@link LogCut}. SETTLE then returns the log position. */
     MARK
   }
 

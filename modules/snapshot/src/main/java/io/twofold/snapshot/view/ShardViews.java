@@ -61,6 +61,13 @@ public final class ShardViews implements LeaderService {
   /** Null unless this replica leads. */
   private @Nullable ReplicatedStore leaderStore;
 
+  /** What a session is opened for. */
+  private enum Purpose {
+    VIEW,
+    WARM_UP,
+    POSITION
+  }
+
   /** The replica's part of one cut. */
   private final class Session {
     final long cutId;
@@ -80,10 +87,15 @@ public final class ShardViews implements LeaderService {
     CompletableFuture<Message> confirmed = CompletableFuture.completedFuture(NO_BODY);
     long pinnedBytes;
     boolean isOpen;
+    @Nullable LogPosition position;
 
     Session(long cutId, ReplicatedStore store) {
       this.cutId = cutId;
       this.store = store;
+    }
+
+    void recordPosition() {
+      position = new LogPosition(store.term(), store.getAppliedIndex());
     }
   }
 
@@ -147,9 +159,8 @@ public final class ShardViews implements LeaderService {
             ? confirmLeadership(store)
             : warmUp();
       }
-      case OPEN ->
-          openSession(request.cutId(), requireRoom(true), session -> openView(session, false));
-      case MARK -> openSession(request.cutId(), requireLeader(), ShardViews::describePosition);
+      case OPEN -> openSession(request.cutId(), Purpose.VIEW);
+      case MARK -> openSession(request.cutId(), Purpose.POSITION);
       case RELEASE -> {
         Session session = getOpenedSession(request);
         requireNonNull(session.feed).raiseWatermark(body.readLong());
@@ -230,7 +241,7 @@ public final class ShardViews implements LeaderService {
   /** Opens and closes a view, so that no cut holds decisions back while that code is linked. */
   private CompletableFuture<Message> warmUp() {
     long cutId = loop.random().nextLong();
-    return openSession(cutId, requireRoom(true), session -> openView(session, true))
+    return openSession(cutId, Purpose.WARM_UP)
         .thenApply(
             body -> {
               Session session = requireNonNull(sessions.get(cutId));
@@ -240,18 +251,21 @@ public final class ShardViews implements LeaderService {
   }
 
   /** A duplicate request gets no response. */
-  private CompletableFuture<Message> openSession(
-      long cutId, ReplicatedStore store, Function<Session, Message> opener) {
+  private CompletableFuture<Message> openSession(long cutId, Purpose purpose) {
     CompletableFuture<Message> opened = new CompletableFuture<>();
     if (sessions.containsKey(cutId)) {
       return opened;
     }
-    Session session = new Session(cutId, store);
+    Session session =
+        new Session(cutId, purpose == Purpose.POSITION ? requireLeader() : requireRoom(true));
     sessions.put(cutId, session);
     Runnable open =
         () -> {
           if (session.equals(sessions.get(cutId))) {
-            Message state = opener.apply(session);
+            Message state =
+                purpose == Purpose.POSITION
+                    ? NO_BODY
+                    : openView(session, purpose == Purpose.WARM_UP);
             session.isOpen = true;
             opened.complete(
                 writer ->
@@ -264,11 +278,19 @@ public final class ShardViews implements LeaderService {
     if (shard.role() == Role.COORDINATOR) {
       holdGate(session);
       // RELEASE confirms the leadership, so the view need only include the decisions made so far.
-      session.store.whenDurable(open);
+      if (purpose != Purpose.POSITION) {
+        session.store.whenDurable(open);
+      } else {
+        // The position's entry is complete before the response leaves, so the hold need not await
+        // it.
+        session.store.whenDurable(session::recordPosition);
+        open.run();
+      }
     } else {
       // The view has all that this leader has acknowledged. SETTLE awaits the proof that no
       // successor has acknowledged more, which keeps that round out of the hold.
       open.run();
+      session.recordPosition();
       session.confirmed = confirmLeadership(session.store);
     }
     return opened;
@@ -290,10 +312,6 @@ public final class ShardViews implements LeaderService {
     return session.feed == null ? NO_BODY : session.feed.getState();
   }
 
-  private static Message describePosition(Session session) {
-    return new LogPosition(session.store.term(), session.store.getAppliedIndex())::encode;
-  }
-
   private void holdGate(Session session) {
     Coordinator coordinator = requireNonNull(coordinators.apply(shard));
     session.feed = coordinator.getFeed();
@@ -312,7 +330,7 @@ public final class ShardViews implements LeaderService {
   private CompletableFuture<Message> settleView(
       Session session, ShardRequest.InDoubtResolution inDoubtResolution) {
     if (session.settled == null && session.reader == null) {
-      session.settled = session.confirmed;
+      session.settled = session.confirmed.thenApply(_ -> requireNonNull(session.position)::encode);
     } else if (session.settled == null) {
       session.settled =
           session

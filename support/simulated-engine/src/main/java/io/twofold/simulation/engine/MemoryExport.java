@@ -1,13 +1,12 @@
 package io.twofold.simulation.engine;
 
-import static java.util.Objects.requireNonNull;
-
 import io.twofold.runtime.ByteWriter;
 import io.twofold.storage.DamagedDataException;
 import io.twofold.storage.DatabaseExport;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -48,8 +47,11 @@ final class MemoryExport implements DatabaseExport {
   }
 
   @Override
-  public InputStream openFile(String name, long offset) {
-    ByteWriter file = requireNonNull(files.get(name));
+  public InputStream openFile(String name, long offset) throws IOException {
+    ByteWriter file = files.get(name);
+    if (file == null) {
+      throw new NoSuchFileException(name);
+    }
     return new ByteArrayInputStream(file.array(), (int) offset, file.size() - (int) offset);
   }
 

@@ -1,6 +1,6 @@
 # A dropped large request was resent too late
 
-Entry: `recheck8-heap-3`. Found by a tester of the fix for [`limits5-2`](large-row-transactions-exhaust-a-small-heap.md), which caused it. **Partly fixed.**
+Entry: `recheck8-heap-3`. Found by a tester of the fix for [`limits5-2`](large-row-transactions-exhaust-a-small-heap.md), which caused it. [The memory plan](../memory-plan.md) later replaced the drop by a pause.
 
 **Symptom.** Three clients put 26 MiB with the default timeout on healthy nodes of 384 MiB. In two runs of 45 s, 6 and 4 requests got `UNAVAILABLE`, and 14 and 27 committed. A retry commits.
 

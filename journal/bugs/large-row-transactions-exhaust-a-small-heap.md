@@ -1,6 +1,6 @@
 # Large row transactions exhaust a small heap
 
-Entry: `limits5-2`. Found by a tester of the size limits. **Open:** the limits of all stages add up to more than 384 MiB.
+Entry: `limits5-2`. Found by a tester of the size limits. The limits of all stages added up to more than 384 MiB, until [the memory plan](../memory-plan.md).
 After this fix, nodes with all roles still ran out of memory, [with further copies of each request](copies-of-an-http-body-exhausted-a-small-heap.md).
 
 **Symptom.** Four clients each put 32 MiB of rows into one partition of the built-in store. Row nodes with 384 MiB ended with `OutOfMemoryError` after 15 to 80 s,

@@ -54,11 +54,17 @@ class ArchiveTest {
   private SimulatedCluster cluster;
   private SimulatedObjectStore store;
   private ArchiveTrial trial;
+  private int nodeCount = 3;
 
   /** B1 and B2. */
   @Test
   void eachPointHasExactlyTheOutcomesBeforeItsTime() {
     startArchive("14d");
+    // Raises the terms above those that a new cluster reaches by itself.
+    for (int count = 0; count < 3; count++) {
+      cluster.hosts().forEach(host -> host.machine().restart(CrashMode.PROCESS_KILL));
+      world.runFor(2_000);
+    }
     delayMarks(COORDINATOR_SHARD, 90);
     List<RestorePoint> points = Stream.generate(trial::awaitNextPoint).limit(8).toList();
     finishWorkload();
@@ -84,9 +90,12 @@ class ArchiveTest {
     assertThat(getStatus().problem()).contains("lapsed hold");
   }
 
-  /** B3. The store is unreachable until the shards have passed the archived positions again. */
+  /**
+   * B3. A single node repeats its terms, and passes the archived indexes while the store is down.
+   */
   @Test
   void rollbackOfAllDisksStartsNewChains() {
+    nodeCount = 1;
     startArchive("14d");
     trial.awaitNextPoint();
     finishWorkload();
@@ -369,7 +378,10 @@ class ArchiveTest {
         new SimulatedCluster(
             world,
             SimulatedCluster.createConfig(
-                Collections.nCopies(3, ALL_ROLES), new ShardCounts(2, 1, 2), 3, settings),
+                Collections.nCopies(nodeCount, ALL_ROLES),
+                new ShardCounts(2, 1, 2),
+                nodeCount,
+                settings),
             2);
     store = cluster.getObjectStore();
     cluster.waitUntilHealthy();

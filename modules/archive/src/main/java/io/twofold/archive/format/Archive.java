@@ -4,6 +4,8 @@ import io.twofold.archive.store.ArchiveUrl;
 import io.twofold.archive.store.ObjectStore;
 import io.twofold.model.Catalog;
 import io.twofold.model.ShardId;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Message;
 import io.twofold.topology.metadata.CatalogCodec;
 import java.io.IOException;
@@ -95,7 +97,7 @@ public final class Archive {
 
   public Catalog readCatalog(RestorePoint point) throws IOException {
     return ObjectCodec.readObject(
-        store, getCatalogObjectName(point.catalogName()), CatalogCodec::decode);
+        store, getCatalogObjectName(point.catalogName()), Archive::decodeCatalog);
   }
 
   /** Deletes the points before {@code first}, and then the catalogs that only they have (B7). */
@@ -108,6 +110,15 @@ public final class Archive {
             .map(this::getCatalogObjectName)
             .toList());
     store.deleteInterruptedWrites(header.archiveId());
+  }
+
+  /** The catalog's decoder and its migrations trust their input, which is usually a node's own. */
+  static Catalog decodeCatalog(ByteReader reader) {
+    try {
+      return CatalogCodec.decode(reader);
+    } catch (RuntimeException e) {
+      throw new DecodingException("its catalog is invalid: " + e.getMessage());
+    }
   }
 
   private String getCatalogObjectName(String catalogName) {

@@ -1,7 +1,6 @@
 package io.twofold.archive.format;
 
 import io.twofold.archive.store.ObjectStore;
-import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Checksums;
@@ -84,7 +83,7 @@ final class ObjectCodec {
       T value = decoder.apply(reader);
       require(!reader.hasRemaining(), "it has trailing bytes");
       return value;
-    } catch (DecodingException | TwofoldException e) {
+    } catch (DecodingException e) {
       throw DamagedArchiveException.ofDamaged(name, e.getMessage());
     }
   }

@@ -70,7 +70,7 @@ class ObjectFuzzTest {
                 List.of(
                     new LogSegment.Entry(3, new byte[20]), new LogSegment.Entry(4, new byte[0]))),
             LogSegment::decode),
-        new Sample(toMessage(catalog), reader -> toMessage(CatalogCodec.decode(reader))));
+        new Sample(toMessage(catalog), reader -> toMessage(Archive.decodeCatalog(reader))));
   }
 
   @ParameterizedTest

@@ -5,18 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.micrometer.core.instrument.Counter;
 import io.twofold.coordinator.Coordinator;
 import io.twofold.coordinator.commit.DecisionGate;
-import io.twofold.coordinator.feed.FeedLog;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
-import io.twofold.raft.LogPosition;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.LeaderService;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteReader;
-import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.RpcServer;
@@ -39,7 +36,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardViews implements LeaderService {
   private static final Message NO_BODY = _ -> {};
-  private static final long CHECK_INTERVAL_MS = 100;
 
   /** How long a view waits for its cut to finish, beyond the hold. */
   private static final long SETTLE_TIMEOUT_MS = 10_000;
@@ -56,7 +52,7 @@ public final class ShardViews implements LeaderService {
   private final LongSupplier holdTimeoutMs;
   private final long maxWrittenBytes;
   private final Counter lapsedHoldCounter;
-  private final Map<Long, Session> sessions = new TreeMap<>();
+  private final Map<Long, CutSession> sessions = new TreeMap<>();
 
   /** Null unless this replica leads. */
   private @Nullable ReplicatedStore leaderStore;
@@ -66,37 +62,6 @@ public final class ShardViews implements LeaderService {
     VIEW,
     WARM_UP,
     POSITION
-  }
-
-  /** The replica's part of one cut. */
-  private final class Session {
-    final long cutId;
-
-    /** The store of the term in which the session began. */
-    final ReplicatedStore store;
-
-    final long viewToken = loop.random().nextLong();
-    final long startMs = loop.nowMs();
-    final Catalog catalog = context.catalog().get();
-    final Leases leases = new Leases();
-    final Cancellable timer = loop.scheduleRepeating(CHECK_INTERVAL_MS, () -> closeIfEnded(this));
-    @Nullable ViewReader reader;
-    @Nullable DecisionGate heldGate;
-    @Nullable FeedLog feed;
-    @Nullable CompletableFuture<Message> settled;
-    CompletableFuture<Message> confirmed = CompletableFuture.completedFuture(NO_BODY);
-    long pinnedBytes;
-    boolean isOpen;
-    @Nullable LogPosition position;
-
-    Session(long cutId, ReplicatedStore store) {
-      this.cutId = cutId;
-      this.store = store;
-    }
-
-    void recordPosition() {
-      position = new LogPosition(store.term(), store.getAppliedIndex());
-    }
   }
 
   /**
@@ -132,7 +97,7 @@ public final class ShardViews implements LeaderService {
   /** Voids the cuts that are under way. Their delayed decisions end with the coordinator. */
   private void onLeadershipLost() {
     leaderStore = null;
-    for (Session session : List.copyOf(sessions.values())) {
+    for (CutSession session : List.copyOf(sessions.values())) {
       if (session.heldGate != null || !session.isOpen || !session.confirmed.isDone()) {
         session.heldGate = null;
         closeSession(session);
@@ -162,7 +127,7 @@ public final class ShardViews implements LeaderService {
       case OPEN -> openSession(request.cutId(), Purpose.VIEW);
       case MARK -> openSession(request.cutId(), Purpose.POSITION);
       case RELEASE -> {
-        Session session = getOpenedSession(request);
+        CutSession session = getOpenedSession(request);
         requireNonNull(session.feed).raiseWatermark(body.readLong());
         // A task, because a future would swallow the failure of a delayed decision.
         CompletableFuture<Message> released = new CompletableFuture<>();
@@ -177,7 +142,7 @@ public final class ShardViews implements LeaderService {
       case SETTLE ->
           settleView(getOpenedSession(request), ShardRequest.InDoubtResolution.decode(body));
       case CANCEL -> {
-        Session session = sessions.get(request.cutId());
+        CutSession session = sessions.get(request.cutId());
         if (session != null) {
           loop.execute(() -> closeSession(session));
         }
@@ -192,7 +157,7 @@ public final class ShardViews implements LeaderService {
               .readPage(body.readBytes(), body.readBytes(), body.readLong());
       case EXECUTE -> executeReads(getLeasedSession(request), ShardRequest.Reads.decode(body));
       case RENEW, CLOSE -> {
-        Session session = getLeasedSession(request);
+        CutSession session = getLeasedSession(request);
         if (request.kind() == ShardRequest.Kind.CLOSE) {
           session.leases.remove(request.token());
           closeIfEnded(session);
@@ -244,7 +209,7 @@ public final class ShardViews implements LeaderService {
     return openSession(cutId, Purpose.WARM_UP)
         .thenApply(
             body -> {
-              Session session = requireNonNull(sessions.get(cutId));
+              CutSession session = requireNonNull(sessions.get(cutId));
               loop.execute(() -> closeSession(session));
               return body;
             });
@@ -256,8 +221,13 @@ public final class ShardViews implements LeaderService {
     if (sessions.containsKey(cutId)) {
       return opened;
     }
-    Session session =
-        new Session(cutId, purpose == Purpose.POSITION ? requireLeader() : requireRoom(true));
+    CutSession session =
+        new CutSession(
+            cutId,
+            purpose == Purpose.POSITION ? requireLeader() : requireRoom(true),
+            context.catalog().get(),
+            loop,
+            this::closeIfEnded);
     sessions.put(cutId, session);
     Runnable open =
         () -> {
@@ -296,7 +266,7 @@ public final class ShardViews implements LeaderService {
     return opened;
   }
 
-  private Message openView(Session session, boolean isWarmUp) {
+  private Message openView(CutSession session, boolean isWarmUp) {
     session.reader =
         new ViewReader(
             loop,
@@ -312,7 +282,7 @@ public final class ShardViews implements LeaderService {
     return session.feed == null ? NO_BODY : session.feed.getState();
   }
 
-  private void holdGate(Session session) {
+  private void holdGate(CutSession session) {
     Coordinator coordinator = requireNonNull(coordinators.apply(shard));
     session.feed = coordinator.getFeed();
     session.heldGate = coordinator.getDecisionGate();
@@ -328,7 +298,7 @@ public final class ShardViews implements LeaderService {
   }
 
   private CompletableFuture<Message> settleView(
-      Session session, ShardRequest.InDoubtResolution inDoubtResolution) {
+      CutSession session, ShardRequest.InDoubtResolution inDoubtResolution) {
     if (session.settled == null && session.reader == null) {
       session.settled = session.confirmed.thenApply(_ -> requireNonNull(session.position)::encode);
     } else if (session.settled == null) {
@@ -349,15 +319,15 @@ public final class ShardViews implements LeaderService {
     return session.settled;
   }
 
-  private CompletableFuture<Message> executeReads(Session session, ShardRequest.Reads reads) {
+  private CompletableFuture<Message> executeReads(CutSession session, ShardRequest.Reads reads) {
     if (reads.catalogVersion() != session.catalog.version()) {
       throw ShardResponse.createError(ErrorCode.SNAPSHOT_LOST, shard, "its view has other schemas");
     }
     return requireNonNull(session.reader).executeReads(reads);
   }
 
-  private Session getOpenedSession(ShardRequest request) {
-    Session session = sessions.get(request.cutId());
+  private CutSession getOpenedSession(ShardRequest request) {
+    CutSession session = sessions.get(request.cutId());
     if (session == null || !session.isOpen || session.viewToken != request.token()) {
       throw ShardResponse.createError(
           ErrorCode.UNAVAILABLE, shard, "its view has ended, after a restart or a lapsed hold");
@@ -366,8 +336,8 @@ public final class ShardViews implements LeaderService {
   }
 
   /** Returns the session of the request's lease, which it renews. */
-  private Session getLeasedSession(ShardRequest request) {
-    Session session = sessions.get(request.cutId());
+  private CutSession getLeasedSession(ShardRequest request) {
+    CutSession session = sessions.get(request.cutId());
     if (session == null || !session.leases.renew(request.token(), loop.nowMs())) {
       throw ShardResponse.createError(
           ErrorCode.SNAPSHOT_LOST,
@@ -377,7 +347,7 @@ public final class ShardViews implements LeaderService {
     return session;
   }
 
-  private void closeIfEnded(Session session) {
+  private void closeIfEnded(CutSession session) {
     boolean isOverLimit =
         resources.isShortOfSpace().getAsBoolean()
             || (session.reader != null
@@ -391,7 +361,7 @@ public final class ShardViews implements LeaderService {
     }
   }
 
-  private void closeSession(Session session) {
+  private void closeSession(CutSession session) {
     if (!sessions.remove(session.cutId, session)) {
       return;
     }
@@ -404,7 +374,7 @@ public final class ShardViews implements LeaderService {
     releaseGate(session);
   }
 
-  private static void releaseGate(Session session) {
+  private static void releaseGate(CutSession session) {
     DecisionGate gate = session.heldGate;
     session.heldGate = null;
     if (gate != null) {

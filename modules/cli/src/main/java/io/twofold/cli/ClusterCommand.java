@@ -58,13 +58,12 @@ final class ClusterCommand {
       name = "set",
       description =
           "Change cluster-wide settings. Ids that a shorter outcome_retention expires stay expired.")
-  void changeSettings(
-      @Mixin ClusterOption cluster,
+  void changeSettings(@Mixin ClusterOption cluster, @Mixin OutputOption output,
       @Mixin WaitOption wait,
       @Parameters(
               arity = "1..*",
               paramLabel = "KEY=VALUE",
-              description = "Such as replicas=5 or outcome_retention=7d.")
+              description = "Such as replicas=5, leader_zones=a,b or outcome_retention=7d.")
           Map<String, String> settings) {
     try (TwofoldClient client = cluster.connect()) {
       settings.forEach(
@@ -77,6 +76,10 @@ final class ClusterCommand {
                     key, value, movingCount == 0 ? "" : " " + movingCount + " shard(s) will move.");
           });
       awaitMoves(wait, () -> fetchStatus(client), ClusterWaiter.requireServingShards());
+      if (output.isJson()) {
+        ClusterStatus status = fetchStatus(client);
+        output.print(Map.of("settings", status.settings(), "moving_shards", countMovingShards(status)));
+      }
     }
   }
 

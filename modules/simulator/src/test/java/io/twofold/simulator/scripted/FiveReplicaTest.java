@@ -1,5 +1,6 @@
 package io.twofold.simulator.scripted;
 
+import io.twofold.runtime.Cancellable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.ClusterChange;
@@ -164,6 +165,24 @@ class FiveReplicaTest extends ScriptedCluster {
   }
 
   @Test
+  void growthEndsOnlyOnceEveryOldVoterHasTheNewConfiguration() {
+    startFiveNodesOfEachRole(3);
+    String followerName = fetchShardStatus().replicas().getLast();
+    Cancellable lostMessages =
+        network.drop(
+            Messages.matchEndpoint(Endpoint.RAFT, first.shard())
+                .and(sent -> followerName.equals("node-" + sent.receiverNodeId())));
+
+    waitFor(requestReplicaCount(5));
+    world.runFor(10_000);
+    assertThat(fetchShardStatus().movingTo()).hasSize(5);
+
+    lostMessages.cancel();
+    cluster.waitUntilSettled();
+    assertThat(fetchShardStatus().replicas()).hasSize(5);
+  }
+
+  @Test
   void oneOfTwoDeadReplicasIsRebuiltOnTheOnlySpareNode() {
     replicationFactor = 5;
     nodeRoles = Collections.nCopies(6, ROLES);
@@ -249,6 +268,10 @@ class FiveReplicaTest extends ScriptedCluster {
 
   private ClusterStatus fetchStatus() {
     return waitFor(getGateway().node().cluster().getStatus());
+  }
+
+  private ClusterStatus.ShardStatus fetchShardStatus() {
+    return fetchStatus().shards().stream().filter(shard -> shard.shard().equals(first.shard())).findFirst().orElseThrow();
   }
 
   /** Resends one increment of both tallies until it commits. */

@@ -58,7 +58,9 @@ final class ClusterCommand {
       name = "set",
       description =
           "Change cluster-wide settings. Ids that a shorter outcome_retention expires stay expired.")
-  void changeSettings(@Mixin ClusterOption cluster, @Mixin OutputOption output,
+  void changeSettings(
+      @Mixin ClusterOption cluster,
+      @Mixin OutputOption output,
       @Mixin WaitOption wait,
       @Parameters(
               arity = "1..*",
@@ -78,7 +80,8 @@ final class ClusterCommand {
       awaitMoves(wait, () -> fetchStatus(client), ClusterWaiter.requireServingShards());
       if (output.isJson()) {
         ClusterStatus status = fetchStatus(client);
-        output.print(Map.of("settings", status.settings(), "moving_shards", countMovingShards(status)));
+        output.print(
+            Map.of("settings", status.settings(), "moving_shards", countMovingShards(status)));
       }
     }
   }

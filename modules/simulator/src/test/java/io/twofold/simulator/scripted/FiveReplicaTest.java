@@ -1,6 +1,5 @@
 package io.twofold.simulator.scripted;
 
-import io.twofold.runtime.Cancellable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.ClusterChange;
@@ -10,6 +9,7 @@ import io.twofold.model.Request;
 import io.twofold.model.Role;
 import io.twofold.model.Status;
 import io.twofold.replication.Endpoint;
+import io.twofold.runtime.Cancellable;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulator.Host;
 import io.twofold.simulator.NodeLayout;
@@ -271,7 +271,10 @@ class FiveReplicaTest extends ScriptedCluster {
   }
 
   private ClusterStatus.ShardStatus fetchShardStatus() {
-    return fetchStatus().shards().stream().filter(shard -> shard.shard().equals(first.shard())).findFirst().orElseThrow();
+    return fetchStatus().shards().stream()
+        .filter(shard -> shard.shard().equals(first.shard()))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Resends one increment of both tallies until it commits. */

@@ -44,3 +44,10 @@ The model has one shard, checks safety only, and treats a confirmation as durabl
 - A database at fence 0 is never replayed to. In a young cluster, a wrong URL would otherwise fill an unrelated database.
 - Age is the leaders' running time while the database is available. With wall clocks, an outage longer than the window would delete the batches just before the failover needs them.
 - The keyspace is excluded from the read cache. Otherwise the range deletions would regularly empty that cache, which holds the rows.
+
+## Runs
+
+A real standby that lacked 1,200,000 rows of 400 bytes had all of them, with an equal checksum, 7.5 s after its promotion (one run; four cores for everything; heaps of 512 MiB).
+
+The first `verify` with both promotions and detachments stopped the row shards: its workload attaches a table every few seconds, so nearly every gap held an attachment.
+That is the documented limit, which `DetachTableTest` covers. `verify` and the simulator now keep attachments out of a gap.

@@ -142,7 +142,8 @@ final class VerifyCommand implements Callable<Integer> {
               .run(
                   () ->
                       injector.injectRandomFaults(
-                          listFaults(layout), Duration.ofSeconds(durationSeconds)));
+                          listFaults(layout), Duration.ofSeconds(durationSeconds)),
+                  injector.getAttachmentPermit());
       Map<String, Object> fields = summarize(report, injector.getFaultCounts());
       List<String> violations = new ArrayList<>(report.violations());
       if (archive != null && violations.isEmpty()) {

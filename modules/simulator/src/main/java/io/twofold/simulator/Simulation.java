@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -153,7 +154,8 @@ public final class Simulation {
             call ->
                 cluster.callGateway(service -> call.apply(service).thenApply(Object.class::cast)),
             client,
-            world.random().nextLong());
+            world.random().nextLong(),
+            new Semaphore(1));
     Settings settings =
         world.random().nextBoolean() ? scenario.config().settings() : Settings.DEFAULTS;
     int rowServerCount = settings.get(TopologySettings.ROW_STORE_SERVERS);

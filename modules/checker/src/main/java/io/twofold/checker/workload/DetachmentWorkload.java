@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -50,6 +51,7 @@ public final class DetachmentWorkload {
   private final ClusterCaller cluster;
   private final Scheduler scheduler;
   private final RandomGenerator random;
+  private final Semaphore permit;
   private final List<SchemaChange> cycle = new ArrayList<>();
   private final BitSet acknowledgedKeys = new BitSet();
   private final List<String> violations = new ArrayList<>();
@@ -65,8 +67,14 @@ public final class DetachmentWorkload {
 
   public record Report(int detachmentCount, int commitCount, List<String> violations) {}
 
+  /** Holds {@code permit} from each detachment to the end of its attachment. */
   public DetachmentWorkload(
-      TransactionService transactions, ClusterCaller cluster, Scheduler scheduler, long seed) {
+      TransactionService transactions,
+      ClusterCaller cluster,
+      Scheduler scheduler,
+      long seed,
+      Semaphore permit) {
+    this.permit = permit;
     this.transactions = transactions;
     this.cluster = cluster;
     this.scheduler = scheduler;
@@ -121,7 +129,15 @@ public final class DetachmentWorkload {
     } else if (isStopped) {
       checkKeys(0);
     } else {
-      scheduler.schedule(random.nextInt(MAX_CHANGE_INTERVAL_MS), this::startChange);
+      scheduler.schedule(random.nextInt(MAX_CHANGE_INTERVAL_MS), this::startCycle);
+    }
+  }
+
+  private void startCycle() {
+    if (permit.tryAcquire()) {
+      startChange();
+    } else {
+      scheduleChange();
     }
   }
 
@@ -133,7 +149,9 @@ public final class DetachmentWorkload {
             callUntilAnswered(
                 () -> cluster.call(service -> service.changeSchema(change, (ChangeToken) token)),
                 _ -> {
-                  changeCount++;
+                  if (++changeCount % 2 == 0) {
+                    permit.release();
+                  }
                   scheduleChange();
                 }));
   }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 
 /** Starts each fault of a database server, and returns what ends it. */
@@ -30,14 +31,20 @@ final class DatabaseFaults {
 
   private final LocalDatabases databases;
   private final LocalCluster cluster;
+  private final Semaphore attachmentPermit;
   private final Random random;
   private final PrintStream progress;
   private final Map<Fault, Boolean> lastHitMongodb = new EnumMap<>(Fault.class);
 
   DatabaseFaults(
-      LocalDatabases databases, LocalCluster cluster, Random random, PrintStream progress) {
+      LocalDatabases databases,
+      LocalCluster cluster,
+      Semaphore attachmentPermit,
+      Random random,
+      PrintStream progress) {
     this.databases = databases;
     this.cluster = cluster;
+    this.attachmentPermit = attachmentPermit;
     this.random = random;
     this.progress = progress;
   }
@@ -81,13 +88,25 @@ final class DatabaseFaults {
   /** Stops a new standby, which therefore lacks all flushes until the result promotes it. */
   private Runnable createLaggingStandby() {
     progress.println(">>> " + Fault.PROMOTE_STANDBY);
+    suspendAttachments();
     PostgresServer primary = databases.postgres();
     PostgresServer standby = primary.startStandby(primary.getPort() - 1);
     standby.stop();
     return () -> {
       primary.promoteStandby(standby);
       awaitReplay();
+      attachmentPermit.release();
     };
+  }
+
+  /** A shard stops, by design, on a database that has lost an attachment (R50). */
+  private void suspendAttachments() {
+    if (!Waiting.waitUntil(STATE_TIMEOUT, attachmentPermit::tryAcquire)) {
+      throw new CommandException(
+          "a detachment or attachment did not finish within %d s"
+              .formatted(STATE_TIMEOUT.toSeconds()));
+    }
+    awaitShards(Set.of(Role.ROW), "serve", state -> state.problem() == null);
   }
 
   private void awaitReplay() {
@@ -96,6 +115,9 @@ final class DatabaseFaults {
 
   /** Copies a database, lets every shard write on, and then runs the database on the copy. */
   private Runnable rollBack(List<ServerProcess> members, Role role) {
+    if (role == Role.ROW) {
+      suspendAttachments();
+    }
     Runnable swapData =
         () -> {
           members.forEach(ServerProcess::kill);
@@ -113,6 +135,7 @@ final class DatabaseFaults {
       return () -> {
         swapData.run();
         awaitReplay();
+        attachmentPermit.release();
       };
     }
     awaitShards(

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -50,6 +51,7 @@ public final class FaultInjector {
   private final @Nullable DatabaseFaults databaseFaults;
 
   private final Random random;
+  private final Semaphore attachmentPermit = new Semaphore(1);
   private final PrintStream progress;
   private final Path imageDirectory;
   private final Collection<List<String>> nodeNamesByRole;
@@ -72,7 +74,9 @@ public final class FaultInjector {
     this.random = new Random(seed);
     this.progress = progress;
     databaseFaults =
-        databases == null ? null : new DatabaseFaults(databases, cluster, random, progress);
+        databases == null
+            ? null
+            : new DatabaseFaults(databases, cluster, attachmentPermit, random, progress);
     nodeNames = cluster.listNodeNames();
     nodeNamesByRole =
         cluster.getConfig().nodes().stream()
@@ -158,6 +162,11 @@ public final class FaultInjector {
       case CHANGE_REPLICA_COUNT -> changeReplicaCount(nodeName);
       default -> throw new IllegalArgumentException(fault + " is not a fault of a node");
     }
+  }
+
+  /** Returns the permit that each fault holds in which PostgreSQL loses writes. */
+  public Semaphore getAttachmentPermit() {
+    return attachmentPermit;
   }
 
   public Map<Fault, Integer> getFaultCounts() {

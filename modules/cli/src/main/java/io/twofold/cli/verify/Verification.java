@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -59,6 +60,11 @@ public record Verification(
 
   /** Runs both loads while {@code injectFaults} runs, which must leave every node started. */
   public Report run(Runnable injectFaults) {
+    return run(injectFaults, new Semaphore(1));
+  }
+
+  /** Nothing is detached or attached while {@code injectFaults} holds {@code attachmentPermit}. */
+  public Report run(Runnable injectFaults, Semaphore attachmentPermit) {
     try (TwofoldClient client = cluster.connect();
         TwofoldClient historyClient =
             TwofoldClient.builder(cluster.listGrpcAddresses()).resend(false).connect()) {
@@ -70,7 +76,11 @@ public record Verification(
         DetachmentWorkload.SCHEMA.forEach(change -> client.await(client.changeSchema(change)));
         DetachmentWorkload detachments =
             new DetachmentWorkload(
-                historyClient, call -> call.apply(historyClient), Scheduler.of(executor), seed);
+                historyClient,
+                call -> call.apply(historyClient),
+                Scheduler.of(executor),
+                seed,
+                attachmentPermit);
         return runLoads(client, workload, detachments, injectFaults);
       } finally {
         executor.shutdownNow();

@@ -214,6 +214,7 @@ public final class Topology {
             store,
             ClusterMetadata.createInitial(config),
             getEpoch().isSalvaged() ? getMetadata() : null,
+            directory::getKnownTerm,
             stored -> loop.execute(() -> cache.adoptIfNewer(stored)));
   }
 

@@ -6,6 +6,7 @@ import static io.twofold.simulator.scripted.Messages.matchRequests;
 import static io.twofold.simulator.scripted.Messages.matchResponses;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.model.ClusterChange;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.replication.Endpoint;
@@ -131,6 +132,24 @@ final class DependencyTest extends RecoverableCluster {
             });
 
     assertMissingEntries(leader, first.shard(), COORDINATOR);
+  }
+
+  @Test
+  void metadataChangeShowsALostTerm() {
+    startSettledCluster(StoreKind.ROWS);
+
+    Host leader =
+        loseWrites(
+            first.shard(),
+            () -> {
+              getLeader(first.shard()).machine().restart(CrashMode.PROCESS_KILL);
+              world.runFor(3_000);
+              waitFor(
+                  getService()
+                      .changeCluster(new ClusterChange.SetSetting("outcome_retention", "40d")));
+            });
+
+    assertMissingEntries(leader, first.shard(), ShardId.METADATA);
   }
 
   @Test

@@ -280,9 +280,10 @@ public final class NodeIdentity {
   /** Returns why this node has no cluster identity, or why it refuses the peer {@code nodeId}. */
   public Optional<String> findProblem(int nodeId) {
     boolean isSelf = nodeId == runtime.nodeId();
-    if (isSelf && isExpelled()) {
+    if (isExpelled()) {
       return Optional.of(
-          "stopped: this node was expelled by `cluster recover`. To use its machine again, add it as a new node with an empty data directory");
+              "stopped: this node was expelled by `cluster recover`. To use its machine again, add it as a new node with an empty data directory")
+          .filter(_ -> isSelf);
     }
     if (isSelf && (diskFailure != null || !clusterIdentity.isFounded())) {
       return Optional.of(requireNonNullElseGet(diskFailure, this::describeWait));

@@ -54,6 +54,13 @@ public final class MetadataMaintenance {
   private ClusterMetadata takeStep(ClusterMetadata previous) {
     ClusterMetadata current =
         MemberChanges.removeExpelledNodes(previous, identity.getEpoch().expelledIds());
-    return rebalancer.takeStep(current.withState(identity.computeNextState(current)));
+    ClusterState next = identity.computeNextState(current);
+    if (current.state().hasFoundingId()
+        && current.placement().keySet().stream()
+            .anyMatch(shard -> leaders.getKnownTerm(shard) == 0)) {
+      // An upgrade completes only with a change that records a new term of every shard.
+      next = next.withFounding(next.foundingId(), current.state().clusterVersion());
+    }
+    return rebalancer.takeStep(current.withState(next));
   }
 }

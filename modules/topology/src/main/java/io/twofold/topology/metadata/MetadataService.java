@@ -8,6 +8,7 @@ import io.twofold.runtime.Message;
 import io.twofold.runtime.RpcServer;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +27,18 @@ public final class MetadataService {
   private final ReplicatedStore store;
   private final MetadataCodec codec = new MetadataCodec();
 
+  private final ToLongFunction<ShardId> leaderTerms;
   private final Consumer<ClusterMetadata> observer;
   private ClusterMetadata current;
 
   private MetadataService(
-      ReplicatedStore store, Consumer<ClusterMetadata> observer, ClusterMetadata current) {
+      ReplicatedStore store,
+      ToLongFunction<ShardId> leaderTerms,
+      Consumer<ClusterMetadata> observer,
+      ClusterMetadata current) {
 
     this.observer = observer;
+    this.leaderTerms = leaderTerms;
 
     this.store = store;
     this.current = current;
@@ -42,12 +48,13 @@ public final class MetadataService {
       ReplicatedStore store,
       ClusterMetadata initial,
       @Nullable ClusterMetadata salvagedCopy,
+      ToLongFunction<ShardId> leaderTerms,
       Consumer<ClusterMetadata> observer) {
     loadMetadata(
         store,
         initial,
         stored -> {
-          MetadataService service = new MetadataService(store, observer, stored);
+          MetadataService service = new MetadataService(store, leaderTerms, observer, stored);
           // A copy holds only committed versions, which the log of a salvaged shard may lack.
           if (salvagedCopy != null && salvagedCopy.version() > stored.version()) {
             service.commitMetadata(salvagedCopy);
@@ -96,6 +103,11 @@ public final class MetadataService {
   /** The leader's node spreads a new version, since its proposer may stop or be a removed node. */
   private void commitMetadata(ClusterMetadata metadata) {
     current = metadata;
+    // The change that completes an upgrade thus stands in for the positions that no earlier release
+    // logged (R39).
+    for (ShardId shard : metadata.placement().keySet()) {
+      store.getDependencies().recordPosition(shard.code(), leaderTerms.applyAsLong(shard), 0);
+    }
     store.put(new byte[] {KEY}, metadata.toBytes());
     store.whenDurable(() -> observer.accept(metadata));
   }

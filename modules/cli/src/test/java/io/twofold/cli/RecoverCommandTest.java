@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.client.TwofoldClient;
 import io.twofold.configuration.ConfigFile;
+import io.twofold.configuration.credentials.CredentialDirectory;
 import io.twofold.configuration.credentials.NodeSecurity;
 import io.twofold.localcluster.LocalCluster;
+import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.Operation;
@@ -56,7 +58,7 @@ class RecoverCommandTest {
 
   @Test
   void clusterIsRecoveredAndThenSalvaged() throws Exception {
-    createCluster();
+    createCluster("none");
     String address = HOST + ":" + config.nodes().getFirst().grpcPort();
     try (TwofoldClient client = TwofoldClient.connect(List.of(address))) {
       client.createCollection("items");
@@ -96,6 +98,26 @@ class RecoverCommandTest {
     assertBackupRestoresOnlyWithAcceptedLoss(address);
   }
 
+  @Test
+  void expelledNodeLearnsOfThatDespiteItsRevokedCertificate() throws Exception {
+    createCluster("tls");
+    processes.remove(2).close();
+    waitUntil(status -> status.nodes().get(1).reachable() && !status.nodes().get(2).reachable());
+    processes
+        .get(0)
+        .node()
+        .cluster()
+        .changeCluster(new ClusterChange.Recover(List.of("db2"), false))
+        .join();
+    for (int nodeId : List.of(0, 1)) {
+      waitUntil(nodeId, status -> status.nodes().size() == 2);
+    }
+
+    startNodes(2);
+
+    waitUntil(2, ClusterStatus::isFromRemovedNode);
+  }
+
   private void assertBackupRestoresOnlyWithAcceptedLoss(String address) throws IOException {
     Path backup = directory.resolve("backup");
     CommandRun.run("backup", "--connect", address, "--output", backup).assertSuccess();
@@ -120,7 +142,7 @@ class RecoverCommandTest {
     }
   }
 
-  private void createCluster() throws IOException {
+  private void createCluster(String security) throws Exception {
     int basePort = Ports.findRandomFreeRange();
     List<Role> roles = List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT);
     List<NodeConfig> nodes =
@@ -143,8 +165,11 @@ class RecoverCommandTest {
             new ShardCounts(1, 1, 1),
             3,
             nodes,
-            Settings.DEFAULTS.with("log_retention_size", "256KiB"));
+            Settings.DEFAULTS.with("log_retention_size", "256KiB").with("security", security));
     configFile = LocalCluster.create(directory.resolve("old"), config).getConfigFile();
+    if (security.equals("tls")) {
+      CredentialDirectory.locateBeside(configFile).create(config);
+    }
     startNodes(0, 1, 2);
     waitUntil(ClusterStatus::isSettled);
   }
@@ -165,7 +190,11 @@ class RecoverCommandTest {
   }
 
   private void waitUntil(Predicate<ClusterStatus> condition) {
-    ClusterService service = processes.get(0).node().cluster();
+    waitUntil(0, condition);
+  }
+
+  private void waitUntil(int nodeId, Predicate<ClusterStatus> condition) {
+    ClusterService service = processes.get(nodeId).node().cluster();
     assertThat(
             Waiting.waitUntil(
                 Duration.ofMinutes(1), () -> condition.test(service.getStatus().join())))

@@ -114,6 +114,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
     if (hasRevokedCertificate()) {
       transport.countRejection();
+      if (dialingLink == null) {
+        // A removed node learns of its removal only from a handshake that it has dialed for (R42).
+        sendHandshake(Handshake.decode(transport.readBody(frame)).senderNodeId());
+      }
       context.close();
       return;
     }

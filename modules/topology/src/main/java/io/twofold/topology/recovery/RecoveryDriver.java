@@ -136,7 +136,8 @@ public final class RecoveryDriver {
     if (!removedIds.isEmpty()) {
       throw createRefusal(joinNames(removedIds) + " has been removed already, so leave it out");
     }
-    requireExpectedNodes(expelledIds);
+    requireSilentNodes(expelledIds);
+    requireReachableSurvivors(expelledIds);
     tokenCheck.run();
     RecoveryRequest request =
         new RecoveryRequest(
@@ -147,13 +148,16 @@ public final class RecoveryDriver {
     return started.result;
   }
 
-  private void requireExpectedNodes(List<Integer> expelledIds) {
+  private void requireSilentNodes(List<Integer> expelledIds) {
     List<Integer> runningIds = expelledIds.stream().filter(peers::isReachable).toList();
     if (!runningIds.isEmpty()) {
       throw createRefusal(
           "cannot expel %s, which still answers. Stop it first, or retire it with `cluster remove`"
               .formatted(joinNames(runningIds)));
     }
+  }
+
+  private void requireReachableSurvivors(List<Integer> expelledIds) {
     List<Integer> silentIds =
         listSurvivorIds(expelledIds).stream().filter(nodeId -> !peers.isReachable(nodeId)).toList();
     if (!silentIds.isEmpty()) {
@@ -191,7 +195,7 @@ public final class RecoveryDriver {
 
   /** Returns whether every survivor has reported, and none with newer metadata than this node's. */
   private boolean collectReports(Run current) {
-    requireExpectedNodes(current.request.expelledIds());
+    requireSilentNodes(current.request.expelledIds());
     List<String> awaited = new ArrayList<>();
     for (int nodeId : listSurvivorIds(current.request.expelledIds())) {
       MemberAnswer.Report report = current.reports.get(nodeId);

@@ -15,10 +15,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param retention a duration, as the operator wrote it
  */
-public record ArchiveConfig(ArchiveTarget target, String retention, boolean isRunning) {
+public record ArchiveConfig(ArchiveTarget target, String retention, Mode mode) {
+  /** Whether the cluster writes to the archive. */
+  public enum Mode {
+    RUNNING,
+    STOPPED,
+    /** The archive has entries that the cluster lacks. It is never written again (B3). */
+    DIVERGED
+  }
+
   private static final String URL_KEY = "archive_url";
   private static final String ID_KEY = "archive_id";
-  private static final String RUNNING_KEY = "archive_running";
+  private static final String MODE_KEY = "archive_mode";
   private static final Setting<Long> RETENTION =
       Setting.addMinimum(
           "1s", Setting.ofDuration("archive_retention", "14d", "Age of the oldest restore point."));
@@ -33,13 +41,21 @@ public record ArchiveConfig(ArchiveTarget target, String retention, boolean isRu
         : new ArchiveConfig(
             new ArchiveTarget(url, requireNonNull(values.get(ID_KEY))),
             settings.getText(RETENTION),
-            Boolean.parseBoolean(values.get(RUNNING_KEY)));
+            Mode.valueOf(requireNonNull(values.get(MODE_KEY))));
   }
 
   /** Returns null unless an archive is started and not stopped. */
   public static @Nullable ArchiveTarget findRunningTarget(ClusterMetadata metadata) {
     ArchiveConfig config = find(metadata);
-    return config != null && config.isRunning ? config.target : null;
+    return config != null && config.mode == Mode.RUNNING ? config.target : null;
+  }
+
+  /** Gives the running archive, if there is one, another mode. */
+  public static ClusterMetadata endArchive(ClusterMetadata metadata, Mode mode) {
+    ArchiveConfig config = find(metadata);
+    return config == null || config.mode != Mode.RUNNING
+        ? metadata
+        : new ArchiveConfig(config.target, config.retention, mode).applyTo(metadata);
   }
 
   static String getDefaultRetention() {
@@ -67,6 +83,6 @@ public record ArchiveConfig(ArchiveTarget target, String retention, boolean isRu
             .withSetting(URL_KEY, target.url())
             .withSetting(ID_KEY, target.archiveId())
             .withSetting(RETENTION.key(), retention)
-            .withSetting(RUNNING_KEY, Boolean.toString(isRunning)));
+            .withSetting(MODE_KEY, mode.name()));
   }
 }

@@ -106,7 +106,7 @@ final class ArchiveLeader implements LeaderService {
       return CompletableFuture.completedFuture(
           new ArchiveStatus(ArchiveStatus.State.STOPPED, null, null, null, null, null, 0, null));
     }
-    if (!config.isRunning()) {
+    if (config.mode() != ArchiveConfig.Mode.RUNNING) {
       return storeInspection
           .pollResult(
               config, () -> BlockingTask.submit(context.worker(), loop, () -> inspectStore(config)))
@@ -135,14 +135,15 @@ final class ArchiveLeader implements LeaderService {
       @Nullable RestorePoint earliest,
       @Nullable RestorePoint latest,
       @Nullable String problem) {
+    boolean hasDiverged = config.mode() == ArchiveConfig.Mode.DIVERGED;
     return new ArchiveStatus(
-        ArchiveStatus.State.STOPPED,
+        hasDiverged ? ArchiveStatus.State.DIVERGED : ArchiveStatus.State.STOPPED,
         config.target().url(),
         config.retention(),
         earliest == null ? null : earliest.getTime(),
         latest == null ? null : latest.getTime(),
         null,
         0,
-        problem);
+        hasDiverged && problem == null ? ArchiveDriver.DIVERGENCE_PROBLEM : problem);
   }
 }

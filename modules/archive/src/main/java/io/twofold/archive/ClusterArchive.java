@@ -3,6 +3,7 @@ package io.twofold.archive;
 import static java.util.Objects.requireNonNullElse;
 
 import io.twofold.api.ArchiveProtos;
+import io.twofold.archive.driver.ArchiveDriver;
 import io.twofold.archive.driver.DriverContext;
 import io.twofold.archive.format.ArchiveHeader;
 import io.twofold.archive.store.ArchiveUrl;
@@ -95,13 +96,7 @@ public final class ClusterArchive implements ArchiveService, AutoCloseable {
     return topology
         .getAdministration()
         .receive(token, "stop", SUBJECT)
-        .applyOnce(
-            metadata -> {
-              ArchiveConfig config = ArchiveConfig.find(metadata);
-              return config == null
-                  ? metadata
-                  : new ArchiveConfig(config.target(), config.retention(), false).applyTo(metadata);
-            })
+        .applyOnce(metadata -> ArchiveConfig.endArchive(metadata, ArchiveConfig.Mode.STOPPED))
         .thenCompose(_ -> getArchiveStatus());
   }
 
@@ -197,11 +192,17 @@ public final class ClusterArchive implements ArchiveService, AutoCloseable {
     ArchiveConfig current = ArchiveConfig.find(metadata);
     if (current == null || !current.target().equals(target)) {
       return new ArchiveConfig(
-              target, requireNonNullElse(retention, ArchiveConfig.getDefaultRetention()), true)
+              target,
+              requireNonNullElse(retention, ArchiveConfig.getDefaultRetention()),
+              ArchiveConfig.Mode.RUNNING)
           .applyTo(metadata);
     }
+    if (current.mode() == ArchiveConfig.Mode.DIVERGED) {
+      throw TwofoldException.invalid(ErrorCode.ALREADY_EXISTS, ArchiveDriver.DIVERGENCE_PROBLEM);
+    }
     ArchiveConfig changed =
-        new ArchiveConfig(target, requireNonNullElse(retention, current.retention()), true);
+        new ArchiveConfig(
+            target, requireNonNullElse(retention, current.retention()), ArchiveConfig.Mode.RUNNING);
     if (changed.getRetentionMs() < current.getRetentionMs() && !hasToken) {
       throw createRefusal("a shorter retention deletes restore points, so it needs a change_token");
     }

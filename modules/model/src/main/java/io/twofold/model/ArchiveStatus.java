@@ -34,10 +34,12 @@ public record ArchiveStatus(
     /** The latest point is older. */
     BEHIND,
     /** A shard's log does not continue the archived one, so the next point needs a new base. */
-    GAP
+    GAP,
+    /** The cluster has lost entries that the archive has, so the archive was ended as it is. */
+    DIVERGED
   }
 
-  /** Returns whether the archive runs and lacks commits that it should have. */
+  /** Returns whether the archive lacks commits that it should have. */
   public boolean isLagging() {
     return state != State.STOPPED && state != State.CURRENT;
   }

@@ -10,6 +10,7 @@ import io.twofold.archive.format.ChainEnd;
 import io.twofold.archive.format.LogSegment;
 import io.twofold.archive.format.PointSearch;
 import io.twofold.archive.format.RestorePoint;
+import io.twofold.archive.format.ShardArchive;
 import io.twofold.model.ArchiveService;
 import io.twofold.model.ArchiveStatus;
 import io.twofold.model.ArchiveStatus.State;
@@ -24,6 +25,7 @@ import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.Value;
 import io.twofold.replication.Endpoint;
+import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.CrashMode;
@@ -94,7 +96,7 @@ class ArchiveTest {
    * B3. A single node repeats its terms, and passes the archived indexes while the store is down.
    */
   @Test
-  void rollbackOfAllDisksStartsNewChains() {
+  void rollbackOfAllDisksEndsTheArchiveAsItIs() {
     nodeCount = 1;
     startArchive("14d");
     trial.awaitNextPoint();
@@ -113,11 +115,16 @@ class ArchiveTest {
     cluster.hosts().forEach(host -> host.machine().start());
     commitDocuments("kept", 100);
     world.runFor(10_000);
+    List<String> names = listObjects("");
     store.setCondition(Condition.HEALTHY);
+    world.runFor(3_000);
+    stopArchive();
 
-    assertThat(listChainIds(trial.awaitNextPoint()))
-        .doesNotContainAnyElementsOf(listChainIds(before));
-    trial.checkArchive();
+    assertThat(getStatus().state()).isEqualTo(State.DIVERGED);
+    assertThat(getStatus().latestTime()).isEqualTo(before.getTime());
+    assertThat(listObjects("")).isEqualTo(names);
+    assertThatThrownBy(() -> callStart(ArchiveTrial.URL, null))
+        .hasMessageContaining("another location");
   }
 
   /** B4. */
@@ -258,12 +265,38 @@ class ArchiveTest {
   }
 
   @Test
-  void onlyADeepVerificationFindsALogThatContradictsTheNextBase() {
+  void onlyADeepVerificationFindsABaseThatContradictsTheLog() {
     startArchive("14d", "archive_base_interval", "2s");
+    world.runFor(3_500);
+    stopArchive();
+    trial.readArchive(
+        archive -> {
+          ShardArchive shard = archive.getShard(ROW_SHARD);
+          Base base = shard.readBase(2);
+          store.getObjects().remove(shard.getBaseName(2));
+          String rowFileName = "keyspace-" + RowKeys.ROW_KEYSPACE;
+          shard.putBase(
+              new Base(
+                  base.summary(),
+                  base.files().stream().filter(file -> !file.name().equals(rowFileName)).toList()));
+          return base;
+        });
+
+    assertThat(verifyArchive(false)).isEmpty();
+    assertThat(verifyArchive(true))
+        .singleElement()
+        .asString()
+        .contains("restore different contents");
+  }
+
+  /** B3. */
+  @Test
+  void segmentOfAnotherHistoryWithTheSamePositionsIsRefused() {
+    startArchive("14d");
     ChainEnd start = trial.awaitNextPoint().shards().getLast().end();
     world.runFor(1_000);
     RestorePoint.ShardState state = trial.awaitNextPoint().shards().getLast();
-    world.runFor(3_000);
+    world.runFor(1_000);
     stopArchive();
     store
         .getObjects()
@@ -276,17 +309,14 @@ class ArchiveTest {
     LogSegment emptied =
         new LogSegment(
             start.position(),
+            start.digest(),
             Collections.nCopies(
                 (int) (state.end().getIndex() - start.getIndex()),
                 new LogSegment.Entry(start.position().term(), new byte[0])));
     trial.readArchive(
         archive -> archive.getShard(state.shard()).putSegment(start.chainId(), emptied));
 
-    assertThat(verifyArchive(false)).isEmpty();
-    assertThat(verifyArchive(true))
-        .singleElement()
-        .asString()
-        .contains("restore different contents");
+    assertThat(verifyArchive(false)).singleElement().asString().contains("does not continue");
   }
 
   @Test

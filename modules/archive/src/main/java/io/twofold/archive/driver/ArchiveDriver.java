@@ -28,6 +28,9 @@ public final class ArchiveDriver {
   public static final InternalLimit POINT_INTERVAL_MS =
       new InternalLimit("archive_point_interval_ms", 2_000, 100);
 
+  public static final String DIVERGENCE_PROBLEM =
+      "the cluster lacks committed entries that the archive has, as on an old disk; restore the archive, or accept the loss and start one at another location";
+
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveDriver.class);
   private static final int RETRY_DELAY_MS = 250;
 
@@ -158,6 +161,9 @@ public final class ArchiveDriver {
             .whenComplete(
                 (point, failure) -> {
                   pointProblem = failure == null ? null : BlockingTask.describeFailure(failure);
+                  if (writer != null && writer.hasDiverged()) {
+                    recordDivergence();
+                  }
                   loaded.complete(true);
                   loop.schedule(
                       failure == null ? Math.max(0, nextRoundMs - loop.nowMs()) : RETRY_DELAY_MS,
@@ -166,6 +172,19 @@ public final class ArchiveDriver {
                     point.ifPresent(this::onPublished);
                   }
                 });
+  }
+
+  /** The metadata remembers it, since the shards will discard the entries that show it. */
+  private void recordDivergence() {
+    LOG.error("The archive at {} has ended: {}", target.url(), DIVERGENCE_PROBLEM);
+    var _ =
+        context
+            .topology()
+            .updateMetadata(
+                metadata ->
+                    target.equals(ArchiveConfig.findRunningTarget(metadata))
+                        ? ArchiveConfig.endArchive(metadata, ArchiveConfig.Mode.DIVERGED)
+                        : metadata);
   }
 
   /** Reads the header in every round, so that an emptied or unmounted location gets no point. */

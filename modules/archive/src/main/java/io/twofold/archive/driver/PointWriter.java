@@ -10,6 +10,7 @@ import io.twofold.archive.format.PointSearch;
 import io.twofold.archive.format.RestorePoint;
 import io.twofold.archive.upload.ArchivedIndexes;
 import io.twofold.model.ShardId;
+import io.twofold.model.TwofoldException;
 import io.twofold.snapshot.cut.LogCut;
 import io.twofold.topology.NodeConfig;
 import java.io.IOException;
@@ -72,17 +73,25 @@ final class PointWriter {
   private @Nullable RestorePoint published;
   private boolean isActive = true;
 
+  /** Whether a recovery follows the latest point, so that positions may repeat. */
+  private boolean needsNewChains;
+
   PointWriter(DriverContext context, ArchiveTarget target, StoredState stored) {
     this.context = context;
     this.target = target;
     this.stored = stored;
     this.epochId = context.topology().getEpoch().id();
+    this.needsNewChains = stored.latest != null && stored.latest.epochId() != epochId;
     this.lastNumber = stored.lastNumber;
     this.lastTimeMs = stored.latest == null ? 0 : stored.latest.timeMs();
   }
 
   boolean isActive() {
     return isActive && epochId == context.topology().getEpoch().id();
+  }
+
+  boolean hasDiverged() {
+    return shards.values().stream().anyMatch(shard -> shard.chain.hasDiverged());
   }
 
   void close() {
@@ -112,7 +121,27 @@ final class PointWriter {
             cut -> {
               lastTimeMs =
                   Math.max(lastTimeMs + 1, ArchiveDriver.correctTime(context, cut.timeMs()));
-              return extendChains(cut).thenCompose(_ -> publishPoint(cut, basesBeforeCut));
+              return confirmChains(cut)
+                  .thenCompose(_ -> extendChains(cut))
+                  .thenCompose(_ -> publishPoint(cut, basesBeforeCut));
+            });
+  }
+
+  /** B3: no shard uploads before all are known to continue the archived history. */
+  private CompletableFuture<?> confirmChains(LogCut cut) {
+    return CompletableFuture.allOf(
+            cut.positions().stream()
+                .map(position -> getProgress(position.shard()).chain.confirmEnd(position))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenRun(
+            () -> {
+              if (hasDiverged()) {
+                throw TwofoldException.unavailable(ArchiveDriver.DIVERGENCE_PROBLEM);
+              }
+              if (needsNewChains) {
+                needsNewChains = false;
+                shards.values().forEach(shard -> shard.chain.endChain());
+              }
             });
   }
 
@@ -127,12 +156,8 @@ final class PointWriter {
   }
 
   private void onChainsExtended(LogCut cut) {
-    if (!isActive()) {
+    if (!isActive() || hasDiverged()) {
       return;
-    }
-    if (shards.values().stream().anyMatch(shard -> shard.chain.hasDiverged())) {
-      // The other shards may have lost entries too, and reached the same positions again (B3).
-      shards.values().forEach(shard -> shard.chain.endChain());
     }
     Map<ShardId, Long> indexes = new TreeMap<>();
     for (LogCut.ShardPosition position : cut.positions()) {
@@ -158,6 +183,7 @@ final class PointWriter {
       ChainEnd end = getProgress(position.shard()).chain.getEnd();
       Base.Summary base = bases.get(position.shard());
       if (!isActive()
+          || hasDiverged()
           || !isBaseOf(base, end)
           || !requireNonNull(end).position().equals(position.position())) {
         return CompletableFuture.completedFuture(Optional.empty());
@@ -193,11 +219,8 @@ final class PointWriter {
     return shards.computeIfAbsent(
         shard,
         _ -> {
-          boolean continuesEpoch = stored.latest != null && stored.latest.epochId() == epochId;
           ChainEnd end =
-              findState(continuesEpoch ? stored.latest : null, shard)
-                  .map(RestorePoint.ShardState::end)
-                  .orElse(null);
+              findState(stored.latest, shard).map(RestorePoint.ShardState::end).orElse(null);
           ShardBases.Newest newest = stored.bases.getOrDefault(shard, ShardBases.Newest.NONE);
           return new ShardProgress(
               new ShardChain(context, target, shard, end, this::isActive),

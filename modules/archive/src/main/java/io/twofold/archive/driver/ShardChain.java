@@ -72,19 +72,30 @@ final class ShardChain {
   /** Leaves a gap: the shard has no further point until it has a new chain and a base for it. */
   void endChain() {
     end = null;
-    hasDiverged = false;
     context.meters().counter("twofold.archive.gaps").increment();
+  }
+
+  /**
+   * Completes once the shard is known to have the chain's last entry, or the chain has ended or
+   * diverged.
+   */
+  CompletableFuture<?> confirmEnd(LogCut.ShardPosition cut) {
+    if (end == null) {
+      return CompletableFuture.allOf();
+    }
+    hasDiverged |= cut.position().index() < end.getIndex();
+    return extendTo(new LogCut.ShardPosition(shard, cut.nodeId(), end.position()), end.chainId());
   }
 
   /** Completes once the chain has reached {@code cut}, has ended or has diverged. */
   CompletableFuture<?> extendTo(LogCut.ShardPosition cut, long newChainId) {
     triedNodeIds.clear();
     if (end == null) {
-      end = new ChainEnd(newChainId, cut.position(), ChainEnd.NO_CHECKSUM);
+      end = new ChainEnd(newChainId, cut.position(), ChainEnd.NO_CHECKSUM, 0);
       isConfirmed = true;
       discardingNodeIds.clear();
     }
-    hasDiverged = cut.position().index() < end.getIndex();
+
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     requestSegment(cut.nodeId(), cut, result);
     return result;

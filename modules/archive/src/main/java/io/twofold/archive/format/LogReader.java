@@ -3,6 +3,7 @@ package io.twofold.archive.format;
 import io.twofold.archive.store.ObjectStore;
 import io.twofold.raft.LogPosition;
 import java.io.IOException;
+import java.util.OptionalLong;
 
 /** One pass over a range of a chain. See {@link ShardArchive#readLog}. */
 final class LogReader {
@@ -13,7 +14,11 @@ final class LogReader {
   private final NumberedObjects chain;
   private final LogPosition end;
   private final ShardArchive.CommandHandler handler;
+  private final long expectedDigest;
   private LogPosition position;
+
+  /** The digest up to {@link #position}, once a segment was read. */
+  private OptionalLong digest = OptionalLong.empty();
 
   /** The last index before the segments that were skipped since {@link #position} last advanced. */
   private long gapEndIndex;
@@ -22,12 +27,13 @@ final class LogReader {
       ObjectStore store,
       NumberedObjects chain,
       LogPosition start,
-      LogPosition end,
+      ChainEnd chainEnd,
       ShardArchive.CommandHandler handler) {
     this.store = store;
     this.chain = chain;
     this.position = start;
-    this.end = end;
+    this.end = chainEnd.position();
+    this.expectedDigest = chainEnd.digest();
     this.handler = handler;
     this.gapEndIndex = end.index();
   }
@@ -58,10 +64,17 @@ final class LogReader {
               LogSegment::decode);
       if (segment.previous().index() != previousIndex
           || segment.getLastIndex() != item.number()
-          || !segment.getPosition(position.index()).equals(position)) {
+          || !segment.getPosition(position.index()).equals(position)
+          || (digest.isPresent()
+              && digest.getAsLong() != segment.computeDigest(position.index()))) {
         throw DamagedArchiveException.ofDamaged(item.name(), "it does not continue " + position);
       }
       applySegment(segment);
+      digest = OptionalLong.of(segment.computeDigest(position.index()));
+      if (position.index() == end.index() && digest.getAsLong() != expectedDigest) {
+        throw DamagedArchiveException.ofDamaged(
+            item.name(), "it has other entries than the point's history");
+      }
       gapEndIndex = end.index();
     }
     return position.index() < end.index();

@@ -112,7 +112,7 @@ public final class ShardArchive {
    * overlap (B5). Throws if an entry is missing or belongs to another history (B3).
    */
   public void readLog(LogPosition start, ChainEnd end, CommandHandler handler) throws IOException {
-    new LogReader(store, getChain(end.chainId()), start, end.position(), handler).readCommands();
+    new LogReader(store, getChain(end.chainId()), start, end, handler).readCommands();
   }
 
   /** Deletes what no point with {@code first} or a later state needs, the parts last (B7). */

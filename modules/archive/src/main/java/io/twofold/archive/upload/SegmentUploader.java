@@ -109,6 +109,7 @@ final class SegmentUploader {
     LogSegment segment =
         new LogSegment(
             end.position(),
+            end.digest(),
             entries.stream()
                 .map(entry -> new LogSegment.Entry(entry.term(), RaftFormats.getCommand(entry)))
                 .toList());
@@ -118,7 +119,10 @@ final class SegmentUploader {
     return new SegmentResult(
         SegmentResult.Kind.CONTINUED,
         new ChainEnd(
-            end.chainId(), new LogPosition(last.term(), last.index()), computeChecksum(last)));
+            end.chainId(),
+            new LogPosition(last.term(), last.index()),
+            computeChecksum(last),
+            segment.computeDigest(last.index())));
   }
 
   private static int computeChecksum(LogEntry entry) {

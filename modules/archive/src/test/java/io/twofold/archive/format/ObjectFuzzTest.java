@@ -56,7 +56,7 @@ class ObjectFuzzTest {
                 "1-hash",
                 List.of(
                     new RestorePoint.ShardState(
-                        new ShardId(Role.ROW, 3), 2, new ChainEnd(5, POSITION, -1)))),
+                        new ShardId(Role.ROW, 3), 2, new ChainEnd(5, POSITION, -1, 9)))),
             RestorePoint::decode),
         new Sample(
             new Base(
@@ -67,6 +67,7 @@ class ObjectFuzzTest {
         new Sample(
             new LogSegment(
                 POSITION,
+                9,
                 List.of(
                     new LogSegment.Entry(3, new byte[20]), new LogSegment.Entry(4, new byte[0]))),
             LogSegment::decode),

@@ -179,6 +179,14 @@ class ArchiveTest {
     trial.checkArchive();
   }
 
+  @Test
+  void currentArchiveKeepsNoLogBeyondItsUsualSize() {
+    startArchive("14d", "log_retention_size", "64KiB");
+    commitDocuments("traffic", 1_000);
+
+    assertThat(cluster.sumGauge("twofold.log.size.bytes")).isBetween(1L, nodeCount * (128L << 10));
+  }
+
   /** B7. Without the count, all points but the one before the jump would be too old. */
   @Test
   void jumpOfAllClocksDeletesNoRecentPoint() {

@@ -106,6 +106,10 @@ public final class NodeUploader {
 
   /** Called on the loop of a replica that has just started. */
   public void addReplica(LocalReplica replica) {
+    if (replica.getShard().equals(ShardId.METADATA)) {
+      // Each point has the catalog, so this shard's log is not archived.
+      return;
+    }
     ReplicaUploaders uploaders =
         new ReplicaUploaders(
             replica.getLoop(), new SegmentUploader(this, replica), new BaseUploader(this, replica));

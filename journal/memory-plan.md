@@ -62,6 +62,8 @@ and the oldest read may use the memory that the others must leave.
 - **Resident memory** first reached 2,499 MiB with a heap of 512 MiB, because the C library kept freed buffers. In four cases it peaked at 1,559 MiB; with `-XX:TrimNativeHeapInterval=2000` at 1,291,
   with a fixed `MALLOC_MMAP_THRESHOLD_` at 1,255, and with both at 1,203. The JVM option was kept, at 5 s, since it needs no environment. The peak is still 640 MiB above the plan's 1,235 MiB.
   The JVM's own 200 MiB, TLS sessions, compactions and buffers freed since the last trim are not planned.
+- **Smaller heaps.** The mixed case and two with faults passed at 384 MiB. At 256 MiB, updates of 32 MiB under faults ended three nodes: the transactions fitted, but not their copies on followers and new leaders (inferred, without a heap dump).
+  A leader now refuses to prepare more than an eighth of its heap above 128 MiB. With updates of 16 and 32 MiB no node then ended, in one run.
 - **Unread input** was first measured on the HTTP/2 connection's window, which was always 0. gRPC refills that window at once, so each *stream* can hold 4 MiB. The streams are now summed.
 - **Arriving large requests** could first fill only half of the shared heap. At 384 MiB that refused a second batch while the first was decoded.
 - **A large peer message without memory** was dropped, and its request waited for a resend. The receiver now pauses the sender. Two requests of the sweep, both small updates of large rows, still timed out unanswered; they were not traced.

@@ -1,6 +1,7 @@
 package io.twofold.rowstore;
 
 import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.DurabilityQueue;
@@ -47,6 +48,7 @@ final class RowParticipant implements Participant<RowBranch> {
   private final DurabilityQueue<RowBranch> preparing;
   private final WrittenCatalogVersion writtenCatalogVersion;
   private final LockedRowMemory rowMemory;
+  private final long maxWriteBytes;
   private final InheritedMemory inheritedMemory;
   private final WriteApplier applier;
   private final CommitQueue commitQueue;
@@ -76,6 +78,7 @@ final class RowParticipant implements Participant<RowBranch> {
     this.scannedRanges =
         new ScannedRanges(store.loop(), server.getLockTable(), server.getBranches());
     this.rowMemory = new LockedRowMemory(store, context.budgets().participants());
+    this.maxWriteBytes = context.budgets().getMaxWriteBytes();
     this.inheritedMemory = new InheritedMemory(store, context.budgets());
     this.executor = new CommandExecutor(this, restrictions);
     this.applier = new WriteApplier(store, restrictions);
@@ -245,7 +248,7 @@ final class RowParticipant implements Participant<RowBranch> {
   void completeExecution(RowBranch branch) {
     TransactionError overload =
         branch.isPrepareRequested() && branch.writtenBytes > 0
-            ? restrictions.findWriteOverload(branch.writtenBytes)
+            ? findWriteOverload(branch.writtenBytes)
             : null;
     int prepareBytes = branch.estimatePrepareBytes(restrictions);
     if (overload != null) {
@@ -255,6 +258,15 @@ final class RowParticipant implements Participant<RowBranch> {
     } else {
       branch.completeExecution();
     }
+  }
+
+  private @Nullable TransactionError findWriteOverload(int writtenBytes) {
+    return writtenBytes <= maxWriteBytes
+        ? restrictions.findWriteOverload(writtenBytes)
+        : new TransactionError(
+            ErrorCode.OVERLOADED,
+            "the transaction writes %d bytes on shard %s, whose leader can replicate %d; raise the node's heap (-Xmx)"
+                .formatted(writtenBytes, store.shard(), maxWriteBytes));
   }
 
   private void refuseUnpreparedBranches(@Nullable Integer tableId, TransactionError error) {

@@ -16,11 +16,13 @@ import io.twofold.rowstore.RowShardFixture.Transaction;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteWindow;
 import io.twofold.runtime.HeapFootprint;
+import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.MemoryPool;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.store.SimulatedStore;
 import io.twofold.transaction.ParticipantRequest.Commit;
 import io.twofold.transaction.ParticipantResponse.Committed;
+import io.twofold.transaction.ParticipantResponse.Refused;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -176,6 +178,19 @@ class LargeCommitTest {
     assertThat(voted.listResponses(Committed.class)).isNotEmpty();
     assertThat(shard.listPrepareRecords()).isEmpty();
     assertThat(inherited.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void writeThatASmallHeapCannotReplicateIsRefusedAndNotRejected() {
+    shard.heapBytes = MemoryPlan.MIN_HEAP_BYTES;
+    shard.failOver();
+
+    Transaction transaction = shard.begin().prepare(createOperations(10, id -> putLargeDepot(id)));
+    shard.world.runFor(100);
+
+    assertThat(transaction.listResponses(Refused.class))
+        .singleElement()
+        .matches(refused -> refused.error().message().contains("raise the node's heap"));
   }
 
   @Test

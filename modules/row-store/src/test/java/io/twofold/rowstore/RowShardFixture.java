@@ -60,6 +60,7 @@ final class RowShardFixture implements ShardRouter {
 
   SimulatedStore store;
   MemoryPlan budgets;
+  long heapBytes = MemoryPlan.SIMULATED_HEAP_BYTES;
 
   /** Takes memory on behalf of the node's other shards before each leader starts. */
   Consumer<MemoryPlan> memoryOccupier = _ -> {};
@@ -85,7 +86,13 @@ final class RowShardFixture implements ShardRouter {
               store =
                   new SimulatedStore(SHARD, ++shardTerm, runtime.loops().getFirst(), durableData);
               ClusterContext context =
-                  new ClusterContext(SHARD_COUNTS, this, () -> catalog, settings, runtime.meters());
+                  new ClusterContext(
+                      SHARD_COUNTS,
+                      this,
+                      () -> catalog,
+                      settings,
+                      runtime.meters(),
+                      new MemoryPlan(heapBytes, settings));
               budgets = context.budgets();
               memoryOccupier.accept(budgets);
               new RowStore(context).start(store, restrictions);

@@ -38,6 +38,11 @@ public final class MemoryPlan {
   /** A snapshot chunk has up to 32 MiB, and so has a database's reply with its driver's buffer. */
   private static final long HEAP_BYTES_PER_TRANSFER = 256 << 20;
 
+  /** Measured with the sweep of journal/memory-plan.md. */
+  private static final long HEAP_BYTES_WITHOUT_WRITES = 128 << 20;
+
+  private static final int HEAP_BYTES_PER_WRITTEN_BYTE = 8;
+
   private final long heapBytes;
   private final long bufferBudgetBytes;
   private final SharedHeap sharedHeap;
@@ -103,6 +108,14 @@ public final class MemoryPlan {
 
   public long getCapacityBytes(MemoryPool pool) {
     return pool.computeCapacityBytes(heapBytes, bufferBudgetBytes);
+  }
+
+  /**
+   * Returns the most bytes of rows that one transaction may write on a shard. A heap must hold
+   * several such log entries at once after a failover, and no pool can refuse them then.
+   */
+  public long getMaxWriteBytes() {
+    return (heapBytes - HEAP_BYTES_WITHOUT_WRITES) / HEAP_BYTES_PER_WRITTEN_BYTE;
   }
 
   /** Returns how many transfers of unknown size may run to each peer, or from each database. */

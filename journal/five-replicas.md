@@ -34,6 +34,9 @@ Growing has two hazards that a replacement does not, since the old voters stay h
 
 Staying in the joint configuration until then would have been simpler, but a voter that died meanwhile could never be replaced.
 
+Random seeds then found two checks that took all shards to have one count, and stalled a change to 1. A replaced leader in the joint configuration saw one voter, compared its log with
+the watermark, and stopped its node as an older copy. And a move of an only replica awaited an unreplicated commit on each shard of its target, also on those that still had three replicas.
+
 The rebalancer required every voter of a move to be reachable. With three replicas that never mattered. With two of five dead and one spare node it repaired nothing.
 
 ## Zones

@@ -115,7 +115,7 @@ final class ReplicaAgent {
     }
     RaftStatus status = getRaft().getStatus();
     boolean leads = status.leaderNodeId() == loop.nodeId();
-    if (leads && status.voters().size() == 1 && placement.move() == null) {
+    if (leads && status.isOnlyVoter() && placement.move() == null) {
       topology
           .getBootstrap()
           .checkLeaderPosition(shard, new LogPosition(status.term(), status.commitIndex()));

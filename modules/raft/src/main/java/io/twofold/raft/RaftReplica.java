@@ -175,6 +175,7 @@ public final class RaftReplica implements RaftGroup {
         state.getCommitIndex(),
         applier.getAppliedIndex(),
         state.getConfiguration().voters(),
+        state.getConfiguration().hasQuorum(nodeId -> nodeId == state.nodeId),
         state.getMembershipVersion(),
         role instanceof Leader leader ? leader.getCaughtUpNodeIds() : List.of(),
         getReleasableIndex() < Long.MAX_VALUE,

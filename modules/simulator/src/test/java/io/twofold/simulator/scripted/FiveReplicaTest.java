@@ -7,12 +7,14 @@ import io.twofold.model.ClusterStatus;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Role;
+import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.Cancellable;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulator.Host;
 import io.twofold.simulator.NodeLayout;
+import io.twofold.snapshot.cut.DriverRequest;
 import io.twofold.topology.ClusterConfig;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -30,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FiveReplicaTest extends ScriptedCluster {
   private static final List<Role> ROLES = List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT);
   private static final long MAX_OUTAGE_MS = 2_000;
+  private static final int APPEND_REPLY_KIND = 1;
 
   private long commitCount;
 
@@ -180,6 +183,48 @@ class FiveReplicaTest extends ScriptedCluster {
     lostMessages.cancel();
     cluster.waitUntilSettled();
     assertThat(fetchShardStatus().replicas()).hasSize(5);
+  }
+
+  @Test
+  void replacedLeaderIsNotTakenForAnOlderCopyOfTheOnlyReplica() {
+    nodeLayout = NodeLayout.ONE_HOST;
+    nodeRoles = Collections.nCopies(3, ROLES);
+    startCluster(StoreKind.ROWS);
+    cluster.waitUntilSettled();
+    // The cut's views keep the former leaders running, and they hear of no later term.
+    waitFor(
+        getGateway().node().cluster().exchangeBackupMessage(new DriverRequest.TakeCut().toBytes()));
+    for (ShardId shard : cluster.config().shardCounts().listAllShards()) {
+      network.drop(
+          Messages.matchEndpoint(Endpoint.RAFT, shard)
+              .and(Messages.matchReceiver(getLeader(shard)))
+              .and(sent -> sent.payload()[0] != APPEND_REPLY_KIND));
+    }
+
+    changeReplicaCount(1);
+    world.runFor(1_000);
+
+    assertThat(fetchStatus().isServing()).isTrue();
+  }
+
+  @Test
+  void onlyReplicaMovesToANodeWhoseOtherShardsStillHaveThree() {
+    nodeLayout = NodeLayout.ONE_HOST;
+    nodeRoles = Collections.nCopies(5, ROLES);
+    startCluster(StoreKind.ROWS);
+    cluster.waitUntilSettled();
+
+    waitFor(requestReplicaCount(1));
+    waitFor(
+        getGateway()
+            .node()
+            .cluster()
+            .changeCluster(new ClusterChange.DrainNodes(List.of("node-0", "node-1", "node-2"))));
+    cluster.waitUntilSettled();
+
+    assertThat(fetchStatus().shards())
+        .flatMap(ClusterStatus.ShardStatus::replicas)
+        .containsOnly("node-3", "node-4");
   }
 
   @Test

@@ -79,7 +79,7 @@ public final class OlderCopyDetector {
       return "waiting for the metadata shard";
     }
     return metadata.placement().keySet().stream()
-        .filter(other -> metadata.getReplicas(other).contains(nodeId))
+        .filter(other -> metadata.getReplicas(other).equals(List.of(nodeId)))
         .filter(other -> !committingShards.contains(other))
         .findFirst()
         .map(other -> "the move waits until this data directory serves " + other)

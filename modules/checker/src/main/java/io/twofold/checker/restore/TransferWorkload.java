@@ -34,7 +34,7 @@ public final class TransferWorkload {
           new SchemaChange.CreateCollection(Transfer.RECEIPTS));
 
   static final int CLIENT_COUNT = 6;
-  static final Request CREATE_ACCOUNTS =
+  private static final Request CREATE_ACCOUNTS =
       new Request.OneShot(
           "accounts",
           IntStream.range(0, Transfer.ACCOUNT_COUNT)
@@ -63,8 +63,7 @@ public final class TransferWorkload {
 
   /** Completes once the accounts exist and the clients run. May be called from any thread. */
   public CompletableFuture<?> start() {
-    return resender
-        .sendUntilFinal(CREATE_ACCOUNTS)
+    return createRecords(resender)
         .thenRunAsync(
             () -> IntStream.range(0, CLIENT_COUNT).forEach(client -> runClient(client, -1)),
             task -> resender.scheduler().schedule(0, task));
@@ -147,6 +146,23 @@ public final class TransferWorkload {
               : (first == Status.COMMITTED) != data.numbers.contains(transfer.number);
         },
         "has outcomes that do not match its data");
+  }
+
+  /**
+   * Creates the accounts and the journals. No transaction of this workload names two absent
+   * documents: at the smallest {@code absent_version_count}, its abort would invalidate its retry.
+   */
+  static CompletableFuture<?> createRecords(Resender resender) {
+    CompletableFuture<?> created = resender.sendUntilFinal(CREATE_ACCOUNTS);
+    for (int index = 0; index < Transfer.JOURNAL_COUNT; index++) {
+      Request request =
+          new Request.OneShot(
+              "journal-" + index,
+              List.of(new Operation.DocumentPut(Transfer.JOURNALS, "" + index, "[]")),
+              Transfer.TIMEOUT_MS);
+      created = CompletableFuture.allOf(created, resender.sendUntilFinal(request));
+    }
+    return created;
   }
 
   List<Transfer> listTransfers() {

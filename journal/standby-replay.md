@@ -51,3 +51,10 @@ A real standby that lacked 1,200,000 rows of 400 bytes had all of them, with an 
 
 The first `verify` with both promotions and detachments stopped the row shards: its workload attaches a table every few seconds, so nearly every gap held an attachment.
 That is the documented limit, which `DetachTableTest` covers. `verify` and the simulator now keep attachments out of a gap.
+
+## What independent tests found
+
+| Loss | Why the model missed it | Fix |
+|---|---|---|
+| A standby was promoted while a detachment waited for its second shard. The first had answered for the old primary, so the table was handed back without its rows, and that shard stopped. | It has one shard, and counts a stop as safe. | The catalog keeps the fences of the answers and the definitions of the last 16 detached tables. The replay writes their rows, and the guard stays until then. |
+| A former primary restarted, and the shards replayed to it and stayed. The operator later rebuilt it from the promoted server. | A return to an abandoned timeline is safe only within the window, and the operator does not know of it. | Shards log the timeline, and a node skips any host with a lower one. |

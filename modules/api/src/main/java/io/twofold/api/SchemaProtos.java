@@ -85,28 +85,49 @@ public final class SchemaProtos {
           .setStoreId(pending.storeId());
     }
     for (Catalog.Detachment detachment : catalog.detachments()) {
-      proto
-          .addDetachmentsBuilder()
-          .setStoreId(detachment.storeId())
-          .setTable(detachment.isTable())
-          .setStartVersion(detachment.startVersion())
-          .setFinished(detachment.isFinished());
+      Proto.Catalog.Detachment.Builder builder =
+          proto
+              .addDetachmentsBuilder()
+              .setStoreId(detachment.storeId())
+              .setTable(detachment.isTable())
+              .setStartVersion(detachment.startVersion())
+              .setFinished(detachment.isFinished())
+              .addAllMinFences(detachment.minFences());
+      if (detachment.table() != null) {
+        builder.setDefinition(encodeTable(detachment.table()));
+      }
     }
     for (Catalog.Table table : catalog.tables().values()) {
-      proto
-          .addTablesBuilder()
-          .setId(table.id())
-          .setSchema(toProto(table.schema(), true))
-          .addAllDroppedIndexes(table.droppedIndexes())
-          .setAlteredVersion(table.alteredVersion())
-          .setAttachedVersion(table.attachedVersion())
-          .addAllCheckedColumns(
-              table.checkedColumns().stream().map(column -> toProto(column, true)).toList());
+      proto.addTables(encodeTable(table));
     }
     for (Catalog.DocumentCollection collection : catalog.collections().values()) {
       proto.addCollectionsBuilder().setId(collection.id()).setName(collection.name());
     }
     return proto.build();
+  }
+
+  private static Proto.Catalog.Table.Builder encodeTable(Catalog.Table table) {
+    return Proto.Catalog.Table.newBuilder()
+        .setId(table.id())
+        .setSchema(toProto(table.schema(), true))
+        .addAllDroppedIndexes(table.droppedIndexes())
+        .setAlteredVersion(table.alteredVersion())
+        .setAttachedVersion(table.attachedVersion())
+        .addAllCheckedColumns(
+            table.checkedColumns().stream().map(column -> toProto(column, true)).toList());
+  }
+
+  private static Catalog.Table decodeTable(Proto.Catalog.Table table) {
+    return TABLES.getValue(
+        new Catalog.Table(
+            table.getId(),
+            fromProto(table.getSchema(), true),
+            List.copyOf(table.getDroppedIndexesList()),
+            table.getAlteredVersion(),
+            table.getAttachedVersion(),
+            table.getCheckedColumnsList().stream()
+                .map(column -> fromProto(column, true))
+                .toList()));
   }
 
   private static Proto.TableSchema toProto(TableSchema schema, boolean isStored) {
@@ -173,18 +194,7 @@ public final class SchemaProtos {
   public static Catalog fromProto(Proto.Catalog proto) {
     Map<String, Catalog.Table> tables = new LinkedHashMap<>();
     for (Proto.Catalog.Table table : proto.getTablesList()) {
-      tables.put(
-          table.getSchema().getName(),
-          TABLES.getValue(
-              new Catalog.Table(
-                  table.getId(),
-                  fromProto(table.getSchema(), true),
-                  List.copyOf(table.getDroppedIndexesList()),
-                  table.getAlteredVersion(),
-                  table.getAttachedVersion(),
-                  table.getCheckedColumnsList().stream()
-                      .map(column -> fromProto(column, true))
-                      .toList())));
+      tables.put(table.getSchema().getName(), decodeTable(table));
     }
     Map<String, Catalog.DocumentCollection> collections = new LinkedHashMap<>();
     for (Proto.Catalog.Collection collection : proto.getCollectionsList()) {
@@ -213,7 +223,9 @@ public final class SchemaProtos {
                         each.getStoreId(),
                         each.getTable(),
                         each.getStartVersion(),
-                        each.getFinished()))
+                        each.getFinished(),
+                        each.hasDefinition() ? decodeTable(each.getDefinition()) : null,
+                        each.getMinFencesList()))
             .toList());
   }
 

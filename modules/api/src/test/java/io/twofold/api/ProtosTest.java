@@ -135,15 +135,19 @@ class ProtosTest {
             new SchemaChange.CreateCollection("old"),
             new SchemaChange.CreateCollection("trips"),
             new SchemaChange.DropCollection("old"),
-            new SchemaChange.AttachCollection("existing"),
+            new SchemaChange.AttachCollection("trips"),
+            new SchemaChange.DetachCollection("trips"),
+            new SchemaChange.AttachAllTables(true),
             new SchemaChange.CreateTable(
                 new TableSchema(
                     "t", List.of("id"), List.of(), List.of(Column.of("id", ColumnType.BYTES)))),
             new SchemaChange.AttachTable("t"),
-            new SchemaChange.AddColumn("t", stock))) {
+            new SchemaChange.AddColumn("t", stock),
+            new SchemaChange.DetachTable("t"))) {
       assertThat(SchemaProtos.fromProto(SchemaProtos.toProto(change))).isEqualTo(change);
       catalog = catalog.apply(change);
     }
+    catalog = catalog.withDetached(catalog.getTable("t").id(), List.of(3L, 4L));
     assertThat(SchemaProtos.fromProto(SchemaProtos.toProto(catalog))).isEqualTo(catalog);
   }
 

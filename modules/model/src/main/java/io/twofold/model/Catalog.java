@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One version of the tables and collections, by name.
@@ -129,8 +130,28 @@ public record Catalog(
   /**
    * The return of a table or collection to its owner. Writes are refused from {@code startVersion}
    * on, and the catalog lists it until {@code isFinished}.
+   *
+   * @param table the last definition of a recently detached table, for a standby that lacks its
+   *     rows
+   * @param minFences with {@code table}: by row shard index, the fence from which a database has
+   *     them all
    */
-  public record Detachment(int storeId, boolean isTable, long startVersion, boolean isFinished) {}
+  public record Detachment(
+      int storeId,
+      boolean isTable,
+      long startVersion,
+      boolean isFinished,
+      @Nullable Table table,
+      List<Long> minFences) {
+    public Detachment {
+      minFences = List.copyOf(minFences);
+    }
+
+    Detachment toFinished(@Nullable Table lastTable, List<Long> fences) {
+      return new Detachment(
+          storeId, isTable, startVersion, true, lastTable, lastTable == null ? List.of() : fences);
+    }
+  }
 
   /**
    * A change that made {@code version} while the feed was enabled.
@@ -189,8 +210,8 @@ public record Catalog(
   }
 
   /** Returns the next version, in which the running detachment of {@code storeId} is finished. */
-  public Catalog withDetached(int storeId) {
-    return Detachments.finishDetachment(this, storeId);
+  public Catalog withDetached(int storeId, List<Long> minFences) {
+    return Detachments.finishDetachment(this, storeId, minFences);
   }
 
   /** Returns this version for another cluster, whose databases have none of its detachments. */

@@ -8,6 +8,8 @@ import java.util.stream.Stream;
 
 /** The effects of schema changes on {@link Catalog#detachments}. */
 final class Detachments {
+  private static final int MAX_KEPT_DEFINITION_COUNT = 16;
+
   private Detachments() {}
 
   /** An attachment or a drop cancels a running detachment. */
@@ -40,7 +42,7 @@ final class Detachments {
         : changed;
   }
 
-  static Catalog finishDetachment(Catalog catalog, int storeId) {
+  static Catalog finishDetachment(Catalog catalog, int storeId, List<Long> minFences) {
     SchemaChange drop =
         Stream.<SchemaChange>concat(
                 catalog.tables().values().stream()
@@ -52,11 +54,18 @@ final class Detachments {
             .findAny()
             .orElseThrow();
     List<Catalog.Detachment> detachments = new ArrayList<>(catalog.detachments());
-    detachments.replaceAll(
-        each ->
-            each.storeId() == storeId
-                ? new Catalog.Detachment(storeId, each.isTable(), each.startVersion(), true)
-                : each);
+    Catalog.Detachment running = catalog.findDetachment(storeId).orElseThrow();
+    detachments.remove(running);
+    detachments.add(
+        running.toFinished(
+            drop instanceof SchemaChange.DropTable table ? catalog.getTable(table.name()) : null,
+            minFences));
+    List<Catalog.Detachment> withDefinitions =
+        detachments.stream().filter(each -> each.table() != null).toList();
+    if (withDefinitions.size() > MAX_KEPT_DEFINITION_COUNT) {
+      Catalog.Detachment oldest = withDefinitions.get(0);
+      detachments.set(detachments.indexOf(oldest), oldest.toFinished(null, List.of()));
+    }
     return catalog.applyDefinition(drop).withDetachments(catalog.version() + 1, detachments);
   }
 
@@ -65,7 +74,8 @@ final class Detachments {
       return catalog;
     }
     List<Catalog.Detachment> detachments = new ArrayList<>(catalog.detachments());
-    detachments.add(new Catalog.Detachment(storeId, isTable, catalog.version() + 1, false));
+    detachments.add(
+        new Catalog.Detachment(storeId, isTable, catalog.version() + 1, false, null, List.of()));
     return catalog.withDetachments(catalog.version() + 1, detachments);
   }
 }

@@ -84,7 +84,7 @@ record Detacher(SchemaChanger changer) {
     ExternalStore store = changer.externalStores().requireStore(role, "detach " + name);
     Catalog started = catalog.apply(change);
     return store.checkCatalog(
-        catalog, started.withDetached(requireNonNull(findStoreId(catalog, role, name))));
+        catalog, started.withDetached(requireNonNull(findStoreId(catalog, role, name)), List.of()));
   }
 
   /** {@code storeId} is null if {@code catalog} has already removed the table or collection. */
@@ -105,10 +105,6 @@ record Detacher(SchemaChanger changer) {
 
   private CompletableFuture<Catalog> removeWhenFlushed(Catalog catalog, Role role, int storeId) {
     Catalog.Detachment detachment = requireDetachment(catalog, storeId);
-    CompletableFuture<Boolean> changeEnd = new CompletableFuture<>();
-    UnaryOperator<Catalog> removal =
-        current ->
-            current.detachments().contains(detachment) ? current.withDetached(storeId) : current;
     return changer
         .gateway()
         .requireCatalogVersion(detachment.startVersion())
@@ -117,7 +113,20 @@ record Detacher(SchemaChanger changer) {
                 changer
                     .flushChecker()
                     .waitUntilFlushed(role, new FlushCheck(storeId, detachment.startVersion())))
-        .thenCompose(_ -> changer.fetchCatalog())
+        .thenCompose(minFences -> removeFromCatalog(role, detachment, minFences));
+  }
+
+  private CompletableFuture<Catalog> removeFromCatalog(
+      Role role, Catalog.Detachment detachment, List<Long> minFences) {
+    int storeId = detachment.storeId();
+    CompletableFuture<Boolean> changeEnd = new CompletableFuture<>();
+    UnaryOperator<Catalog> removal =
+        current ->
+            current.detachments().contains(detachment)
+                ? current.withDetached(storeId, minFences)
+                : current;
+    return changer
+        .fetchCatalog()
         .thenCompose(
             current ->
                 changer

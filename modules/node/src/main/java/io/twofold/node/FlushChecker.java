@@ -31,25 +31,32 @@ final class FlushChecker {
     this.context = context;
   }
 
-  /** Completes once each shard has passed {@code check}, or fails with RETRY and the cause. */
-  CompletableFuture<?> waitUntilFlushed(Role role, FlushCheck check) {
-    List<CompletableFuture<ShardId>> results = new ArrayList<>();
+  /**
+   * Completes with the fences by shard index once each shard has passed {@code check}, or fails
+   * with RETRY and the cause.
+   */
+  CompletableFuture<List<Long>> waitUntilFlushed(Role role, FlushCheck check) {
+    List<CompletableFuture<Long>> results = new ArrayList<>();
     for (ShardId shard : context.shardCounts().listShards(role)) {
-      CompletableFuture<ShardId> result = new CompletableFuture<>();
+      CompletableFuture<Long> result = new CompletableFuture<>();
       results.add(result);
       loop.execute(() -> checkShard(shard, check, loop.nowMs() + TIMEOUT_MS, result));
     }
-    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new));
+    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
   }
 
   private void checkShard(
-      ShardId shard, FlushCheck check, long deadlineMs, CompletableFuture<ShardId> result) {
+      ShardId shard, FlushCheck check, long deadlineMs, CompletableFuture<Long> result) {
     Consumer<@Nullable ByteReader> onResponse =
         response -> {
-          String problem =
-              response == null ? "no leader answers" : FlushCheck.decodeProblem(response);
+          FlushCheck.Answer answer =
+              response == null
+                  ? new FlushCheck.Answer("no leader answers", 0)
+                  : FlushCheck.Answer.decode(response);
+          String problem = answer.problem();
           if (problem == null) {
-            result.complete(shard);
+            result.complete(answer.minFence());
           } else if (loop.nowMs() < deadlineMs) {
             loop.schedule(RETRY_DELAY_MS, () -> checkShard(shard, check, deadlineMs, result));
           } else {

@@ -7,6 +7,7 @@ import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.rowstore.external.DatabaseException;
 import io.twofold.rowstore.external.RowDatabase;
+import io.twofold.rowstore.external.ServerTimeline;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,16 @@ public final class PostgresDatabase implements RowDatabase {
   /** As {@link #findValidationError}, for a caller without a database URL. */
   public static @Nullable String findValueValidationError(Value value) {
     return SqlType.findValidationError(value);
+  }
+
+  @Override
+  public @Nullable ServerTimeline findTimeline() {
+    return url.getTimelines().findLatest();
+  }
+
+  @Override
+  public void raiseMinTimeline(ServerTimeline timeline) {
+    url.getTimelines().raiseMinimum(timeline);
   }
 
   @Override

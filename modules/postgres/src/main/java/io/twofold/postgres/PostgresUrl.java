@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -51,7 +52,13 @@ final class PostgresUrl {
   private final Properties properties = new Properties();
   private final List<String> hosts;
   private final String databaseName;
+  private final KnownTimelines timelines = new KnownTimelines();
   private volatile int primaryIndex;
+
+  /** Takes ownership of a connection, and throws if its server is unusable. */
+  interface ConnectionSetup<T> {
+    T setUp(Connection connection) throws SQLException;
+  }
 
   /** Throws {@link IllegalArgumentException}, with a message that quotes no part of {@code url}. */
   PostgresUrl(String url) {
@@ -88,21 +95,33 @@ final class PostgresUrl {
     return name;
   }
 
+  KnownTimelines getTimelines() {
+    return timelines;
+  }
+
+  Connection openConnection() throws SQLException {
+    return openConnection(connection -> connection);
+  }
+
   /**
    * Tries each host, starting with the last one that was the primary. The driver would share one
    * {@code connectTimeout} among them, which a host that does not answer uses up.
    */
-  Connection openConnection() throws SQLException {
+  <T> T openConnection(ConnectionSetup<T> setup) throws SQLException {
     int firstIndex = primaryIndex;
+    String state = null;
+    Set<String> messages = new LinkedHashSet<>();
     for (int offset = 0; ; offset++) {
       int index = (firstIndex + offset) % hosts.size();
       try {
-        Connection connection = connectToHost(hosts.get(index));
+        T connection = setup.setUp(connectToHost(hosts.get(index)));
         primaryIndex = index;
         return connection;
       } catch (SQLException e) {
+        state = state == null || SqlFailures.isConnectionLimit(e) ? e.getSQLState() : state;
+        messages.add(String.valueOf(e.getMessage()));
         if (offset == hosts.size() - 1) {
-          throw e;
+          throw messages.size() == 1 ? e : new SQLException(String.join("; ", messages), state, e);
         }
       }
     }

@@ -36,7 +36,20 @@ final class RowCalls {
   /** The tables as this node last found them. Every call verifies that they are still current. */
   private volatile @Nullable KnownTables knownTables;
 
-  private record KnownTables(long catalogVersion, Map<Integer, SqlTable> byId) {}
+  private record KnownTables(long catalogVersion, String schemaName, Map<Integer, SqlTable> byId) {
+    KnownTables withTables(Collection<Catalog.Table> tables) {
+      if (tables.isEmpty()) {
+        return this;
+      }
+      Map<Integer, SqlTable> extended = new HashMap<>(byId);
+      tables.forEach(
+          table ->
+              extended.put(
+                  table.id(),
+                  new SqlTable(SqlSession.qualifyName(schemaName, table.schema().name()), table)));
+      return new KnownTables(catalogVersion, schemaName, extended);
+    }
+  }
 
   private interface Call<T> {
     T run(SqlSession session, KnownTables tables) throws SQLException, DatabaseException;
@@ -141,7 +154,9 @@ final class RowCalls {
   void write(Caller caller, Batch batch) throws DatabaseException {
     callWithSession(
         caller,
-        tables -> groupByTable(tables, batch.rows(), Entry::key).keySet(),
+        tables ->
+            groupByTable(tables.withTables(batch.detachedTables()), batch.rows(), Entry::key)
+                .keySet(),
         (session, tables) -> {
           session.begin();
           FencingToken.advance(session, caller, batch);
@@ -149,7 +164,8 @@ final class RowCalls {
             caller.requireMinCatalogVersion(
                 RecordedCatalog.queryVersion(session, caller.foundingId()));
           }
-          Map<SqlTable, List<Entry>> groups = groupByTable(tables, batch.rows(), Entry::key);
+          Map<SqlTable, List<Entry>> groups =
+              groupByTable(tables.withTables(batch.detachedTables()), batch.rows(), Entry::key);
           for (Map.Entry<SqlTable, List<Entry>> group : groups.entrySet()) {
             group.getKey().writeRows(session, group.getValue());
           }
@@ -241,18 +257,9 @@ final class RowCalls {
       return known;
     }
     String schemaName = queryRecords(session, caller).schemaName();
-    Map<Integer, SqlTable> byId = new HashMap<>();
-    caller
-        .catalog()
-        .tables()
-        .values()
-        .forEach(
-            table ->
-                byId.put(
-                    table.id(),
-                    new SqlTable(
-                        SqlSession.qualifyName(schemaName, table.schema().name()), table)));
-    KnownTables loaded = new KnownTables(version, byId);
+    KnownTables loaded =
+        new KnownTables(version, schemaName, Map.of())
+            .withTables(caller.catalog().tables().values());
     knownTables = loaded;
     monitor.forgetDroppedTables(caller.catalog());
     return loaded;

@@ -121,8 +121,9 @@ final class SessionPool {
     if (idle == null) {
       return null;
     }
-    if (System.nanoTime() - idle.releaseNanos() < MAX_UNCHECKED_IDLE_NANOS
-        || idle.session().isAlive(WAIT_TIMEOUT_SECONDS)) {
+    if (idle.session().isReusable()
+        && (System.nanoTime() - idle.releaseNanos() < MAX_UNCHECKED_IDLE_NANOS
+            || idle.session().isAlive(WAIT_TIMEOUT_SECONDS))) {
       return idle.session();
     }
     idle.session().close();

@@ -1,5 +1,6 @@
 package io.twofold.postgres;
 
+import io.twofold.rowstore.external.ServerTimeline;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -41,6 +42,7 @@ public final class SqlSession implements AutoCloseable {
   private final Connection connection;
   private String roleSearchPath = "";
   private volatile boolean hasTimeoutProbes;
+  private volatile @Nullable ServerTimeline timeline;
   private InternalSchemaName internalSchema = InternalSchemaName.DEFAULT;
   private @Nullable String foundingId;
 
@@ -53,13 +55,18 @@ public final class SqlSession implements AutoCloseable {
     void run() throws SQLException;
   }
 
-  private SqlSession(PostgresUrl url) throws SQLException {
+  private SqlSession(PostgresUrl url, Connection connection) {
     this.url = url;
-    this.connection = url.openConnection();
+    this.connection = connection;
   }
 
   static SqlSession open(PostgresUrl url) throws SQLException {
-    SqlSession session = new SqlSession(url);
+    return url.openConnection(connection -> setUpSession(url, connection));
+  }
+
+  private static SqlSession setUpSession(PostgresUrl url, Connection connection)
+      throws SQLException {
+    SqlSession session = new SqlSession(url, connection);
     try {
       session.requireSetting("server_version_num", "::int >= 150000", "version 15 or later");
       session.requireSetting("server_encoding", " = 'UTF8'", "a database with the encoding UTF8");
@@ -67,6 +74,7 @@ public final class SqlSession implements AutoCloseable {
       session.roleSearchPath = session.queryStrings("SHOW search_path").getFirst();
       session.execute(SETTINGS);
       InternalSchema.loadSystemIdentifier(session);
+      session.timeline = url.getTimelines().checkSession(session);
       session.selectInternalSchema();
       return session;
     } catch (SQLException e) {
@@ -122,10 +130,15 @@ public final class SqlSession implements AutoCloseable {
         "SELECT WHERE has_function_privilege('pg_terminate_backend(int4, int8)', 'EXECUTE') AND has_table_privilege('pg_stat_activity', 'SELECT')");
   }
 
-  /** Returns whether the session is open and has its socket timeout. Thread-safe. */
+  /**
+   * Returns whether the session is open, has its socket timeout and is not on a former primary.
+   * Thread-safe.
+   */
   boolean isReusable() {
     try {
-      return !hasTimeoutProbes && !connection.isClosed();
+      return !hasTimeoutProbes
+          && !url.getTimelines().isOutdated(timeline)
+          && !connection.isClosed();
     } catch (SQLException _) {
       return false;
     }

@@ -53,7 +53,8 @@ final class TableChanges {
     recorded.requireAncestorOf(catalog);
     tables.recordVersion(recorded, catalog);
     for (TableChange change : tables.queryRecords().listChanges(catalog)) {
-      tryChange(change.tableId(), change.name(), () -> applyCommittedChange(change), failures);
+      tryChange(
+          change.tableId(), change.name(), () -> applyCommittedChange(catalog, change), failures);
     }
     // The tables are in use, and their flushes queue behind a lock request.
     session.execute("SET LOCAL lock_timeout = '100ms'");
@@ -126,7 +127,10 @@ final class TableChanges {
   }
 
   /** Adds the steps that a dry run could not roll back. */
-  private void applyCommittedChange(TableChange change) throws SQLException {
+  private void applyCommittedChange(Catalog catalog, TableChange change) throws SQLException {
+    if (change.isDetachment()) {
+      requireFlushedRows(catalog.findDetachment(change.tableId()).orElseThrow().minFences());
+    }
     if (change.target() == null) {
       ViewExclusion.terminateViews(session, foundingId, change.tableId());
     }
@@ -136,6 +140,13 @@ final class TableChanges {
       new TableSequences(session, relation).advancePastStoredValues();
     }
     applyChange(change);
+  }
+
+  /** A standby that was promoted during a detachment keeps the guard until its replay has ended. */
+  private void requireFlushedRows(List<Long> minFences) throws SQLException {
+    Map<Integer, Long> ownMinFences = FencingToken.queryBatchNumbers(session, foundingId);
+    ownMinFences.replaceAll((index, _) -> index < minFences.size() ? minFences.get(index) : 0L);
+    FencingToken.requireMinFences(session, foundingId, ownMinFences);
   }
 
   private void removeTable(StoredTable table, boolean isDetachment) throws SQLException {

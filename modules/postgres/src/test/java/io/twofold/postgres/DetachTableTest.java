@@ -114,6 +114,22 @@ class DetachTableTest extends TestServer {
     assertThat(cluster.scanTable("other")).isEmpty();
   }
 
+  @Test
+  void standbyThatLacksTheLastFlushGetsItBeforeTheGuardIsRemoved() {
+    cluster.commit(insertRow(7));
+    runSql(url, "ALTER TABLE t ADD CONSTRAINT blocker CHECK (id < 5)");
+    var reply = cluster.getService().changeSchema(DETACHMENT);
+    cluster.world.runFor(2_000);
+    runSql(url, "ALTER TABLE t DROP CONSTRAINT blocker");
+    String standbyUrl = createStandby();
+    cluster.cluster.waitFor("the detachment ends", reply);
+
+    promoteStandby(standbyUrl);
+
+    assertThat(cluster.listDatabases().getFirst().problem()).isNull();
+    assertThat(runSql(url, INSERT)).containsExactly("8 101 -8");
+  }
+
   private String createStandby() {
     cluster.close();
     return copyDatabase(url);

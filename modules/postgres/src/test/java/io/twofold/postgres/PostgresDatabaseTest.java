@@ -14,6 +14,7 @@ import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.rowstore.external.DatabaseException;
 import io.twofold.rowstore.external.RowDatabase;
 import io.twofold.rowstore.external.RowRange;
+import io.twofold.rowstore.external.ServerTimeline;
 import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.RowCodec;
 import io.twofold.rowstore.format.RowKeys;
@@ -420,6 +421,22 @@ class PostgresDatabaseTest extends TestServer {
       try (RowDatabase.Snapshot view = database.openView(CALLER, List.of())) {
         assertThat(view.getFence()).isZero();
       }
+    }
+  }
+
+  @Test
+  void formerPrimaryIsNeitherReadNorWritten() throws DatabaseException {
+    try (PostgresDatabase database = new PostgresDatabase(createDatabase(), "test")) {
+      applyCatalog(database, "founding", CATALOG);
+      database.raiseMinTimeline(new ServerTimeline("another system", 2));
+      database.write(CALLER, createBatch(2, 0));
+
+      database.raiseMinTimeline(new ServerTimeline(database.findTimeline().systemId(), 2));
+
+      assertThatThrownBy(() -> database.write(CALLER, createBatch(3, 2)))
+          .hasMessageContaining("former primary");
+      assertThatThrownBy(() -> database.read(CALLER, List.of()))
+          .hasMessageContaining("former primary");
     }
   }
 

@@ -188,7 +188,12 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
                 if (catalog.isDetached(oldId)) {
                   shards
                       .values()
-                      .forEach(shard -> moveDocuments(shard.newestState, oldId, collection.id()));
+                      .forEach(
+                          shard ->
+                              moveDocuments(
+                                  shard.addAttachedRecords(shard.newestState),
+                                  oldId,
+                                  collection.id()));
                 }
               }
             });
@@ -354,9 +359,10 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
     }
 
     private void addState(long fence, NavigableMap<ByteKey, StoredDocument> records) {
-      newestState =
-          new State(++lastSnapshotTime, fence, records, new TreeSet<>(attachedRecords.keySet()));
-      history.add(newestState);
+      history.add(
+          new State(++lastSnapshotTime, fence, records, new TreeSet<>(attachedRecords.keySet())));
+      // A late write can apply to a state that was rolled back.
+      newestState = fence > newestState.fence() ? history.getLast() : newestState;
       history.subList(0, Math.max(0, history.size() - HISTORY_LENGTH)).clear();
     }
 

@@ -399,7 +399,15 @@ public final class SimulatedRowDatabase implements RowDatabase {
     }
     NavigableMap<ByteKey, byte[]> rows = new TreeMap<>(history.getValue().rows());
     for (Entry row : batch.rows()) {
-      rows.compute(new ByteKey(row.key()), (_, _) -> convertRow(caller, row.key(), row.value()));
+      boolean isDetached =
+          batch.detachedTables().stream()
+              .anyMatch(table -> table.id() == RowKeys.decodeTableId(row.key()));
+      rows.compute(
+          new ByteKey(row.key()),
+          (_, _) ->
+              isDetached && row.value().length > 0
+                  ? row.value()
+                  : convertRow(caller, row.key(), row.value()));
     }
     history.setValue(new State(batch.number(), rows));
     if (fence == 0

@@ -1,5 +1,6 @@
 package io.twofold.checker.workload;
 
+import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterService;
 import io.twofold.model.Column;
@@ -148,12 +149,32 @@ public final class DetachmentWorkload {
         token ->
             callUntilAnswered(
                 () -> cluster.call(service -> service.changeSchema(change, (ChangeToken) token)),
-                _ -> {
-                  if (++changeCount % 2 == 0) {
-                    permit.release();
-                  }
-                  scheduleChange();
-                }));
+                _ -> finishChange()));
+  }
+
+  private void finishChange() {
+    if (++changeCount % 2 == 0) {
+      permit.release();
+    }
+    scheduleChange();
+  }
+
+  /**
+   * A change with an expired token may have applied, and a finished detachment cannot be repeated.
+   */
+  private void resolveExpiredChange() {
+    callUntilAnswered(
+        () -> cluster.call(ClusterService::getCatalog),
+        answer -> {
+          Catalog catalog = (Catalog) answer;
+          boolean isAttached =
+              catalog.tables().containsKey(NAME) && catalog.collections().containsKey(NAME);
+          if (changeCount % 2 == 0 && !isAttached) {
+            finishChange();
+          } else {
+            startChange();
+          }
+        });
   }
 
   private void checkKeys(int firstKey) {
@@ -196,6 +217,9 @@ public final class DetachmentWorkload {
             (result, failure) -> {
               if (failure == null) {
                 scheduler.schedule(0, () -> onAnswer.accept(result));
+              } else if (failure.getCause() instanceof TwofoldException expiry
+                  && expiry.getError().code() == ErrorCode.EXPIRED) {
+                scheduler.schedule(0, this::resolveExpiredChange);
               } else if (!(failure.getCause() instanceof TwofoldException cause)
                   || cause.getStatus() != Status.INVALID) {
                 scheduler.schedule(RETRY_DELAY_MS, () -> callUntilAnswered(call, onAnswer));

@@ -116,7 +116,7 @@ public final class ExternalDocumentStore
   /** Runs {@code onReady} once any restored documents are in the database. */
   public void start(DatabaseMonitor monitor, Runnable onReady) {
     session.start();
-    FlushCheck.registerHandler(log, this::findFlushProblem);
+    FlushCheck.registerHandler(log, session::getFence, this::findFlushProblem);
     Runnable reportState = () -> monitor.report(log.shard(), getState());
     reportState.run();
     loop.scheduleRepeating(

@@ -7,6 +7,7 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.RpcServer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,24 +21,34 @@ public record FlushCheck(int storeId, long catalogVersion) implements Message {
    * flushed.
    */
   public static void registerHandler(
-      ReplicatedStore store, Function<FlushCheck, @Nullable String> findProblem) {
+      ReplicatedStore store,
+      LongSupplier minFence,
+      Function<FlushCheck, @Nullable String> findProblem) {
     RpcServer.register(
         store.loop(),
         Endpoint.FLUSH_CHECK.getAddress(store.shard()),
         (request, responder) -> {
           String problem =
               findProblem.apply(new FlushCheck(request.readVarintAsInt(), request.readVarint()));
-          store.confirmLeadership(
-              () ->
-                  responder.accept(
-                      writer ->
-                          writer.writeOptional(
-                              problem, (text, output) -> output.writeString(text))));
+          Answer answer = new Answer(problem, minFence.getAsLong());
+          store.confirmLeadership(() -> responder.accept(answer));
         });
   }
 
-  public static @Nullable String decodeProblem(ByteReader response) {
-    return response.readOptional(ByteReader::readString);
+  /**
+   * Unless there is a {@code problem}, a database at {@code minFence} or later has every commit.
+   */
+  public record Answer(@Nullable String problem, long minFence) implements Message {
+    public static Answer decode(ByteReader reader) {
+      return new Answer(reader.readOptional(ByteReader::readString), reader.readVarint());
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer
+          .writeOptional(problem, (text, output) -> output.writeString(text))
+          .writeVarint(minFence);
+    }
   }
 
   @Override

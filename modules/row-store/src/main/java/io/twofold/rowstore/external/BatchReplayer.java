@@ -6,6 +6,10 @@ import io.twofold.model.Catalog;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.rowstore.format.RowKeys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,15 +73,32 @@ final class BatchReplayer {
       return;
     }
     RowDatabase.Caller caller = createCaller();
-    if (batch.rows().stream()
-        .anyMatch(row -> caller.catalog().isDetached(RowKeys.decodeTableId(row.key())))) {
-      onFailure(new DatabaseException("some belong to a table that has been detached since", null));
-      return;
+    Set<Integer> tableIds =
+        batch.rows().stream()
+            .map(row -> RowKeys.decodeTableId(row.key()))
+            .collect(Collectors.toSet());
+    List<Catalog.Table> detachedTables = new ArrayList<>();
+    for (Catalog.Detachment detachment : caller.catalog().detachments()) {
+      if (!detachment.isFinished() || !tableIds.contains(detachment.storeId())) {
+        continue;
+      }
+      if (detachment.table() == null) {
+        onFailure(
+            new DatabaseException("some belong to a table that has been detached since", null));
+        return;
+      }
+      if (batch.minFence() < detachment.minFences().get(caller.shardIndex())) {
+        detachedTables.add(detachment.table());
+      }
     }
     link.submit(
         link.workers().writers(),
         () -> {
-          link.getDatabase().write(caller, batch);
+          link.getDatabase()
+              .write(
+                  caller,
+                  new RowDatabase.Batch(
+                      batch.number(), batch.minFence(), batch.rows(), detachedTables));
           return batch;
         },
         _ -> {

@@ -55,6 +55,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   private Delay startDelay = Delay.LEADER_START;
 
   private @Nullable String loggedProblem;
+  private @Nullable ServerTimeline loggedTimeline;
 
   ExternalRowStore(
       ReplicatedStore store,
@@ -88,9 +89,21 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
 
   /** Starts to flush, and runs {@code onReady} once the store may be used. */
   void start(Runnable onReady) {
+    delegate.get(
+        ServerTimeline.KEY,
+        stored -> {
+          if (stored != null) {
+            loggedTimeline = ServerTimeline.decode(stored);
+            link.getDatabase().raiseMinTimeline(loggedTimeline);
+          }
+          startFlushing(onReady);
+        });
+  }
+
+  private void startFlushing(Runnable onReady) {
     onClose(() -> monitor.report(shard(), null));
     onClose(reads::cancelScans);
-    FlushCheck.registerHandler(delegate, this::findFlushProblem);
+    FlushCheck.registerHandler(delegate, flusher::getMinFence, this::findFlushProblem);
     retainedBatches.startExpiry(flusher::getMinFence, reads::isAvailable);
     loop().scheduleRepeating(FLUSH_INTERVAL_MS, this::onFlushInterval);
     onFlushInterval();
@@ -313,6 +326,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
     pendingTables.resumeExpiredWaiters();
     // Issuing batches to a database that is ahead would in the end make its fence look right.
     if (reads.isAvailable()) {
+      logTimeline();
       flusher.startFlush();
     }
     String problem = reads.isAvailable() ? findWriteProblem() : reads.getProblem();
@@ -352,6 +366,14 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
     return dirtySet.hasRowOfTable(tableId)
         ? Objects.requireNonNullElse(findWriteProblem(), "a flush is due")
         : null;
+  }
+
+  private void logTimeline() {
+    ServerTimeline timeline = link.getDatabase().findTimeline();
+    if (timeline != null && !timeline.equals(loggedTimeline)) {
+      loggedTimeline = timeline;
+      delegate.put(ServerTimeline.KEY, timeline.toBytes());
+    }
   }
 
   private void logProblemChange(@Nullable String problem) {

@@ -89,8 +89,14 @@ public interface RowDatabase extends AutoCloseable {
    * Rows with distinct keys. An empty value deletes its row.
    *
    * @param minFence the number of the last batch that the database must already have
+   * @param detachedTables the tables outside the caller's catalog whose rows are written
+   *     nevertheless
    */
-  record Batch(long number, long minFence, List<Entry> rows) {}
+  record Batch(long number, long minFence, List<Entry> rows, List<Catalog.Table> detachedTables) {
+    public Batch(long number, long minFence, List<Entry> rows) {
+      this(number, minFence, rows, List.of());
+    }
+  }
 
   /**
    * Asks the shards' leaders, through {@link #inspectTables}, to advance their fences, which each
@@ -131,6 +137,14 @@ public interface RowDatabase extends AutoCloseable {
 
   /** Returns why the server cannot store {@code value} exactly, or null. */
   @Nullable String findValidationError(Value value);
+
+  /** Returns the timeline of the latest connection, or null if it is unknown. Does not block. */
+  default @Nullable ServerTimeline findTimeline() {
+    return null;
+  }
+
+  /** Makes later calls refuse a server that precedes {@code timeline}. Does not block. */
+  default void raiseMinTimeline(ServerTimeline timeline) {}
 
   Rows read(Caller caller, List<byte[]> keys) throws DatabaseException;
 

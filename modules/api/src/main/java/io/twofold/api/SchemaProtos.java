@@ -226,7 +226,8 @@ public final class SchemaProtos {
                         each.getFinished(),
                         each.hasDefinition() ? decodeTable(each.getDefinition()) : null,
                         each.getMinFencesList()))
-            .toList());
+            .toList(),
+        null);
   }
 
   private static TableSchema fromProto(Proto.TableSchema proto, boolean isStored) {

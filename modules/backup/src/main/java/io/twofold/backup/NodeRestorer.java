@@ -7,8 +7,8 @@ import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.model.Catalog;
 import io.twofold.model.Role;
-import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.replication.ReplicaSeed;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.rowstore.format.TableLayout;
@@ -33,19 +33,19 @@ import java.util.Map;
 public final class NodeRestorer {
   private final Backup backup;
   private final Manifest manifest;
-  private final ShardCounts shardCounts;
+  private final ShardMap shardMap;
   private final Map<ShardId, ReplicaSeed> seeds = new HashMap<>();
 
-  private NodeRestorer(Backup backup, ShardCounts shardCounts) {
+  private NodeRestorer(Backup backup, ShardMap shardMap) {
     this.backup = backup;
     this.manifest = backup.getManifest();
-    this.shardCounts = shardCounts;
+    this.shardMap = shardMap;
   }
 
   /** Fills {@code engine}, which must be empty, for the node {@code nodeId} of {@code config}. */
   public static void restoreNode(
       Backup backup, ClusterConfig config, int nodeId, StorageEngine engine) throws IOException {
-    NodeRestorer restorer = new NodeRestorer(backup, config.shardCounts());
+    NodeRestorer restorer = new NodeRestorer(backup, config.createFoundingMap());
     ClusterMetadata metadata = ClusterMetadata.createInitial(config);
     for (Role role : Role.values()) {
       restorer.restoreRole(role, metadata, nodeId, engine);
@@ -55,15 +55,18 @@ public final class NodeRestorer {
   private void restoreRole(Role role, ClusterMetadata metadata, int nodeId, StorageEngine engine)
       throws IOException {
     try {
-      for (ShardId shard : shardCounts.listShards(role)) {
+      for (ShardId shard : shardMap.listShards(role)) {
         if (metadata.getReplicas(shard).contains(nodeId)) {
           seeds.put(shard, new ReplicaSeed(engine, shard, metadata.getReplicas(shard)));
         }
       }
       if (!seeds.isEmpty()) {
         switch (role) {
+          // The data is divided by the new cluster's founding map.
           case METADATA ->
-              putCatalog(manifest.catalog(), requireNonNull(seeds.get(ShardId.METADATA)));
+              putCatalog(
+                  manifest.catalog().withShardMap(null),
+                  requireNonNull(seeds.get(ShardId.METADATA)));
           case COORDINATOR -> restoreOutcomes();
           case ROW -> restoreRows();
           case DOCUMENT -> restoreDocuments();
@@ -92,7 +95,7 @@ public final class NodeRestorer {
         Role.COORDINATOR,
         entry ->
             put(
-                shardCounts.locateId(CoordinatorKeys.decodeId(entry.key())),
+                shardMap.locateId(CoordinatorKeys.decodeId(entry.key())),
                 entry.key(),
                 entry.value()));
   }
@@ -103,7 +106,7 @@ public final class NodeRestorer {
         Role.ROW,
         entry -> {
           TableLayout layout = requireNonNull(layouts.findLayout(manifest.catalog(), entry.key()));
-          put(layout.locateKey(entry.key(), shardCounts), entry.key(), entry.value());
+          put(layout.locateKey(entry.key(), shardMap), entry.key(), entry.value());
         });
   }
 
@@ -114,7 +117,7 @@ public final class NodeRestorer {
           Role.DOCUMENT,
           entry -> {
             ByteKey key = DocumentFormat.toDocumentKey(entry.key());
-            ReplicaSeed seed = seeds.get(DocumentKeys.locate(key, shardCounts));
+            ReplicaSeed seed = seeds.get(DocumentKeys.locate(key, shardMap));
             if (seed == null) {
               return;
             }

@@ -4,6 +4,7 @@ import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
@@ -37,7 +38,7 @@ final class FakeCluster implements UnaryOperator<byte[]> {
   private final Map<ShardId, NavigableMap<byte[], byte[]>> shards = new TreeMap<>();
 
   FakeCluster() {
-    SHARD_COUNTS
+    ShardMap.createFounding(SHARD_COUNTS)
         .listAllShards()
         .forEach(shard -> shards.put(shard, new TreeMap<>(Arrays::compareUnsigned)));
     shards.remove(ShardId.METADATA);

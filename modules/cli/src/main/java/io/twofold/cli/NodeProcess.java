@@ -135,7 +135,8 @@ record NodeProcess(
             : foundingId ->
                 new MongoStore(
                     urls.documentStores(),
-                    new MongoStore.Owner(config.clusterId(), foundingId, config.shardCounts()),
+                    new MongoStore.Owner(
+                        config.clusterId(), foundingId, config.createFoundingMap()),
                     memory));
   }
 

@@ -22,6 +22,7 @@ import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
+import io.twofold.model.ShardMap;
 import io.twofold.model.Status;
 import io.twofold.model.Value;
 import io.twofold.runtime.ByteWriter;
@@ -163,7 +164,7 @@ class ImportedOutcomeTest {
   @Test
   void resentCommitHasItsOutcomeUnderAnotherShardCount() throws IOException {
     ShardCounts shardCounts = new ShardCounts(5, 1, 1);
-    assertThat(shardCounts.locateId("steps").index()).isNotZero();
+    assertThat(ShardMap.createFounding(shardCounts).locateId("steps").index()).isNotZero();
     try (EmbeddedCluster cluster =
         new EmbeddedCluster(
             EmbeddedCluster.writeConfig(directory, shardCounts, Settings.DEFAULTS), true)) {

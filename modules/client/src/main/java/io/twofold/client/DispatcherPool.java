@@ -6,7 +6,8 @@ import io.twofold.model.ClusterStatus;
 import io.twofold.model.Handle;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
-import io.twofold.model.ShardCounts;
+import io.twofold.model.Role;
+import io.twofold.model.ShardMap;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
@@ -32,14 +33,14 @@ final class DispatcherPool {
   private final List<Dispatcher> dispatchers = new ArrayList<>();
   private final InFlightLimit inFlight;
   private final RetryBudget retryBudget = new RetryBudget();
-  private volatile ShardCounts shardCounts;
+  private volatile ShardMap shardMap;
   private volatile Dispatcher.@Nullable Leaders refreshedLeaders;
 
   DispatcherPool(EventLoopGroup ioThreads, ClientOptions options, ClusterStatus status) {
     this.options = options;
     inFlight =
         new InFlightLimit(options.maxInFlight(), options.maxBurstInFlight(), System.nanoTime());
-    shardCounts = status.shardCounts();
+    shardMap = ShardMap.createFounding(status.shardCounts());
     for (int i = 0; i < options.ioThreads(); i++) {
       dispatchers.add(new Dispatcher(ioThreads.next(), options, inFlight, retryBudget));
     }
@@ -48,7 +49,7 @@ final class DispatcherPool {
   }
 
   void updateMembership(ClusterStatus status) {
-    shardCounts = status.shardCounts();
+    shardMap = ShardMap.createFounding(status.shardCounts());
     List<String> addresses = Channels.listCoordinatorAddresses(status);
     dispatchers.forEach(dispatcher -> dispatcher.setAddresses(addresses));
   }
@@ -67,7 +68,8 @@ final class DispatcherPool {
 
   /** Returns whether some coordinator shard is claimed by none of the connected nodes. */
   boolean hasLeaderlessShard() {
-    return dispatchers.get(0).getLeaders().ledShardCount() < shardCounts.coordinator();
+    return dispatchers.get(0).getLeaders().ledShardCount()
+        < shardMap.getShardCount(Role.COORDINATOR);
   }
 
   /** Sends a request. Completing the future from outside ends its resends. */
@@ -132,8 +134,8 @@ final class DispatcherPool {
     String id = Requests.getId(request);
     int shardIndex =
         id == null
-            ? ThreadLocalRandom.current().nextInt(shardCounts.coordinator())
-            : shardCounts.locateId(id).index();
+            ? ThreadLocalRandom.current().nextInt(shardMap.getShardCount(Role.COORDINATOR))
+            : shardMap.locateId(id).index();
     return new Call(request, id, shardIndex, options.timeout());
   }
 

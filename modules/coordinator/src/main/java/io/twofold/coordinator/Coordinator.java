@@ -144,7 +144,7 @@ public final class Coordinator {
     int minWindow = Math.max(1, context.settings().get(CoordinatorSettings.ADMISSION_WINDOW));
     admission = new Admission(minWindow, call -> handle(call, true));
     participantLoad =
-        new ParticipantLoad(context.shardCounts(), links.getShardCodeCount(), minWindow);
+        new ParticipantLoad(context.getShardMap(), links.getShardCodeCount(), minWindow);
     congestion = new CongestionControl(links, shardIndex, term);
     maxRunningTransactions = context.settings().get(TransactionSettings.MAX_RUNNING_TRANSACTIONS);
     fullRefusal = createRefusal("shard " + store.shard() + " has reached max_running_transactions");

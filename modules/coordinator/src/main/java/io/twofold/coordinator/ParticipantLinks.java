@@ -45,7 +45,7 @@ public final class ParticipantLinks {
     this.resendCounter = context.meters().counter("twofold.coordinator.resends");
     this.participants =
         Stream.of(Role.ROW, Role.DOCUMENT)
-            .flatMap(role -> context.shardCounts().listShards(role).stream())
+            .flatMap(role -> context.getShardMap().listShards(role).stream())
             .toList();
     int codeCount = participants.stream().mapToInt(ShardId::code).max().orElseThrow() + 1;
     this.leaderTerms = new long[codeCount];

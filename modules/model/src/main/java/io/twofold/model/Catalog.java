@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param pendingChanges the changes that the feed may not have yet, oldest first
  * @param imports the imports of exports, with their locks
  * @param detachments those that run, and all finished ones, which a database must tell from drops
+ * @param changedShardMap null while the cluster has its founding map; see {@link #getShardMap}
  */
 public record Catalog(
     long version,
@@ -35,7 +36,8 @@ public record Catalog(
     long feedId,
     List<PendingChange> pendingChanges,
     ImportLog imports,
-    List<Detachment> detachments) {
+    List<Detachment> detachments,
+    @Nullable ShardMap changedShardMap) {
   public static final long NO_FEED = 0;
 
   public static final Catalog EMPTY = new Catalog(0, 1, Map.of(), Map.of());
@@ -182,7 +184,28 @@ public record Catalog(
         NO_FEED,
         List.of(),
         ImportLog.EMPTY,
-        List.of());
+        List.of(),
+        null);
+  }
+
+  /** Returns this version's shard map, in a cluster that was founded with {@code foundingMap}. */
+  public ShardMap getShardMap(ShardMap foundingMap) {
+    return changedShardMap == null ? foundingMap : changedShardMap;
+  }
+
+  /** Returns this version with {@code newMap}, or with the founding map if that is null. */
+  public Catalog withShardMap(@Nullable ShardMap newMap) {
+    return new Catalog(
+        version,
+        nextId,
+        tables,
+        collections,
+        importedCatalogs,
+        feedId,
+        pendingChanges,
+        imports,
+        detachments,
+        newMap);
   }
 
   /** Returns the ids of the tables and collections for which a binding to {@code since} holds. */
@@ -229,7 +252,8 @@ public record Catalog(
         feedId,
         pendingChanges,
         imports,
-        newDetachments);
+        newDetachments,
+        changedShardMap);
   }
 
   private boolean isLockedAfter(StoreName store, long since) {
@@ -269,7 +293,8 @@ public record Catalog(
         feedId,
         changes,
         imports,
-        detachments);
+        detachments,
+        changedShardMap);
   }
 
   /** Returns the next version, or this one if it has {@code newImports}. */
@@ -285,7 +310,8 @@ public record Catalog(
             feedId,
             pendingChanges,
             newImports,
-            detachments);
+            detachments,
+            changedShardMap);
   }
 
   /**
@@ -312,7 +338,8 @@ public record Catalog(
             feedId,
             pendingChanges,
             imports,
-            detachments);
+            detachments,
+            changedShardMap);
   }
 
   public Catalog withVersion(long newVersion) {
@@ -325,7 +352,8 @@ public record Catalog(
         feedId,
         pendingChanges,
         imports,
-        detachments);
+        detachments,
+        changedShardMap);
   }
 
   public boolean hasFeed() {
@@ -361,7 +389,8 @@ public record Catalog(
         newFeedId,
         List.of(),
         imports,
-        detachments);
+        detachments,
+        changedShardMap);
   }
 
   /** Returns the next version, or this one if no change up to {@code lastVersion} is pending. */
@@ -379,7 +408,8 @@ public record Catalog(
             feedId,
             remaining,
             imports,
-            detachments);
+            detachments,
+            changedShardMap);
   }
 
   /** Returns the id of an operation's table or collection, or throws like {@link #getTable}. */
@@ -412,7 +442,8 @@ public record Catalog(
         feedId,
         pendingChanges,
         imports,
-        detachments);
+        detachments,
+        changedShardMap);
   }
 
   /** Returns a table, or throws an INVALID {@link TwofoldException}. */
@@ -501,7 +532,8 @@ public record Catalog(
         feedId,
         newPendingChanges,
         newImports,
-        detachments);
+        detachments,
+        changedShardMap);
   }
 
   static void requireSameDefinition(boolean isSame, String subject) {

@@ -11,8 +11,8 @@ import io.twofold.document.store.CollectionDirectory;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore.KeyFilter;
 import io.twofold.model.Catalog;
-import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.Registration.ManagedCollection;
 import io.twofold.mongodb.bson.BsonMapping;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 record MongoShard(
     ManagedDatabase database,
     ShardId shard,
-    ShardCounts shardCounts,
+    ShardMap shardMap,
     ReadLimiter limiter,
     AtomicReference<ForeignWriteLog.Report> lastReport,
     Executor executor,
@@ -81,7 +81,7 @@ record MongoShard(
     return new MongoShard(
         database,
         shard,
-        shardCounts,
+        shardMap,
         database.getSlowReadLimiter(shard.index()),
         lastReport,
         executor,
@@ -249,7 +249,7 @@ record MongoShard(
         database.getConnection(),
         collections,
         shard,
-        shardCounts,
+        shardMap,
         limiter,
         snapshotTime,
         minReadTimeoutMs);

@@ -9,9 +9,10 @@ import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
-import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.MemoryPlan;
@@ -25,7 +26,6 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /** A node's connections to its cluster's MongoDB databases. Shard i is in database i mod n. */
 public final class MongoStore implements DocumentDatabases {
@@ -34,7 +34,7 @@ public final class MongoStore implements DocumentDatabases {
    *
    * @param foundingId called only once the cluster serves
    */
-  public record Owner(String clusterId, Supplier<String> foundingId, ShardCounts shardCounts) {}
+  public record Owner(String clusterId, Supplier<String> foundingId, ShardMap shardMap) {}
 
   private final Owner owner;
   private final List<ManagedDatabase> databases = new ArrayList<>();
@@ -46,12 +46,9 @@ public final class MongoStore implements DocumentDatabases {
   /** Connects lazily. Throws {@link IllegalArgumentException} if a URL is invalid. */
   public MongoStore(List<String> urls, Owner owner, MemoryPlan memory) {
     this.owner = owner;
-    int shardCount = owner.shardCounts().document();
     for (int serverIndex = 0; serverIndex < urls.size(); serverIndex++) {
       List<Integer> shardIndexes =
-          IntStream.iterate(serverIndex, index -> index < shardCount, index -> index + urls.size())
-              .boxed()
-              .toList();
+          owner.shardMap().listShardIndexesOnServer(Role.DOCUMENT, serverIndex, urls.size());
       MongoConnection connection = MongoConnection.open(urls.get(serverIndex));
       databases.add(new ManagedDatabase(connection, owner, serverIndex, shardIndexes, memory));
     }
@@ -106,13 +103,17 @@ public final class MongoStore implements DocumentDatabases {
     MongoPatch.encode(List.of(new Edit.Replace(json.getBytes(UTF_8))), 0, null);
   }
 
+  private ManagedDatabase getManagedDatabase(ShardId shard) {
+    return databases.get(owner.shardMap().getServerIndex(shard, databases.size()));
+  }
+
   @Override
   public DocumentDatabase getDatabase(ShardId shard) {
-    ManagedDatabase database = databases.get(shard.index() % databases.size());
+    ManagedDatabase database = getManagedDatabase(shard);
     return new MongoShard(
         database,
         shard,
-        owner.shardCounts(),
+        owner.shardMap(),
         database.createReadLimiter(),
         new AtomicReference<>(ForeignWriteLog.Report.EMPTY),
         executor,
@@ -164,7 +165,7 @@ public final class MongoStore implements DocumentDatabases {
 
   @Override
   public CompletableFuture<?> probeDatabase(ShardId shard) {
-    MongoConnection connection = databases.get(shard.index() % databases.size()).getConnection();
+    MongoConnection connection = getManagedDatabase(shard).getConnection();
     return CompletableFuture.allOf()
         .thenRunAsync(
             () ->

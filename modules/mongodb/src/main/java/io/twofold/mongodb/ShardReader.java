@@ -9,8 +9,9 @@ import io.twofold.document.external.DocumentDatabase.ReadResult;
 import io.twofold.document.external.StoredDocument;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore.KeyFilter;
-import io.twofold.model.ShardCounts;
+import io.twofold.model.Role;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.Registration.ManagedCollection;
 import io.twofold.runtime.ByteKey;
@@ -44,7 +45,7 @@ record ShardReader(
     MongoConnection connection,
     Map<Integer, ManagedCollection> collections,
     ShardId shard,
-    ShardCounts shardCounts,
+    ShardMap shardMap,
     ReadLimiter limiter,
     long snapshotTime,
     long minTimeoutMs) {
@@ -234,7 +235,7 @@ record ShardReader(
       BooleanSupplier isCancelled,
       List<ByteKey> keys) {
     int collectionId = DocumentKeys.getCollectionId(fromKey);
-    int pageSize = Math.min(MAX_SCANNED_KEYS, limit * shardCounts.document());
+    int pageSize = Math.min(MAX_SCANNED_KEYS, limit * shardMap.getShardCount(Role.DOCUMENT));
     while (keys.size() < limit && isBelow(fromKey, toKey)) {
       if (isCancelled.getAsBoolean()) {
         throw new CancellationException();
@@ -274,9 +275,7 @@ record ShardReader(
   private List<ByteKey> selectOwnBodies(int collectionId, List<ByteKey> keys) {
     BsonArray ids =
         toIds(
-            keys.stream()
-                .filter(key -> DocumentKeys.locate(key, shardCounts).equals(shard))
-                .toList());
+            keys.stream().filter(key -> DocumentKeys.locate(key, shardMap).equals(shard)).toList());
     BsonDocument query =
         createIdQuery("$in", ids)
             .append(RecordFormat.ABSENT_PATH, new BsonDocument("$exists", BsonBoolean.FALSE));

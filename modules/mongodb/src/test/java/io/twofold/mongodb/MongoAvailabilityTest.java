@@ -17,6 +17,7 @@ import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.Settings;
@@ -196,7 +197,8 @@ final class MongoAvailabilityTest {
     stores.add(
         new MongoStore(
             List.of(url),
-            new MongoStore.Owner("cluster", () -> "founding", new ShardCounts(1, 1, 1)),
+            new MongoStore.Owner(
+                "cluster", () -> "founding", ShardMap.createFounding(new ShardCounts(1, 1, 1))),
             MemoryPlan.createSimulated(Settings.DEFAULTS)));
     return stores.getLast();
   }

@@ -31,6 +31,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
+import io.twofold.model.ShardMap;
 import io.twofold.mongodb.migration.WrapperInterpretation;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
@@ -644,7 +645,8 @@ abstract class MongoStoreContract extends DocumentStoreContract {
   }
 
   private static MongoStore.Owner createOwner(int shardCount) {
-    return new MongoStore.Owner("cluster", () -> "founding", new ShardCounts(1, 1, shardCount));
+    return new MongoStore.Owner(
+        "cluster", () -> "founding", ShardMap.createFounding(new ShardCounts(1, 1, shardCount)));
   }
 
   static void failCommand(String name, int failureCount, String failure) {

@@ -18,6 +18,7 @@ import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.Settings;
@@ -492,7 +493,8 @@ final class MongoStoreTest {
   private static MongoStore createStore(String foundingId, String... urls) {
     return new MongoStore(
         List.of(urls),
-        new MongoStore.Owner("cluster", () -> foundingId, new ShardCounts(1, 1, 2)),
+        new MongoStore.Owner(
+            "cluster", () -> foundingId, ShardMap.createFounding(new ShardCounts(1, 1, 2))),
         MemoryPlan.createSimulated(Settings.DEFAULTS));
   }
 }

@@ -67,7 +67,7 @@ final class ClusterInspector {
       List<CompletableFuture<Inspection>> parts = new ArrayList<>();
       for (Role role : List.of(Role.ROW, Role.DOCUMENT)) {
         context
-            .shardCounts()
+            .getShardMap()
             .listShards(role)
             .forEach(shard -> parts.add(askShard(Endpoint.PARTICIPANT, shard, EMPTY_REQUEST)));
       }
@@ -82,7 +82,7 @@ final class ClusterInspector {
     List<CompletableFuture<Inspection>> parts = new ArrayList<>();
     parts.add(CompletableFuture.completedFuture(ofParticipants));
     context
-        .shardCounts()
+        .getShardMap()
         .listShards(Role.COORDINATOR)
         .forEach(shard -> parts.add(askCoordinator(shard, attempts)));
     for (NodeConfig node : topology.getMetadata().listNodes()) {

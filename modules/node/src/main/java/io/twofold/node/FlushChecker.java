@@ -37,7 +37,7 @@ final class FlushChecker {
    */
   CompletableFuture<List<Long>> waitUntilFlushed(Role role, FlushCheck check) {
     List<CompletableFuture<Long>> results = new ArrayList<>();
-    for (ShardId shard : context.shardCounts().listShards(role)) {
+    for (ShardId shard : context.getShardMap().listShards(role)) {
       CompletableFuture<Long> result = new CompletableFuture<>();
       results.add(result);
       loop.execute(() -> checkShard(shard, check, loop.nowMs() + TIMEOUT_MS, result));

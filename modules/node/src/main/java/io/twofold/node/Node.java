@@ -23,6 +23,7 @@ import io.twofold.model.Role;
 import io.twofold.model.ServedHistory;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.node.imports.ImportService;
@@ -149,7 +150,7 @@ public final class Node implements AutoCloseable {
     ToIntFunction<InternalLimit> limits = runtime.loops().getFirst()::getLimit;
     context =
         new ClusterContext(
-            shardCounts,
+            config.createFoundingMap(),
             topology.getRouter(),
             () -> topology.getMetadata().catalog(),
             config.settings(),
@@ -211,7 +212,7 @@ public final class Node implements AutoCloseable {
             snapshotWorker);
     FeedShards feedShards =
         new FeedShards(
-            shardCounts,
+            context::getShardMap,
             gateway::deliver,
             FeedWire::encodeSchemaChange,
             FeedWire::decodeContent,
@@ -248,7 +249,7 @@ public final class Node implements AutoCloseable {
     clusterService =
         new NodeClusterService(
             new ClusterInspector(runtime.loops().getLast(), context, topology),
-            shardCounts,
+            context.foundingMap(),
             topology,
             schemaChanger,
             backupDriver,
@@ -412,10 +413,9 @@ public final class Node implements AutoCloseable {
         == DocumentSettings.ParticipantHost.STORE) {
       return UnaryOperator.identity();
     }
+    ShardMap foundingMap = config.createFoundingMap();
     return shard ->
-        shard.role() == Role.DOCUMENT
-            ? DocumentServices.getHostShard(shard, config.shardCounts())
-            : shard;
+        shard.role() == Role.DOCUMENT ? DocumentServices.getHostShard(shard, foundingMap) : shard;
   }
 
   private CompletableFuture<Reply> serveSnapshotOrFeed(Request request, byte[] encodedRequest) {

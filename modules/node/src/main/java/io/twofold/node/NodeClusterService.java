@@ -10,8 +10,8 @@ import io.twofold.model.ClusterStatus;
 import io.twofold.model.ImportStep;
 import io.twofold.model.Inspection;
 import io.twofold.model.SchemaChange;
-import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.node.imports.ImportService;
 import io.twofold.rowstore.RowBinder;
 import io.twofold.snapshot.cut.BackupDriver;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** A node's {@link ClusterService}. */
 final class NodeClusterService implements ClusterService {
   private final ClusterInspector inspector;
-  private final ShardCounts shardCounts;
+  private final ShardMap foundingMap;
   private final Topology topology;
   private final SchemaChanger schemaChanger;
   private final BackupDriver backupDriver;
@@ -34,7 +34,7 @@ final class NodeClusterService implements ClusterService {
 
   NodeClusterService(
       ClusterInspector inspector,
-      ShardCounts shardCounts,
+      ShardMap foundingMap,
       Topology topology,
       SchemaChanger schemaChanger,
       BackupDriver backupDriver,
@@ -43,7 +43,7 @@ final class NodeClusterService implements ClusterService {
       RowBinder rowBinder,
       DocumentBinder documentBinder) {
     this.inspector = inspector;
-    this.shardCounts = shardCounts;
+    this.foundingMap = foundingMap;
     this.topology = topology;
     this.schemaChanger = schemaChanger;
     this.backupDriver = backupDriver;
@@ -120,7 +120,7 @@ final class NodeClusterService implements ClusterService {
       case Target.Row row -> rowBinder.locate(row.table(), row.partitionKey(), catalog);
       case Target.Document document ->
           documentBinder.locate(document.collection(), document.key(), catalog);
-      case Target.TransactionId(String id) -> shardCounts.locateId(id);
+      case Target.TransactionId(String id) -> catalog.getShardMap(foundingMap).locateId(id);
     };
   }
 }

@@ -3,6 +3,7 @@ package io.twofold.replication;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.model.Catalog;
 import io.twofold.model.ShardCounts;
+import io.twofold.model.ShardMap;
 import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.Settings;
 import java.util.function.Supplier;
@@ -13,7 +14,7 @@ import java.util.function.Supplier;
  * @param catalog returns the newest catalog that this node has; versions only ascend
  */
 public record ClusterContext(
-    ShardCounts shardCounts,
+    ShardMap foundingMap,
     ShardRouter router,
     Supplier<Catalog> catalog,
     Settings settings,
@@ -21,11 +22,22 @@ public record ClusterContext(
     MemoryPlan budgets) {
   /** Creates the context of a simulated shard, with a memory plan of its own. */
   public ClusterContext(
-      ShardCounts shardCounts,
+      ShardCounts foundingCounts,
       ShardRouter router,
       Supplier<Catalog> catalog,
       Settings settings,
       MeterRegistry meters) {
-    this(shardCounts, router, catalog, settings, meters, MemoryPlan.createSimulated(settings));
+    this(
+        ShardMap.createFounding(foundingCounts),
+        router,
+        catalog,
+        settings,
+        meters,
+        MemoryPlan.createSimulated(settings));
+  }
+
+  /** Returns the shard map of the newest catalog that this node has. */
+  public ShardMap getShardMap() {
+    return catalog.get().getShardMap(foundingMap);
   }
 }

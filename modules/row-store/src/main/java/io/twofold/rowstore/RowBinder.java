@@ -13,6 +13,7 @@ import io.twofold.model.Operation;
 import io.twofold.model.Result;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.rowstore.format.TableLayout;
@@ -33,17 +34,17 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
   public static final InternalLimit MAX_PAGE_BYTES =
       new InternalLimit("row_scan_page_bytes", ScanPage.MAX_BYTES, 64);
 
-  private final ShardCounts shardCounts;
+  private final ShardMap foundingMap;
   private final ScanBinder scanBinder;
   private final BiFunction<Catalog, String, TableLayout> layouts = new TableLayouts()::getLayout;
 
-  public RowBinder(ShardCounts shardCounts) {
-    this(shardCounts, MAX_PAGE_BYTES.defaultValue());
+  public RowBinder(ShardCounts foundingCounts) {
+    this(foundingCounts, MAX_PAGE_BYTES.defaultValue());
   }
 
-  public RowBinder(ShardCounts shardCounts, int maxPageBytes) {
-    this.shardCounts = shardCounts;
-    this.scanBinder = new ScanBinder(shardCounts, maxPageBytes);
+  public RowBinder(ShardCounts foundingCounts, int maxPageBytes) {
+    this.foundingMap = ShardMap.createFounding(foundingCounts);
+    this.scanBinder = new ScanBinder(maxPageBytes);
   }
 
   /** Returns the shard of a partition key or whole row key, or throws if it is INVALID. */
@@ -54,7 +55,8 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
             ? partitionKey.size()
             : layout.getPartitionColumnCount();
     ColumnsView key = RowOperationView.of(new Operation.RowGet(table, partitionKey, false)).key();
-    return layout.locateKey(ColumnBinder.bindKey(layout, key, columnCount), shardCounts);
+    return layout.locateKey(
+        ColumnBinder.bindKey(layout, key, columnCount), catalog.getShardMap(foundingMap));
   }
 
   /** Binds an operation by itself, or throws an INVALID {@link TwofoldException}. */
@@ -68,14 +70,16 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
   public void bind(RowOperationView operation, Catalog catalog, BoundOperation bound) {
     TableLayout layout = getLayout(operation, catalog);
     if (operation.kind() == Kind.SCAN) {
-      scanBinder.bind(operation, layout, bound);
+      scanBinder.bind(operation, layout, catalog.getShardMap(foundingMap), bound);
       return;
     }
     ByteWriter key = bound.takeScratch().writeRaw(layout.getPrefix().bytes());
     int partitionPrefixLength =
         ColumnBinder.appendKeyColumns(
             layout, "key", operation.key(), 0, layout.getKeyColumns().size(), key);
-    bound.addShard(layout.locatePartition(key.array(), partitionPrefixLength, shardCounts));
+    bound.addShard(
+        layout.locatePartition(
+            key.array(), partitionPrefixLength, catalog.getShardMap(foundingMap)));
     ByteWriter command = bound.commandWriter();
     boolean fitsRow = false;
     switch (operation.kind()) {

@@ -5,8 +5,8 @@ import io.twofold.api.wire.RowOperationView;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Result;
 import io.twofold.model.Role;
-import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.TableLayout;
@@ -24,17 +24,13 @@ import java.util.List;
  */
 final class ScanBinder {
 
-  private final ShardCounts shardCounts;
-  private final List<ShardId> allShards;
   private final int maxPageBytes;
 
-  ScanBinder(ShardCounts shardCounts, int maxPageBytes) {
+  ScanBinder(int maxPageBytes) {
     this.maxPageBytes = maxPageBytes;
-    this.shardCounts = shardCounts;
-    this.allShards = shardCounts.listShards(Role.ROW);
   }
 
-  void bind(RowOperationView scan, TableLayout layout, BoundOperation bound) {
+  void bind(RowOperationView scan, TableLayout layout, ShardMap shardMap, BoundOperation bound) {
     if (scan.reverse() && scan.key().isEmpty()) {
       throw ColumnBinder.createError(
           layout, ErrorCode.MALFORMED, "a reverse scan needs the key of one partition");
@@ -57,7 +53,9 @@ final class ScanBinder {
       fromKey = decodeCursor(layout, cursor, fromKey, toKey);
     }
     List<ShardId> shards =
-        scan.key().isEmpty() ? allShards : List.of(layout.locateKey(prefix, shardCounts));
+        scan.key().isEmpty()
+            ? shardMap.listShards(Role.ROW)
+            : List.of(layout.locateKey(prefix, shardMap));
     int pageRowCount = getPageRowCount(scan, layout);
     int shardLimit =
         layout.isClustered()

@@ -11,6 +11,7 @@ import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ClusterContext;
@@ -87,7 +88,7 @@ final class RowShardFixture implements ShardRouter {
                   new SimulatedStore(SHARD, ++shardTerm, runtime.loops().getFirst(), durableData);
               ClusterContext context =
                   new ClusterContext(
-                      SHARD_COUNTS,
+                      ShardMap.createFounding(SHARD_COUNTS),
                       this,
                       () -> catalog,
                       settings,

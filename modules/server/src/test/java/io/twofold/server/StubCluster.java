@@ -24,6 +24,7 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.ServedHistory;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.MemoryPlan;
@@ -176,7 +177,9 @@ final class StubCluster implements ClusterService, AutoCloseable {
         new ClusterStatus(
             SHARD_COUNTS,
             nodes,
-            SHARD_COUNTS.listAllShards().stream().map(this::getShardStatus).toList(),
+            ShardMap.createFounding(SHARD_COUNTS).listAllShards().stream()
+                .map(this::getShardStatus)
+                .toList(),
             2,
             Map.of()));
   }

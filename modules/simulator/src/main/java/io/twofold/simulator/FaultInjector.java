@@ -82,7 +82,7 @@ final class FaultInjector {
 
   private void injectNext() {
     Fault fault = choices.pick(scenario.faults());
-    ShardId shard = choices.pick(cluster.config().shardCounts().listAllShards());
+    ShardId shard = choices.pick(cluster.config().createFoundingMap().listAllShards());
     boolean needsLeader = fault == Fault.DEPOSE_LEADER || fault == Fault.STALE_LEADER;
     Host anyHost = choices.pick(cluster.hosts());
     Host host =
@@ -206,7 +206,7 @@ final class FaultInjector {
   }
 
   private Host pickCoordinatorLeader(Host observer) {
-    ShardId shard = choices.pick(cluster.config().shardCounts().listShards(Role.COORDINATOR));
+    ShardId shard = choices.pick(cluster.config().createFoundingMap().listShards(Role.COORDINATOR));
     return cluster.findLeader(observer, shard).orElse(observer);
   }
 

@@ -15,6 +15,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.Invariants;
@@ -200,14 +201,14 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
   }
 
   private void moveDocuments(State source, int oldId, int newId) {
-    ShardCounts shardCounts = new ShardCounts(1, 1, shards.size());
+    ShardMap shardMap = ShardMap.createFounding(new ShardCounts(1, 1, shards.size()));
     source
         .records()
         .forEach(
             (oldKey, document) -> {
               if (DocumentKeys.getCollectionId(oldKey) == oldId) {
                 ByteKey key = DocumentKeys.encode(newId, DocumentKeys.getName(oldKey));
-                requireNonNull(shards.get(DocumentKeys.locate(key, shardCounts)))
+                requireNonNull(shards.get(DocumentKeys.locate(key, shardMap)))
                     .attachedRecords
                     .computeIfAbsent(newId, _ -> new TreeMap<>())
                     .put(

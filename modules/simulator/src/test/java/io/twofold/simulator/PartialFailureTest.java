@@ -449,7 +449,7 @@ class PartialFailureTest {
   }
 
   private List<Integer> listDocumentRaftAddresses() {
-    return cluster.config().shardCounts().listShards(Role.DOCUMENT).stream()
+    return cluster.config().createFoundingMap().listShards(Role.DOCUMENT).stream()
         .map(Endpoint.RAFT::getAddress)
         .toList();
   }
@@ -535,7 +535,7 @@ class PartialFailureTest {
 
   private Cancellable dropResponsesToCoordinators() {
     List<Integer> addresses =
-        cluster.config().shardCounts().listShards(Role.COORDINATOR).stream()
+        cluster.config().createFoundingMap().listShards(Role.COORDINATOR).stream()
             .map(Endpoint.COORDINATOR::getAddress)
             .toList();
     return world.network().drop(envelope -> addresses.contains(envelope.address()));

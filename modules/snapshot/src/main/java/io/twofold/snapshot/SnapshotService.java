@@ -91,7 +91,7 @@ public final class SnapshotService {
     this.scheduler = scheduler;
     this.codec = codec;
     this.worker = worker;
-    this.shards = Cut.listShards(context.shardCounts());
+    this.shards = Cut.listShards(context.getShardMap());
   }
 
   /** {@code encodedRequest} is {@code request} as wire bytes. The future completes normally. */

@@ -1,6 +1,7 @@
 package io.twofold.topology;
 
 import io.twofold.model.ShardCounts;
+import io.twofold.model.ShardMap;
 import io.twofold.runtime.Settings;
 import java.util.List;
 import java.util.stream.Stream;
@@ -33,6 +34,10 @@ public record ClusterConfig(
       List<NodeConfig> nodes,
       Settings settings) {
     this(clusterId, shardCounts, replicationFactor, nodes, nodes.size(), settings);
+  }
+
+  public ShardMap createFoundingMap() {
+    return ShardMap.createFounding(shardCounts);
   }
 
   public List<NodeConfig> getFoundingNodes() {

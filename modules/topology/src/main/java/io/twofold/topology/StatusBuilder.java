@@ -98,7 +98,8 @@ public final class StatusBuilder {
 
   private List<ClusterStatus.DatabaseState> listStaleDatabases(
       ClusterConfig config, Role role, Setting<Integer> serverCount) {
-    List<ShardId> shards = config.shardCounts().listShards(role);
+    List<ShardId> shards =
+        metadata.catalog().getShardMap(config.createFoundingMap()).listShards(role);
     List<ClusterStatus.DatabaseState> states =
         shards.stream()
             .filter(shard -> !databasesByShard.containsKey(shard))

@@ -7,6 +7,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.NodeState;
 import io.twofold.model.ServedHistory;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.LeaderService;
@@ -91,7 +92,8 @@ public final class Topology {
     this.runtime = runtime;
     this.config = config;
     loop = runtime.loops().getFirst();
-    directory = new LeaderDirectory(config.shardCounts(), participantHosts);
+    ShardMap foundingMap = config.createFoundingMap();
+    directory = new LeaderDirectory(foundingMap, participantHosts);
 
     this.sharedSettings = sharedSettings;
     ClusterMetadata storedMetadata = MetadataFile.load(runtime.disk());
@@ -105,7 +107,13 @@ public final class Topology {
                 storedMetadata, () -> ClusterMetadata.createInitial(config)),
             new MetadataObserver());
     health =
-        new NodeHealth(runtime, config.settings(), peers, this::getMetadata, this::queueHeartbeat);
+        new NodeHealth(
+            runtime,
+            config.settings(),
+            foundingMap,
+            peers,
+            this::getMetadata,
+            this::queueHeartbeat);
     bootstrap = new ReplicaBootstrap(runtime, config, identity, cache);
     maintenance =
         new MetadataMaintenance(loop, config, peers, directory, cache.getClient(), identity);

@@ -48,7 +48,7 @@ final class BranchTable<A extends Branch> {
             ErrorCode.LOCK_LOST, "shard " + shard + " no longer holds the transaction's locks");
     this.router = context.router();
     this.inquirer = new Inquirer(loop, shard, context);
-    this.coordinatorTerms = new long[context.shardCounts().coordinator()];
+    this.coordinatorTerms = new long[context.getShardMap().getShardCount(Role.COORDINATOR)];
     this.highestSequences = new long[coordinatorTerms.length];
     this.branches = new BranchIndex<>(LockToken.getFirst(hostTerm));
   }

@@ -1,7 +1,8 @@
 package io.twofold.transaction;
 
-import io.twofold.model.ShardCounts;
+import io.twofold.model.Role;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Dependencies;
@@ -72,7 +73,7 @@ public final class ParticipantServer<A extends Branch> {
             new WaitReporter(loop, shard, context.router()),
             participant);
     this.branches = new BranchTable<>(loop, shard, hostTerm, context);
-    this.transitDelays = new TransitDelays(context.shardCounts().coordinator());
+    this.transitDelays = new TransitDelays(context.getShardMap().getShardCount(Role.COORDINATOR));
     this.admission = new AdmissionCheck(shard, context, participant, branches);
     this.runner =
         new RequestRunner<>(loop, shard, context, stamp, participant, branches, lockTable);
@@ -151,14 +152,14 @@ public final class ParticipantServer<A extends Branch> {
    * together may take half of the coordinators' limits, and those of a shard a quarter of its own.
    */
   private static int computeWaiterBudget(ClusterContext context) {
-    ShardCounts counts = context.shardCounts();
+    ShardMap shardMap = context.getShardMap();
     long clusterBudget =
         (long) context.settings().get(TransactionSettings.MAX_RUNNING_TRANSACTIONS)
-            * counts.coordinator()
+            * shardMap.getShardCount(Role.COORDINATOR)
             / 2;
     return (int)
         Math.min(
-            clusterBudget / (counts.row() + counts.document()),
+            clusterBudget / shardMap.countParticipants(),
             context.settings().get(TransactionSettings.PARTICIPANT_ATTEMPT_LIMIT) / 4);
   }
 

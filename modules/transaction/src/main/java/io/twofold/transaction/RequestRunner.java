@@ -2,6 +2,7 @@ package io.twofold.transaction;
 
 import io.micrometer.core.instrument.Counter;
 import io.twofold.model.Catalog;
+import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ClusterContext;
@@ -70,7 +71,7 @@ final class RequestRunner<A extends Branch> {
         new CommitAcknowledger(
             loop,
             shard,
-            context.shardCounts().coordinator(),
+            context.getShardMap().getShardCount(Role.COORDINATOR),
             participant,
             stamp.getHostDependencies());
     this.replies = new ReplySender<>(loop, shard, participant, stamp);

@@ -170,6 +170,8 @@ public sealed interface ImportTarget {
   record DocumentCollection(
       Catalog catalog, String name, boolean replaces, boolean isExport, ExternalLimits limits)
       implements ImportTarget {
+    private static final DocumentBinder BINDER = new DocumentBinder(ONE_SHARD_EACH);
+
     @Override
     public int getId() {
       return catalog.getCollection(name).id();
@@ -193,7 +195,7 @@ public sealed interface ImportTarget {
 
     @Override
     public void validateOperation(Operation operation) {
-      new DocumentBinder(ONE_SHARD_EACH).bind((Operation.DocumentOperation) operation, catalog);
+      BINDER.bind((Operation.DocumentOperation) operation, catalog);
       limits.checkDocument(getJson(operation));
     }
 

@@ -3,8 +3,8 @@ package io.twofold.coordinator.admission;
 import io.twofold.coordinator.PartCursor;
 import io.twofold.coordinator.Work;
 import io.twofold.model.Role;
-import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
@@ -37,9 +37,8 @@ public final class ParticipantLoad {
   private final boolean[] isSlow;
   private boolean isAnyLagging;
 
-  public ParticipantLoad(ShardCounts shardCounts, int shardCodeCount, int minWindow) {
-    this.shardsByRole =
-        List.of(shardCounts.listShards(Role.ROW), shardCounts.listShards(Role.DOCUMENT));
+  public ParticipantLoad(ShardMap shardMap, int shardCodeCount, int minWindow) {
+    this.shardsByRole = List.of(shardMap.listShards(Role.ROW), shardMap.listShards(Role.DOCUMENT));
     this.minLaggingCount = Math.ceilDiv(minWindow, MIN_LAG_WINDOW_DIVISOR);
     this.awaitedCounts = new int[shardCodeCount];
     this.recentRequestCounts = new double[shardCodeCount];

@@ -3,7 +3,9 @@ package io.twofold.coordinator.feed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twofold.model.ErrorCode;
+import io.twofold.model.Role;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.model.TwofoldException;
 import java.util.HexFormat;
 import java.util.List;
@@ -12,7 +14,7 @@ import java.util.zip.CRC32;
 
 /**
  * A reader's position: it has all entries up to ({@code stamp}, {@code shardIndex}) of the
- * coordinator shards whose index modulo {@code partitionCount} is {@code partition}.
+ * coordinator shards whose {@link ShardMap#getFeedPartition} is {@code partition}.
  *
  * @param epochDigest see {@link FeedState#computeEpochDigest}; the text omits it if it is 0
  */
@@ -90,13 +92,16 @@ public record FeedCursor(
   }
 
   /** Returns the shards of the partition, or throws an INVALID {@link TwofoldException}. */
-  List<ShardId> selectShards(List<ShardId> shards) {
+  List<ShardId> selectShards(ShardMap shardMap) {
+    List<ShardId> shards = shardMap.listShards(Role.COORDINATOR);
     if (partition < 0 || partition >= partitionCount || partitionCount > shards.size()) {
       throw TwofoldException.invalid(
           ErrorCode.MALFORMED,
           "partition is %d and partition_count is %d, expected 0 <= partition < partition_count <= %d"
               .formatted(partition, partitionCount, shards.size()));
     }
-    return shards.stream().filter(shard -> shard.index() % partitionCount == partition).toList();
+    return shards.stream()
+        .filter(shard -> shardMap.getFeedPartition(shard, partitionCount) == partition)
+        .toList();
   }
 }

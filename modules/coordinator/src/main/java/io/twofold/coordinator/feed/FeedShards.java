@@ -12,8 +12,8 @@ import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
-import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
@@ -40,7 +40,7 @@ public final class FeedShards {
   public static final InternalLimit MAX_PAGE_BYTES =
       new InternalLimit("feed_page_bytes", 4 << 20, 256);
 
-  private final List<ShardId> allShards;
+  private final Supplier<ShardMap> shardMap;
   private final BiFunction<ShardId, CoordinatorRequest, CompletableFuture<CoordinatorReply>>
       transport;
   private final Function<SchemaChange, byte[]> changeEncoder;
@@ -57,7 +57,7 @@ public final class FeedShards {
   }
 
   public FeedShards(
-      ShardCounts shardCounts,
+      Supplier<ShardMap> shardMap,
       BiFunction<ShardId, CoordinatorRequest, CompletableFuture<CoordinatorReply>> transport,
       Function<SchemaChange, byte[]> changeEncoder,
       Function<byte[], FeedTransaction> contentDecoder,
@@ -66,7 +66,7 @@ public final class FeedShards {
       int maxPageBytes) {
     this.replyBudget = replyBudget;
     this.maxPageBytes = maxPageBytes;
-    this.allShards = shardCounts.listShards(Role.COORDINATOR);
+    this.shardMap = shardMap;
     this.transport = transport;
     this.changeEncoder = changeEncoder;
     this.contentDecoder = contentDecoder;
@@ -75,7 +75,7 @@ public final class FeedShards {
 
   /** Completes once every shard has the feed of {@code catalog} or of a later version. */
   public CompletableFuture<List<FeedState>> announceCatalog(Catalog catalog) {
-    return fetchStates(allShards, new FeedCall.Sync(catalog.version(), catalog.feedId()));
+    return fetchStates(listAllShards(), new FeedCall.Sync(catalog.version(), catalog.feedId()));
   }
 
   /**
@@ -94,10 +94,10 @@ public final class FeedShards {
         .thenCompose(
             stamp ->
                 fetchStates(
-                    allShards.subList(0, 1),
+                    listAllShards().subList(0, 1),
                     new FeedCall.AppendChanges(catalog.feedId(), stamp, changes)))
         .thenApply(FeedState::getMaxWatermark)
-        .thenCompose(stamp -> fetchStates(allShards, new FeedCall.Raise(stamp)));
+        .thenCompose(stamp -> fetchStates(listAllShards(), new FeedCall.Raise(stamp)));
   }
 
   /**
@@ -109,18 +109,19 @@ public final class FeedShards {
   public CompletableFuture<FeedCursor> startFeed(Catalog catalog) {
     long feedId = catalog.feedId();
     return announceCatalog(catalog)
-        .thenCompose(_ -> fetchStates(allShards, FeedCall.Sync.QUERY))
+        .thenCompose(_ -> fetchStates(listAllShards(), FeedCall.Sync.QUERY))
         .thenCompose(
             states ->
                 fetchStates(
-                    allShards, new FeedCall.Start(feedId, FeedState.getMaxWatermark(states) + 1)))
+                    listAllShards(),
+                    new FeedCall.Start(feedId, FeedState.getMaxWatermark(states) + 1)))
         .thenCompose(
             states -> {
               if (FeedState.findStartedFeedId(states) != feedId) {
                 throw TwofoldException.unavailable("the feed was disabled while it started");
               }
               long floor = states.stream().mapToLong(FeedState::floor).max().orElseThrow();
-              return fetchStates(allShards, new FeedCall.Start(feedId, floor))
+              return fetchStates(listAllShards(), new FeedCall.Start(feedId, floor))
                   .thenApply(
                       raised ->
                           FeedCursor.ofStamp(
@@ -143,7 +144,7 @@ public final class FeedShards {
 
   /** Raises all watermarks to the highest, so that every later commit follows the cursor. */
   private CompletableFuture<FeedCursor> fetchLatestCursor() {
-    return fetchStates(allShards, FeedCall.Sync.QUERY)
+    return fetchStates(listAllShards(), FeedCall.Sync.QUERY)
         .thenCompose(
             states -> {
               long feedId = FeedState.findStartedFeedId(states);
@@ -151,7 +152,7 @@ public final class FeedShards {
                 throw createExpiredError("the feed is disabled");
               }
               long stamp = FeedState.getMaxWatermark(states);
-              return fetchStates(allShards, new FeedCall.Raise(stamp))
+              return fetchStates(listAllShards(), new FeedCall.Raise(stamp))
                   .thenApply(
                       raised ->
                           FeedCursor.ofStamp(
@@ -162,8 +163,9 @@ public final class FeedShards {
   private CompletableFuture<Result.Feed> readAfter(
       FeedCursor cursor, Request.ReadFeed request, int limit) {
     FeedCursor narrowed = cursor.narrowTo(request.partition(), request.partitionCount());
-    List<ShardId> narrowedShards = narrowed.selectShards(allShards);
-    List<ShardId> shards = cursor.selectShards(allShards);
+    ShardMap currentMap = shardMap.get();
+    List<ShardId> narrowedShards = narrowed.selectShards(currentMap);
+    List<ShardId> shards = cursor.selectShards(currentMap);
     return fetchStates(shards, FeedCall.Sync.QUERY)
         .thenCompose(
             states -> {
@@ -321,6 +323,10 @@ public final class FeedShards {
 
   private CompletableFuture<List<FeedState>> fetchStates(List<ShardId> shards, FeedCall call) {
     return callShards(shards, _ -> call, FeedState::decode);
+  }
+
+  private List<ShardId> listAllShards() {
+    return shardMap.get().listShards(Role.COORDINATOR);
   }
 
   private <T> CompletableFuture<List<T>> callShards(

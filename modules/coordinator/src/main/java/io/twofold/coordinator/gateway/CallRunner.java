@@ -51,7 +51,7 @@ final class CallRunner {
     this.timerLoop = timerLoop;
     this.context = context;
     this.router = router;
-    this.binder = new RequestBinder(codec, context.shardCounts(), context.router());
+    this.binder = new RequestBinder(codec, context.foundingMap(), context.router());
     this.responder = new CallResponder(codec, context.meters());
     this.refresher =
         new CatalogRefresher(timerLoop, context.catalog(), catalogFetcher, responder, this::rerun);
@@ -148,7 +148,7 @@ final class CallRunner {
       idChecker.checkId(call, check, () -> deliverCheckedRead(call), UnaryOperator.identity());
     } else if (request.id().isPresent() && bound.attempt() == null) {
       TextView id = request.id();
-      router.deliver(context.shardCounts().locateId(id.array(), id.offset(), id.length()), call);
+      router.deliver(context.getShardMap().locateId(id.array(), id.offset(), id.length()), call);
     } else {
       router.deliver(call);
     }

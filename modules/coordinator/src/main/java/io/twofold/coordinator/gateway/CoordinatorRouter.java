@@ -41,7 +41,8 @@ final class CoordinatorRouter {
   CoordinatorRouter(List<EventLoop> loops, ClusterContext context) {
     this.context = context;
     this.maxForwardedCount = context.settings().get(TransactionSettings.MAX_RUNNING_TRANSACTIONS);
-    this.localLeaders = new AtomicReferenceArray<>(context.shardCounts().coordinator());
+    this.localLeaders =
+        new AtomicReferenceArray<>(context.getShardMap().getShardCount(Role.COORDINATOR));
     this.backlog = new Backlog(context.settings().get(CoordinatorSettings.MAX_QUEUED_REQUESTS));
     this.forwardedMemory = new ForwardedRequestMemory(context.budgets().requests());
     for (EventLoop loop : loops) {
@@ -127,7 +128,7 @@ final class CoordinatorRouter {
 
   private ShardId chooseShard(CoordinatorRequest request) {
     if (request.id() != null) {
-      return context.shardCounts().locateId(request.id());
+      return context.getShardMap().locateId(request.id());
     }
     if (request.attempt() != null) {
       return request.attempt().getCoordinator();

@@ -161,7 +161,7 @@ public final class Gateway implements CallService {
   /** Completes once every coordinator shard has run {@code request}. */
   public CompletableFuture<Void> deliverToAllShards(CoordinatorRequest request) {
     List<CompletableFuture<Void>> futures = new ArrayList<>();
-    for (ShardId shard : context.shardCounts().listShards(Role.COORDINATOR)) {
+    for (ShardId shard : context.getShardMap().listShards(Role.COORDINATOR)) {
       futures.add(
           deliver(shard, request)
               .thenAccept(

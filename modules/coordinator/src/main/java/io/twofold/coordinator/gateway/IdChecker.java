@@ -8,6 +8,7 @@ import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
+import io.twofold.model.Role;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
@@ -71,7 +72,7 @@ record IdChecker(
   void renewLease(ClientCall call, Runnable onDone) {
     CoordinatorRequest renewal =
         RequestBinder.createLeaseRenewal(
-            call.getEncodedRequest(), context.shardCounts().coordinator());
+            call.getEncodedRequest(), context.getShardMap().getShardCount(Role.COORDINATOR));
     if (renewal == null) {
       onDone.run();
     } else {

@@ -15,8 +15,9 @@ import io.twofold.model.Handle;
 import io.twofold.model.Limits;
 import io.twofold.model.Operation;
 import io.twofold.model.Request;
-import io.twofold.model.ShardCounts;
+import io.twofold.model.Role;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
@@ -33,13 +34,13 @@ final class RequestBinder {
   private static final int DEFAULT_LEASE_MS = 5_000;
 
   private final OperationCodec codec;
-  private final ShardCounts shardCounts;
+  private final ShardMap foundingMap;
   private final ShardRouter router;
 
-  RequestBinder(OperationCodec codec, ShardCounts shardCounts, ShardRouter router) {
+  RequestBinder(OperationCodec codec, ShardMap foundingMap, ShardRouter router) {
     this.router = router;
     this.codec = codec;
-    this.shardCounts = shardCounts;
+    this.foundingMap = foundingMap;
   }
 
   /** Throws an INVALID {@link TwofoldException} if the request is malformed or over a limit. */
@@ -158,10 +159,11 @@ final class RequestBinder {
       LongConsumer memoryReserver) {
     Handle handle = Handle.parse(request.handle());
     String id = handle.id();
+    ShardMap shardMap = catalog.getShardMap(foundingMap);
     boolean isOfThisCluster =
         id == null
-            ? handle.coordinatorShard() < shardCounts.coordinator()
-            : handle.coordinatorShard() == shardCounts.locateId(id).index();
+            ? handle.coordinatorShard() < shardMap.getShardCount(Role.COORDINATOR)
+            : handle.coordinatorShard() == shardMap.locateId(id).index();
     if (!isOfThisCluster
         && router.getLeaderNodeId(Endpoint.METADATA, ShardId.METADATA) == ShardRouter.NO_LEADER) {
       // The shard count may be what is wrong, in a file that no peer has accepted.

@@ -6,12 +6,14 @@ import io.twofold.coordinator.Work;
 import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.runtime.ByteWriter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ParticipantLoadTest {
-  private final ParticipantLoad load = new ParticipantLoad(new ShardCounts(1, 3, 1), 16, 80);
+  private final ParticipantLoad load =
+      new ParticipantLoad(ShardMap.createFounding(new ShardCounts(1, 3, 1)), 16, 80);
 
   @Test
   void slowShardIsExemptFromTheWindowUntilItCatchesUp() {

@@ -20,6 +20,7 @@ import io.twofold.model.Result;
 import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.InternalLimit;
@@ -36,20 +37,20 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
   /** Starts every meaning, so that none equals the meaning of a row operation. */
   private static final int FINGERPRINT_INPUT_TAG = 0xD0;
 
-  private final ShardCounts shardCounts;
+  private final ShardMap foundingMap;
 
   private final boolean allowsScans;
   private final int maxPageBytes;
 
-  public DocumentBinder(ShardCounts shardCounts) {
-    this(shardCounts, true, MAX_PAGE_BYTES.defaultValue());
+  public DocumentBinder(ShardCounts foundingCounts) {
+    this(foundingCounts, true, MAX_PAGE_BYTES.defaultValue());
   }
 
   /** Creates a binder that refuses scans unless {@code allowsScans}; see {@link RangeLister}. */
-  public DocumentBinder(ShardCounts shardCounts, boolean allowsScans, int maxPageBytes) {
+  public DocumentBinder(ShardCounts foundingCounts, boolean allowsScans, int maxPageBytes) {
     this.maxPageBytes = maxPageBytes;
     this.allowsScans = allowsScans;
-    this.shardCounts = shardCounts;
+    this.foundingMap = ShardMap.createFounding(foundingCounts);
   }
 
   /** Returns the shard of a document, or throws an INVALID {@link TwofoldException}. */
@@ -71,7 +72,7 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
       if (!allowsScans) {
         throw createError("with an external document store, document.scan runs only on a snapshot");
       }
-      shardCounts.listShards(Role.DOCUMENT).forEach(bound::addShard);
+      catalog.getShardMap(foundingMap).listShards(Role.DOCUMENT).forEach(bound::addShard);
       ScanBinder.bind(
           (Operation.DocumentScan) operation.toOperation(), catalog, maxPageBytes, bound);
       return;
@@ -84,7 +85,7 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
     requireKeyLength(name.length(), "document key");
     ByteWriter key = bound.takeScratch();
     DocumentKeys.encode(collectionId, name.array(), name.offset(), name.length(), key);
-    bound.addShard(DocumentKeys.locate(key, shardCounts));
+    bound.addShard(DocumentKeys.locate(key, catalog.getShardMap(foundingMap)));
     bound.fingerprintInputWriter().writeByte(FINGERPRINT_INPUT_TAG);
     switch (operation.kind()) {
       case GET -> bindGet(operation, key, bound);

@@ -12,8 +12,8 @@ import io.twofold.document.store.RemoteDocumentStore;
 import io.twofold.document.store.ReplicatedDocumentStore;
 import io.twofold.document.store.WritePacer;
 import io.twofold.model.Role;
-import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.LeaderService;
 import io.twofold.replication.ReplicatedStore;
@@ -45,8 +45,9 @@ public final class DocumentServices {
    * Returns the coordinator shard that hosts a participant under {@link
    * ParticipantHost#COORDINATOR}.
    */
-  public static ShardId getHostShard(ShardId documentShard, ShardCounts shardCounts) {
-    return new ShardId(Role.COORDINATOR, documentShard.index() % shardCounts.coordinator());
+  public static ShardId getHostShard(ShardId documentShard, ShardMap shardMap) {
+    return new ShardId(
+        Role.COORDINATOR, documentShard.index() % shardMap.getShardCount(Role.COORDINATOR));
   }
 
   /**
@@ -107,10 +108,9 @@ public final class DocumentServices {
       if (placement != ParticipantHost.COORDINATOR) {
         return;
       }
-      ShardCounts shardCounts = context.shardCounts();
-      for (int index = 0; index < shardCounts.getCount(Role.DOCUMENT); index++) {
-        ShardId shard = new ShardId(Role.DOCUMENT, index);
-        if (getHostShard(shard, shardCounts).equals(host.shard())) {
+      ShardMap shardMap = context.getShardMap();
+      for (ShardId shard : shardMap.listShards(Role.DOCUMENT)) {
+        if (getHostShard(shard, shardMap).equals(host.shard())) {
           startParticipant(
               host,
               shard,

@@ -11,6 +11,7 @@ import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
@@ -94,7 +95,7 @@ abstract class ParticipantFixture {
                 SHARD,
                 runtime.nodeId(),
                 new ClusterContext(
-                    SHARD_COUNTS,
+                    ShardMap.createFounding(SHARD_COUNTS),
                     ROUTER,
                     () -> catalog,
                     Settings.DEFAULTS,

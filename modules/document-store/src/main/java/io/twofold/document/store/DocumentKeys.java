@@ -3,8 +3,8 @@ package io.twofold.document.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twofold.model.Role;
-import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
@@ -57,11 +57,11 @@ public final class DocumentKeys {
         new ByteWriter().writeVarint(getCollectionId(key)).writeByte(0xFF).toByteArray());
   }
 
-  public static ShardId locate(ByteWriter key, ShardCounts shardCounts) {
-    return shardCounts.locate(Role.DOCUMENT, key.array(), 0, key.size());
+  public static ShardId locate(ByteWriter key, ShardMap shardMap) {
+    return shardMap.locateKey(Role.DOCUMENT, key.array(), 0, key.size());
   }
 
-  public static ShardId locate(ByteKey key, ShardCounts shardCounts) {
-    return shardCounts.locate(Role.DOCUMENT, key.bytes(), 0, key.bytes().length);
+  public static ShardId locate(ByteKey key, ShardMap shardMap) {
+    return shardMap.locateKey(Role.DOCUMENT, key.bytes(), 0, key.bytes().length);
   }
 }

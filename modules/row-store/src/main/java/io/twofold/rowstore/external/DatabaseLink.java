@@ -42,7 +42,7 @@ record DatabaseLink(
   /** Returns the test for this shard's keys in a table that other shards share. */
   Predicate<byte[]> createKeyFilter(Catalog.Table table) {
     TableLayout layout = new TableLayout(table);
-    return key -> layout.locateKey(key, context.shardCounts()).equals(shard);
+    return key -> layout.locateKey(key, context.getShardMap()).equals(shard);
   }
 
   String describeProblem(String problem) {

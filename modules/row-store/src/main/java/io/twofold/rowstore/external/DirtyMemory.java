@@ -1,5 +1,6 @@
 package io.twofold.rowstore.external;
 
+import io.twofold.model.Role;
 import io.twofold.replication.ClusterContext;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.MemoryPool;
@@ -20,7 +21,7 @@ final class DirtyMemory {
 
   DirtyMemory(ClusterContext context) {
     budget = context.budgets().getBudget(MemoryPool.UNFLUSHED_ROWS);
-    shardShareBytes = budget.getCapacityBytes() / context.shardCounts().row();
+    shardShareBytes = budget.getCapacityBytes() / context.getShardMap().getShardCount(Role.ROW);
   }
 
   ByteBudget.Account openAccount() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
@@ -27,7 +28,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
  * A node's row databases. Shard {@code i} uses server {@code i} modulo their count. Thread-safe.
@@ -156,10 +156,9 @@ public final class ExternalRows implements ExternalStore {
 
   private CompletableFuture<Map<Integer, Long>> confirmFences(DatabaseWorkers server) {
     List<Integer> shardIndexes =
-        IntStream.range(0, context.shardCounts().row())
-            .filter(index -> servers.get(index % servers.size()).equals(server))
-            .boxed()
-            .toList();
+        context
+            .getShardMap()
+            .listShardIndexesOnServer(Role.ROW, servers.indexOf(server), servers.size());
     return new FenceConfirmation(server, foundingId.get(), shardIndexes, timerLoop).confirmFences();
   }
 
@@ -254,11 +253,15 @@ public final class ExternalRows implements ExternalStore {
 
   @Override
   public CompletableFuture<?> probeDatabase(ShardId shard) {
-    DatabaseWorkers server = servers.get(shard.index() % servers.size());
+    DatabaseWorkers server = getServer(shard);
     return submit(
         server.database(),
         () -> server.database().readCatalogVersion(foundingId.get()),
         server.prober());
+  }
+
+  private DatabaseWorkers getServer(ShardId shard) {
+    return servers.get(context.getShardMap().getServerIndex(shard, servers.size()));
   }
 
   public FenceAccess getFences() {
@@ -266,7 +269,7 @@ public final class ExternalRows implements ExternalStore {
   }
 
   private CompletableFuture<Long> readFence(ShardId shard) {
-    DatabaseWorkers server = servers.get(shard.index() % servers.size());
+    DatabaseWorkers server = getServer(shard);
     return submit(
         server.database(),
         () -> {
@@ -318,7 +321,7 @@ public final class ExternalRows implements ExternalStore {
       FlushState state,
       RetainedBatches retainedBatches,
       OldestWriteTime oldestWrite) {
-    DatabaseWorkers server = servers.get(store.shard().index() % servers.size());
+    DatabaseWorkers server = getServer(store.shard());
     DatabaseLink link = new DatabaseLink(server, foundingId.get(), store.shard(), context, loop);
     InheritedMemory inherited = new InheritedMemory(store, context.budgets());
     inherited.scanRecords(

@@ -7,8 +7,8 @@ import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.Role;
-import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.runtime.ByteKey;
@@ -346,14 +346,14 @@ public final class TableLayout {
    * Returns the shard of a row key or partition prefix. The table id is not hashed, so equal
    * partition keys of different tables share a shard.
    */
-  public ShardId locateKey(byte[] key, ShardCounts shardCounts) {
-    return locatePartition(key, getPartitionPrefixLength(key), shardCounts);
+  public ShardId locateKey(byte[] key, ShardMap shardMap) {
+    return locatePartition(key, getPartitionPrefixLength(key), shardMap);
   }
 
   /** Like {@link #locateKey}, given the key's {@link #getPartitionPrefixLength}. */
-  public ShardId locatePartition(byte[] key, int partitionPrefixLength, ShardCounts shardCounts) {
+  public ShardId locatePartition(byte[] key, int partitionPrefixLength, ShardMap shardMap) {
     int offset = prefix.bytes().length;
-    return shardCounts.locate(Role.ROW, key, offset, partitionPrefixLength - offset);
+    return shardMap.locateKey(Role.ROW, key, offset, partitionPrefixLength - offset);
   }
 
   /** Names a row, a partition or the table in an error message. */

@@ -194,7 +194,7 @@ class FiveReplicaTest extends ScriptedCluster {
     // The cut's views keep the former leaders running, and they hear of no later term.
     waitFor(
         getGateway().node().cluster().exchangeBackupMessage(new DriverRequest.TakeCut().toBytes()));
-    for (ShardId shard : cluster.config().shardCounts().listAllShards()) {
+    for (ShardId shard : cluster.config().createFoundingMap().listAllShards()) {
       network.drop(
           Messages.matchEndpoint(Endpoint.RAFT, shard)
               .and(Messages.matchReceiver(getLeader(shard)))

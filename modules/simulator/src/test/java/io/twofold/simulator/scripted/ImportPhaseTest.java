@@ -159,7 +159,7 @@ final class ImportPhaseTest extends ScriptedCluster {
             name ->
                 cluster
                     .config()
-                    .shardCounts()
+                    .createFoundingMap()
                     .locateId(record.formatBatchId(name, 0))
                     .equals(LAGGING_SHARD))
         .findFirst()

@@ -109,7 +109,7 @@ class LeaderZonesTest extends ScriptedCluster {
   }
 
   private List<Integer> listLeaderZones() {
-    return cluster.config().shardCounts().listAllShards().stream()
+    return cluster.config().createFoundingMap().listAllShards().stream()
         .map(shard -> getLeader(shard).id() % 3)
         .toList();
   }

@@ -14,6 +14,7 @@ import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.model.Status;
 import io.twofold.raft.log.LogSettings;
 import io.twofold.replication.Endpoint;
@@ -160,9 +161,9 @@ abstract class ScriptedCluster {
   }
 
   final String createIdOn(ShardId shard) {
-    ShardCounts counts = new ShardCounts(coordinatorShardCount, 1, 1);
+    ShardMap shardMap = ShardMap.createFounding(new ShardCounts(coordinatorShardCount, 1, 1));
     return Stream.generate(this::createId)
-        .filter(id -> counts.locateId(id).equals(shard))
+        .filter(id -> shardMap.locateId(id).equals(shard))
         .findFirst()
         .orElseThrow();
   }

@@ -2,8 +2,8 @@ package io.twofold.snapshot.cut;
 
 import io.twofold.coordinator.feed.FeedCursor;
 import io.twofold.model.Role;
-import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
@@ -36,8 +36,8 @@ public record Cut(
   }
 
   /** Returns the shards of a cut, in the order of its views. */
-  public static List<ShardId> listShards(ShardCounts shardCounts) {
-    return shardCounts.listAllShards().stream()
+  public static List<ShardId> listShards(ShardMap shardMap) {
+    return shardMap.listAllShards().stream()
         .filter(shard -> shard.role() != Role.METADATA)
         .sorted()
         .toList();

@@ -84,7 +84,7 @@ final class CutDriver {
     this.holdTimeoutMs = BackupSettings.getHoldTimeoutMs(context);
     this.cutId = loop.random().nextLong();
     this.views =
-        Cut.listShards(context.shardCounts()).stream()
+        Cut.listShards(context.getShardMap()).stream()
             .map(
                 shard ->
                     new ViewAddress(

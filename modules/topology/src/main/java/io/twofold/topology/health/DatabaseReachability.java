@@ -4,6 +4,7 @@ import io.twofold.model.ClusterStatus;
 import io.twofold.model.ClusterStatus.DatabaseState.Delay;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.runtime.Settings;
 import io.twofold.topology.TopologySettings;
 import io.twofold.topology.health.DatabaseReports.Report;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -27,6 +29,7 @@ public final class DatabaseReachability {
   private final Settings settings;
   private final PeerDirectory peers;
   private final Function<ShardId, List<Integer>> replicas;
+  private final Supplier<ShardMap> shardMap;
   private final DatabaseProbes probes;
   private List<ShardId> reachableDatabases = List.of();
   private int outageMs;
@@ -39,11 +42,13 @@ public final class DatabaseReachability {
       Settings settings,
       PeerDirectory peers,
       Function<ShardId, List<Integer>> replicas,
+      Supplier<ShardMap> shardMap,
       DatabaseProbes probes) {
     this.nodeId = nodeId;
     this.settings = settings;
     this.peers = peers;
     this.replicas = replicas;
+    this.shardMap = shardMap;
     this.probes = probes;
   }
 
@@ -126,6 +131,7 @@ public final class DatabaseReachability {
             shard.role() == Role.ROW
                 ? TopologySettings.ROW_STORE_SERVERS
                 : TopologySettings.DOCUMENT_STORE_SERVERS);
-    return new ShardId(shard.role(), shard.index() % Math.max(1, serverCount));
+    return new ShardId(
+        shard.role(), shardMap.get().getServerIndex(shard, Math.max(1, serverCount)));
   }
 }

@@ -1,7 +1,7 @@
 package io.twofold.topology.health;
 
-import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import java.util.List;
@@ -39,8 +39,8 @@ public final class LeaderDirectory implements ShardRouter {
   private volatile long zoneRoundTripMs;
 
   /** {@code participantHosts} maps a store shard to the shard whose leader runs its participant. */
-  public LeaderDirectory(ShardCounts shardCounts, UnaryOperator<ShardId> participantHosts) {
-    this.shards = shardCounts.listAllShards();
+  public LeaderDirectory(ShardMap shardMap, UnaryOperator<ShardId> participantHosts) {
+    this.shards = shardMap.listAllShards();
     this.participantHosts = participantHosts;
     int codeCount = shards.stream().mapToInt(ShardId::code).max().orElseThrow() + 1;
     leaders = new AtomicReferenceArray<>(codeCount);

@@ -1,6 +1,7 @@
 package io.twofold.topology.health;
 
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.runtime.EventLoop;
@@ -45,6 +46,7 @@ public final class NodeHealth {
   public NodeHealth(
       RelayingRuntime runtime,
       Settings settings,
+      ShardMap foundingMap,
       PeerDirectory peers,
       Supplier<ClusterMetadata> metadata,
       Runnable onChanged) {
@@ -59,6 +61,7 @@ public final class NodeHealth {
             settings,
             peers,
             shard -> metadata.get().getReplicas(shard),
+            () -> metadata.get().catalog().getShardMap(foundingMap),
             new DatabaseProbes(shard -> databaseProber.apply(shard)));
   }
 

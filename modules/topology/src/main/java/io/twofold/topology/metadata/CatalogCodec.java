@@ -6,6 +6,9 @@ import io.twofold.api.v1.Proto;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
+import io.twofold.model.ShardCounts;
+import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.model.TableSchema;
 import io.twofold.replication.ValueCodec;
 import io.twofold.runtime.ByteReader;
@@ -18,19 +21,25 @@ import java.util.Map;
  * Stores a {@link Catalog} as its protobuf message, and reads format 1 too. That has no version of
  * its own, so later formats put zeros where it has {@code version} and {@code nextId}. Format 2
  * lacks some fields, and format 3 only {@code attached_version}. Format 4 has {@code store_imports}
- * in place of {@code imports}, and no {@code detachments}.
+ * in place of {@code imports}, and no {@code detachments}. Format 6 is format 5 followed by a
+ * {@link ShardMap}. A catalog with the founding map has format 5.
  */
 public final class CatalogCodec {
   private static final int FORMAT_VERSION = 5;
+  private static final int SHARD_MAP_FORMAT_VERSION = 6;
 
   private CatalogCodec() {}
 
   public static void encode(Catalog catalog, ByteWriter writer) {
+    ShardMap shardMap = catalog.changedShardMap();
     writer
         .writeByte(0)
         .writeByte(0)
-        .writeByte(FORMAT_VERSION)
+        .writeByte(shardMap == null ? FORMAT_VERSION : SHARD_MAP_FORMAT_VERSION)
         .writeBytes(SchemaProtos.toProto(catalog).toByteArray());
+    if (shardMap != null) {
+      encodeShardMap(shardMap, writer);
+    }
   }
 
   public static Catalog decode(ByteReader reader) {
@@ -40,15 +49,58 @@ public final class CatalogCodec {
       return decodeFormat1(version, nextId, reader);
     }
     int formatVersion = reader.readByte();
-    if (formatVersion < 2 || formatVersion > FORMAT_VERSION) {
+    if (formatVersion < 2 || formatVersion > SHARD_MAP_FORMAT_VERSION) {
       throw new DecodingException(
-          "catalog has format version " + formatVersion + ", expected " + FORMAT_VERSION);
+          "catalog has format version "
+              + formatVersion
+              + ", expected 2 to "
+              + SHARD_MAP_FORMAT_VERSION);
     }
     try {
-      return SchemaProtos.fromProto(Proto.Catalog.parseFrom(reader.readBytes()));
+      Catalog catalog = SchemaProtos.fromProto(Proto.Catalog.parseFrom(reader.readBytes()));
+      return formatVersion == SHARD_MAP_FORMAT_VERSION
+          ? catalog.withShardMap(decodeShardMap(reader))
+          : catalog;
     } catch (InvalidProtocolBufferException e) {
       throw new DecodingException("malformed catalog: " + e.getMessage());
     }
+  }
+
+  private static void encodeShardMap(ShardMap shardMap, ByteWriter writer) {
+    ShardCounts counts = shardMap.getFoundingCounts();
+    writer
+        .writeVarint(counts.coordinator())
+        .writeVarint(counts.row())
+        .writeVarint(counts.document())
+        .writeList(
+            shardMap.listSplits(),
+            (split, output) ->
+                output.writeVarint(split.parent().code()).writeVarint(split.catalogVersion()));
+  }
+
+  private static ShardMap decodeShardMap(ByteReader reader) {
+    ShardMap shardMap =
+        ShardMap.createFounding(
+            new ShardCounts(
+                readShardCount(reader), readShardCount(reader), readShardCount(reader)));
+    for (int remainingCount = reader.readVarintAsInt(); remainingCount > 0; remainingCount--) {
+      try {
+        shardMap =
+            shardMap.withSplit(ShardId.fromCode(reader.readVarintAsInt()), reader.readVarint());
+      } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+        throw new DecodingException("malformed shard map: " + e.getMessage());
+      }
+    }
+    return shardMap;
+  }
+
+  private static int readShardCount(ByteReader reader) {
+    int count = reader.readVarintAsInt();
+    if (count < 1 || count > ShardId.MAX_SHARDS_PER_ROLE) {
+      throw new DecodingException(
+          "shard count is " + count + ", expected 1 to " + ShardId.MAX_SHARDS_PER_ROLE);
+    }
+    return count;
   }
 
   private static Catalog decodeFormat1(long version, int nextId, ByteReader reader) {

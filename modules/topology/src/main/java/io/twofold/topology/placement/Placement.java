@@ -22,7 +22,7 @@ public final class Placement {
     for (Role role : Role.values()) {
       List<NodeConfig> nodes =
           config.getFoundingNodes().stream().filter(node -> node.canHold(role)).toList();
-      List<ShardId> shards = config.shardCounts().listShards(role);
+      List<ShardId> shards = config.createFoundingMap().listShards(role);
       List<List<Integer>> planned =
           new RolePlanner(
                   nodes,

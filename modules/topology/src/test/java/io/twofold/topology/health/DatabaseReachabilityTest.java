@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.ClusterStatus.DatabaseState.Delay;
 import io.twofold.model.Role;
+import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.runtime.Settings;
 import java.util.List;
@@ -95,6 +97,7 @@ final class DatabaseReachabilityTest {
             Settings.DEFAULTS.with("row_store_servers", "1"),
             peers,
             _ -> List.of(0, 1, 2),
+            () -> ShardMap.createFounding(new ShardCounts(1, 8, 8)),
             new DatabaseProbes(_ -> probe));
     for (int nowMs = 0; nowMs < 10_000; nowMs += Heartbeat.INTERVAL_MS) {
       reachability.onHeartbeatInterval(nowMs, reports);

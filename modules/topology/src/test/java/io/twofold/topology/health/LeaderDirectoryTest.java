@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -12,7 +13,8 @@ class LeaderDirectoryTest {
   private static final ShardId SHARD = new ShardId(Role.ROW, 0);
 
   private final LeaderDirectory directory =
-      new LeaderDirectory(new ShardCounts(1, 1, 1), UnaryOperator.identity());
+      new LeaderDirectory(
+          ShardMap.createFounding(new ShardCounts(1, 1, 1)), UnaryOperator.identity());
 
   @Test
   void stallSpansShortTermsAndEndsWithTheFirstProgress() {

@@ -10,6 +10,7 @@ import io.twofold.model.NodeState;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
+import io.twofold.model.ShardMap;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.runtime.ByteReader;
@@ -32,8 +33,9 @@ class PlacementTest {
   void sixNodesFormTwoTriplesAcrossZonesWithEqualLeaderCounts() {
     ClusterMetadata metadata = createMetadata(6);
     List<List<Integer>> placements =
-        new ShardCounts(6, 12, 12)
-            .listShards(Role.ROW).stream().map(metadata::getReplicas).toList();
+        ShardMap.createFounding(new ShardCounts(6, 12, 12)).listShards(Role.ROW).stream()
+            .map(metadata::getReplicas)
+            .toList();
 
     assertThat(placements.stream().map(Set::copyOf).distinct())
         .containsExactlyInAnyOrder(Set.of(0, 2, 4), Set.of(1, 3, 5));

@@ -1,7 +1,6 @@
 package io.twofold.transaction.deadlock;
 
 import io.twofold.model.Role;
-import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
@@ -61,9 +60,9 @@ public final class DeadlockDetector implements LeaderService {
     ReportHandler(EventLoop loop) {
       this.loop = loop;
       this.victims = new Victims(loop, context);
-      ShardCounts counts = context.shardCounts();
       this.reports =
-          new ReportedConflicts(loop.getLimit(MAX_CONTENDERS), counts.row() + counts.document());
+          new ReportedConflicts(
+              loop.getLimit(MAX_CONTENDERS), context.getShardMap().countParticipants());
     }
 
     @Override

@@ -1,0 +1,43 @@
+package io.twofold.topology.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.model.Catalog;
+import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardCounts;
+import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
+import org.junit.jupiter.api.Test;
+
+class CatalogCodecTest {
+  private static final ShardMap FOUNDING_MAP = ShardMap.createFounding(new ShardCounts(3, 5, 7));
+  private static final Catalog CATALOG =
+      Catalog.EMPTY.apply(new SchemaChange.CreateCollection("trips"));
+
+  @Test
+  void catalogWithoutAMapHasFormat5AndOpensWithTheFoundingMap() {
+    byte[] encoding = encodeCatalog(CATALOG);
+
+    assertThat(encoding).startsWith(0, 0, 5);
+    assertThat(CatalogCodec.decode(new ByteReader(encoding)).getShardMap(FOUNDING_MAP))
+        .isEqualTo(FOUNDING_MAP);
+  }
+
+  @Test
+  void changedMapIsStored() {
+    ShardMap map =
+        FOUNDING_MAP.withSplit(ShardId.of(Role.ROW, 3), 2).withSplit(ShardId.of(Role.ROW, 5), 4);
+    Catalog catalog = CATALOG.withVersion(4).withShardMap(map);
+
+    assertThat(CatalogCodec.decode(new ByteReader(encodeCatalog(catalog)))).isEqualTo(catalog);
+  }
+
+  private static byte[] encodeCatalog(Catalog catalog) {
+    ByteWriter writer = new ByteWriter();
+    CatalogCodec.encode(catalog, writer);
+    return writer.toByteArray();
+  }
+}

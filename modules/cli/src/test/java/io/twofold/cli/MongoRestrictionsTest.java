@@ -289,6 +289,14 @@ final class MongoRestrictionsTest {
     }
     assertThat(database.getCollection("c").find().first().get("b"))
         .isEqualTo(mode.equals("typed") ? new ObjectId(id) : new Document("$oid", id));
+
+    Path export = directory.resolve("export");
+    CommandRun.run("export", "--backup", backup, "--output", export)
+        .assertFailure("document 'k' of collection c", "--extended-json typed");
+    CommandRun.run("export", "--backup", backup, "--output", export, "--extended-json", mode)
+        .assertSuccess();
+    assertThat(Files.readString(export.resolve("collections/c.jsonl")).contains("\"$oid\""))
+        .isEqualTo(mode.equals("typed"));
   }
 
   private static void setFormatsOfRelease030(Path manifest) throws IOException {

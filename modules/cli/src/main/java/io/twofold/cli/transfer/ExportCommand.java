@@ -50,11 +50,12 @@ public final class ExportCommand implements Callable<Integer> {
       description = "The export's directory, which must be absent or empty.")
   private Path directory;
 
+  @Mixin private ExtendedJsonOption extendedJson;
   @Mixin private OutputOption output;
 
   @Override
   public Integer call() throws IOException {
-    Backup backup = Backup.open(backupDirectory);
+    Backup backup = extendedJson.interpretBackup(Backup.open(backupDirectory));
     Salvage salvage = backup.getManifest().salvage();
     if (salvage != null) {
       throw new CommandException(

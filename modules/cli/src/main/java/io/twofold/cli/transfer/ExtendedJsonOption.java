@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twofold.backup.Backup;
 import io.twofold.configuration.CommandException;
-import io.twofold.configuration.credentials.DatabaseUrls;
 import io.twofold.document.json.EditException;
 import io.twofold.mongodb.migration.WrapperInterpretation;
 import io.twofold.topology.identity.RestoreSource;
@@ -12,20 +11,23 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The option of {@code twofold restore} that interprets the Extended JSON of an earlier backup. */
+/**
+ * The option of {@code restore} and {@code export} that interprets the Extended JSON of an earlier
+ * backup.
+ */
 final class ExtendedJsonOption {
   @Option(
       names = "--extended-json",
       paramLabel = "MODE",
       description =
-          "For MongoDB and a backup of 0.2.0 or 0.3.0: typed stores {\"$oid\": ...} and the like as their BSON types, and literal as objects.")
+          "For a backup of 0.2.0 or 0.3.0: typed makes MongoDB store {\"$oid\": ...} and the like as their BSON types, and literal as objects.")
   private @Nullable WrapperInterpretation interpretation;
 
   private String backupIdSuffix = "";
 
   /** Throws {@link CommandException} if {@code backup} needs the option and lacks it. */
-  Backup interpretBackup(Backup backup, DatabaseUrls urls) throws IOException {
-    if (urls.documentStores().isEmpty() || !backup.hasAmbiguousExtendedJson()) {
+  Backup interpretBackup(Backup backup) throws IOException {
+    if (!backup.hasAmbiguousExtendedJson()) {
       return backup;
     }
     backup.readDocuments(this::checkDocument);
@@ -50,8 +52,8 @@ final class ExtendedJsonOption {
             key,
             "it has Extended JSON such as $date or $oid, and a backup of 0.2.0 or 0.3.0 does not record whether MongoDB held a typed value or an ordinary object. Give --extended-json typed, unless another program stored such objects; then give --extended-json literal");
       }
-    } catch (EditException e) {
-      throw RestoreCheck.createDocumentError(collection, key, String.valueOf(e.getMessage()));
+    } catch (EditException _) {
+      // MongoDB cannot store it, so it has no BSON type. RestoreCheck and import refuse it there.
     }
   }
 }

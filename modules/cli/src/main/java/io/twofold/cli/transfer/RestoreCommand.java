@@ -193,7 +193,7 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private Backup prepareBackup(Backup stored, DatabaseUrls urls) throws IOException {
-    Backup backup = extendedJson.interpretBackup(stored, urls);
+    Backup backup = urls.documentStores().isEmpty() ? stored : extendedJson.interpretBackup(stored);
     RestoreCheck.requireRestorable(backup, urls);
     RestoreCheck.listOmissions(backup.getManifest().catalog(), urls)
         .forEach(command.commandLine().getErr()::println);

@@ -847,7 +847,7 @@ class ForeignChangesTest extends TestServer {
 
   @Test
   void rejectedFlushStopsWritesButNotReads() {
-    runSql(url, "REVOKE UPDATE ON twofold_internal.fences FROM CURRENT_USER");
+    revokeFenceUpdates();
     cluster.commit(addOne("bills", 1));
     cluster.world.runFor(DETECTION_TIMEOUT_MS);
 
@@ -862,7 +862,7 @@ class ForeignChangesTest extends TestServer {
   @Test
   void retriesOfARejectedFlushReuseTheirSession() {
     String countQuery = "SELECT sessions FROM pg_stat_database WHERE datname = current_database()";
-    runSql(url, "REVOKE UPDATE ON twofold_internal.fences FROM CURRENT_USER");
+    revokeFenceUpdates();
     cluster.commit(addOne("bills", 1));
     long initialCount = Long.parseLong(runSql(url, countQuery).getFirst());
 
@@ -967,7 +967,7 @@ class ForeignChangesTest extends TestServer {
   @Test
   void flushIsRepeatedWithoutThePrivilegeToTerminateSessions() {
     runSql(adminUrl, "REVOKE EXECUTE ON FUNCTION pg_terminate_backend FROM PUBLIC");
-    runSql(url, "REVOKE UPDATE ON twofold_internal.fences FROM CURRENT_USER");
+    revokeFenceUpdates();
     cluster.commit(addOne("bills", 1));
     cluster.world.runFor(300);
     runSql(url, "GRANT UPDATE ON twofold_internal.fences TO CURRENT_USER");
@@ -994,6 +994,12 @@ class ForeignChangesTest extends TestServer {
     cluster.commit(addOne("bills", 3));
     cluster.waitUntilFlushed();
     assertThat(runSql(adminUrl, "SELECT amount FROM bills WHERE id = 3")).containsExactly("11.55");
+  }
+
+  /** First lets the fences advance after the attachments, so that the next flush is a commit's. */
+  private void revokeFenceUpdates() {
+    cluster.world.runFor(DETECTION_TIMEOUT_MS);
+    runSql(url, "REVOKE UPDATE ON twofold_internal.fences FROM CURRENT_USER");
   }
 
   private void attachAgain() {

@@ -187,14 +187,10 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
               if (collection.id() > oldId) {
                 idsByName.put(name, collection.id());
                 if (catalog.isDetached(oldId)) {
+                  shards.values().forEach(shard -> shard.addAttachedRecords(shard.newestState));
                   shards
                       .values()
-                      .forEach(
-                          shard ->
-                              moveDocuments(
-                                  shard.addAttachedRecords(shard.newestState),
-                                  oldId,
-                                  collection.id()));
+                      .forEach(shard -> moveDocuments(shard.newestState, oldId, collection.id()));
                 }
               }
             });

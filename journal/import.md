@@ -65,3 +65,7 @@ On real processes, with four cores for everything, one run each: 200,000 rows an
 | `MongoRestrictionsTest.reloadIsCompared*` | A reload compares stored spellings | `abortedImportLeavesTheCollectionEmptyForAnother` |
 
 One refusal is gone: if clients have deleted every record of the stores, an export other than the last published one is accepted, even an older one.
+
+**A wrong guess about locks of 0.4.0.** The rerun first overwrote every key, since 0.4.0 had checked them. But it had skipped the batches of an import that 0.3.0 began without a lock,
+so a client's commit to such a row was lost: 1 in place of 101. The lock's digest records that case, and the rerun now inserts only absent keys.
+`rerunKeepsALaterCommitIfAReleaseWithoutALockBeganTheImport` replaces `resumedImportOfAnEarlierReleaseAlsoTakesTheLock`.

@@ -1,5 +1,10 @@
 package io.twofold.cli;
 
+import org.junit.jupiter.api.Test;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static io.twofold.cli.ImportFixtures.KEY;
 import static io.twofold.cli.ImportFixtures.countRecords;
 import static io.twofold.cli.ImportFixtures.exportCluster;
@@ -86,6 +91,28 @@ class UnfinishedImportUpgradeTest {
       assertThat(countRecords(cluster)).containsExactly(20, 20);
       assertThat(getStatus(cluster, "put-1")).isEqualTo(Status.COMMITTED);
     }
+  }
+
+  @Test
+  void rerunKeepsALaterCommitIfAReleaseWithoutALockBeganTheImport() throws IOException {
+    Path header = directory.resolve("partial-export/outcomes/source.json");
+    Matcher field = Pattern.compile("(?<=\"catalog\":\")[^\"]+").matcher(Files.readString(header));
+    Files.writeString(header, field.replaceFirst(match -> markBegunWithoutLock(match.group())));
+    Path rows = directory.resolve("partial-export/tables/stock.jsonl");
+    Files.writeString(rows, Files.readString(rows).replace("\"amount\":5", "\"amount\":105"));
+
+    try (EmbeddedCluster cluster = openCluster(Source.EXPORT)) {
+      runImport(cluster, directory.resolve("export")).assertSuccess();
+
+      assertThat(countRecords(cluster)).containsExactly(20, 20);
+      assertThat(readAmount(cluster)).isEqualTo(Value.of(105));
+    }
+  }
+
+  /** Sets the flag of each run digest. A longer digest of the options keeps the field's length. */
+  private static String markBegunWithoutLock(String catalog) {
+    String bytes = new String(Base64.getDecoder().decode(catalog), ISO_8859_1);
+    return Base64.getEncoder().encodeToString(bytes.replaceAll("(/[0-9a-f]+)/false", "0$1/true").getBytes(ISO_8859_1));
   }
 
   private EmbeddedCluster openCluster(Source source) throws IOException {

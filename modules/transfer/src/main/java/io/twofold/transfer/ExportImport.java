@@ -1,5 +1,6 @@
 package io.twofold.transfer;
 
+import io.twofold.transfer.migration.AbsentKeyWriter;
 import io.twofold.client.TwofoldClient;
 import io.twofold.configuration.CommandException;
 import io.twofold.model.Catalog;
@@ -103,8 +104,11 @@ public record ExportImport(
             client
                 .runImportStep(new ImportStep.WriteBatch(record.token(), batchName, operations))
                 .thenApply(ImportStep.Response::isRepeated);
-    // Release 0.4.0 has checked that its run may overwrite the keys that exist.
-    boolean overwrites = replaces || record.mayHoldOtherData();
+    // Release 0.4.0 has checked that its run may overwrite the keys that exist, except those that an earlier release had imported.
+    boolean overwrites = replaces || (record.mayHoldOtherData() && !record.mayHoldLaterCommits());
+    if (record.mayHoldLaterCommits()) {
+      writer = new AbsentKeyWriter(writer);
+    }
     FileImport.Counts counts = new FileImport.Counts(0, 0);
     for (DataFile data : openFiles(client.await(client.getCatalog()), overwrites)) {
       String options = format.describe(data.file.path(), overwrites, "");

@@ -13,7 +13,10 @@ public final class StoreImportMigration {
   /** No outcome names the token of an import that 0.4.0 finished. */
   private static final long FINISHED_TOKEN = 0;
 
-  private record RunKey(long token, String exportDigest) {}
+  /** Ends the digest of a run that release 0.3.0 or an earlier one began. */
+  private static final String BEGUN_WITHOUT_LOCK = "/true";
+
+  private record RunKey(long token, String exportDigest, boolean mayHoldLaterCommits) {}
 
   private StoreImportMigration() {}
 
@@ -25,7 +28,7 @@ public final class StoreImportMigration {
         RunKey run =
             new RunKey(
                 state.getWriting() ? state.getRunVersion() : FINISHED_TOKEN,
-                parseExportDigest(state.getRunDigest()));
+                parseExportDigest(state.getRunDigest()), state.getWriting() && state.getRunDigest().endsWith(BEGUN_WITHOUT_LOCK));
         String[] kindAndName = state.getStoreKey().split(" ", 2);
         storesByRun
             .computeIfAbsent(run, unused -> new ArrayList<>())
@@ -39,7 +42,7 @@ public final class StoreImportMigration {
               run.token == FINISHED_TOKEN
                   ? ImportRecord.Phase.PUBLISHED
                   : ImportRecord.Phase.LOADING;
-          records.add(new ImportRecord(run.token, phase, run.exportDigest, stores, 0, true));
+          records.add(new ImportRecord(run.token, phase, run.exportDigest, stores, 0, true, run.mayHoldLaterCommits));
         });
     return records;
   }

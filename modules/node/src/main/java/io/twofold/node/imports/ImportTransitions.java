@@ -75,8 +75,7 @@ final class ImportTransitions {
             Phase.CHECKING,
             begin.exportDigest(),
             begin.stores(),
-            begin.watermarkMs(),
-            false));
+            begin.watermarkMs(), false, false));
   }
 
   static Catalog changePhase(Catalog catalog, long token, Phase expected, Phase next) {
@@ -128,8 +127,7 @@ final class ImportTransitions {
                     Phase.LOADING,
                     unfinished.exportDigest(),
                     stores,
-                    0,
-                    true));
+                    0, true, unfinished.mayHoldLaterCommits()));
       }
     }
     return changed;

@@ -28,6 +28,15 @@ Three nodes with one replica and the generator shared four cores, with 25 to 48 
 | SeaweedFS paused for 30 s at 10,000/s | p99 23 ms and no gap; `current` within 6 s afterwards |
 | A restore killed after 4.5 s | The repetition read 638 of 814 MB. |
 
+Three alternating pairs on that cluster, warm, at 25,000 check-ins/s for 20 s. Each run with the archive followed a new `archive start`. The holds averaged 6 ms.
+
+| | Without | With |
+|---|---|---|
+| CPU of a commit, µs | 105.5, 103.4, 108.0 | 107.7, 108.0, 108.8 |
+| p99, ms | 41, 33, 29 | 81, 57, 67 |
+
+The cause of the higher p99 was not isolated. The archive's directory was on the disk of the nodes' logs.
+
 ## What was wrong
 
 - A shard that contradicted its chain only started a new one. So a node on an old disk replaced the latest point with one that lacked 40 commits, without a warning, and

@@ -68,7 +68,8 @@ public final class ImportProtos {
         .setExportDigest(record.exportDigest())
         .addAllStores(encodeStores(record.stores()))
         .setWatermarkMs(record.watermarkMs())
-        .setMayHoldOtherData(record.mayHoldOtherData()).setMayHoldLaterCommits(record.mayHoldLaterCommits())
+        .setMayHoldOtherData(record.mayHoldOtherData())
+        .setMayHoldLaterCommits(record.mayHoldLaterCommits())
         .build();
   }
 
@@ -124,7 +125,8 @@ public final class ImportProtos {
               proto.getExportDigest(),
               decodeStores(proto.getStoresList()),
               proto.getWatermarkMs(),
-              proto.getMayHoldOtherData(), proto.getMayHoldLaterCommits()));
+              proto.getMayHoldOtherData(),
+              proto.getMayHoldLaterCommits()));
     }
     return new ImportLog(records);
   }

@@ -1,10 +1,5 @@
 package io.twofold.cli;
 
-import org.junit.jupiter.api.Test;
-import java.util.Base64;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static io.twofold.cli.ImportFixtures.KEY;
 import static io.twofold.cli.ImportFixtures.countRecords;
 import static io.twofold.cli.ImportFixtures.exportCluster;
@@ -13,6 +8,7 @@ import static io.twofold.cli.ImportFixtures.readAmount;
 import static io.twofold.cli.ImportFixtures.restoreCluster;
 import static io.twofold.cli.ImportFixtures.runImport;
 import static io.twofold.cli.ImportFixtures.startCluster;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.client.Operations;
@@ -25,9 +21,13 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -112,7 +112,8 @@ class UnfinishedImportUpgradeTest {
   /** Sets the flag of each run digest. A longer digest of the options keeps the field's length. */
   private static String markBegunWithoutLock(String catalog) {
     String bytes = new String(Base64.getDecoder().decode(catalog), ISO_8859_1);
-    return Base64.getEncoder().encodeToString(bytes.replaceAll("(/[0-9a-f]+)/false", "0$1/true").getBytes(ISO_8859_1));
+    return Base64.getEncoder()
+        .encodeToString(bytes.replaceAll("(/[0-9a-f]+)/false", "0$1/true").getBytes(ISO_8859_1));
   }
 
   private EmbeddedCluster openCluster(Source source) throws IOException {

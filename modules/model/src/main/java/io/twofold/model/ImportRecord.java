@@ -11,7 +11,8 @@ import java.util.regex.Pattern;
  * @param stores these need not exist yet
  * @param watermarkMs ids with a lower time had expired in the export's cluster
  * @param mayHoldOtherData whether release 0.4.0 began the import, which accepted stores with data
- * @param mayHoldLaterCommits whether 0.4.0 resumed it from a release that took no lock, so that clients may have changed its records
+ * @param mayHoldLaterCommits whether 0.4.0 resumed it from a release that took no lock, so that
+ *     clients may have changed its records
  */
 public record ImportRecord(
     long token,
@@ -19,7 +20,8 @@ public record ImportRecord(
     String exportDigest,
     List<StoreName> stores,
     long watermarkMs,
-    boolean mayHoldOtherData, boolean mayHoldLaterCommits) {
+    boolean mayHoldOtherData,
+    boolean mayHoldLaterCommits) {
   /** Starts the transaction ids of an import's batches. No client may write under such an id. */
   public static final String BATCH_ID_PREFIX = "twofold-import/";
 
@@ -73,7 +75,14 @@ public record ImportRecord(
   /** An import of 0.4.0 keeps its stores when it is aborted, since they identify its outcomes. */
   public ImportRecord withPhase(Phase newPhase) {
     ImportRecord changed =
-        new ImportRecord(token, newPhase, exportDigest, stores, watermarkMs, mayHoldOtherData, mayHoldLaterCommits);
+        new ImportRecord(
+            token,
+            newPhase,
+            exportDigest,
+            stores,
+            watermarkMs,
+            mayHoldOtherData,
+            mayHoldLaterCommits);
     return newPhase == Phase.ABORTED && !mayHoldOtherData ? changed.withoutExport() : changed;
   }
 
@@ -82,6 +91,7 @@ public record ImportRecord(
   }
 
   public ImportRecord withWatermarkMs(long newWatermarkMs) {
-    return new ImportRecord(token, phase, exportDigest, stores, newWatermarkMs, mayHoldOtherData, mayHoldLaterCommits);
+    return new ImportRecord(
+        token, phase, exportDigest, stores, newWatermarkMs, mayHoldOtherData, mayHoldLaterCommits);
   }
 }

@@ -1,6 +1,5 @@
 package io.twofold.transfer;
 
-import io.twofold.transfer.migration.AbsentKeyWriter;
 import io.twofold.client.TwofoldClient;
 import io.twofold.configuration.CommandException;
 import io.twofold.model.Catalog;
@@ -10,6 +9,7 @@ import io.twofold.model.ImportStep;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.StoreName;
 import io.twofold.model.TwofoldException;
+import io.twofold.transfer.migration.AbsentKeyWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -104,7 +104,8 @@ public record ExportImport(
             client
                 .runImportStep(new ImportStep.WriteBatch(record.token(), batchName, operations))
                 .thenApply(ImportStep.Response::isRepeated);
-    // Release 0.4.0 has checked that its run may overwrite the keys that exist, except those that an earlier release had imported.
+    // Release 0.4.0 has checked that its run may overwrite the keys that exist, except those that
+    // an earlier release had imported.
     boolean overwrites = replaces || (record.mayHoldOtherData() && !record.mayHoldLaterCommits());
     if (record.mayHoldLaterCommits()) {
       writer = new AbsentKeyWriter(writer);

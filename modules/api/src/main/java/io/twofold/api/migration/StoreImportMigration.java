@@ -28,7 +28,8 @@ public final class StoreImportMigration {
         RunKey run =
             new RunKey(
                 state.getWriting() ? state.getRunVersion() : FINISHED_TOKEN,
-                parseExportDigest(state.getRunDigest()), state.getWriting() && state.getRunDigest().endsWith(BEGUN_WITHOUT_LOCK));
+                parseExportDigest(state.getRunDigest()),
+                state.getWriting() && state.getRunDigest().endsWith(BEGUN_WITHOUT_LOCK));
         String[] kindAndName = state.getStoreKey().split(" ", 2);
         storesByRun
             .computeIfAbsent(run, unused -> new ArrayList<>())
@@ -42,7 +43,9 @@ public final class StoreImportMigration {
               run.token == FINISHED_TOKEN
                   ? ImportRecord.Phase.PUBLISHED
                   : ImportRecord.Phase.LOADING;
-          records.add(new ImportRecord(run.token, phase, run.exportDigest, stores, 0, true, run.mayHoldLaterCommits));
+          records.add(
+              new ImportRecord(
+                  run.token, phase, run.exportDigest, stores, 0, true, run.mayHoldLaterCommits));
         });
     return records;
   }

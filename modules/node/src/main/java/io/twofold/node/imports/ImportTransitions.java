@@ -75,7 +75,9 @@ final class ImportTransitions {
             Phase.CHECKING,
             begin.exportDigest(),
             begin.stores(),
-            begin.watermarkMs(), false, false));
+            begin.watermarkMs(),
+            false,
+            false));
   }
 
   static Catalog changePhase(Catalog catalog, long token, Phase expected, Phase next) {
@@ -127,7 +129,9 @@ final class ImportTransitions {
                     Phase.LOADING,
                     unfinished.exportDigest(),
                     stores,
-                    0, true, unfinished.mayHoldLaterCommits()));
+                    0,
+                    true,
+                    unfinished.mayHoldLaterCommits()));
       }
     }
     return changed;

@@ -1,12 +1,13 @@
 package io.twofold.transfer.migration;
 
-import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.TwofoldException;
 import io.twofold.transfer.BatchWriter;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** Writes only those inserts of a batch whose keys are absent. */
@@ -27,11 +28,15 @@ public record AbsentKeyWriter(BatchWriter writer) implements BatchWriter {
               int middle = inserts.size() / 2;
               return writeBatch(deriveName(batchName, 0), inserts.subList(0, middle))
                   .thenCompose(
-                      _ -> writeBatch(deriveName(batchName, 1), inserts.subList(middle, inserts.size())));
+                      _ ->
+                          writeBatch(
+                              deriveName(batchName, 1), inserts.subList(middle, inserts.size())));
             });
   }
 
   private static String deriveName(String batchName, int halfIndex) {
-    return UUID.nameUUIDFromBytes(batchName.getBytes(UTF_8)).toString().replace("-", "") + "/" + halfIndex;
+    return UUID.nameUUIDFromBytes(batchName.getBytes(UTF_8)).toString().replace("-", "")
+        + "/"
+        + halfIndex;
   }
 }

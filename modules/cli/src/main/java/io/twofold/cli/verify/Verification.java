@@ -23,6 +23,7 @@ import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
@@ -73,7 +74,7 @@ public record Verification(
         Workload.SCHEMA.forEach(change -> client.await(client.changeSchema(change)));
         Workload workload =
             new Workload(historyClient, Scheduler.of(executor), seed, workloadOptions);
-        DetachmentWorkload.SCHEMA.forEach(change -> client.await(client.changeSchema(change)));
+
         DetachmentWorkload detachments =
             new DetachmentWorkload(
                 historyClient,
@@ -107,6 +108,8 @@ public record Verification(
       ImportObserver.SCHEMA.forEach(change -> client.await(client.changeSchema(change)));
       var _ = workload.startImports(client::runImportStep, OutcomeImport.encodeSyntheticCommit());
     }
+    // The replica of the feed must see these creations.
+    DetachmentWorkload.SCHEMA.forEach(change -> client.await(client.changeSchema(change)));
     workload.start();
     Settings settings = cluster.getConfig().settings();
     detachments.start(
@@ -127,15 +130,7 @@ public record Verification(
         });
 
     progress.println("checking the history...");
-    DetachmentWorkload.Report detachmentReport =
-        detachments
-            .finish()
-            .orTimeout(FINISH_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-            .exceptionally(
-                failure ->
-                    new DetachmentWorkload.Report(
-                        0, 0, List.of("a detachment or attachment did not finish: " + failure)))
-            .join();
+    CompletableFuture<DetachmentWorkload.Report> detachmentEnd = detachments.finish();
     History history =
         workload
             .finishWithin(FINISH_TIMEOUT_SECONDS)
@@ -145,6 +140,14 @@ public record Verification(
                       "the healed cluster did not finish the open transactions: " + failure,
                       failure);
                 })
+            .join();
+    DetachmentWorkload.Report detachmentReport =
+        detachmentEnd
+            .orTimeout(FINISH_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .exceptionally(
+                failure ->
+                    new DetachmentWorkload.Report(
+                        0, 0, List.of("a detachment or attachment did not finish: " + failure)))
             .join();
     long checkInCount = checkIns.auditFleet();
     List<String> violations = new ArrayList<>(checkIns.getLedger().getViolations());

@@ -45,6 +45,14 @@ The change added 2,552 lines of production code and removed 1,043. `Topology` we
 - Silent drained and dead members are awaited again.
 - The membership version is the epoch and the number of nodes ever added. A counter of all changes would need a new format, and a stale group would raise it by marking nodes dead.
 
+## What an independent check found
+
+| Evidence that was ignored | Now |
+|---|---|
+| All replicas of a shard rebooted on old images, and served half transactions, while running coordinators held the positions. Only single replicas compared them. | `DependencySurvey`. It awaits only reachable nodes, so that a silent node of another role stops no shard. |
+| A survivor's sync marker was ahead of its log, yet the replica counted. | It counts as moved until it has recovered. |
+| The archive had a point beyond the surviving logs. | The check reads the latest point. An unreadable archive blocks nothing, since stopping it needs a metadata leader. |
+
 ## Each rule has a test that fails without it
 
 | Removed | Fails |

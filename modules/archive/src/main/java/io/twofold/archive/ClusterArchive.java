@@ -6,6 +6,8 @@ import io.twofold.api.ArchiveProtos;
 import io.twofold.archive.driver.ArchiveDriver;
 import io.twofold.archive.driver.DriverContext;
 import io.twofold.archive.format.ArchiveHeader;
+import io.twofold.archive.format.PointSearch;
+import io.twofold.archive.format.RestorePoint;
 import io.twofold.archive.store.ArchiveUrl;
 import io.twofold.archive.store.ObjectStore;
 import io.twofold.model.ArchiveService;
@@ -15,6 +17,7 @@ import io.twofold.model.ChangeToken;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ShardId;
 import io.twofold.model.TwofoldException;
+import io.twofold.replication.Dependencies;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.LeaderService;
 import io.twofold.runtime.ByteReader;
@@ -76,6 +79,34 @@ public final class ClusterArchive implements ArchiveService, AutoCloseable {
   /** Returns the service of the metadata shard's leader. */
   public LeaderService getLeaderService() {
     return leader;
+  }
+
+  /**
+   * Reads each shard's position at the latest point of the running archive, if there is one (R40).
+   */
+  public CompletableFuture<Dependencies> readLatestPositions() {
+    ArchiveTarget target = ArchiveConfig.findRunningTarget(topology.getMetadata());
+    return BlockingTask.submit(
+        context.worker(),
+        context.loop(),
+        () -> {
+          RestorePoint point =
+              target == null
+                  ? null
+                  : new PointSearch(context.connection().reopenArchive(target)).findLatestPoint();
+          Dependencies positions = new Dependencies();
+          if (point != null && point.epochId() == topology.getEpoch().id()) {
+            point
+                .shards()
+                .forEach(
+                    state ->
+                        positions.recordPosition(
+                            state.shard().code(),
+                            state.end().position().term(),
+                            state.end().position().index()));
+          }
+          return positions;
+        });
   }
 
   public ArchiveConnection getConnection() {

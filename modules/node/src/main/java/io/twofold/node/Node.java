@@ -273,7 +273,7 @@ public final class Node implements AutoCloseable {
     replicas =
         new LocalReplicas(
             runtime, replicaHost, topology, this::createService, viewResources::hasOpenViews);
-    recovery = new NodeRecovery(runtime.nodeId(), replicas, fencesByRole);
+    recovery = new NodeRecovery(runtime.nodeId(), replicas, fencesByRole, archive);
   }
 
   /** Recovers the node's log, which blocks, and starts its replicas in the background. */

@@ -1,5 +1,6 @@
 package io.twofold.node;
 
+import io.twofold.archive.ClusterArchive;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.replication.Dependencies;
@@ -20,7 +21,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a recovery to this node's replicas and external databases (R40). */
-record NodeRecovery(int nodeId, LocalReplicas replicas, Map<Role, FenceAccess> fencesByRole)
+record NodeRecovery(
+    int nodeId, LocalReplicas replicas, Map<Role, FenceAccess> fencesByRole, ClusterArchive archive)
     implements RecoverableReplicas {
   private static final byte[] DEPENDENCIES_KEY = {Dependencies.KEYSPACE};
   private static final int FENCE_RETRY_DELAY_MS = 500;
@@ -49,6 +51,11 @@ record NodeRecovery(int nodeId, LocalReplicas replicas, Map<Role, FenceAccess> f
   public CompletableFuture<Long> readDatabaseFence(ShardId shard) {
     FenceAccess fences = fencesByRole.get(shard.role());
     return fences == null ? CompletableFuture.completedFuture(0L) : fences.readFence(shard);
+  }
+
+  @Override
+  public CompletableFuture<Dependencies> readArchivedPositions() {
+    return archive.readLatestPositions();
   }
 
   /** Starts the service of a salvaged shard, once its log accepts the state of its database. */

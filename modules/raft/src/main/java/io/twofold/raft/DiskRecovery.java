@@ -54,6 +54,7 @@ final class DiskRecovery {
     this.state = state;
     this.resetRole = resetRole;
     this.answers = new ProbeAnswers(state);
+    state.recordIfOutdated();
     state.reportOpened(answers.findOtherVoters().isEmpty());
     this.phase = trySalvage() || isProbeWaived() ? Phase.RECOVERED : Phase.PROBING;
     if (isProbing()) {
@@ -199,6 +200,14 @@ final class DiskRecovery {
 
   private @Nullable String findRollbackWaitReason() {
     String reason = state.findRollbackWaitReason(answers.findOtherVoters().isEmpty());
+    if (reason == null
+        && isProbing()
+        && !state.isEmpty()
+        && !answers.findOtherVoters().isEmpty()
+        && !answers.hasRecoveredQuorum()) {
+      reason =
+          state.findFloorWaitReason(LogPosition.max(answers.findFloor(), state.getLastPosition()));
+    }
     return reason != null || state.isCommittedVoter() ? reason : state.findJoinWaitReason();
   }
 

@@ -22,6 +22,9 @@ final class HardState {
 
   static final long UNKNOWN_LOCATION = 0;
 
+  /** Matches no host, for a disk that its own host has seen in a later state. */
+  static final long OUTDATED_LOCATION = -1;
+
   long term;
 
   /** A node id, {@link #NO_VOTE} or {@link #VOTE_FORFEITED}. */

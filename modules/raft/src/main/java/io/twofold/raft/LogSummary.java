@@ -10,7 +10,8 @@ import java.util.List;
  *
  * @param term the replica's current term
  * @param isEmpty whether the disk has never caught up, or has lost its checkpoint since
- * @param hasMoved whether it last recovered on another host, where the original could still start
+ * @param hasMoved whether it last recovered on another host, where the original could still start,
+ *     or is behind its sync marker
  * @param voterSets those of the last committed configuration and of all later ones
  */
 public record LogSummary(

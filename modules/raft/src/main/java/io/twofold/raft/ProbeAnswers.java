@@ -37,9 +37,13 @@ final class ProbeAnswers {
    * voter set includes a node that has answered as recovered.
    */
   boolean areSufficient() {
+    return findSilentVoters().isEmpty() || hasRecoveredQuorum();
+  }
+
+  boolean hasRecoveredQuorum() {
     ProbeReply newest = findNewestAnswer();
     List<List<Integer>> voterSets = newest == null ? state.listVoterSets() : newest.voterSets();
-    return findSilentVoters().isEmpty() || voterSets.stream().noneMatch(this::hasUnprovenMajority);
+    return voterSets.stream().noneMatch(this::hasUnprovenMajority);
   }
 
   private boolean hasUnprovenMajority(List<Integer> voters) {

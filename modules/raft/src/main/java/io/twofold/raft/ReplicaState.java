@@ -189,6 +189,21 @@ final class ReplicaState {
         : options.rollbackCheck().findWaitReason(describeStoredReplica(isOnlyVoter));
   }
 
+  @Nullable String findFloorWaitReason(LogPosition newest) {
+    return options.rollbackCheck().findFloorWaitReason(newest);
+  }
+
+  /**
+   * Until it has recovered, a disk that is behind its sync marker counts as moved: a newer copy has
+   * existed.
+   */
+  void recordIfOutdated() {
+    if (log.isBehindSyncMarker()) {
+      hardState.syncMarkerLocationId = HardState.OUTDATED_LOCATION;
+      saveHardState();
+    }
+  }
+
   @Nullable String findJoinWaitReason() {
     return options.rollbackCheck().findJoinWaitReason();
   }

@@ -24,6 +24,14 @@ public interface RollbackCheck {
   /** Returns why the replica must keep probing, or null. Called on its loop at each tick. */
   @Nullable String findWaitReason(StoredReplica replica);
 
+  /**
+   * Returns why a probe that no majority of recovered voters has answered must not end with {@code
+   * newest} as the highest position, or null.
+   */
+  default @Nullable String findFloorWaitReason(LogPosition newest) {
+    return null;
+  }
+
   /** Returns why an empty replica or a learner must not copy its group yet, or null. */
   default @Nullable String findJoinWaitReason() {
     return null;

@@ -114,7 +114,7 @@ public final class Topology {
             peers,
             this::getMetadata,
             this::queueHeartbeat);
-    bootstrap = new ReplicaBootstrap(runtime, config, identity, cache);
+    bootstrap = new ReplicaBootstrap(runtime, config, identity, peers, cache);
     maintenance =
         new MetadataMaintenance(loop, config, peers, directory, cache.getClient(), identity);
     addressCheck = new AddressCheck(config, runtime.nodeId());

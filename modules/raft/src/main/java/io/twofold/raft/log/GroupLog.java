@@ -95,6 +95,12 @@ public interface GroupLog {
    */
   boolean isProvenIntact();
 
+  /**
+   * Returns whether the sync marker had seen more frames than this start found, and the replica has
+   * not recovered since.
+   */
+  boolean isBehindSyncMarker();
+
   /** Returns {@link io.twofold.runtime.SyncMarker#getLocationId} of this start. */
   long getSyncMarkerLocationId();
 

@@ -35,7 +35,8 @@ final class LogRecovery {
       List<Segment> spares,
       Map<Integer, StoredGroup> groups,
       long nextFrameNumber,
-      boolean provenIntact) {}
+      boolean provenIntact,
+      boolean isBehindSyncMarker) {}
 
   private final long logId;
   private final SegmentChain chain = new SegmentChain();
@@ -286,7 +287,14 @@ final class LogRecovery {
   private Result finish(SyncMarker syncMarker) {
     boolean provenIntact = isProvenBy(syncMarker);
     applyProof(provenIntact);
-    return new Result(logId, chain, spares, groups, nextFrameNumber, provenIntact);
+    return new Result(
+        logId,
+        chain,
+        spares,
+        groups,
+        nextFrameNumber,
+        provenIntact,
+        SyncedState.readFrameNumber(syncMarker) >= nextFrameNumber);
   }
 
   private void readContent(Segment segment) throws IOException {

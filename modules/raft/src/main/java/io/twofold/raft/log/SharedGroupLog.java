@@ -240,6 +240,11 @@ final class SharedGroupLog implements GroupLog {
   }
 
   @Override
+  public boolean isBehindSyncMarker() {
+    return log.isBehindSyncMarker && !recovered;
+  }
+
+  @Override
   public void markRecovered() {
     if (!recovered) {
       recovered = true;

@@ -38,6 +38,7 @@ public final class SharedLog implements AutoCloseable {
   private final Counter relocationCounter;
   private final long cacheSize;
   final long syncMarkerLocationId;
+  final boolean isBehindSyncMarker;
   private volatile long cacheSizePerGroup;
 
   private SharedLog(
@@ -49,6 +50,7 @@ public final class SharedLog implements AutoCloseable {
       LongSupplier workspaceBytes)
       throws IOException {
     this.syncMarkerLocationId = runtime.syncMarker().getLocationId();
+    this.isBehindSyncMarker = log.isBehindSyncMarker();
     this.unopenedGroups = log.groups();
     this.space =
         new SpaceManager(runtime.disk(), settings, log, workspaceBytes, this::requestReclaim);

@@ -52,6 +52,12 @@ record SyncedState(long runId, long frameNumber, long oldestSequence) implements
         && frameNumber <= reader.readLong();
   }
 
+  /** Returns the last frame that the host saw synced, in any run, or 0. */
+  static long readFrameNumber(SyncMarker syncMarker) {
+    byte[] value = syncMarker.read();
+    return value == null ? 0 : new ByteReader(value, 1 + Long.BYTES, Long.BYTES).readLong();
+  }
+
   @Override
   public void encode(ByteWriter writer) {
     writer

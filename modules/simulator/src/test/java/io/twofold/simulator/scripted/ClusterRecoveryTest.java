@@ -149,6 +149,21 @@ final class ClusterRecoveryTest extends RecoverableCluster {
   }
 
   @Test
+  void directoryThatIsBehindItsSyncMarkerCountsAsEmpty() {
+    startThreeNodes();
+    Host.Image image = getHost(1).takeImage();
+    commit(first.increment());
+    List.of(1, 2).forEach(nodeId -> getHost(nodeId).machine().crash(CrashMode.PROCESS_KILL));
+    getHost(1).restoreImage(image);
+    getHost(1).machine().start();
+    world.runFor(1_000);
+    getHost(1).machine().restart(CrashMode.POWER_LOSS);
+    world.runFor(3_000);
+
+    assertThat(getRefusalWithout(getHost(2))).contains("older than what its host has synced");
+  }
+
+  @Test
   void olderImageOfASurvivorTakesTheEpochAndCatchesUp() {
     startThreeNodes();
     Host.Image image = getHost(1).takeImage();

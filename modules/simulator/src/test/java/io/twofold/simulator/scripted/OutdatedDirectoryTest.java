@@ -65,6 +65,21 @@ final class OutdatedDirectoryTest extends RecoverableCluster {
   }
 
   @Test
+  void imagesOfAllReplicasServeNoPartialTransaction() {
+    startCluster(StoreKind.ROWS);
+    Tally document = createTallyInOtherStore();
+    List<Host> rowHosts = cluster.hosts().subList(3, 6);
+    List<Host.Image> images = rowHosts.stream().map(Host::takeImage).toList();
+    commit(first.increment(), document.increment());
+
+    rowHosts.forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
+    rowHosts.forEach(host -> rebootOnImage(host, images.get(host.id() - 3)));
+
+    assertThat(tryReadCounts(first, document)).isEmpty();
+    assertThat(getWarnings(getGateway(), first.shard())).contains("is an older copy");
+  }
+
+  @Test
   void idleShardOfAnOlderCopyWaitsForTheCurrentDirectory() {
     startUnreplicatedCluster();
     Host rowHost = getLeader(first.shard());

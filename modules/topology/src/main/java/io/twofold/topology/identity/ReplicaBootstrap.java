@@ -4,11 +4,13 @@ import io.twofold.model.ShardId;
 import io.twofold.raft.Expulsion;
 import io.twofold.raft.LogPosition;
 import io.twofold.raft.RollbackCheck;
+import io.twofold.replication.Dependencies;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.ProductVersions;
+import io.twofold.topology.health.PeerDirectory;
 import io.twofold.topology.metadata.MetadataCache;
 import io.twofold.topology.recovery.RecoverableReplicas;
 import java.io.IOException;
@@ -33,14 +35,20 @@ public final class ReplicaBootstrap {
   private final CommitWatermarks watermarks;
   private final OlderCopyDetector olderCopyDetector;
   private final RollbackDetector rollbackDetector;
-  private CompletableFuture<?> dependencyRead = CompletableFuture.allOf();
+  private final DependencySurvey dependencySurvey;
+  private CompletableFuture<byte[]> dependencyRead = CompletableFuture.completedFuture(new byte[0]);
 
   public ReplicaBootstrap(
-      NodeRuntime runtime, ClusterConfig config, NodeIdentity identity, MetadataCache cache)
+      NodeRuntime runtime,
+      ClusterConfig config,
+      NodeIdentity identity,
+      PeerDirectory peers,
+      MetadataCache cache)
       throws IOException {
     this.nodeId = runtime.nodeId();
     this.identity = identity;
     this.cache = cache;
+    dependencySurvey = new DependencySurvey(runtime.loops().getFirst(), peers);
     watermarks = new CommitWatermarks(runtime, WATERMARK_ADDRESS);
     survey =
         new MetadataSurvey(
@@ -66,11 +74,15 @@ public final class ReplicaBootstrap {
                 (cache.isCurrent() || !rollbackDetector.isAwaitingContact())
                     && !identity.isRemoved(),
                 cache.getMetadata()),
-        () -> readDependencies(replicas));
+        () ->
+            readDependencies(replicas)
+                .thenAccept(chunks -> watermarks.mergeDependencies(chunks, cache.getMetadata())));
+    dependencySurvey.listen(() -> readDependencies(replicas));
   }
 
   public void onHeartbeatInterval() {
     rollbackDetector.onHeartbeatInterval();
+    dependencySurvey.onHeartbeatInterval(cache.getMetadata());
     watermarks.onHeartbeatInterval(cache.getMetadata());
   }
 
@@ -115,6 +127,11 @@ public final class ReplicaBootstrap {
         return stopReason != null
             ? stopReason
             : rollbackDetector.findWaitReason(shard, replica, cache.isCurrent());
+      }
+
+      @Override
+      public @Nullable String findFloorWaitReason(LogPosition newest) {
+        return dependencySurvey.findWaitReason(shard, newest, cache.getMetadata());
       }
 
       @Override
@@ -179,21 +196,18 @@ public final class ReplicaBootstrap {
         : cache.isCurrent() && !cache.getMetadata().state().createdShards().contains(shard);
   }
 
-  /**
-   * Raises the watermarks to the positions in this node's logs (R39). Concurrent surveys share a
-   * read.
-   */
-  private CompletableFuture<?> readDependencies(RecoverableReplicas replicas) {
+  /** Reads the positions in this node's logs (R39). Concurrent surveys share a read. */
+  private CompletableFuture<byte[]> readDependencies(RecoverableReplicas replicas) {
     if (dependencyRead.isDone()) {
       dependencyRead =
           replicas
               .describeReplicas()
-              .thenAccept(
-                  reports ->
-                      reports.forEach(
-                          report ->
-                              watermarks.mergeDependencies(
-                                  report.dependencies(), cache.getMetadata())));
+              .thenApply(
+                  reports -> {
+                    Dependencies merged = new Dependencies();
+                    reports.forEach(report -> merged.mergeChunks(report.dependencies()));
+                    return merged.toBytes();
+                  });
     }
     return dependencyRead;
   }

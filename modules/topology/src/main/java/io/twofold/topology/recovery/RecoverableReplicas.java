@@ -1,6 +1,7 @@
 package io.twofold.topology.recovery;
 
 import io.twofold.model.ShardId;
+import io.twofold.replication.Dependencies;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -14,4 +15,9 @@ public interface RecoverableReplicas {
 
   /** Reads a shard's fence from its external database, or is 0 for a built-in store. */
   CompletableFuture<Long> readDatabaseFence(ShardId shard);
+
+  /**
+   * Reads the positions of the archive's latest point, which are none without a running archive.
+   */
+  CompletableFuture<Dependencies> readArchivedPositions();
 }

@@ -39,6 +39,7 @@ final class RecoveryCheck {
   RecoveryCheck(
       ClusterMetadata metadata,
       SortedMap<Integer, MemberAnswer.Report> reports,
+      Dependencies archived,
       IntFunction<String> nodeNames) {
     this.metadata = metadata;
     this.reports = reports;
@@ -52,6 +53,7 @@ final class RecoveryCheck {
     reports.forEach(
         (nodeId, report) ->
             addDependencies("node " + nodeNames.apply(nodeId), report.knownPositions()));
+    dependenciesBySource.put("the archive", archived);
   }
 
   /**
@@ -181,7 +183,9 @@ final class RecoveryCheck {
     }
     return log.get().hasMoved()
         ? Optional.of(
-            "the data directory of " + name + " comes from another host, user or witness_directory")
+            "the data directory of "
+                + name
+                + " comes from another host, user or witness_directory, or is older than what its host has synced")
         : Optional.empty();
   }
 

@@ -6,6 +6,7 @@ import io.twofold.model.ClusterChange;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ShardId;
 import io.twofold.model.TwofoldException;
+import io.twofold.replication.Dependencies;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.RpcClient;
@@ -59,6 +60,7 @@ public final class RecoveryDriver {
     final SortedMap<Integer, MemberAnswer.Report> reports = new TreeMap<>();
     final Map<Integer, String> waitReasons = new HashMap<>();
     final Map<ShardId, CompletableFuture<Long>> databaseFences = new TreeMap<>();
+    @Nullable CompletableFuture<Dependencies> archived;
     long deadlineMs;
 
     /**
@@ -178,7 +180,10 @@ public final class RecoveryDriver {
 
   private void poll(Run current) {
     try {
-      if (current.epoch == null && collectReports(current) && collectFences(current)) {
+      if (current.epoch == null
+          && collectReports(current)
+          && collectFences(current)
+          && readArchive(current)) {
         current.epoch = decide(current);
       }
       if (current.epoch != null && publishEpoch(current, current.epoch)) {
@@ -254,12 +259,30 @@ public final class RecoveryDriver {
     return isComplete;
   }
 
+  /** An unreadable archive blocks nothing, since it cannot be stopped without a metadata leader. */
+  private boolean readArchive(Run current) {
+    if (current.archived == null) {
+      current.archived = requireNonNull(replicas).readArchivedPositions();
+    }
+    if (current.archived.isCompletedExceptionally()
+        || (!current.archived.isDone() && loop.nowMs() >= current.deadlineMs)) {
+      logger.warn("cluster recover cannot read the archive, and continues without its positions");
+      current.archived = CompletableFuture.completedFuture(new Dependencies());
+    }
+    return current.archived.isDone();
+  }
+
   private Epoch decide(Run current) {
     Epoch previous = identity.getEpoch();
     if (previous.id() != current.request.epochId()) {
       throw createRefusal("another `cluster recover` has completed meanwhile");
     }
-    RecoveryCheck check = new RecoveryCheck(metadata.get(), current.reports, this::getName);
+    RecoveryCheck check =
+        new RecoveryCheck(
+            metadata.get(),
+            current.reports,
+            requireNonNull(current.archived).join(),
+            this::getName);
     List<String> losses =
         abbreviate(
             check.listLosses(shard -> requireNonNull(current.databaseFences.get(shard)).join()));

@@ -12,7 +12,7 @@ Each pair had a machine of its own, so only its two rows compare. Every audit pa
 | Release 0.4.0 | `3ad95588` | 24.2, 13.5, 12.9 | 71.7, 24.2, 23.2 | 18.9, 16.1, 15.6 | 1393, 1442, 1440 | 43.6, 0.1, 0.1 |
 | Both, and the memory plan | `9bfbf64d` | 14.5, 13.4, 14.5 | 25.9, 29.2, 25.2 | 17.2, 17.2, 15.9 | 1477, 1487, 1476 | 0.6, 0.1, 0.1 |
 | Release 0.4.0 | `3ad95588` | 14.8, 13.5, 128 | 54.5, 22.9, 1745 | 19.2, 15.2, 17.9 | 1426, 1437, 1373 | 2.0, 0.1, 104 |
-| Also deadlines, the leadership policy and the unreleased [credits](credits.md) | `1b9461fc` | 14.3, 13.9, 181 | 24.1, 25.5, 770 | 15.8, 16.8, 15.5 | 1500, 1498, 1372 | 0.2, 0.2, 186 |
+| Also deadlines, the leadership policy and the unreleased [credits](credits.md) | `3c16959a` with those credits | 14.3, 13.9, 181 | 24.1, 25.5, 770 | 15.8, 16.8, 15.5 | 1500, 1498, 1372 | 0.2, 0.2, 186 |
 
 R37 adds about 20 network bytes to a check-in, and no time that these runs can show.
 

@@ -37,3 +37,5 @@ Simulated commits in 10 s with 4,000 retrying callers, one seed, from `OverloadG
 - On a later base, the fall gave 1,697 commits in its second 10 s, below the target of 90%.
 - Probes ignore a saturated link: `SaturatedLinkTest` saw 51 messages in place of one.
 - One case of `DocumentScanTest.staleParticipantConfirmsNoRangeThatGainedAKey` no longer sees its version conflict. The cause is unknown.
+
+The attempt is commit `f96b762a`, which the history keeps without its changes.

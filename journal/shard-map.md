@@ -13,3 +13,5 @@
 **The catalog holds only a changed map.** `Catalog.EMPTY` and the decoders of backups and archives do not know the founding counts, so a catalog without a map means the founding one. It is still written as format 5, and no stored byte changes. The map is not in the protobuf message, which clients receive. A logical restore divides the data again, and so drops the map.
 
 **Left for splits.** These read the map once, or only the founding one: the arrays by shard in `CoordinatorRouter`, `ParticipantLinks`, `ParticipantLoad`, `BranchTable`, `RequestRunner`, `TransitDelays` and `LeaderDirectory`; the shares of `DirtyMemory`, `DeadlockDetector` and the waiter budget; `SnapshotService`; `MongoStore`; `PointRestorer`; and the client, whose `ClusterStatus` has only the founding counts.
+
+A first version of the check that each request names its expected slot range is commit `d2ff8232`, which the history keeps without its changes. Its seven scripted cases pass; no random seed has run on it.

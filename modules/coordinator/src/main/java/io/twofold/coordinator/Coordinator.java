@@ -4,8 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
 import io.twofold.coordinator.admission.Admission;
-import io.twofold.coordinator.admission.CongestionControl;
-import io.twofold.coordinator.admission.ParticipantLoad;
+import io.twofold.coordinator.admission.CreditGate;
 import io.twofold.coordinator.commit.CommitDelivery;
 import io.twofold.coordinator.commit.DecisionGate;
 import io.twofold.coordinator.commit.DecisionLog;
@@ -74,8 +73,7 @@ public final class Coordinator {
   final TransactionTable table;
   final DecisionLog decisionLog;
   final ParticipantLinks links;
-  final ParticipantLoad participantLoad;
-  final CongestionControl congestion;
+  final CreditGate credits;
   final CommitDelivery commitDelivery;
   final DurabilityQueue<Transaction> committing;
   final DecisionGate decisionGate = new DecisionGate();
@@ -143,9 +141,7 @@ public final class Coordinator {
     store.setHandoverCheck(handoverDrain::prepareHandover);
     int minWindow = Math.max(1, context.settings().get(CoordinatorSettings.ADMISSION_WINDOW));
     admission = new Admission(minWindow, call -> handle(call, true));
-    participantLoad =
-        new ParticipantLoad(context.shardCounts(), links.getShardCodeCount(), minWindow);
-    congestion = new CongestionControl(links, shardIndex, term);
+    credits = new CreditGate(links, shardIndex, term);
     maxRunningTransactions = context.settings().get(TransactionSettings.MAX_RUNNING_TRANSACTIONS);
     fullRefusal = createRefusal("shard " + store.shard() + " has reached max_running_transactions");
     diskRefusal =
@@ -492,12 +488,7 @@ public final class Coordinator {
     if (loop.nowMs() >= call.deadlineMs) {
       return timeoutRefusal;
     }
-    Work work = call.getRequest().work();
-    CoordinatorReply congestionRefusal = congestion.findRefusal(work);
-    if (congestionRefusal != null) {
-      return congestionRefusal;
-    }
-    ShardId lagging = participantLoad.findShardOverShare(work, freeCount);
+    ShardId lagging = credits.findShardOverShare(call.getRequest().work(), table.size(), freeCount);
     return lagging == null
         ? null
         : createRefusal("shard " + lagging + " has used its share of max_running_transactions");
@@ -558,10 +549,11 @@ public final class Coordinator {
     Attempt attempt = table.findAttempt(response);
     if (attempt != null) {
       attempt.onResponse(response);
+      credits.resumeWaiters(response);
       admission.startQueuedCalls();
     } else if (response instanceof ParticipantResponse.Inquire inquiry && inquiry.term() <= term) {
       if (inquiry.term() == term
-          && congestion.getWindow(inquiry.participant().code()).delaysDecisions(loop.nowMs())) {
+          && credits.getWindow(inquiry.participant().code()).hasLongQueue(loop.nowMs())) {
         // This term has sent the decision, and the inquirer asks again if that was lost.
         return;
       }
@@ -573,17 +565,17 @@ public final class Coordinator {
       }
       loop.send(senderNodeId, Endpoint.PARTICIPANT.getAddress(inquiry.participant()), decision);
     } else {
-      congestion.recordIfProbeAnswer(response);
+      credits.recordIfProbeAnswer(response);
+      credits.resumeWaiters(response);
     }
   }
 
   private void onTick() {
     links.onTick();
-    participantLoad.onTick();
-    congestion.onTick();
+    credits.onTick();
     table.sweep();
     links.refillResendBudget();
-    commitDelivery.onTick(congestion);
+    commitDelivery.onTick(credits);
     admission.onTick();
     admission.startQueuedCalls();
   }

@@ -27,7 +27,7 @@ final class OneShotTransaction extends Transaction {
 
   private final CoordinatorRequest.OneShot request;
   private final Work work;
-  private final long admissionPermit;
+  private long admissionPermit;
   private int retryCount;
 
   /** The other transactions whose writes the attempt runs after this one's. */
@@ -58,10 +58,7 @@ final class OneShotTransaction extends Transaction {
     this.request = (CoordinatorRequest.OneShot) call.getRequest();
     this.work = request.work();
     this.activeCall = call;
-    this.admissionPermit =
-        coordinator.participantLoad.needsSlowShard(work)
-            ? Admission.NO_PERMIT
-            : coordinator.admission.acquirePermit();
+    this.admissionPermit = coordinator.admission.acquirePermit();
     coordinator.reads.addIfRead(request, this);
   }
 
@@ -170,6 +167,15 @@ final class OneShotTransaction extends Transaction {
   void onCommitLogged(long commitTimeMs) {
     if (!members.isEmpty()) {
       takeMembers().forEach(member -> member.commitAsGroupMember(commitTimeMs));
+    }
+  }
+
+  /** The waiters of a few slow shards must not hold back the transactions on the others. */
+  @Override
+  void onAwaitingCredit() {
+    if (!coordinator.credits.isClusterSaturated()) {
+      coordinator.admission.returnPermit(admissionPermit);
+      admissionPermit = Admission.NO_PERMIT;
     }
   }
 

@@ -89,6 +89,8 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     return stepDeadlineMs;
   }
 
+  void onAwaitingCredit() {}
+
   /** An operation's condition failed, and that is confirmed. */
   void onRejected(TransactionError error) {
     if (!endIfSchemaChanged()) {

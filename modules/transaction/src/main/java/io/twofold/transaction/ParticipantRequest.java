@@ -46,6 +46,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
     private boolean isCommitting;
     private int earlierWaitMs;
     private boolean isGroup;
+    boolean isWaitReported;
 
     /** Whether {@link #commands} outlives the handler of this message. */
     boolean areCommandsImmutable;
@@ -111,6 +112,12 @@ public sealed interface ParticipantRequest extends AttemptMessage {
     /** Says that the commands are a write group's, and their operation indexes its members. */
     public Execute setGroup(boolean isGroup) {
       this.isGroup = isGroup;
+      return this;
+    }
+
+    /** Asks for a {@link ParticipantResponse.Waiting} if the request has to wait for a lock. */
+    public Execute setWaitReported(boolean isWaitReported) {
+      this.isWaitReported = isWaitReported;
       return this;
     }
 
@@ -182,7 +189,8 @@ public sealed interface ParticipantRequest extends AttemptMessage {
           .writeBoolean(isPreemptible)
           .writeBoolean(isCommitting)
           .writeVarint(earlierWaitMs)
-          .writeBoolean(isGroup);
+          .writeBoolean(isGroup)
+          .writeBoolean(isWaitReported);
     }
 
     /** Returns false, and consumes nothing, unless {@code reader} is at an Execute. */
@@ -210,6 +218,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       isCommitting = reader.readBoolean();
       earlierWaitMs = reader.readVarintAsInt();
       isGroup = reader.readBoolean();
+      isWaitReported = reader.readBoolean();
       areCommandsImmutable = reader.isImmutable();
       return this;
     }

@@ -264,6 +264,17 @@ public sealed interface ParticipantResponse extends AttemptMessage {
     }
   }
 
+  /** Says that an Execute has left the queues and waits for a lock, which returns its credit. */
+  record Waiting(AttemptId attempt, ShardId participant, int requestNumber)
+      implements ParticipantResponse, Immutable {
+    private static final int TYPE = 7;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      encodeHeader(TYPE, writer).writeVarint(requestNumber);
+    }
+  }
+
   /** Decodes responses in place. Each is valid while its bytes are, and until the next call. */
   final class Decoder {
     private final Executed executed = new Executed();
@@ -296,6 +307,7 @@ public sealed interface ParticipantResponse extends AttemptMessage {
                 reader.readVarint(),
                 reader.readVarint());
         case Inquire.TYPE -> new Inquire(attempt, participant);
+        case Waiting.TYPE -> new Waiting(attempt, participant, reader.readVarintAsInt());
         case Wound.TYPE -> new Wound(attempt, participant, reader.readString());
         case Preempt.TYPE -> new Preempt(attempt, participant, ErrorCodec.decode(reader));
         default -> throw new DecodingException("unknown participant response type " + type);

@@ -54,6 +54,12 @@ final class ReplySender<A extends Branch> {
     send(nodeId, new Refused(attempt.attempt(), shard, requestNumber, error));
   }
 
+  void sendWaiting(Branch branch) {
+    send(
+        branch.coordinatorNodeId,
+        new ParticipantResponse.Waiting(branch.attempt(), shard, branch.requestNumber));
+  }
+
   void sendPreempt(int nodeId, AttemptRef attempt, TransactionError error) {
     send(nodeId, new ParticipantResponse.Preempt(attempt.attempt(), shard, error));
   }

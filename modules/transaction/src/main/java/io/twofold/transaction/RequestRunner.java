@@ -105,6 +105,7 @@ final class RequestRunner<A extends Branch> {
     branch.isPreemptible = request.isPreemptible();
     branch.isCommitting = request.isCommitting();
     branch.isGroup = request.isGroup();
+    branch.isWaitReported = request.isWaitReported;
     branch.catalogVersion = request.catalogVersion();
     branch.startTimeMs = request.startTimeMs();
     branch.stepStartTimeMs =

@@ -92,12 +92,20 @@ public final class Admission {
     return tick;
   }
 
+  /** Returns the permit of a transaction that has ended. */
   public void releasePermit(long permit) {
+    if (permit != NO_PERMIT) {
+      endedCounts[(int) Math.min(tick - permit, MAX_COUNTED_TICKS - 1)]++;
+      returnPermit(permit);
+    }
+  }
+
+  /** Stops counting a transaction, without a sample of its duration. */
+  public void returnPermit(long permit) {
     if (permit == NO_PERMIT) {
       return;
     }
     long ageTicks = tick - permit;
-    endedCounts[(int) Math.min(ageTicks, MAX_COUNTED_TICKS - 1)]++;
     if (ageTicks < MAX_COUNTED_TICKS) {
       runningCounts[toIndex(permit)]--;
     }

@@ -13,3 +13,5 @@
 **The catalog holds only a changed map.** `Catalog.EMPTY` and the decoders of backups and archives do not know the founding counts, so a catalog without a map means the founding one. It is still written as format 5, and no stored byte changes. The map is not in the protobuf message, which clients receive. A logical restore divides the data again, and so drops the map.
 
 **Left for splits.** These read the map once, or only the founding one: the arrays by shard in `CoordinatorRouter`, `ParticipantLinks`, `ParticipantLoad`, `BranchTable`, `RequestRunner`, `TransitDelays` and `LeaderDirectory`; the shares of `DirtyMemory`, `DeadlockDetector` and the waiter budget; `SnapshotService`; `MongoStore`; `PointRestorer`; and the client, whose `ClusterStatus` has only the founding counts.
+
+**Requests name a version (R60).** `Execute` already has a catalog version, so each split records its own, and only the forwarded coordinator request gains a field. A leader compares it with its node's catalog. That suffices only until shards really split: the parent must then take its range from its own log, since its node's catalog can lag. Feed calls and raises of the minimum catalog version fail on a stale map, and do not fetch a new one.

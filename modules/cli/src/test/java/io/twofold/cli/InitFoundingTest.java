@@ -22,6 +22,18 @@ class InitFoundingTest {
   @TempDir Path directory;
 
   @Test
+  void fewerFoundersThanReplicasAreRefused() throws IOException {
+    run("init", "--dir", directory, "--hosts", "db1,db2,db3").assertSuccess();
+    Path configFile = directory.resolve("cluster.yaml");
+    String text = Files.readString(configFile).replaceFirst("founding_nodes: 3\\n", "");
+    Files.writeString(configFile, "founding_nodes: 2\n" + text);
+    String name = ConfigFile.read(configFile).nodes().getFirst().name();
+
+    run("cluster", "found", "--config", configFile, "--name", name)
+        .assertFailure("founding_nodes is too low", "replicas is 3");
+  }
+
+  @Test
   void onlyTheOriginalDirectoryMayFoundTheCluster() throws IOException {
     run("init", "--dir", directory, "--hosts", "db1,db2,db3").assertSuccess();
     Path configFile = directory.resolve("cluster.yaml");

@@ -8,6 +8,7 @@ import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
 import io.twofold.topology.identity.BootstrapRequest;
 import io.twofold.topology.identity.ClusterIdentityFile;
+import io.twofold.topology.placement.ReplicaCount;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -53,6 +54,12 @@ public record DataDirectory(Path path, ClusterConfig config, NodeConfig node) {
       if (createClusterIdentityFile(disk).isFounded()) {
         return false;
       }
+      ReplicaCount.findSizeError(
+              Integer.toString(config.replicationFactor()), config.getFoundingNodes())
+          .ifPresent(
+              error -> {
+                throw new CommandException("founding_nodes is too low: " + error);
+              });
       new BootstrapRequest(disk).write(deadlineMs);
       return true;
     } catch (IOException e) {

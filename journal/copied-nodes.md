@@ -18,3 +18,21 @@ A peer's identity is recorded only after the probe. Otherwise a copy that had ru
 A node whose file gives itself a wrong address no longer receives the metadata that says so, so the handshake tells it.
 
 `CopiedNodeTest` has the cases.
+
+## Copies that reach only the databases
+
+**Problem.** A copy of all directories needs no peer of the original. If it reached the same PostgreSQL or MongoDB, its leaders took the fences as any new leader does.
+
+| Option | Result |
+|---|---|
+| An advisory lock for each node | MongoDB has none. A database restart frees it for whoever connects first, and a dead host keeps it until TCP times out. |
+| An expiry time in the record | It depends on clocks, and every lease has expired after an outage. |
+| Release the record at a clean stop | It saves 3 s on a move, but a copy would acquire it during any restart. |
+| A counter that a newcomer watches (chosen) | It needs only the newcomer's monotonic clock. A reboot or move costs 3 s. |
+
+The holder is the host name, path, device, inode and boot id. The directory's lock admits one such process, so a restart need not wait. Host name, path and boot id alone are equal in two containers of one machine.
+A newcomer halts at the second renewal that it sees, since the first may be a dead process's last write. A holder never halts: after a failover the record may be an earlier one.
+
+A lease is stored only in a database that records the cluster. Otherwise a renewal would create `twofold_internal` in a database that is about to be restored. A foreign key removes a trial's leases with its cluster.
+
+`NodeLeaseTest` has the cases.

@@ -13,6 +13,7 @@ import io.twofold.node.MachineLoad;
 import io.twofold.node.Node;
 import io.twofold.postgres.PostgresDatabase;
 import io.twofold.raft.log.SharedLog;
+import io.twofold.replication.external.NodeLeases;
 import io.twofold.rowstore.external.RowDatabase;
 import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.system.JvmMemory;
@@ -41,6 +42,7 @@ record NodeProcess(
     SystemRuntime runtime,
     RocksStorageEngine engine,
     Node node,
+    NodeLeases leases,
     ApiServer server,
     @Nullable NodeCredentials credentials)
     implements AutoCloseable {
@@ -96,14 +98,16 @@ record NodeProcess(
             });
     // A read that overlapped a direct write could leave the old bytes in the page cache.
     prefetch.join();
+    NodeLeases leases = new NodeLeases(self.id(), dataDirectory, runtime::halt);
     Node node =
         Node.start(
             runtime,
             engine,
-            createDatabases(security.databaseUrls(), config, memory),
+            createDatabases(security.databaseUrls(), config, memory, leases),
             security.archiveStores(),
             config,
             load);
+    leases.startRenewal(node::findFoundingId);
     ApiServer server =
         ApiServer.start(
             new ServerOptions(
@@ -121,23 +125,25 @@ record NodeProcess(
       security.credentials().watchFiles(meters, node::setCredentialWarnings);
     }
     LOG.info("node {} started with {} event loops in {}", self.name(), loopCount, dataDirectory);
-    return new NodeProcess(runtime, engine, node, server, security.credentials());
+    return new NodeProcess(runtime, engine, node, leases, server, security.credentials());
   }
 
   static ExternalDatabases createDatabases(
-      DatabaseUrls urls, ClusterConfig config, MemoryPlan memory) {
+      DatabaseUrls urls, ClusterConfig config, MemoryPlan memory, NodeLeases leases) {
     return new ExternalDatabases(
         urls.rowStores().stream()
-            .<RowDatabase>map(url -> new PostgresDatabase(url, config.clusterId()))
+            .<RowDatabase>map(
+                url -> new PostgresDatabase(url, config.clusterId()).registerLease(leases))
             .toList(),
         urls.documentStores().isEmpty()
             ? null
             : foundingId ->
                 new MongoStore(
-                    urls.documentStores(),
-                    new MongoStore.Owner(
-                        config.clusterId(), foundingId, config.createFoundingMap()),
-                    memory));
+                        urls.documentStores(),
+                        new MongoStore.Owner(
+                            config.clusterId(), foundingId, config.createFoundingMap()),
+                        memory)
+                    .registerLeases(leases));
   }
 
   /**
@@ -177,6 +183,7 @@ record NodeProcess(
     if (credentials != null) {
       credentials.close();
     }
+    leases.close();
     runtime.close();
     node.close();
     engine.close();

@@ -11,6 +11,7 @@ import io.twofold.model.Request;
 import io.twofold.node.ExternalDatabases;
 import io.twofold.node.MachineLoad;
 import io.twofold.node.Node;
+import io.twofold.replication.external.NodeLeases;
 import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.Settings;
@@ -69,7 +70,11 @@ final class RelocatedCluster implements AutoCloseable {
           NodeProcess.createDatabases(
               DatabaseUrls.readBeside(configFile, settings),
               config,
-              MemoryPlan.createSimulated(Settings.DEFAULTS));
+              MemoryPlan.createSimulated(Settings.DEFAULTS),
+              new NodeLeases(
+                  config.nodes().get(index).id(),
+                  ConfigFile.getDataDirectory(configFile, config.nodes().get(index).name()),
+                  runtime::halt));
       nodes.add(
           Node.start(
               runtime,

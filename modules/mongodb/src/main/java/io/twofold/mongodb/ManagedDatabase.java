@@ -9,6 +9,8 @@ import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.Registration.ManagedCollection;
+import io.twofold.replication.external.NodeLease;
+import io.twofold.replication.external.NodeLeases;
 import io.twofold.runtime.MemoryPlan;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -66,6 +68,7 @@ final class ManagedDatabase {
   private final Semaphore replyPermits;
   private final Semaphore slowReplyPermits;
   private final Map<Integer, ReadLimiter> slowReadLimiters = new ConcurrentHashMap<>();
+  private volatile @Nullable NodeLease lease;
   private volatile @Nullable Registration verified;
   private volatile @Nullable UpdateFailure updateFailure;
   private volatile Map<Integer, String> guardProblems = Map.of();
@@ -120,6 +123,17 @@ final class ManagedDatabase {
           throw e;
         }
       }
+    }
+  }
+
+  void registerLease(NodeLeases leases) {
+    lease = leases.addLease(connection.name(), new MongoNodeLeaseStore(connection));
+  }
+
+  void requireLease() {
+    NodeLease current = lease;
+    if (current != null) {
+      current.requireHeld(getFoundingId());
     }
   }
 

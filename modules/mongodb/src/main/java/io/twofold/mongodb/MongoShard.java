@@ -285,6 +285,7 @@ record MongoShard(
         .thenApplyAsync(
             _ -> {
               try {
+                database.requireLease();
                 return task.get();
               } catch (MongoException e) {
                 database.getConnection().reconnectIfLoggedOut(e);

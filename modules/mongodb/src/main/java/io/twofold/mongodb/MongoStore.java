@@ -15,6 +15,7 @@ import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
+import io.twofold.replication.external.NodeLeases;
 import io.twofold.runtime.MemoryPlan;
 import java.util.ArrayList;
 import java.util.List;
@@ -103,6 +104,12 @@ public final class MongoStore implements DocumentDatabases {
     MongoPatch.encode(List.of(new Edit.Replace(json.getBytes(UTF_8))), 0, null);
   }
 
+  /** Makes every later use of a database require a lease, which joins {@code leases}. */
+  public MongoStore registerLeases(NodeLeases leases) {
+    databases.forEach(database -> database.registerLease(leases));
+    return this;
+  }
+
   private ManagedDatabase getManagedDatabase(ShardId shard) {
     return databases.get(owner.shardMap().getServerIndex(shard, databases.size()));
   }
@@ -187,7 +194,13 @@ public final class MongoStore implements DocumentDatabases {
             .map(
                 database ->
                     CompletableFuture.runAsync(
-                        () -> runTask(database.getConnection(), () -> task.accept(database)),
+                        () ->
+                            runTask(
+                                database.getConnection(),
+                                () -> {
+                                  database.requireLease();
+                                  task.accept(database);
+                                }),
                         executor))
             .toArray(CompletableFuture<?>[]::new));
   }

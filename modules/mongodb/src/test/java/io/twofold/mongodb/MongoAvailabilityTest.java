@@ -18,6 +18,8 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
+import io.twofold.replication.external.NodeLease;
+import io.twofold.replication.external.NodeLeases;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.Settings;
@@ -186,6 +188,33 @@ final class MongoAvailabilityTest {
     assertThat(shard.write(CATALOG, List.of(), 0, 1).join())
         .isInstanceOf(DocumentDatabase.WriteResult.Committed.class);
     return shard;
+  }
+
+  @Test
+  void nodeLeaseChangesAtomicallyAndExcludesACopy(@TempDir Path directory) throws IOException {
+    NodeLease.State first = new NodeLease.State("original", 1);
+    NodeLease.State second = new NodeLease.State("original", 2);
+    String url = server.getUrl(database.getName()).replace("//", "//app:password@");
+    try (MongoConnection connection = MongoConnection.open(url);
+        NodeLeases leases = new NodeLeases(0, directory, _ -> {})) {
+      MongoNodeLeaseStore store = new MongoNodeLeaseStore(connection);
+      assertThat(store.compareAndSet("founding", 0, null, first)).isTrue();
+      assertThat(database.listCollectionNames()).isEmpty();
+
+      openShard("").readFence(Catalog.EMPTY).join();
+      assertThat(store.compareAndSet("founding", 0, null, first)).isTrue();
+      assertThat(store.compareAndSet("founding", 0, null, second)).isFalse();
+      assertThat(store.compareAndSet("founding", 0, first, second)).isTrue();
+      assertThat(store.compareAndSet("founding", 0, first, first)).isFalse();
+      assertThat(store.readState("founding", 0)).isEqualTo(second);
+      assertThat(store.readState("founding", 1)).isNull();
+
+      DocumentDatabase copy =
+          createStore("").registerLeases(leases).getDatabase(ShardId.of(Role.DOCUMENT, 0));
+      assertThatThrownBy(copy.write(Catalog.EMPTY, List.of(), 0, 1)::join)
+          .hasMessageContaining("last renewed on original");
+      assertThat(openShard("").readFence(Catalog.EMPTY).join()).isZero();
+    }
   }
 
   private DocumentDatabase openShard(String query) {

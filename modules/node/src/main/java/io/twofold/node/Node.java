@@ -59,6 +59,7 @@ import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.Topology;
 import io.twofold.topology.TopologySettings;
 import io.twofold.topology.health.RelayingRuntime;
+import io.twofold.topology.identity.ClusterIdentity;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.metadata.SharedSettings;
 import io.twofold.topology.placement.ShardCreations;
@@ -302,6 +303,11 @@ public final class Node implements AutoCloseable {
 
   public ServedHistory getServedHistory() {
     return topology.getServedHistory();
+  }
+
+  /** Is empty until the cluster is founded. Thread-safe. */
+  public Optional<String> findFoundingId() {
+    return Optional.of(topology.getFoundingId()).filter(id -> !id.equals(ClusterIdentity.NONE));
   }
 
   public ClusterService cluster() {

@@ -5,6 +5,8 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
+import io.twofold.replication.external.NodeLease;
+import io.twofold.replication.external.NodeLeases;
 import io.twofold.rowstore.external.DatabaseException;
 import io.twofold.rowstore.external.RowDatabase;
 import io.twofold.rowstore.external.ServerTimeline;
@@ -28,8 +30,9 @@ public final class PostgresDatabase implements RowDatabase {
   private final SessionPool pool;
   private final RowCalls rows;
   private final ViewExclusion viewExclusion = new ViewExclusion();
+  private volatile @Nullable NodeLease lease;
 
-  private interface SchemaCall<T> {
+  interface SchemaCall<T> {
     T run(SqlSession session) throws SQLException, DatabaseException;
   }
 
@@ -51,6 +54,12 @@ public final class PostgresDatabase implements RowDatabase {
     this.clusterId = clusterId;
     this.pool = new SessionPool(this.url);
     this.rows = new RowCalls(pool, snapshotIdleTimeoutMs);
+  }
+
+  /** Makes every later change of the database require a lease, which joins {@code leases}. */
+  public PostgresDatabase registerLease(NodeLeases leases) {
+    lease = leases.addLease(getName(), new SqlNodeLeaseStore(this));
+    return this;
   }
 
   @Override
@@ -90,6 +99,7 @@ public final class PostgresDatabase implements RowDatabase {
 
   @Override
   public void write(Caller caller, Batch batch) throws DatabaseException {
+    requireLease(caller.foundingId());
     rows.write(caller, batch);
   }
 
@@ -107,6 +117,7 @@ public final class PostgresDatabase implements RowDatabase {
   @Override
   public Runnable checkCatalog(String foundingId, Catalog current, Catalog next)
       throws DatabaseException {
+    requireLease(foundingId);
     boolean holdsChangeLock =
         changeSchema(
             session -> {
@@ -131,6 +142,7 @@ public final class PostgresDatabase implements RowDatabase {
   @Override
   public Map<Integer, String> applyCatalog(Caller caller, FenceCheck fenceCheck)
       throws DatabaseException {
+    requireLease(caller.foundingId());
     return runOnPooledSession(
         session -> {
           session.selectCluster(caller.foundingId());
@@ -165,6 +177,7 @@ public final class PostgresDatabase implements RowDatabase {
 
   @Override
   public List<String> listTableNames(String foundingId) throws DatabaseException {
+    requireLease(foundingId);
     return changeSchema(
         session -> {
           List<String> names = beginAttachment(session, foundingId).listTableNames();
@@ -175,6 +188,7 @@ public final class PostgresDatabase implements RowDatabase {
 
   @Override
   public FlushBarrier openFlushBarrier(String foundingId) throws DatabaseException {
+    requireLease(foundingId);
     return runOnNewSession(session -> SqlFlushBarrier.open(session, foundingId), _ -> true);
   }
 
@@ -186,6 +200,7 @@ public final class PostgresDatabase implements RowDatabase {
 
   @Override
   public void cancelAttachment(String foundingId, String name) throws DatabaseException {
+    requireLease(foundingId);
     changeSchema(
         session -> {
           beginAttachment(session, foundingId).cancelAttachment(name);
@@ -196,6 +211,7 @@ public final class PostgresDatabase implements RowDatabase {
 
   @Override
   public boolean isTableChanged(String foundingId, Catalog.Table table) throws DatabaseException {
+    requireLease(foundingId);
     return changeSchema(
         session -> {
           boolean isChanged = beginAttachment(session, foundingId).isTableChanged(table);
@@ -215,6 +231,7 @@ public final class PostgresDatabase implements RowDatabase {
   @Override
   public void cancelReattachment(String foundingId, String name, long callId)
       throws DatabaseException {
+    requireLease(foundingId);
     changeSchema(
         session -> {
           beginAttachment(session, foundingId).cancelReattachment(name, callId);
@@ -231,6 +248,7 @@ public final class PostgresDatabase implements RowDatabase {
   private <T> T runAttachment(
       String foundingId, Map<Integer, Long> minFences, AttachmentCall<T> call)
       throws DatabaseException {
+    requireLease(foundingId);
     return changeSchema(
         session ->
             ViewExclusion.retryWhileLockIsHeld(
@@ -266,7 +284,18 @@ public final class PostgresDatabase implements RowDatabase {
     pool.closeIdleSessions();
   }
 
-  private <T> T runOnPooledSession(SchemaCall<T> call) throws DatabaseException {
+  private void requireLease(String foundingId) throws DatabaseException {
+    NodeLease current = lease;
+    try {
+      if (current != null) {
+        current.requireHeld(foundingId);
+      }
+    } catch (TwofoldException e) {
+      throw new DatabaseException(e.getError().message(), e);
+    }
+  }
+
+  <T> T runOnPooledSession(SchemaCall<T> call) throws DatabaseException {
     try {
       SqlSession session = pool.acquire();
       try {

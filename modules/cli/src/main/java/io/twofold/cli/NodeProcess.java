@@ -13,7 +13,6 @@ import io.twofold.node.MachineLoad;
 import io.twofold.node.Node;
 import io.twofold.postgres.PostgresDatabase;
 import io.twofold.raft.log.SharedLog;
-import io.twofold.replication.external.NodeLeases;
 import io.twofold.rowstore.external.RowDatabase;
 import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.system.JvmMemory;

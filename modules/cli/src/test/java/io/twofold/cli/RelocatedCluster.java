@@ -11,7 +11,6 @@ import io.twofold.model.Request;
 import io.twofold.node.ExternalDatabases;
 import io.twofold.node.MachineLoad;
 import io.twofold.node.Node;
-import io.twofold.replication.external.NodeLeases;
 import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.Settings;

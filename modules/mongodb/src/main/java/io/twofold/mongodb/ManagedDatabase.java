@@ -10,7 +10,6 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.Registration.ManagedCollection;
 import io.twofold.replication.external.NodeLease;
-import io.twofold.replication.external.NodeLeases;
 import io.twofold.runtime.MemoryPlan;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -126,7 +125,7 @@ final class ManagedDatabase {
     }
   }
 
-  void registerLease(NodeLeases leases) {
+  void registerLease(NodeLease.Registry leases) {
     lease = leases.addLease(connection.name(), new MongoNodeLeaseStore(connection));
   }
 

@@ -15,7 +15,7 @@ import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
-import io.twofold.replication.external.NodeLeases;
+import io.twofold.replication.external.NodeLease;
 import io.twofold.runtime.MemoryPlan;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,7 +105,7 @@ public final class MongoStore implements DocumentDatabases {
   }
 
   /** Makes every later use of a database require a lease, which joins {@code leases}. */
-  public MongoStore registerLeases(NodeLeases leases) {
+  public MongoStore registerLeases(NodeLease.Registry leases) {
     databases.forEach(database -> database.registerLease(leases));
     return this;
   }

@@ -19,7 +19,6 @@ import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.replication.external.NodeLease;
-import io.twofold.replication.external.NodeLeases;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.Settings;
@@ -191,12 +190,14 @@ final class MongoAvailabilityTest {
   }
 
   @Test
-  void nodeLeaseChangesAtomicallyAndExcludesACopy(@TempDir Path directory) throws IOException {
+  void nodeLeaseChangesAtomicallyAndExcludesACopy() {
     NodeLease.State first = new NodeLease.State("original", 1);
     NodeLease.State second = new NodeLease.State("original", 2);
     String url = server.getUrl(database.getName()).replace("//", "//app:password@");
-    try (MongoConnection connection = MongoConnection.open(url);
-        NodeLeases leases = new NodeLeases(0, directory, _ -> {})) {
+    try (MongoConnection connection = MongoConnection.open(url)) {
+      NodeLease.Registry leases =
+          (name, records) ->
+              new NodeLease(name, records, new NodeLease.Claimant(0, "copy", _ -> {}), () -> 0);
       MongoNodeLeaseStore store = new MongoNodeLeaseStore(connection);
       assertThat(store.compareAndSet("founding", 0, null, first)).isTrue();
       assertThat(database.listCollectionNames()).isEmpty();

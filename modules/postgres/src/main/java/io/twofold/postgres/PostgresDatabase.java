@@ -6,7 +6,6 @@ import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.replication.external.NodeLease;
-import io.twofold.replication.external.NodeLeases;
 import io.twofold.rowstore.external.DatabaseException;
 import io.twofold.rowstore.external.RowDatabase;
 import io.twofold.rowstore.external.ServerTimeline;
@@ -57,7 +56,7 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   /** Makes every later change of the database require a lease, which joins {@code leases}. */
-  public PostgresDatabase registerLease(NodeLeases leases) {
+  public PostgresDatabase registerLease(NodeLease.Registry leases) {
     lease = leases.addLease(getName(), new SqlNodeLeaseStore(this));
     return this;
   }

@@ -4,15 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.model.Catalog;
+import io.twofold.replication.external.NodeLease;
 import io.twofold.replication.external.NodeLease.State;
-import io.twofold.replication.external.NodeLeases;
 import io.twofold.rowstore.external.DatabaseException;
 import io.twofold.rowstore.external.RowDatabase;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class SqlNodeLeaseStoreTest extends TestServer {
   private static final State FIRST = new State("original", 1);
@@ -40,10 +37,11 @@ class SqlNodeLeaseStoreTest extends TestServer {
   }
 
   @Test
-  void copyNeitherWritesNorChangesTables(@TempDir Path directory)
-      throws DatabaseException, IOException {
-    try (PostgresDatabase database = new PostgresDatabase(createDatabase(), "test");
-        NodeLeases leases = new NodeLeases(0, directory, _ -> {})) {
+  void copyNeitherWritesNorChangesTables() throws DatabaseException {
+    try (PostgresDatabase database = new PostgresDatabase(createDatabase(), "test")) {
+      NodeLease.Registry leases =
+          (name, records) ->
+              new NodeLease(name, records, new NodeLease.Claimant(0, "copy", _ -> {}), () -> 0);
       SqlNodeLeaseStore store = new SqlNodeLeaseStore(database);
       RowDatabase.Caller caller = new RowDatabase.Caller("founding", 0, Catalog.EMPTY);
       applyCatalog(database, "founding", Catalog.EMPTY);

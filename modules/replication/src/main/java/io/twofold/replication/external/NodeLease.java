@@ -33,8 +33,13 @@ public final class NodeLease {
     boolean compareAndSet(String foundingId, int nodeId, @Nullable State expected, State next);
   }
 
+  /** Creates the leases of one process, and renews them. */
+  public interface Registry {
+    NodeLease addLease(String databaseName, Store store);
+  }
+
   /** The process that needs the lease. {@code haltHandler} is called if it is a copy. */
-  record Claimant(int nodeId, String holder, Consumer<Throwable> haltHandler) {}
+  public record Claimant(int nodeId, String holder, Consumer<Throwable> haltHandler) {}
 
   private final String databaseName;
   private final Store store;
@@ -49,7 +54,7 @@ public final class NodeLease {
   private Duration timeout = TIMEOUT;
   private TwofoldException problem = TwofoldException.unavailable("the node's lease is pending");
 
-  NodeLease(String databaseName, Store store, Claimant claimant, LongSupplier nanoClock) {
+  public NodeLease(String databaseName, Store store, Claimant claimant, LongSupplier nanoClock) {
     this.databaseName = databaseName;
     this.store = store;
     this.claimant = claimant;
@@ -74,7 +79,7 @@ public final class NodeLease {
   }
 
   /** Renews the lease, or makes one attempt to acquire it. */
-  synchronized void pollStore(String foundingId) {
+  public synchronized void pollStore(String foundingId) {
     if (isCopy()) {
       return;
     }

@@ -1,5 +1,7 @@
-package io.twofold.replication.external;
+package io.twofold.cli;
 
+import io.twofold.replication.external.DatabaseLease;
+import io.twofold.replication.external.NodeLease;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -13,7 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Acquires and renews a node's {@link NodeLease} in each database, with one thread for each. */
-public final class NodeLeases implements AutoCloseable {
+final class NodeLeases implements NodeLease.Registry, AutoCloseable {
   private static final Path HOST_NAME_FILE = Path.of("/proc/sys/kernel/hostname");
   private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
 
@@ -22,12 +24,12 @@ public final class NodeLeases implements AutoCloseable {
   private volatile boolean isClosed;
 
   /** The caller must have locked {@code dataDirectory}. */
-  public NodeLeases(int nodeId, Path dataDirectory, Consumer<Throwable> haltHandler)
-      throws IOException {
+  NodeLeases(int nodeId, Path dataDirectory, Consumer<Throwable> haltHandler) throws IOException {
     this.claimant = new NodeLease.Claimant(nodeId, describeHolder(dataDirectory), haltHandler);
   }
 
   /** Call before {@link #startRenewal}. Does not contact the database. */
+  @Override
   public NodeLease addLease(String databaseName, NodeLease.Store store) {
     NodeLease lease = new NodeLease(databaseName, store, claimant, System::nanoTime);
     leases.add(lease);
@@ -35,7 +37,7 @@ public final class NodeLeases implements AutoCloseable {
   }
 
   /** Starts the threads, which are idle while {@code foundingId} is empty. */
-  public void startRenewal(Supplier<Optional<String>> foundingId) {
+  void startRenewal(Supplier<Optional<String>> foundingId) {
     for (NodeLease lease : leases) {
       Thread.ofPlatform()
           .name("node-lease")

@@ -14,4 +14,4 @@
 
 **Left for splits.** These read the map once, or only the founding one: the arrays by shard in `CoordinatorRouter`, `ParticipantLinks`, `ParticipantLoad`, `BranchTable`, `RequestRunner`, `TransitDelays` and `LeaderDirectory`; the shares of `DirtyMemory`, `DeadlockDetector` and the waiter budget; `SnapshotService`; `MongoStore`; `PointRestorer`; and the client, whose `ClusterStatus` has only the founding counts.
 
-A first version of the check that each request names its expected slot range is commit `d2ff8232`, which the history keeps without its changes. Its seven scripted cases pass; no random seed has run on it.
+**Requests name a version (R60).** `Execute` already has a catalog version, so each split records its own, and only the forwarded coordinator request gains a field. A leader compares it with its node's catalog. That suffices only until shards really split: the parent must then take its range from its own log, since its node's catalog can lag. Feed calls and raises of the minimum catalog version fail on a stale map, and do not fetch a new one.

@@ -106,6 +106,21 @@ public final class ShardMap {
     return getTable(shard.role()).getSlotRange(shard.index());
   }
 
+  /**
+   * Returns whether {@code shard} had another slot range in {@code version}, which is that of a map
+   * or of a catalog (R60).
+   */
+  public boolean isSplitAfter(ShardId shard, long version) {
+    for (int index = splits.size() - 1;
+        index >= 0 && splits.get(index).catalogVersion > version;
+        index--) {
+      if (splits.get(index).parent.equals(shard)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the shard that owned the slots of {@code shard} at the founding. */
   public ShardId getFoundingAncestor(ShardId shard) {
     return ShardId.of(shard.role(), getTable(shard.role()).getAncestorIndex(shard.index()));

@@ -8,6 +8,7 @@ import io.twofold.replication.LeaderService;
 import io.twofold.topology.Topology;
 import io.twofold.topology.metadata.ClusterMetadata;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Puts a changed catalog into effect. The node that changed it does so at once. In case it fails,
@@ -16,7 +17,8 @@ import java.util.concurrent.CompletableFuture;
  * <p>The fence ends the writes under the old schema, and gateways hold back those under the new one
  * while the change is pending. So the change's record in the feed separates the two.
  */
-public record CatalogPublisher(Topology topology, Gateway gateway, FeedShards feedShards) {
+public record CatalogPublisher(
+    Topology topology, Gateway gateway, Supplier<FeedShards> feedShards) {
   private static final int POLL_INTERVAL_MS = 200;
 
   /** Returns the service of the metadata shard's leader. */
@@ -28,7 +30,9 @@ public record CatalogPublisher(Topology topology, Gateway gateway, FeedShards fe
   /** Fails if a change could not reach the feed now, and would only hold writes back. */
   CompletableFuture<?> checkFeed() {
     Catalog catalog = topology.getMetadata().catalog();
-    return catalog.hasFeed() ? feedShards.announceCatalog(catalog) : CompletableFuture.allOf();
+    return catalog.hasFeed()
+        ? feedShards.get().announceCatalog(catalog)
+        : CompletableFuture.allOf();
   }
 
   /** Completes with {@code catalog} or a later version. */
@@ -73,6 +77,7 @@ public record CatalogPublisher(Topology topology, Gateway gateway, FeedShards fe
 
   private CompletableFuture<Catalog> recordChanges(Catalog catalog) {
     return feedShards
+        .get()
         .appendChanges(catalog)
         .thenCompose(
             _ ->

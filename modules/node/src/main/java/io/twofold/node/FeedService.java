@@ -19,6 +19,7 @@ import io.twofold.topology.Topology;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the requests about the change feed. */
@@ -30,11 +31,12 @@ final class FeedService {
 
   private final EventLoop loop;
   private final Topology topology;
-  private final FeedShards shards;
+  private final Supplier<FeedShards> shards;
   private final CatalogPublisher publisher;
   private final Semaphore readPermits = new Semaphore(MAX_CONCURRENT_READS);
 
-  FeedService(EventLoop loop, Topology topology, FeedShards shards, CatalogPublisher publisher) {
+  FeedService(
+      EventLoop loop, Topology topology, Supplier<FeedShards> shards, CatalogPublisher publisher) {
     this.loop = loop;
     this.topology = topology;
     this.shards = shards;
@@ -57,7 +59,7 @@ final class FeedService {
               .thenApply(cursor -> List.of(new Result.Feed(List.of(), cursor.format())));
       case Request.DisableFeed(ChangeToken token) ->
           setEnabled(false, token)
-              .thenCompose(catalog -> finishChange(catalog, shards::announceCatalog))
+              .thenCompose(catalog -> finishChange(catalog, shards.get()::announceCatalog))
               .thenApply(_ -> List.of());
       case Request.ReadFeed read -> readPage(read).thenApply(List::of);
     };
@@ -65,7 +67,7 @@ final class FeedService {
 
   private CompletableFuture<FeedCursor> startFeed(Catalog catalog) {
     // A change that was made without the feed may have left its fence unfinished.
-    return publisher.publishCatalog(catalog).thenCompose(_ -> shards.startFeed(catalog));
+    return publisher.publishCatalog(catalog).thenCompose(_ -> shards.get().startFeed(catalog));
   }
 
   private CompletableFuture<Catalog> setEnabled(boolean isEnabled, @Nullable ChangeToken token) {
@@ -101,7 +103,7 @@ final class FeedService {
               "the node already serves " + MAX_CONCURRENT_READS + " reads of the feed"));
     }
     return CompletableFuture.completedFuture(request)
-        .thenCompose(shards::readPage)
+        .thenCompose(shards.get()::readPage)
         .whenComplete((_, _) -> readPermits.release());
   }
 }

@@ -211,15 +211,21 @@ public final class Node implements AutoCloseable {
                 new RowBinder(shardCounts, rowPageBytes),
                 new DocumentBinder(shardCounts, true, documentPageBytes)),
             snapshotWorker);
-    FeedShards feedShards =
-        new FeedShards(
-            context::getShardMap,
-            gateway::deliver,
-            FeedWire::encodeSchemaChange,
-            FeedWire::decodeContent,
-            runtime.createWorker("feed-reader", 2),
-            context.budgets().replies(),
-            limits.applyAsInt(FeedShards.MAX_PAGE_BYTES));
+    Executor feedWorker = runtime.createWorker("feed-reader", 2);
+    int feedPageBytes = limits.applyAsInt(FeedShards.MAX_PAGE_BYTES);
+    // All rounds of one feed call use one shard map (R60).
+    Supplier<FeedShards> feedShards =
+        () -> {
+          ShardMap shardMap = context.getShardMap();
+          return new FeedShards(
+              shardMap,
+              (shard, request) -> gateway.deliver(shardMap, shard, request),
+              FeedWire::encodeSchemaChange,
+              FeedWire::decodeContent,
+              feedWorker,
+              context.budgets().replies(),
+              feedPageBytes);
+        };
     catalogPublisher = new CatalogPublisher(topology, gateway, feedShards);
     if (externalDocuments != null) {
       externalDocuments.setAcceptancePublisher(catalogPublisher::publishAttachment);
@@ -295,6 +301,10 @@ public final class Node implements AutoCloseable {
 
   public CallService transactions() {
     return gateway;
+  }
+
+  Topology getTopology() {
+    return topology;
   }
 
   public MemoryPlan budgets() {

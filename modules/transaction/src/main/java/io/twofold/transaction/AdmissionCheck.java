@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AdmissionCheck {
   private final ShardId shard;
+  private final ClusterContext context;
   private final ShardRouter router;
   private final Participant<?> participant;
   private final BranchTable<?> branches;
@@ -26,6 +27,7 @@ final class AdmissionCheck {
   AdmissionCheck(
       ShardId shard, ClusterContext context, Participant<?> participant, BranchTable<?> branches) {
     this.shard = shard;
+    this.context = context;
     this.router = context.router();
     this.participant = participant;
     this.branches = branches;
@@ -53,6 +55,11 @@ final class AdmissionCheck {
     if (branch != null && branch.isPrepared) {
       return new TransactionError(
           ErrorCode.LOCK_LOST, "the transaction is already prepared on shard " + shard);
+    }
+    if (context.getShardMap().isSplitAfter(shard, request.catalogVersion())) {
+      // A check of the keys would let a scan omit the new shard (R60).
+      return new TransactionError(
+          ErrorCode.LOCK_LOST, "the slot range of shard " + shard + " has changed");
     }
     int attemptLimit = request.isPreemptible() ? maxAttemptCount / 2 : maxAttemptCount;
     if (branch == null && branches.size() >= attemptLimit) {

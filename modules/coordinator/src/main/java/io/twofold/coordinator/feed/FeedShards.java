@@ -40,7 +40,8 @@ public final class FeedShards {
   public static final InternalLimit MAX_PAGE_BYTES =
       new InternalLimit("feed_page_bytes", 4 << 20, 256);
 
-  private final Supplier<ShardMap> shardMap;
+  private final ShardMap shardMap;
+  private final List<ShardId> allShards;
   private final BiFunction<ShardId, CoordinatorRequest, CompletableFuture<CoordinatorReply>>
       transport;
   private final Function<SchemaChange, byte[]> changeEncoder;
@@ -57,7 +58,7 @@ public final class FeedShards {
   }
 
   public FeedShards(
-      Supplier<ShardMap> shardMap,
+      ShardMap shardMap,
       BiFunction<ShardId, CoordinatorRequest, CompletableFuture<CoordinatorReply>> transport,
       Function<SchemaChange, byte[]> changeEncoder,
       Function<byte[], FeedTransaction> contentDecoder,
@@ -67,6 +68,7 @@ public final class FeedShards {
     this.replyBudget = replyBudget;
     this.maxPageBytes = maxPageBytes;
     this.shardMap = shardMap;
+    this.allShards = shardMap.listShards(Role.COORDINATOR);
     this.transport = transport;
     this.changeEncoder = changeEncoder;
     this.contentDecoder = contentDecoder;
@@ -75,7 +77,7 @@ public final class FeedShards {
 
   /** Completes once every shard has the feed of {@code catalog} or of a later version. */
   public CompletableFuture<List<FeedState>> announceCatalog(Catalog catalog) {
-    return fetchStates(listAllShards(), new FeedCall.Sync(catalog.version(), catalog.feedId()));
+    return fetchStates(allShards, new FeedCall.Sync(catalog.version(), catalog.feedId()));
   }
 
   /**
@@ -94,10 +96,10 @@ public final class FeedShards {
         .thenCompose(
             stamp ->
                 fetchStates(
-                    listAllShards().subList(0, 1),
+                    allShards.subList(0, 1),
                     new FeedCall.AppendChanges(catalog.feedId(), stamp, changes)))
         .thenApply(FeedState::getMaxWatermark)
-        .thenCompose(stamp -> fetchStates(listAllShards(), new FeedCall.Raise(stamp)));
+        .thenCompose(stamp -> fetchStates(allShards, new FeedCall.Raise(stamp)));
   }
 
   /**
@@ -109,19 +111,18 @@ public final class FeedShards {
   public CompletableFuture<FeedCursor> startFeed(Catalog catalog) {
     long feedId = catalog.feedId();
     return announceCatalog(catalog)
-        .thenCompose(_ -> fetchStates(listAllShards(), FeedCall.Sync.QUERY))
+        .thenCompose(_ -> fetchStates(allShards, FeedCall.Sync.QUERY))
         .thenCompose(
             states ->
                 fetchStates(
-                    listAllShards(),
-                    new FeedCall.Start(feedId, FeedState.getMaxWatermark(states) + 1)))
+                    allShards, new FeedCall.Start(feedId, FeedState.getMaxWatermark(states) + 1)))
         .thenCompose(
             states -> {
               if (FeedState.findStartedFeedId(states) != feedId) {
                 throw TwofoldException.unavailable("the feed was disabled while it started");
               }
               long floor = states.stream().mapToLong(FeedState::floor).max().orElseThrow();
-              return fetchStates(listAllShards(), new FeedCall.Start(feedId, floor))
+              return fetchStates(allShards, new FeedCall.Start(feedId, floor))
                   .thenApply(
                       raised ->
                           FeedCursor.ofStamp(
@@ -144,7 +145,7 @@ public final class FeedShards {
 
   /** Raises all watermarks to the highest, so that every later commit follows the cursor. */
   private CompletableFuture<FeedCursor> fetchLatestCursor() {
-    return fetchStates(listAllShards(), FeedCall.Sync.QUERY)
+    return fetchStates(allShards, FeedCall.Sync.QUERY)
         .thenCompose(
             states -> {
               long feedId = FeedState.findStartedFeedId(states);
@@ -152,7 +153,7 @@ public final class FeedShards {
                 throw createExpiredError("the feed is disabled");
               }
               long stamp = FeedState.getMaxWatermark(states);
-              return fetchStates(listAllShards(), new FeedCall.Raise(stamp))
+              return fetchStates(allShards, new FeedCall.Raise(stamp))
                   .thenApply(
                       raised ->
                           FeedCursor.ofStamp(
@@ -163,9 +164,8 @@ public final class FeedShards {
   private CompletableFuture<Result.Feed> readAfter(
       FeedCursor cursor, Request.ReadFeed request, int limit) {
     FeedCursor narrowed = cursor.narrowTo(request.partition(), request.partitionCount());
-    ShardMap currentMap = shardMap.get();
-    List<ShardId> narrowedShards = narrowed.selectShards(currentMap);
-    List<ShardId> shards = cursor.selectShards(currentMap);
+    List<ShardId> narrowedShards = narrowed.selectShards(shardMap);
+    List<ShardId> shards = cursor.selectShards(shardMap);
     return fetchStates(shards, FeedCall.Sync.QUERY)
         .thenCompose(
             states -> {
@@ -323,10 +323,6 @@ public final class FeedShards {
 
   private CompletableFuture<List<FeedState>> fetchStates(List<ShardId> shards, FeedCall call) {
     return callShards(shards, _ -> call, FeedState::decode);
-  }
-
-  private List<ShardId> listAllShards() {
-    return shardMap.get().listShards(Role.COORDINATOR);
   }
 
   private <T> CompletableFuture<List<T>> callShards(

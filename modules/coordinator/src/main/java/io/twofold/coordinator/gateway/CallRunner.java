@@ -7,6 +7,7 @@ import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Reply;
+import io.twofold.model.ShardMap;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
@@ -81,7 +82,7 @@ final class CallRunner {
       responder.reportCommit(call);
     } else if (reply.redelivery() == CoordinatorReply.Redelivery.REBIND) {
       call.isInDoubt |= reply.status() == Status.UNKNOWN;
-      timerLoop.execute(() -> refresher.restartStaleCall(call));
+      timerLoop.execute(() -> refresher.restartStaleCall(call, call.getRequest()));
     } else {
       replyDecoder.answerCall(call, reply);
     }
@@ -148,7 +149,8 @@ final class CallRunner {
       idChecker.checkId(call, check, () -> deliverCheckedRead(call), UnaryOperator.identity());
     } else if (request.id().isPresent() && bound.attempt() == null) {
       TextView id = request.id();
-      router.deliver(context.getShardMap().locateId(id.array(), id.offset(), id.length()), call);
+      ShardMap shardMap = call.catalog.getShardMap(context.foundingMap());
+      router.deliver(shardMap, shardMap.locateId(id.array(), id.offset(), id.length()), call);
     } else {
       router.deliver(call);
     }

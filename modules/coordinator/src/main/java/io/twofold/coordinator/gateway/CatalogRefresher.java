@@ -64,9 +64,8 @@ record CatalogRefresher(
     }
   }
 
-  /** Binds again, at least once and then until the request's timeout has passed. */
-  void restartStaleCall(ClientCall call) {
-    CoordinatorRequest sent = call.getRequest();
+  /** Binds again, at least once and then until the timeout of {@code sent} has passed. */
+  void restartStaleCall(ClientCall call, CoordinatorRequest sent) {
     long nowMs = timerLoop.nowMs();
     call.rebindDeadlineMs =
         Math.min(call.rebindDeadlineMs, Math.max(nowMs + 1, call.bindTimeMs + sent.timeoutMs()));

@@ -7,6 +7,7 @@ import io.twofold.coordinator.CoordinatorSettings;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.model.Status;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
@@ -59,7 +60,8 @@ final class CoordinatorRouter {
 
   /** Routes a shard's requests to {@code coordinator} for as long as {@code store} is open. */
   void addLocalLeader(ReplicatedStore store, EventLoop loop, Coordinator coordinator) {
-    localLeaders.set(store.shard().index(), new LocalLeader(loop, coordinator, backlog));
+    localLeaders.set(
+        store.shard().index(), new LocalLeader(store.shard(), context, loop, coordinator, backlog));
     store.onClose(() -> localLeaders.set(store.shard().index(), null));
   }
 
@@ -88,14 +90,18 @@ final class CoordinatorRouter {
 
   /** Delivers a request to the shard of its id or handle, or to any shard if it has neither. */
   void deliver(RoutedCall call) {
-    deliver(chooseShard(call.getRequest()), call);
+    ShardMap shardMap = context.getShardMap();
+    deliver(shardMap, chooseShard(shardMap, call.getRequest()), call);
   }
 
-  void deliver(ShardId shard, RoutedCall call) {
+  /** Delivers a request to a shard that was chosen by {@code shardMap}. */
+  void deliver(ShardMap shardMap, ShardId shard, RoutedCall call) {
+    call.shardMapVersion = shardMap.getVersion();
     Forwarder forwarder = forwarders.get(shard.index() % forwarders.size());
     LocalLeader leader = localLeaders.get(shard.index());
     if (leader == null) {
-      forwardWithinLimit(forwarder, shard, call.getRequest(), call::onCoordinatorReply);
+      forwardWithinLimit(
+          forwarder, shard, call.shardMapVersion, call.getRequest(), call::onCoordinatorReply);
     } else {
       call.setFallback(forwarder, shard);
       leader.submit(call);
@@ -106,6 +112,7 @@ final class CoordinatorRouter {
   private void forwardWithinLimit(
       Forwarder forwarder,
       ShardId shard,
+      long shardMapVersion,
       CoordinatorRequest request,
       Consumer<CoordinatorReply> responder) {
     if (request.startsTransaction() && forwardedCount.get() >= maxForwardedCount) {
@@ -119,6 +126,7 @@ final class CoordinatorRouter {
     forwardedCount.incrementAndGet();
     forwarder.forward(
         shard,
+        shardMapVersion,
         request,
         reply -> {
           forwardedCount.decrementAndGet();
@@ -126,9 +134,9 @@ final class CoordinatorRouter {
         });
   }
 
-  private ShardId chooseShard(CoordinatorRequest request) {
+  private ShardId chooseShard(ShardMap shardMap, CoordinatorRequest request) {
     if (request.id() != null) {
-      return context.getShardMap().locateId(request.id());
+      return shardMap.locateId(request.id());
     }
     if (request.attempt() != null) {
       return request.attempt().getCoordinator();
@@ -156,6 +164,7 @@ final class CoordinatorRouter {
       responder.accept(Coordinator.NOT_LEADER);
       return;
     }
+    long shardMapVersion = reader.readVarint();
     int messageBytes = reader.countMessageBytes();
     CoordinatorRequest request = CoordinatorRequest.decode(reader);
     if (request.startsTransaction() && !backlog.admitsTransaction(request.isBatched())) {
@@ -173,7 +182,7 @@ final class CoordinatorRouter {
               "requests fill buffer_budget on the coordinator shard's leader"));
       return;
     }
-    leader.submit(
+    RoutedCall call =
         RoutedCall.of(
             request.withWork(reservation.getWork()),
             reply ->
@@ -181,6 +190,8 @@ final class CoordinatorRouter {
                     () -> {
                       reservation.releaseBytes();
                       responder.accept(reply);
-                    })));
+                    }));
+    call.shardMapVersion = shardMapVersion;
+    leader.submit(call);
   }
 }

@@ -56,24 +56,32 @@ final class Forwarder {
   }
 
   /** Forwards a request that has just arrived. Callable from any thread. */
-  void forward(ShardId shard, CoordinatorRequest request, Consumer<CoordinatorReply> responder) {
+  void forward(
+      ShardId shard,
+      long shardMapVersion,
+      CoordinatorRequest request,
+      Consumer<CoordinatorReply> responder) {
     long arrivalTimeMs = loop.readClockMs();
-    loop.execute(() -> new Delivery(shard, request, arrivalTimeMs, 0, responder).poll());
+    loop.execute(
+        () -> new Delivery(shard, shardMapVersion, request, arrivalTimeMs, 0, responder).poll());
   }
 
   /** Like {@link #forward}, for a request that a leader on this node has not answered. */
   void resend(
       ShardId shard,
+      long shardMapVersion,
       CoordinatorRequest request,
       long arrivalTimeMs,
       Consumer<CoordinatorReply> responder) {
-    loop.execute(() -> new Delivery(shard, request, arrivalTimeMs, 1, responder).poll());
+    loop.execute(
+        () -> new Delivery(shard, shardMapVersion, request, arrivalTimeMs, 1, responder).poll());
   }
 
   private final class Delivery {
     private static final long NOT_SENT = -1;
 
     private final ShardId shard;
+    private final long shardMapVersion;
     private final CoordinatorRequest request;
     private final Consumer<CoordinatorReply> responder;
     private final long deadlineMs;
@@ -97,11 +105,13 @@ final class Forwarder {
 
     Delivery(
         ShardId shard,
+        long shardMapVersion,
         CoordinatorRequest request,
         long arrivalTimeMs,
         int sendCount,
         Consumer<CoordinatorReply> responder) {
       this.shard = shard;
+      this.shardMapVersion = shardMapVersion;
       this.request = request;
       this.sendCount = sendCount;
       this.responder = responder;
@@ -159,7 +169,7 @@ final class Forwarder {
           rpcClient.startCall(
               nodeId,
               leaderAddress,
-              writer -> copy.encode(writer.writeVarint(shard.index())),
+              writer -> copy.encode(writer.writeVarint(shard.index()).writeVarint(shardMapVersion)),
               maxDeadlineMs - loop.nowMs(),
               response -> {
                 if (response != null) {

@@ -17,6 +17,7 @@ import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.ClusterContext;
@@ -152,18 +153,21 @@ public final class Gateway implements CallService {
     return reply;
   }
 
-  public CompletableFuture<CoordinatorReply> deliver(ShardId shard, CoordinatorRequest request) {
+  /** The reply is an error unless {@code shard} still has its slot range of {@code shardMap}. */
+  public CompletableFuture<CoordinatorReply> deliver(
+      ShardMap shardMap, ShardId shard, CoordinatorRequest request) {
     CompletableFuture<CoordinatorReply> reply = new CompletableFuture<>();
-    router.deliver(shard, RoutedCall.of(request, reply::complete));
+    router.deliver(shardMap, shard, RoutedCall.of(request, reply::complete));
     return reply;
   }
 
   /** Completes once every coordinator shard has run {@code request}. */
   public CompletableFuture<Void> deliverToAllShards(CoordinatorRequest request) {
     List<CompletableFuture<Void>> futures = new ArrayList<>();
-    for (ShardId shard : context.getShardMap().listShards(Role.COORDINATOR)) {
+    ShardMap shardMap = context.getShardMap();
+    for (ShardId shard : shardMap.listShards(Role.COORDINATOR)) {
       futures.add(
-          deliver(shard, request)
+          deliver(shardMap, shard, request)
               .thenAccept(
                   reply -> {
                     if (reply.error() != null) {

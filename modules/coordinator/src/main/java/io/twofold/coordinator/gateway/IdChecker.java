@@ -43,7 +43,7 @@ record IdChecker(
             default -> responder.refuseAsUnavailable(call, message);
           }
         };
-    router.deliver(RoutedCall.of(new CoordinatorRequest.GetOutcome(call.id), onOutcome));
+    deliverLookup(call, new CoordinatorRequest.GetOutcome(call.id), onOutcome);
   }
 
   /**
@@ -129,6 +129,22 @@ record IdChecker(
                   null,
                   reply.outcome()));
         };
-    router.deliver(RoutedCall.of(check, onChecked));
+    deliverLookup(call, check, onChecked);
+  }
+
+  /** Starts {@code call} again, without {@code onReply}, if the shard map was stale (R60). */
+  private void deliverLookup(
+      ClientCall call, CoordinatorRequest lookup, Consumer<CoordinatorReply> onReply) {
+    router.deliver(
+        RoutedCall.of(
+            lookup,
+            reply -> {
+              if (reply.redelivery() == CoordinatorReply.Redelivery.REBIND) {
+                call.isInDoubt |= reply.status() == Status.UNKNOWN;
+                timerLoop.execute(() -> refresher.restartStaleCall(call, lookup));
+              } else {
+                onReply.accept(reply);
+              }
+            }));
   }
 }

@@ -1,6 +1,9 @@
 package io.twofold.coordinator.gateway;
 
 import io.twofold.coordinator.Coordinator;
+import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
+import io.twofold.replication.ClusterContext;
 import io.twofold.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +11,8 @@ import java.util.List;
 /** A coordinator that leads on this node. Requests reach its loop in batches. Thread-safe. */
 final class LocalLeader {
   final Coordinator coordinator;
+  private final ShardId shard;
+  private final ClusterContext context;
   private final EventLoop loop;
   private final Backlog backlog;
   private final Runnable submitter = this::submitArrivals;
@@ -15,7 +20,14 @@ final class LocalLeader {
   private List<RoutedCall> arrivals = new ArrayList<>();
 
   /** {@code loop} outlives the coordinator's term. */
-  LocalLeader(EventLoop loop, Coordinator coordinator, Backlog backlog) {
+  LocalLeader(
+      ShardId shard,
+      ClusterContext context,
+      EventLoop loop,
+      Coordinator coordinator,
+      Backlog backlog) {
+    this.shard = shard;
+    this.context = context;
     this.loop = loop;
     this.coordinator = coordinator;
     this.backlog = backlog;
@@ -44,6 +56,24 @@ final class LocalLeader {
       arrivals = new ArrayList<>(calls.size() * 3 / 2);
     }
     backlog.add(-calls.size());
+    ShardMap shardMap = context.getShardMap();
+    calls.removeIf(call -> refuseIfMisrouted(call, shardMap));
     coordinator.submitAll(calls);
+  }
+
+  /**
+   * Answers a call that expects another slot range, before any outcome is read, and returns whether
+   * it did. If the range is the same, it has the slot of the call's id (R60).
+   */
+  private boolean refuseIfMisrouted(RoutedCall call, ShardMap shardMap) {
+    if (call.shardMapVersion > shardMap.getVersion()) {
+      // The sender resends the call until this node has its map.
+      call.onLeaderReply(Coordinator.NOT_LEADER);
+    } else if (shardMap.isSplitAfter(shard, call.shardMapVersion)) {
+      call.onLeaderReply(Coordinator.STALE_CATALOG_IN_DOUBT);
+    } else {
+      return false;
+    }
+    return true;
   }
 }

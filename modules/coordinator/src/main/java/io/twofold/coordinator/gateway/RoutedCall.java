@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A request on its way to a coordinator leader, and the receiver of its reply. */
 abstract class RoutedCall extends Call {
+  /** The version of the shard map by which the shard was chosen (R60). */
+  long shardMapVersion;
+
   private ShardId shard = ShardId.METADATA;
 
   /** Set while a leader on this node has the request, in case that leader loses its term. */
@@ -36,7 +39,8 @@ abstract class RoutedCall extends Call {
   @Override
   protected final void onLeaderReply(CoordinatorReply reply) {
     if (fallback != null && reply.redelivery() == CoordinatorReply.Redelivery.RESEND) {
-      fallback.resend(shard, getRequest(), getArrivalTimeMs(), this::onCoordinatorReply);
+      fallback.resend(
+          shard, shardMapVersion, getRequest(), getArrivalTimeMs(), this::onCoordinatorReply);
     } else {
       onCoordinatorReply(reply);
     }

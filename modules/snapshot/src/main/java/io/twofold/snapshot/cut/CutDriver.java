@@ -9,6 +9,7 @@ import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.model.TwofoldException;
 import io.twofold.raft.LogPosition;
 import io.twofold.replication.ClusterContext;
@@ -63,6 +64,8 @@ final class CutDriver {
   private final List<Lease> leases;
   private final long holdTimeoutMs;
   private final long cutId;
+  private final ShardMap foundingMap;
+  private final ShardMap shardMap;
   private final List<ViewAddress> views;
   private final Map<ShardId, Long> viewTokens = new HashMap<>();
   private final Map<ShardId, List<ShardRequest.Vote>> committedVotes = new HashMap<>();
@@ -83,8 +86,10 @@ final class CutDriver {
     this.leases = leases;
     this.holdTimeoutMs = BackupSettings.getHoldTimeoutMs(context);
     this.cutId = loop.random().nextLong();
+    this.foundingMap = context.foundingMap();
+    this.shardMap = context.getShardMap();
     this.views =
-        Cut.listShards(context.getShardMap()).stream()
+        Cut.listShards(shardMap).stream()
             .map(
                 shard ->
                     new ViewAddress(
@@ -229,6 +234,11 @@ final class CutDriver {
               if (catalogVersions.size() > 1 || !catalog.pendingChanges().isEmpty()) {
                 throw TwofoldException.unavailable(
                     "a schema changed while the snapshot was opened");
+              }
+              // Every view has this catalog, so the cut omits no shard (R60).
+              if (!catalog.getShardMap(foundingMap).equals(shardMap)) {
+                throw TwofoldException.unavailable(
+                    "the shard map changed while the snapshot was opened");
               }
               return catalog;
             },

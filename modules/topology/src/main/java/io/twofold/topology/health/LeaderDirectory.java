@@ -111,7 +111,7 @@ public final class LeaderDirectory implements ShardRouter {
 
   @Override
   public Availability getAvailability(ShardId shard) {
-    Availability ofShard = leaders.get(shard.code()).availability;
+    Availability ofShard = getLeader(shard).availability;
     Availability ofParticipant = getServer(Endpoint.PARTICIPANT, shard).availability;
     return ofShard.compareTo(ofParticipant) > 0 ? ofShard : ofParticipant;
   }
@@ -126,8 +126,13 @@ public final class LeaderDirectory implements ShardRouter {
   }
 
   private Leader getServer(Endpoint endpoint, ShardId shard) {
-    return leaders.get(
-        (endpoint == Endpoint.PARTICIPANT ? participantHosts.apply(shard) : shard).code());
+    return getLeader(endpoint == Endpoint.PARTICIPANT ? participantHosts.apply(shard) : shard);
+  }
+
+  /** A shard that the constructor's map lacks has no leader. */
+  private Leader getLeader(ShardId shard) {
+    Leader leader = shard.code() < leaders.length() ? leaders.get(shard.code()) : null;
+    return leader == null ? new Leader(NO_LEADER, 0, Availability.UNAVAILABLE) : leader;
   }
 
   public void setZoneRoundTripMs(long roundTripMs) {

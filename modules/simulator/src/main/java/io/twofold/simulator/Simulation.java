@@ -45,7 +45,9 @@ public final class Simulation {
   public record Report(
       long seed, @Nullable Throwable failure, long traceHash, Map<String, Long> counters) {}
 
-  private static final long FINAL_OUTCOME_TIMEOUT_MS = 5_000;
+  private static final int FINAL_READ_TIMEOUT_SECONDS = 30;
+  private static final int FEED_REPLAY_TIMEOUT_MS = 120_000;
+  private static final int FINAL_OUTCOME_TIMEOUT_MS = 5_000;
   private static final long CLEANUP_TIMEOUT_MS = 5_000;
   private static final long STATUS_PROPAGATION_MS = 300;
   private static final String PROBE_COLLECTION = "progress_probe";
@@ -188,7 +190,9 @@ public final class Simulation {
       timeline.count("fault.power_loss_before_final_reads");
       cluster.hosts().forEach(host -> host.machine().restart(CrashMode.POWER_LOSS));
     }
-    return cluster.waitFor("every key can be locked and read", history);
+    workload.startFinishTimeout(FINAL_READ_TIMEOUT_SECONDS);
+    world.runUntil("the feed has been replayed", FEED_REPLAY_TIMEOUT_MS, history::isDone);
+    return history.join();
   }
 
   private void checkHistory(History history) {

@@ -124,14 +124,19 @@ public final class Workload {
     return session.completion();
   }
 
-  /**
-   * Like {@link #finish()}, but fails with a {@link TimeoutException} after {@code timeoutSeconds}.
-   * Seconds in which the replay of the feed advances do not count, because the feed's length
-   * depends on the cluster's other clients.
-   */
+  /** Combines {@link #startFinishTimeout} and {@link #finish()}. */
   public CompletableFuture<History> finishWithin(long timeoutSeconds) {
-    scheduler.schedule(0, () -> countDownTimeout(timeoutSeconds));
+    startFinishTimeout(timeoutSeconds);
     return finish();
+  }
+
+  /**
+   * Fails the result of {@link #finish()} with a {@link TimeoutException} after {@code
+   * timeoutSeconds}. Seconds in which the replay of the feed advances do not count, because the
+   * feed's length depends on the cluster's other clients.
+   */
+  public void startFinishTimeout(long timeoutSeconds) {
+    scheduler.schedule(0, () -> countDownTimeout(timeoutSeconds));
   }
 
   /** Returns the transactions without a final reply. Call it on the scheduler's thread. */
@@ -150,7 +155,10 @@ public final class Workload {
 
   private void countDownTimeout(long remainingSeconds) {
     if (remainingSeconds == 0) {
-      session.completion().completeExceptionally(new TimeoutException());
+      session
+          .completion()
+          .completeExceptionally(
+              new TimeoutException("timed out waiting until every key can be locked and read"));
     } else if (!session.completion().isDone()) {
       long replayedCount = getReplayedCount();
       scheduler.schedule(

@@ -22,7 +22,7 @@ Entries 4, 5, 7, 16, 17, 22 and 23 were rerun later, as their rows and linked fi
 | 13 | Two damaged disks, or a wrong vouch | Limit | A commit may exist on only two disks. |
 | 14 | The external database has the only copy | Limit | It is the store, so its own replication protects flushed data. A MongoDB validator cannot reject a delete. |
 | 15 | One dead and one rebooted replica stop a shard | Limit | The rebooted disk may be an older copy, and only the dead replica could show that. Serving could lose commits. |
-| 16 | The single deadlock detector collapses | Open | [Its graph is now bounded](bugs/deadlock-detector-accepted-unbounded-reports.md); it kept 1,000,000 conflicts in 447 MiB. The collapse needs 96 machines, and was not rerun. `DetectorOutageTest` shows that no cycle is broken while shard 0 has no leader. |
+| 16 | The single deadlock detector collapses | [Fixed](deadlock-probes.md) | Probes replaced the detector. `DeadlockProbeTest` breaks cycles while each coordinator shard has no leader. The run on 96 machines was not repeated. |
 | 17 | Goodput collapses under overload | Open | [The collapse in the queues of participants is fixed](bugs/goodput-collapses-under-a-backlog.md#fix), as `OverloadGoodputTest` shows. `bench overload` at 12,000/s barely exceeded the capacity, and committed 11,190/s. The moving leaderships need 24 machines, and were not rerun. |
 | 18 | Large puts delay other transactions | Speed target | Unrelated p99 was 183 ms against 50 ms. Not rerun. |
 | 19 | A write burst beside wide reads | Speed target | `bench write-burst --rate 1000 --warm-up 5` drained in 3.18 s, against 1.26 s alone. No check-in failed. |
@@ -34,7 +34,7 @@ Entries 4, 5, 7, 16, 17, 22 and 23 were rerun later, as their rows and linked fi
 | 25 | Growth under load fails check-ins | Open | Not rerun: it needs 18 machines. |
 | 26 | An emptied replica catches up slowly | Open | The reported 213 s were never reproduced. Not rerun: it needs several machines. |
 | 27 | Snapshots are delayed or lost | Open | They [survive replica moves](bugs/snapshot-lost-to-a-replica-move.md), but not a node's stop: `SnapshotTest.survivesTheStopOfOneNode`. Not rerun: 40,000/s needs more cores. |
-| 28 | A deadlock through an inherited intent | Open | It still ends with LOCK_TIMEOUT after 500 ms, as `InheritedIntentDeadlockTest` shows in a test that is expected to fail. No fix was tried: such waits bypass the lock table, which paces the reports to the detector. |
+| 28 | A deadlock through an inherited intent | [Fixed](deadlock-probes.md) | It ended with LOCK_TIMEOUT after 500 ms, because such waits bypassed the lock table. `InheritedIntentDeadlockTest` has the case. |
 | 29 | Scans and saturated keys block others | Open | A write outside all scanned pages committed beside 250 open scans of its shard, and got LOCK_TIMEOUT beside 260, as `ManyScansTest` shows. The other cases were not rerun. |
 | 30 | The Java client under overload | Speed target | It recovered in 6 s against 2 s. Not rerun. |
 | 31 | A damaged log halts its node | Open | The node could rejoin as an empty one by itself: `SelfHealingTest.nodeReplacesADamagedLogFromItsPeers`. |

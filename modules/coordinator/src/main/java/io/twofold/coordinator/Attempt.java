@@ -155,11 +155,6 @@ public final class Attempt implements AttemptRef {
           transaction.onRefusedBy(refused.participant(), refused.error());
         }
       }
-      case ParticipantResponse.Wound wound -> {
-        if (phase != Phase.ENDED) {
-          refuse(ErrorCode.DEADLOCK, wound.message());
-        }
-      }
       case ParticipantResponse.Preempt preempt -> {
         // In any later phase a commit has all of its locks, and ends without another wait.
         if (phase == Phase.EXECUTING || (phase != Phase.ENDED && !transaction.isCommitting())) {
@@ -244,6 +239,15 @@ public final class Attempt implements AttemptRef {
 
   boolean isAwaitingLeaders() {
     return phase == Phase.AWAITING_LEADERS;
+  }
+
+  /** Returns whether a step is sent and unanswered. In no other phase can it wait for a lock. */
+  boolean isExecuting() {
+    return phase == Phase.EXECUTING;
+  }
+
+  int getRequestNumber() {
+    return requestNumber;
   }
 
   boolean isLastStep() {

@@ -173,6 +173,7 @@ public final class Coordinator {
                   coordinator.inheritedCommitCounter.increment(commits.size());
                   coordinator.commitDelivery.resumeCommits(commits);
                   coordinator.serve();
+                  new DeadlockResolver(coordinator, context.router()).serve(store.shard());
                   onReady.accept(coordinator);
                 });
     coordinator.minCatalogVersion.load(() -> coordinator.feed.load(recover));

@@ -8,7 +8,8 @@ import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
  * The documents whose one-shot transactions have recently been deadlock victims.
  *
  * <p>Once a row and a document both have a queue, nearly every request that locks them in parallel
- * stops both until the detector aborts it. So new requests need an order too, not only the victims.
+ * stops both until it is aborted as a victim. So new requests need an order too, not only the
+ * victims.
  */
 final class DeadlockHistory {
   private static final InternalLimit MAX_DOCUMENT_COUNT =

@@ -66,7 +66,6 @@ import io.twofold.topology.placement.ShardCreations;
 import io.twofold.topology.recovery.Epoch;
 import io.twofold.transaction.PreparedAttemptGauge;
 import io.twofold.transaction.TransactionSettings;
-import io.twofold.transaction.deadlock.DeadlockDetector;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -403,9 +402,6 @@ public final class Node implements AutoCloseable {
                 coordinator -> topology.findSalvageError().ifPresent(coordinator::refuseClients)));
         services.add(documentServices.forCoordinatorShard());
       }
-    }
-    if (shard.equals(DeadlockDetector.SHARD)) {
-      services.add(new DeadlockDetector(context));
     }
     // A view of the replica's own storage would omit the data that an external database holds.
     if (shard.role() != Role.DOCUMENT && !externalStores.storesByRole().containsKey(shard.role())) {

@@ -11,7 +11,8 @@ public enum Endpoint {
   COORDINATOR,
   /** Client requests that a gateway forwards to a coordinator shard. */
   COORDINATOR_REQUESTS,
-  DEADLOCK_DETECTOR,
+  /** Deadlock detection, on the host of a participant or the leader of a coordinator shard. */
+  DEADLOCK_PROBES,
   DOCUMENT_STORE,
   DOCUMENT_STORE_RESPONSES,
   /** Changes to the metadata shard. */

@@ -16,7 +16,6 @@ import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulation.SimulatedWorld;
-import io.twofold.transaction.deadlock.DeadlockDetector;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -325,16 +324,16 @@ class PartialFailureTest {
   }
 
   @Test
-  void backlogOfLockWaitsIsReportedToTheDeadlockDetectorOnce() {
+  void backlogOfLockWaitsCausesBoundedProbeTraffic() {
     dropResponsesToCoordinators();
-    int address = Endpoint.DEADLOCK_DETECTOR.getAddress(DeadlockDetector.SHARD);
-    Interceptor reports = world.network().record(envelope -> envelope.address() == address);
+    Interceptor probes =
+        world.network().record(envelope -> Endpoint.DEADLOCK_PROBES.hasAddress(envelope.address()));
     submitBacklog(2_000);
     submitBacklog(2_000);
     world.runFor(1_000);
     long waitCount = world.getCounter("twofold.lock.waits");
     assertThat(waitCount).isGreaterThan(1_000);
-    assertThat(reports.messages().stream().mapToLong(envelope -> envelope.payload().length).sum())
+    assertThat(probes.messages().stream().mapToLong(envelope -> envelope.payload().length).sum())
         .isBetween(50 * waitCount, 250 * waitCount);
   }
 

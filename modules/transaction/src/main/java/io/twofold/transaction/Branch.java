@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
+import io.twofold.replication.ShardRouter;
 import io.twofold.transaction.ParticipantRequest.Mode;
 import io.twofold.transaction.lock.Contender;
 import io.twofold.transaction.lock.Hold;
@@ -71,7 +72,7 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   int requestNumber = -1;
 
   /** The node that sent the latest request. */
-  int coordinatorNodeId;
+  int coordinatorNodeId = ShardRouter.NO_LEADER;
 
   long catalogVersion;
 
@@ -176,6 +177,11 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   @Override
   public final Contender getContender() {
     return new Contender(attempt(), startTimeMs);
+  }
+
+  @Override
+  protected final int getCoordinatorNodeId() {
+    return coordinatorNodeId;
   }
 
   @Override

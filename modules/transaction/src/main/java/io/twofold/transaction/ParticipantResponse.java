@@ -242,17 +242,6 @@ public sealed interface ParticipantResponse extends AttemptMessage {
     }
   }
 
-  /** Asks to abort a deadlock victim unless it is already committing (R2). Names the keys. */
-  record Wound(AttemptId attempt, ShardId participant, String message)
-      implements ParticipantResponse, Immutable {
-    private static final int TYPE = 5;
-
-    @Override
-    public void encode(ByteWriter writer) {
-      encodeHeader(TYPE, writer).writeString(message);
-    }
-  }
-
   /** Asks to abort an attempt whose lock blocks a queue, unless its last step has run (R2). */
   record Preempt(AttemptId attempt, ShardId participant, TransactionError error)
       implements ParticipantResponse, Immutable {
@@ -296,7 +285,6 @@ public sealed interface ParticipantResponse extends AttemptMessage {
                 reader.readVarint(),
                 reader.readVarint());
         case Inquire.TYPE -> new Inquire(attempt, participant);
-        case Wound.TYPE -> new Wound(attempt, participant, reader.readString());
         case Preempt.TYPE -> new Preempt(attempt, participant, ErrorCodec.decode(reader));
         default -> throw new DecodingException("unknown participant response type " + type);
       };

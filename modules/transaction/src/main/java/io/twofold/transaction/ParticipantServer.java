@@ -17,7 +17,7 @@ import io.twofold.transaction.ParticipantRequest.Commit;
 import io.twofold.transaction.ParticipantRequest.Confirm;
 import io.twofold.transaction.ParticipantRequest.Execute;
 import io.twofold.transaction.ParticipantRequest.Release;
-import io.twofold.transaction.deadlock.WaitReporter;
+import io.twofold.transaction.deadlock.DeadlockProber;
 import io.twofold.transaction.inspection.InspectionCodec;
 import io.twofold.transaction.lock.LockTable;
 import java.util.Collection;
@@ -37,6 +37,7 @@ public final class ParticipantServer<A extends Branch> {
   private final ParticipantStamp stamp;
   private final Dependencies dependencies;
   private final LockTable lockTable;
+  private final DeadlockProber prober;
   private final BranchTable<A> branches;
   private final AdmissionCheck admission;
   private final TransitDelays transitDelays;
@@ -64,15 +65,16 @@ public final class ParticipantServer<A extends Branch> {
     this.participant = participant;
     this.stamp = stamp;
     this.dependencies = stamp.getHostDependencies();
+    this.branches = new BranchTable<>(loop, shard, hostTerm, context);
+    this.prober = new DeadlockProber(loop, context.router(), branches::find);
     this.lockTable =
         new LockTable(
             loop,
             context.settings(),
             computeWaiterBudget(context),
             context.meters(),
-            new WaitReporter(loop, shard, context.router()),
+            prober::startProbe,
             participant);
-    this.branches = new BranchTable<>(loop, shard, hostTerm, context);
     this.transitDelays = new TransitDelays(context.getShardMap().getShardCount(Role.COORDINATOR));
     this.admission = new AdmissionCheck(shard, context, participant, branches);
     this.runner =
@@ -87,6 +89,7 @@ public final class ParticipantServer<A extends Branch> {
         Endpoint.INSPECTION.getAddress(shard),
         (_, responder) ->
             responder.accept(InspectionCodec.encode(runner.inspector.inspect(branches.getAll()))));
+    prober.serve(shard, lockTable::findWait);
     RequestPreloader<A> preloader = new RequestPreloader<>(participant, branches, lockTable);
     loop.register(
         Endpoint.PARTICIPANT.getAddress(shard),

@@ -45,8 +45,7 @@ class RequestPreloaderTest {
 
   private static LockTable createLockTable() {
     EventLoop loop = new SimulatedWorld(1).addNode(1, _ -> {}).loop();
-    return new LockTable(
-        loop, Settings.DEFAULTS, 1, new SimpleMeterRegistry(), (_, _) -> {}, _ -> "");
+    return new LockTable(loop, Settings.DEFAULTS, 1, new SimpleMeterRegistry(), _ -> {}, _ -> "");
   }
 
   private WeakReference<byte[]> preloadExecute() {

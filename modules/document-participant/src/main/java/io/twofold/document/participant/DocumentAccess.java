@@ -7,7 +7,6 @@ import io.twofold.document.store.DocumentKeys;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteKey;
-import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.transaction.CommandCursor;
 import io.twofold.transaction.lock.LockMode;
@@ -26,9 +25,6 @@ final class DocumentAccess {
   /** Above this, drafts release their bodies before another is loaded. */
   private static final InternalLimit MAX_LOADED_BYTES =
       new InternalLimit("loaded_body_bytes", 4 << 20, 1);
-
-  /** A wait for an inherited intent is invisible to the deadlock policy, so it is kept short. */
-  private static final long MAX_INTENT_WAIT_MS = 500;
 
   private final DocumentParticipant participant;
 
@@ -104,17 +100,7 @@ final class DocumentAccess {
     }
     // The owner may need this lock to repeat its prepare.
     participant.lockTable().release(hold);
-    EventLoop loop = participant.loop();
-    owner.awaitEnd(
-        loop,
-        Math.min(MAX_INTENT_WAIT_MS, branch.getWaitDeadlineMs() - loop.nowMs()),
-        retry,
-        () ->
-            refuse(
-                branch,
-                ErrorCode.LOCK_TIMEOUT,
-                hold.key,
-                "has an intent of attempt " + owner.attempt()));
+    IntentLock.awaitOwnerEnd(branch, owner, hold.key, retry);
     return false;
   }
 

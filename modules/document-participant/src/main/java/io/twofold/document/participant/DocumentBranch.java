@@ -4,8 +4,6 @@ import io.twofold.document.json.Draft;
 import io.twofold.document.json.JsonTree;
 import io.twofold.document.store.RangeLister;
 import io.twofold.runtime.ByteKey;
-import io.twofold.runtime.Cancellable;
-import io.twofold.runtime.EventLoop;
 import io.twofold.transaction.Branch;
 import io.twofold.transaction.ExecutionBudget;
 import io.twofold.transaction.lock.Hold;
@@ -69,9 +67,6 @@ final class DocumentBranch extends Branch implements Runnable {
 
   private List<ScannedRange> scannedRanges = List.of();
   private @Nullable Map<ByteKey, InheritedIntent> inheritedIntents;
-
-  /** Each with its timeout. */
-  private @Nullable Map<Runnable, Cancellable> endListeners;
 
   private int reservedLockCount;
   private boolean hasEnded;
@@ -191,37 +186,12 @@ final class DocumentBranch extends Branch implements Runnable {
     loadedBytes = 0;
   }
 
-  /**
-   * Runs {@code onEnded} if this attempt ends within {@code timeoutMs}, or else {@code onTimeout}.
-   */
-  void awaitEnd(EventLoop loop, long timeoutMs, Runnable onEnded, Runnable onTimeout) {
-    if (timeoutMs <= 0) {
-      onTimeout.run();
-      return;
-    }
-    Map<Runnable, Cancellable> listeners =
-        endListeners != null ? endListeners : new LinkedHashMap<>();
-    endListeners = listeners;
-    listeners.put(
-        onEnded,
-        loop.schedule(
-            timeoutMs,
-            () -> {
-              listeners.remove(onEnded);
-              onTimeout.run();
-            }));
-  }
-
   /** Does nothing after its first call. */
-  void endAndNotify() {
+  void endOnce() {
     if (hasEnded) {
       return;
     }
     hasEnded = true;
     end();
-    if (endListeners != null) {
-      endListeners.values().forEach(Cancellable::cancel);
-      List.copyOf(endListeners.keySet()).forEach(Runnable::run);
-    }
   }
 }

@@ -182,7 +182,9 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
 
   @Override
   public String describeKey(byte[] key) {
-    return describeKey(new ByteKey(key));
+    ByteKey lockKey = new ByteKey(key);
+    ByteKey documentKey = IntentLock.findDocumentKey(lockKey);
+    return documentKey == null ? describeKey(lockKey) : "an intent on " + describeKey(documentKey);
   }
 
   String describeKey(ByteKey key) {

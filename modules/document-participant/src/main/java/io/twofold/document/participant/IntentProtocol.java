@@ -218,7 +218,7 @@ final class IntentProtocol {
       return;
     }
     if (store.areUpdatesVisible()) {
-      branch.endAndNotify();
+      branch.endOnce();
     } else if (branch.hasWaiters()) {
       releaseLocksIfVisible(branch);
     }
@@ -239,7 +239,7 @@ final class IntentProtocol {
   private static void onWriteDurable(DocumentBranch branch) {
     if (--branch.pendingWriteCount == 0) {
       branch.acknowledgeCommit();
-      branch.endAndNotify();
+      branch.endOnce();
     }
   }
 
@@ -329,6 +329,6 @@ final class IntentProtocol {
                 Patch.EMPTY,
                 NO_ATTACHMENT,
                 _ -> onSettled.run()),
-        branch::endAndNotify);
+        branch::endOnce);
   }
 }

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** Cycles that the detector must break long before any timeout. Times are simulated. */
+/** Cycles that probes must break long before any timeout. Times are simulated. */
 class DeadlockTest {
   private static final long MAX_BREAK_TIME_MS = 25;
 

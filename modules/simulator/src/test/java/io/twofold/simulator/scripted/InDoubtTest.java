@@ -28,6 +28,9 @@ import io.twofold.transaction.ParticipantResponse;
 import io.twofold.transaction.ParticipantResponse.Executed;
 import io.twofold.transaction.ParticipantResponse.Inquire;
 import io.twofold.transaction.PreparedAttemptGauge;
+import io.twofold.transaction.deadlock.DeadlockMessage.Cycle;
+import io.twofold.transaction.deadlock.PathMember;
+import io.twofold.transaction.lock.Contender;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -129,7 +132,7 @@ final class InDoubtTest extends ScriptedCluster {
 
   @ParameterizedTest
   @EnumSource
-  void proposedCommitIsAbortedByNoTimeoutWoundInquiryOrClient(StoreKind kind) {
+  void proposedCommitIsAbortedByNoTimeoutDeadlockInquiryOrClient(StoreKind kind) {
     startCluster(kind, "election_timeout=2s");
     Host leader = getLeader(COORDINATOR);
     String handle = beginWith(ID, first.increment());
@@ -144,7 +147,7 @@ final class InDoubtTest extends ScriptedCluster {
 
     AttemptId attempt =
         ParticipantResponse.decode(votes.messages().getFirst().openReader()).attempt();
-    sendToCoordinator(new ParticipantResponse.Wound(attempt, first.shard(), "deadlock"));
+    reportAsVictim(attempt);
     List<CompletableFuture<Reply>> replies =
         List.of(reply, submit(new Request.Rollback(handle)), submit(new Request.Resolve(ID)));
     world.runFor(700);
@@ -285,6 +288,20 @@ final class InDoubtTest extends ScriptedCluster {
     Reply reply = call(createOneShot(createId(), 10, first.increment()));
     assertThat(reply.status()).isEqualTo(Status.COMMITTED);
     assertThat(world.getCounter("twofold.lock.waits")).isZero();
+  }
+
+  /** Reports a cycle for every request number that {@code attempt} can have reached. */
+  private void reportAsVictim(AttemptId attempt) {
+    int nodeId = getLeader(COORDINATOR).id();
+    for (int requestNumber = 1; requestNumber <= 4; requestNumber++) {
+      PathMember victim = new PathMember(new Contender(attempt, 0), nodeId, requestNumber, 0);
+      network.deliver(
+          new Envelope(
+              getLeader(getHostShard(first.shard())).id(),
+              nodeId,
+              Endpoint.DEADLOCK_PROBES.getAddress(COORDINATOR),
+              new Cycle(List.of(victim), true, "deadlock").toBytes()));
+    }
   }
 
   private void sendToCoordinator(ParticipantResponse response) {

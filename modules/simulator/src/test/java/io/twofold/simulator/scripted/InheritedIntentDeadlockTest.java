@@ -1,15 +1,12 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.Reply;
 import io.twofold.model.Status;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A one-shot has an intent and awaits a row, whose older holder then needs the document. */
 final class InheritedIntentDeadlockTest extends ScriptedCluster {
@@ -30,15 +27,12 @@ final class InheritedIntentDeadlockTest extends ScriptedCluster {
   }
 
   @Test
-  void detectorBreaksACycleThroughALockedIntent() {
+  void probeBreaksACycleThroughALockedIntent() {
     checkBothCommit();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "entry 28: a wait for an inherited intent is not reported, and ends by LOCK_TIMEOUT",
-      withExceptions = MultipleFailuresError.class)
-  void detectorBreaksACycleThroughAnInheritedIntent() {
+  void probeBreaksACycleThroughAnInheritedIntent() {
     pauseLeader(document.shard());
     assertThat(oneShot).isNotDone();
 
@@ -50,7 +44,6 @@ final class InheritedIntentDeadlockTest extends ScriptedCluster {
     Reply reply = call(createCommit(rowHolder, document.increment()));
 
     assertThat(waitFor(oneShot).status()).isEqualTo(Status.COMMITTED);
-    assertSoftly(
-        softly -> softly.assertThat(reply.status()).as("%s", reply).isEqualTo(Status.COMMITTED));
+    assertThat(reply.status()).as("%s", reply).isEqualTo(Status.COMMITTED);
   }
 }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 /** A writer without a lock awaits one scanned range, and a later scan queues behind it. */
 final class RangeWaitDeadlockTest extends ScriptedCluster {
   @Test
-  void detectorBreaksACycleThroughTheWriter() {
+  void probeBreaksACycleThroughTheWriter() {
     startCluster(StoreKind.ROWS);
     cluster.waitUntilSettled();
     Tally document = createTallyInOtherStore();

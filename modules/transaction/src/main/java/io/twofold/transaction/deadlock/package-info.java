@@ -1,8 +1,8 @@
 /**
- * The deadlock detector. It only asks a victim's coordinator to abort it (R2).
+ * Deadlock detection by probes that follow the wait-for edges: the messages, the participant's side
+ * and the choice of a victim. Only the victim's coordinator aborts it (R2).
  *
- * <p>A policy runs on its participant's event loop, and the detector on that of coordinator shard
- * 0.
+ * <p>Each object belongs to the event loop of one participant or coordinator shard.
  */
 @NullMarked
 package io.twofold.transaction.deadlock;

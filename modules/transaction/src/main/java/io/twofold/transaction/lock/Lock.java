@@ -1,8 +1,6 @@
 package io.twofold.transaction.lock;
 
 import io.twofold.runtime.Invariants;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,16 +68,6 @@ public class Lock {
       return hold;
     }
     return hold.previousHolder == null ? null : owner.findHold(this);
-  }
-
-  List<Contender> listHoldersExcept(@Nullable LockOwner excludedOwner) {
-    List<Contender> holders = new ArrayList<>();
-    for (Hold hold = oldestHold; hold != null; hold = hold.nextHolder) {
-      if (!hold.owner.equals(excludedOwner)) {
-        holders.add(hold.owner.getContender());
-      }
-    }
-    return holders;
   }
 
   void addHold(Hold hold) {

@@ -3,6 +3,7 @@ package io.twofold.transaction.lock;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.TransactionError;
+import io.twofold.replication.ShardRouter;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -28,6 +29,11 @@ public abstract class LockOwner {
 
   /** Returns the owner's identity and age, by which deadlock victims are chosen. */
   public abstract Contender getContender();
+
+  /** Returns the node that sent the owner's latest request, or {@link ShardRouter#NO_LEADER}. */
+  protected int getCoordinatorNodeId() {
+    return ShardRouter.NO_LEADER;
+  }
 
   /** Returns the {@link EventLoop#nowMs} at which the coordinator began the running step. */
   protected abstract long getStepStartTimeMs();

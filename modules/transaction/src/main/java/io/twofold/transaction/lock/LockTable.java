@@ -9,7 +9,9 @@ import io.twofold.runtime.Settings;
 import io.twofold.transaction.inspection.FrequentKeys;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,19 +41,19 @@ public final class LockTable {
    * Creates a table.
    *
    * @param waiterBudget the number of waiters that the queues of all keys share
+   * @param probeStarter starts a deadlock probe at the holders of a contended key
    */
   public LockTable(
       EventLoop loop,
       Settings settings,
       int waiterBudget,
       MeterRegistry meters,
-      ConflictListener conflictListener,
+      Consumer<List<Blocker>> probeStarter,
       LockStore store) {
     this.loop = loop;
     this.store = store;
     this.maxUnsortedHoldCount = loop.getLimit(MAX_UNSORTED_HOLD_COUNT);
-    this.waits =
-        new WaitScheduler(loop, this, store, settings, waiterBudget, meters, conflictListener);
+    this.waits = new WaitScheduler(loop, this, store, settings, waiterBudget, meters, probeStarter);
   }
 
   /**
@@ -138,6 +140,11 @@ public final class LockTable {
     if (owner.isWaiting()) {
       waits.cancelWait(owner);
     }
+  }
+
+  /** Returns the queued request of {@code owner}, or null if it has none. */
+  public @Nullable LockWait findWait(LockOwner owner) {
+    return owner.waiter == null ? null : new LockWait(owner.waiter, waits.probes);
   }
 
   /** Hints that {@code key} is about to be locked. */

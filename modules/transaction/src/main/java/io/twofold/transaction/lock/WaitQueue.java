@@ -61,7 +61,8 @@ final class WaitQueue {
   private static final long MAX_CLOCK_SKEW_MS = 1_000;
 
   final ByteKey key;
-  private final Lock lock;
+  final Lock lock;
+  final long number;
 
   /** Requests that wait for a condition, such as an add whose bounds depend on pending adds. */
   final SequencedSet<Waiter> conditionWaiters = new LinkedHashSet<>();
@@ -72,10 +73,11 @@ final class WaitQueue {
   /** The holder that waits to become the only one. A second would be a deadlock. */
   @Nullable Waiter upgrader;
 
-  /** What the {@link ConflictReporter} has reported, and whether that may be outdated. */
-  List<Conflict> conflicts = List.of();
+  /** When the {@link ProbeScheduler} last probed the key, and how long after that it repeats. */
+  long probeTimeMs;
 
-  boolean isChanged;
+  long probeIntervalMs;
+  boolean isProbeScheduled;
   boolean isDispatchScheduled;
   boolean isStallCheckScheduled;
 
@@ -83,7 +85,7 @@ final class WaitQueue {
       List.of(new TreeSet<>(GRANT_ORDER), new TreeSet<>(GRANT_ORDER), new TreeSet<>(GRANT_ORDER));
   private final LockStore store;
 
-  /** Made on demand, since most queues end without a report or a refusal. */
+  /** Made on demand, since most queues end without a probe or a refusal. */
   private @Nullable String keyDescription;
 
   private @Nullable Map<Refusal, TransactionError> errors;
@@ -100,9 +102,10 @@ final class WaitQueue {
 
   private final WaitEstimator interactiveEstimator = new WaitEstimator();
 
-  WaitQueue(Lock lock, LockStore store, long nowMs) {
+  WaitQueue(Lock lock, long number, LockStore store, long nowMs) {
     this.key = new ByteKey(lock.key);
     this.lock = lock;
+    this.number = number;
     this.store = store;
     this.lastGrantTimeMs = nowMs;
     this.wasLastHolderCommitting = lock.oldestHold != null && lock.oldestHold.wasOwnerCommitting;
@@ -125,7 +128,7 @@ final class WaitQueue {
         _ -> new TransactionError(refusal.code, refusal.prefix + describeKey() + refusal.suffix));
   }
 
-  private String describeKey() {
+  String describeKey() {
     if (keyDescription == null) {
       keyDescription = store.describeKey(key.bytes());
     }
@@ -170,31 +173,6 @@ final class WaitQueue {
       all.add(upgrader);
     }
     return all;
-  }
-
-  /**
-   * Lists the conflicts of the blocking waiters that began to wait by {@code latestStartTimeMs}.
-   */
-  List<Conflict> listConflicts(long latestStartTimeMs) {
-    List<Conflict> current = new ArrayList<>();
-    List<Contender> waiters = new ArrayList<>();
-    for (Waiter waiter : blockingWaiters) {
-      if (waiter.startTimeMs > latestStartTimeMs) {
-        break;
-      }
-      Contender contender = waiter.owner.getContender();
-      if (lock.findHold(waiter.owner) == null) {
-        waiters.add(contender);
-      } else {
-        // A waiter that is also a holder does not wait for itself.
-        current.add(
-            new Conflict(describeKey(), List.of(contender), lock.listHoldersExcept(waiter.owner)));
-      }
-    }
-    if (!waiters.isEmpty()) {
-      current.add(new Conflict(describeKey(), waiters, lock.listHoldersExcept(null)));
-    }
-    return current;
   }
 
   /** Returns whether a waiter is compatible with the holders, and so waits only for its turn. */

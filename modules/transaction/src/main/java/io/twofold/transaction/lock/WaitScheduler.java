@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The contended locks of a {@link LockTable}: queues their requests and passes the locks on. */
@@ -40,10 +41,10 @@ final class WaitScheduler {
   final Set<Lock> contendedLocks = new LinkedHashSet<>();
   final Set<Hold> refusingHolds = new LinkedHashSet<>();
   final FrequentKeys awaitedKeys = new FrequentKeys();
+  final ProbeScheduler probes;
   private final EventLoop loop;
   private final LockTable table;
   private final LockStore store;
-  private final ConflictReporter reporter;
   private final int maxQueueLength;
   private final int waiterBudget;
   private final long stallTimeoutMs;
@@ -51,6 +52,7 @@ final class WaitScheduler {
 
   private int waiterCount;
   private long nextWaiterSequence;
+  private long nextQueueNumber;
   private boolean isSweepScheduled;
 
   WaitScheduler(
@@ -60,11 +62,11 @@ final class WaitScheduler {
       Settings settings,
       int waiterBudget,
       MeterRegistry meters,
-      ConflictListener conflictListener) {
+      Consumer<List<Blocker>> probeStarter) {
     this.loop = loop;
     this.table = table;
     this.store = store;
-    this.reporter = new ConflictReporter(loop, conflictListener);
+    this.probes = new ProbeScheduler(loop, contendedLocks, probeStarter);
     this.maxQueueLength = settings.get(TransactionSettings.LOCK_QUEUE_LIMIT);
     this.waiterBudget = waiterBudget;
     this.stallTimeoutMs = settings.get(TransactionSettings.LOCK_STALL_TIMEOUT);
@@ -75,7 +77,7 @@ final class WaitScheduler {
   @Nullable Hold acquire(Lock lock, LockOwner owner, LockMode mode, Runnable onGranted) {
     if (lock.queue != null
         && lock.queue.canJoinHolders(mode, owner.isCommitting(), loop.nowMs(), stallTimeoutMs)) {
-      reporter.onChanged(lock.queue);
+      probes.onChanged(lock.queue);
       return table.grant(lock, owner, mode, isPassingWaiters(lock));
     }
     enqueue(lock, owner, mode, null, onGranted);
@@ -88,7 +90,7 @@ final class WaitScheduler {
     WaitQueue queue = getOrCreateQueue(lock);
     Waiter otherUpgrader = queue.upgrader;
     if (otherUpgrader != null) {
-      // Two upgraders wait for each other, which needs no detector to see.
+      // Two upgraders wait for each other, which needs no probe to detect.
       boolean isYounger =
           hold.owner.getContender().isYoungerThan(otherUpgrader.owner.getContender());
       refuse(isYounger ? hold.owner : otherUpgrader.owner, queue.getError(Refusal.SECOND_UPGRADE));
@@ -154,7 +156,7 @@ final class WaitScheduler {
   private void dequeue(WaitQueue queue, Waiter waiter) {
     if (queue.remove(waiter)) {
       Invariants.check(--waiterCount >= 0, "a waiter is dequeued once");
-      reporter.onChanged(queue);
+      probes.onChanged(queue);
     }
   }
 
@@ -184,14 +186,14 @@ final class WaitScheduler {
     owner.waiter = waiter;
     if (owner.isDistributed() || owner.getHoldCount() > 0 || owner.mayGainHoldWhileWaiting()) {
       requireNonNull(lock.queue).blockingWaiters.add(waiter);
-      reporter.onChanged(lock.queue);
+      probes.onChanged(lock.queue);
     }
     return waiter;
   }
 
   private WaitQueue getOrCreateQueue(Lock lock) {
     if (lock.queue == null) {
-      lock.queue = new WaitQueue(lock, store, loop.nowMs());
+      lock.queue = new WaitQueue(lock, nextQueueNumber++, store, loop.nowMs());
       contendedLocks.add(lock);
       scheduleSweep();
     }
@@ -209,7 +211,7 @@ final class WaitScheduler {
 
   /** Schedules a dispatch for a lock that has lost a holder or a waiter. */
   void onLockChanged(Lock lock, WaitQueue queue) {
-    reporter.onChanged(queue);
+    probes.onChanged(queue);
     if (!queue.isDispatchScheduled) {
       queue.isDispatchScheduled = true;
       loop.runAtIterationEnd(() -> dispatchWaiters(lock));
@@ -292,7 +294,7 @@ final class WaitScheduler {
             isSweepScheduled = false;
             preemptHolders();
             contendedLocks.forEach(lock -> requestPreemptions(requireNonNull(lock.queue)));
-            reporter.refresh();
+            probes.repeatDueProbes();
             scheduleSweep();
           });
     }

@@ -17,7 +17,7 @@ final class LockTableFixture {
   final SimulatedWorld world = new SimulatedWorld(1);
   final EventLoop loop = world.addNode(1, _ -> {}).loop();
   final LockTable table;
-  final List<Conflict> reportedConflicts = new ArrayList<>();
+  final List<List<Blocker>> startedProbes = new ArrayList<>();
   private int ownerCount;
 
   LockTableFixture(Settings settings) {
@@ -27,10 +27,7 @@ final class LockTableFixture {
             settings,
             Integer.MAX_VALUE,
             new SimpleMeterRegistry(),
-            (removed, added) -> {
-              removed.forEach(reportedConflicts::remove);
-              reportedConflicts.addAll(added);
-            },
+            startedProbes::add,
             key -> new String(key, UTF_8));
   }
 

@@ -22,7 +22,7 @@ class LockTablePropertyTest {
     return IntStream.range(0, 20);
   }
 
-  private static final int MAX_REPORT_DELAY_MS = 200;
+  private static final int MAX_PROBE_INTERVAL_MS = 450;
 
   @ParameterizedTest
   @MethodSource("listSeeds")
@@ -53,11 +53,11 @@ class LockTablePropertyTest {
         assertEveryWaiterHasABlocker(locks);
       }
       if (step % 50 == 0) {
-        locks.world.runFor(MAX_REPORT_DELAY_MS);
-        List<Conflict> conflicts = listConflicts(locks);
-        locks.world.runFor(MAX_REPORT_DELAY_MS);
-        if (conflicts.equals(listConflicts(locks))) {
-          assertThat(locks.reportedConflicts).containsExactlyInAnyOrderElementsOf(conflicts);
+        List<List<Blocker>> blockers = listBlockersOfEachKey(locks);
+        locks.startedProbes.clear();
+        locks.world.runFor(MAX_PROBE_INTERVAL_MS);
+        if (blockers.equals(listBlockersOfEachKey(locks))) {
+          assertThat(locks.startedProbes).containsAll(blockers);
         }
       }
       recordGrants(requests, grants);
@@ -98,12 +98,12 @@ class LockTablePropertyTest {
   }
 
   private static void assertEveryWaiterHasABlocker(LockTableFixture locks) {
-    assertThat(listConflicts(locks)).noneMatch(conflict -> conflict.holders().isEmpty());
+    assertThat(listBlockersOfEachKey(locks)).noneMatch(List::isEmpty);
   }
 
-  private static List<Conflict> listConflicts(LockTableFixture locks) {
+  private static List<List<Blocker>> listBlockersOfEachKey(LockTableFixture locks) {
     return locks.table.getContendedLocks().stream()
-        .flatMap(lock -> lock.queue.listConflicts(Long.MAX_VALUE).stream())
+        .map(lock -> locks.table.waits.probes.listBlockers(lock, null))
         .toList();
   }
 }

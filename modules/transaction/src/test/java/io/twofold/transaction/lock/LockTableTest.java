@@ -409,50 +409,60 @@ class LockTableTest {
   }
 
   @Test
-  void hotKeyIsReportedAsOneConflictUntilItsWaitersLeave() {
+  void hotKeyStartsOneProbeAndNoneAfterItsWaitersLeave() {
     List<Owner> adders = Stream.generate(() -> locks.request("depot", ESCROW)).limit(100).toList();
     List<Owner> readers = Stream.generate(() -> locks.request("depot", SHARED)).limit(50).toList();
     locks.world.runFor(5);
 
-    assertThat(locks.reportedConflicts)
-        .containsExactly(
-            new Conflict(
-                "depot",
-                readers.stream().map(Owner::getContender).toList(),
-                adders.stream().map(Owner::getContender).toList()));
+    assertThat(locks.startedProbes)
+        .containsExactly(adders.stream().map(adder -> toBlocker(adder, readers.size())).toList());
 
     adders.forEach(locks.table::releaseAll);
-    locks.world.runFor(5);
-    assertThat(locks.reportedConflicts).isEmpty();
+    locks.world.runFor(1_000);
+    assertThat(locks.startedProbes).hasSize(1);
   }
 
   @Test
-  void waiterThatHoldsNoLockAnywhereIsNotReported() {
+  void waiterThatHoldsNoLockAnywhereStartsNoProbe() {
     Owner holder = locks.request("depot", EXCLUSIVE);
     Owner withoutLocks = locks.createOwner();
     Owner blocking = locks.request("billing", SHARED);
     withoutLocks.isDistributed = false;
     blocking.isDistributed = false;
     withoutLocks.request("depot", EXCLUSIVE);
+    locks.world.runFor(5);
+    assertThat(locks.startedProbes).isEmpty();
+
     blocking.request("depot", EXCLUSIVE);
     locks.world.runFor(5);
-
-    assertThat(locks.reportedConflicts)
-        .containsExactly(
-            new Conflict(
-                "depot", List.of(blocking.getContender()), List.of(holder.getContender())));
+    assertThat(locks.startedProbes).containsExactly(List.of(toBlocker(holder, 1)));
   }
 
   @Test
-  void upgraderIsNotReportedAsWaitingForItself() {
+  void keysOfOneHolderShareAProbeThatCountsAllTheirWaiters() {
+    Owner reader = locks.createOwner();
+    for (int index = 0; index < 100; index++) {
+      reader.request("vehicle" + index, SHARED);
+      locks.request("vehicle" + index, EXCLUSIVE);
+    }
+    locks.world.runFor(5);
+
+    assertThat(locks.startedProbes).containsExactly(List.of(toBlocker(reader, 100)));
+  }
+
+  @Test
+  void upgraderDoesNotWaitForItself() {
     Owner upgrader = locks.request("depot", SHARED);
     Owner reader = locks.request("depot", SHARED);
     upgrader.request("depot", EXCLUSIVE);
-    locks.world.runFor(5);
 
-    assertThat(locks.reportedConflicts)
-        .containsExactly(
-            new Conflict(
-                "depot", List.of(upgrader.getContender()), List.of(reader.getContender())));
+    LockWait wait = locks.table.findWait(upgrader);
+    assertThat(wait.listBlockers()).containsExactly(toBlocker(reader, 1));
+    assertThat(wait.isBlockedBy(reader)).isTrue();
+    assertThat(wait.isBlockedBy(upgrader)).isFalse();
+  }
+
+  private static Blocker toBlocker(Owner owner, int waiterCount) {
+    return new Blocker(owner.getContender().attempt(), owner.getCoordinatorNodeId(), waiterCount);
   }
 }

@@ -1,0 +1,18 @@
+# Deadlock probes
+
+**Problem.** One detector, on the leader of coordinator shard 0, received the lock waits of the whole cluster. Its hosts stalled on 96 machines,
+and no cycle was broken while that shard had no leader. It also never saw a wait for an inherited intent.
+
+**Decision.** Probes follow the wait-for edges, as in Chandy, Misra and Haas. [Locking](../docs/internals/locking.md#deadlocks) has the steps.
+
+| Choice | Rejected option | Reason |
+|---|---|---|
+| A probe starts at a key's holders. | One probe for each waiter | Each hand-over of a queue of n would start n probes. |
+| Any holder on the path closes a cycle. | Only a return to the first key does. | Keys with the same holders can share a probe, and upgrades need no special case. |
+| The members' coordinators confirm a cycle (R87). | Abort as soon as the probe returns. | A probe's first edge is several hops old. Confirmation costs at most one hop for each coordinator shard in the cycle. |
+| The oldest member's coordinator chooses the victim, and remembers it. | The shard that finds the cycle chooses. | The age penalty depends on waiter counts, so two probes of one cycle could abort two members. |
+| Past 16 members, only the probe of the member with the highest hash continues. | A limit on the path, or ranking from the first hop | A limit misses long cycles. With ranking alone, the wait that closes a cycle often would not find it. |
+| A wait for an inherited intent is a wait on a lock that the intent's owner is given. | A second kind of edge | The lock table's timeouts, limits and inspection apply. The separate listeners and their 500 ms limit are deleted. |
+
+The age penalty now counts a transaction's waiters on one shard, where the detector summed those of all shards.
+A member can still end during the hops between its confirmation and the abort, as it could between a report and the detector's abort.

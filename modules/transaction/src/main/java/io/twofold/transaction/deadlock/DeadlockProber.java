@@ -1,0 +1,136 @@
+package io.twofold.transaction.deadlock;
+
+import io.twofold.model.ShardId;
+import io.twofold.replication.Endpoint;
+import io.twofold.replication.ShardRouter;
+import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
+import io.twofold.transaction.AttemptId;
+import io.twofold.transaction.deadlock.DeadlockMessage.Cycle;
+import io.twofold.transaction.deadlock.DeadlockMessage.Holder;
+import io.twofold.transaction.deadlock.DeadlockMessage.HolderProbe;
+import io.twofold.transaction.lock.Blocker;
+import io.twofold.transaction.lock.LockOwner;
+import io.twofold.transaction.lock.LockWait;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A participant's side of deadlock detection. It starts probes at the holders of contended keys,
+ * and passes a probe from a waiter to the holders of the awaited key. A holder that is already on
+ * the probe's path closes a cycle.
+ *
+ * <p>A waiter has no edge to the waiters ahead of it. They wait for the same holders, and each
+ * grant starts a new probe. So the length of a queue adds no message.
+ */
+public final class DeadlockProber {
+  /** An evicted visit costs only duplicate messages, since a path contains no attempt twice. */
+  private static final InternalLimit MAX_VISIT_COUNT =
+      new InternalLimit("deadlock_probe_visits", 4_096, 16);
+
+  private record Visit(long probeId, long queueNumber) {}
+
+  private record Destination(int nodeId, ShardId coordinator) {}
+
+  private final EventLoop loop;
+  private final ShardRouter router;
+  private final Function<AttemptId, @Nullable LockOwner> ownerLookup;
+  private final SequencedSet<Visit> visits = new LinkedHashSet<>();
+
+  public DeadlockProber(
+      EventLoop loop, ShardRouter router, Function<AttemptId, @Nullable LockOwner> ownerLookup) {
+    this.loop = loop;
+    this.router = router;
+    this.ownerLookup = ownerLookup;
+  }
+
+  /** Receives the probes for {@code participant}, whose waits {@code waitLookup} finds. */
+  public void serve(ShardId participant, Function<LockOwner, @Nullable LockWait> waitLookup) {
+    loop.register(
+        Endpoint.DEADLOCK_PROBES.getAddress(participant),
+        (_, reader) -> {
+          WaiterProbe probe = WaiterProbe.decode(reader);
+          for (PathMember candidate : probe.candidates()) {
+            LockOwner owner = ownerLookup.apply(candidate.attempt());
+            LockWait wait = owner == null ? null : waitLookup.apply(owner);
+            if (wait != null) {
+              followWait(
+                  probe.probeId(), probe.path().appendWait(candidate, wait.describeKey()), wait);
+            }
+          }
+        });
+  }
+
+  /** Starts a probe at {@code blockers}, the holders of one key. */
+  public void startProbe(List<Blocker> blockers) {
+    sendProbe(loop.random().nextLong(), WaitPath.EMPTY, blockers);
+  }
+
+  /** Handles a probe whose {@code path} ends with {@code wait}. */
+  private void followWait(long probeId, WaitPath path, LockWait wait) {
+    List<PathMember> members = path.members();
+    for (int index = members.size() - 2; index >= 0; index--) {
+      LockOwner owner = ownerLookup.apply(members.get(index).attempt());
+      if (owner != null && wait.isBlockedBy(owner)) {
+        reportCycle(path.getSuffix(members.size() - index));
+        break;
+      }
+    }
+    if (path.isExtensible() && visits.add(new Visit(probeId, wait.getQueueNumber()))) {
+      if (visits.size() > loop.getLimit(MAX_VISIT_COUNT)) {
+        visits.removeFirst();
+      }
+      sendProbe(probeId, path, wait.listBlockers());
+    }
+  }
+
+  /** Sends one message to each coordinator of the {@code blockers} that are not on {@code path}. */
+  private void sendProbe(long probeId, WaitPath path, List<Blocker> blockers) {
+    Map<Destination, List<Holder>> batches = new LinkedHashMap<>();
+    for (Blocker blocker : blockers) {
+      if (path.members().stream().noneMatch(member -> member.attempt().equals(blocker.attempt()))) {
+        batches
+            .computeIfAbsent(findDestination(blocker), _ -> new ArrayList<>())
+            .add(new Holder(blocker.attempt(), blocker.blockedWaiterCount()));
+      }
+    }
+    batches.forEach(
+        (destination, holders) -> {
+          if (destination.nodeId() != ShardRouter.NO_LEADER) {
+            loop.send(
+                destination.nodeId(),
+                Endpoint.DEADLOCK_PROBES.getAddress(destination.coordinator()),
+                new HolderProbe(probeId, path, holders));
+          }
+        });
+  }
+
+  /** Prefers the sender of the blocker's request, because the router lags behind an election. */
+  private Destination findDestination(Blocker blocker) {
+    ShardId coordinator = blocker.attempt().getCoordinator();
+    return new Destination(
+        blocker.coordinatorNodeId() != ShardRouter.NO_LEADER
+            ? blocker.coordinatorNodeId()
+            : router.getLeaderNodeId(Endpoint.COORDINATOR, coordinator),
+        coordinator);
+  }
+
+  /** Sorts the members by age, so that all reports of one cycle reach the same coordinator. */
+  private void reportCycle(WaitPath cycle) {
+    List<PathMember> members =
+        cycle.members().stream().sorted(Comparator.comparing(PathMember::contender)).toList();
+    String description =
+        "deadlock of "
+            + members.size()
+            + " transactions on "
+            + String.join(" and ", cycle.keyDescriptions());
+    new Cycle(members, false, description).sendToFirstMember(loop);
+  }
+}

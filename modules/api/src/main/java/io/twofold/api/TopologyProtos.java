@@ -44,7 +44,8 @@ public final class TopologyProtos {
             .setId(node.id())
             .setStateValue(node.state().ordinal())
             .addAllWarnings(node.warnings())
-            .setFull(node.full());
+            .setFull(node.full())
+            .setMaxClusterVersion(node.maxClusterVersion());
     return (node.version() == null ? proto : proto.setVersion(node.version())).build();
   }
 
@@ -78,6 +79,8 @@ public final class TopologyProtos {
     Proto.ClusterChange.Builder proto = Proto.ClusterChange.newBuilder();
     if (change instanceof ClusterChange.AddNodes add) {
       proto.getAddBuilder().addAllNodes(add.nodes().stream().map(TopologyProtos::toProto).toList());
+    } else if (change instanceof ClusterChange.Finalize) {
+      proto.setFinalize(Proto.ClusterChange.Finalize.getDefaultInstance());
     } else if (change instanceof ClusterChange.DrainNodes drain) {
       proto.getDrainBuilder().addAllNames(drain.nodeNames());
     } else if (change instanceof ClusterChange.RemoveNodes remove) {
@@ -152,7 +155,8 @@ public final class TopologyProtos {
         NodeState.values()[proto.getStateValue()],
         proto.hasVersion() ? proto.getVersion() : null,
         List.copyOf(proto.getWarningsList()),
-        proto.getFull());
+        proto.getFull(),
+        proto.getMaxClusterVersion());
   }
 
   public static ClusterStatus.ShardStatus fromProto(Proto.ShardStatus proto) {
@@ -181,6 +185,7 @@ public final class TopologyProtos {
       case ADD ->
           new ClusterChange.AddNodes(
               proto.getAdd().getNodesList().stream().map(TopologyProtos::fromProto).toList());
+      case FINALIZE -> new ClusterChange.Finalize();
       case DRAIN -> new ClusterChange.DrainNodes(List.copyOf(proto.getDrain().getNamesList()));
       case REMOVE -> new ClusterChange.RemoveNodes(List.copyOf(proto.getRemove().getNamesList()));
       case SET -> new ClusterChange.SetSetting(proto.getSet().getKey(), proto.getSet().getValue());

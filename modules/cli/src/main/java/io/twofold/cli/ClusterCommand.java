@@ -145,6 +145,21 @@ final class ClusterCommand {
     ClusterWaiter.awaitServing(cluster::connect, getErr(), Duration.ofSeconds(timeoutSeconds));
   }
 
+  @Command(
+      name = "finalize",
+      description =
+          "End a rolling upgrade, and enable the new release's features. No node can be rolled back afterwards.")
+  void finalizeUpgrade(@Mixin ClusterOption cluster, @Mixin OutputOption output) {
+    try (TwofoldClient client = cluster.connect()) {
+      int clusterVersion =
+          client.await(client.changeCluster(new ClusterChange.Finalize())).clusterVersion();
+      getErr().printf("Every node uses cluster version %d.%n", clusterVersion);
+      if (output.isJson()) {
+        output.print(Map.of("cluster_version", clusterVersion));
+      }
+    }
+  }
+
   private void apply(TwofoldClient client, ClusterChange change, String summary) {
     long movingCount = countMovingShards(client.await(client.changeCluster(change)));
     getErr()

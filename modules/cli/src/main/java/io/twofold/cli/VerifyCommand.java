@@ -7,10 +7,12 @@ import io.twofold.checker.workload.WorkloadOptions;
 import io.twofold.cli.verify.ArchiveCheck;
 import io.twofold.cli.verify.Fault;
 import io.twofold.cli.verify.FaultInjector;
+import io.twofold.cli.verify.RollingUpgrade;
 import io.twofold.cli.verify.Verification;
 import io.twofold.configuration.CommandException;
 import io.twofold.configuration.credentials.DatabaseUrls;
 import io.twofold.databases.LocalDatabases;
+import io.twofold.localcluster.Installation;
 import io.twofold.localcluster.LocalCluster;
 import io.twofold.localcluster.LocalLayout;
 import io.twofold.localcluster.MachineSize;
@@ -18,6 +20,7 @@ import io.twofold.localcluster.TemporaryCluster;
 import io.twofold.localcluster.TemporaryDatabases;
 import io.twofold.runtime.process.Ports;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -76,6 +79,13 @@ final class VerifyCommand implements Callable<Integer> {
           "Archive the cluster, and check N restores: of a random time, of the latest point, and of further random times. Default: 1, or 0 with external databases.")
   private @Nullable Integer restoreCount;
 
+  @Option(
+      names = "--previous-release",
+      paramLabel = "DIR",
+      description =
+          "Start with the unpacked release in DIR, then upgrade, roll back, upgrade and finalize under the faults.")
+  private @Nullable Path previousRelease;
+
   @Option(names = "--keep-logs", description = "Keep the nodes' logs even if nothing is found.")
   private boolean keepsLogs;
 
@@ -125,7 +135,8 @@ final class VerifyCommand implements Callable<Integer> {
   private int runChecks(LocalLayout layout, DatabaseUrls urls, @Nullable LocalDatabases databases)
       throws IOException {
     int checkedRestoreCount = requireNonNullElse(restoreCount, urls.isEmpty() ? 1 : 0);
-    try (TemporaryCluster temporary = TemporaryCluster.start(layout.createTemporaryConfig(), urls);
+    try (TemporaryCluster temporary =
+            TemporaryCluster.start(layout.createTemporaryConfig(), urls, getFirstInstallation());
         ArchiveCheck archive = checkedRestoreCount < 1 ? null : startArchive(temporary)) {
       temporary.setKeepsLogs(true);
       LocalCluster cluster = temporary.getCluster();
@@ -139,11 +150,7 @@ final class VerifyCommand implements Callable<Integer> {
                   rate,
                   WORKLOAD.withExternalDocuments(!urls.documentStores().isEmpty()),
                   System.err)
-              .run(
-                  () ->
-                      injector.injectRandomFaults(
-                          listFaults(layout), Duration.ofSeconds(durationSeconds)),
-                  injector.getAttachmentPermit());
+              .run(planFaults(injector, listFaults(layout)), injector.getAttachmentPermit());
       Map<String, Object> fields = summarize(report, injector.getFaultCounts());
       List<String> violations = new ArrayList<>(report.violations());
       if (archive != null && violations.isEmpty()) {
@@ -159,6 +166,21 @@ final class VerifyCommand implements Callable<Integer> {
       temporary.setKeepsLogs(keepsLogs || !violations.isEmpty());
       return violations.isEmpty() ? 0 : 1;
     }
+  }
+
+  private Installation getFirstInstallation() {
+    return previousRelease == null
+        ? Installation.CURRENT
+        : Installation.ofDirectory(previousRelease);
+  }
+
+  private Runnable planFaults(FaultInjector injector, List<Fault> kinds) {
+    Duration duration = Duration.ofSeconds(durationSeconds);
+    if (previousRelease == null) {
+      return () -> injector.injectRandomFaults(kinds, duration);
+    }
+    RollingUpgrade upgrade = new RollingUpgrade(injector, getFirstInstallation(), seed, System.err);
+    return () -> upgrade.runPhases(kinds, duration);
   }
 
   private ArchiveCheck startArchive(TemporaryCluster temporary) {

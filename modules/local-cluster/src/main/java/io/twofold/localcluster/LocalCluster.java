@@ -28,7 +28,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -44,7 +46,15 @@ public final class LocalCluster implements NodeProcesses {
   private final ClusterConfig config;
   private final boolean exitsWithThisProcess;
 
-  private LocalCluster(Path configFile, ClusterConfig config, boolean exitsWithThisProcess) {
+  /** Shared with the instances that are derived from this one. */
+  private final Map<String, Installation> installationsByNode;
+
+  private LocalCluster(
+      Path configFile,
+      ClusterConfig config,
+      boolean exitsWithThisProcess,
+      Map<String, Installation> installationsByNode) {
+    this.installationsByNode = installationsByNode;
     this.configFile = configFile;
     this.config = config;
     this.exitsWithThisProcess = exitsWithThisProcess;
@@ -98,7 +108,8 @@ public final class LocalCluster implements NodeProcesses {
     requireExists(directory);
     try {
       Path configFile = directory.toRealPath().resolve(CONFIG_FILE_NAME);
-      return new LocalCluster(configFile, ConfigFile.read(configFile), false);
+      return new LocalCluster(
+          configFile, ConfigFile.read(configFile), false, new ConcurrentHashMap<>());
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open the cluster's directory", e);
     }
@@ -106,7 +117,7 @@ public final class LocalCluster implements NodeProcesses {
 
   /** Returns this cluster, set to start nodes that exit when this process does. */
   public LocalCluster bindToThisProcess() {
-    return new LocalCluster(configFile, config, true);
+    return new LocalCluster(configFile, config, true, installationsByNode);
   }
 
   /** Stores a configuration, which may differ from the current one only while no node runs. */
@@ -117,7 +128,7 @@ public final class LocalCluster implements NodeProcesses {
       }
       ConfigFile.write(configFile, newConfig);
     }
-    return new LocalCluster(configFile, newConfig, exitsWithThisProcess);
+    return new LocalCluster(configFile, newConfig, exitsWithThisProcess, installationsByNode);
   }
 
   /** Returns whether each node's data directory holds restored checkpoints, and no log yet. */
@@ -134,7 +145,8 @@ public final class LocalCluster implements NodeProcesses {
     ClusterConfig extended = LocalLayout.extend(config, coordinatorNodes, rowNodes, documentNodes);
     List<NodeConfig> added =
         extended.nodes().subList(config.nodes().size(), extended.nodes().size());
-    LocalCluster grown = new LocalCluster(configFile, extended, exitsWithThisProcess);
+    LocalCluster grown =
+        new LocalCluster(configFile, extended, exitsWithThisProcess, installationsByNode);
     try (TwofoldClient client = connect()) {
       ConfigFile.write(configFile, extended);
       // Members first: if a node fails to start, a later `local start` completes the change.
@@ -270,6 +282,11 @@ public final class LocalCluster implements NodeProcesses {
     return getNode(nodeName).findProcess();
   }
 
+  /** Selects the build of the node's next start. */
+  public void setInstallation(String nodeName, Installation installation) {
+    installationsByNode.put(nodeName, installation);
+  }
+
   @Override
   public void start(String nodeName) {
     if (findProcess(nodeName).isPresent()) {
@@ -284,7 +301,11 @@ public final class LocalCluster implements NodeProcesses {
     if (exitsWithThisProcess) {
       nodeOptions.add("--exit-with-process=" + ProcessHandle.current().pid());
     }
-    getNode(nodeName).start(machine.listJavaOptions(nodeCount), nodeOptions);
+    getNode(nodeName)
+        .start(
+            installationsByNode.getOrDefault(nodeName, Installation.CURRENT),
+            machine.listJavaOptions(nodeCount),
+            nodeOptions);
   }
 
   @Override

@@ -75,7 +75,7 @@ record LocalNode(Path configFile, NodeConfig config) {
             });
   }
 
-  void start(List<String> javaOptions, List<String> nodeOptions) {
+  void start(Installation installation, List<String> javaOptions, List<String> nodeOptions) {
     if (!Waiting.waitUntil(Duration.ofSeconds(5), this::arePortsFree)) {
       throw new CommandException(
           "cannot start %s: one of its ports %s is in use".formatted(config.name(), listPorts()));
@@ -91,7 +91,7 @@ record LocalNode(Path configFile, NodeConfig config) {
             .redirectInput(new File("/dev/null"))
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
-    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    builder.environment().put("CLASSPATH", installation.classPath());
     try {
       Files.createDirectories(getLogFile().getParent());
       Files.createDirectories(getPidFile().getParent());

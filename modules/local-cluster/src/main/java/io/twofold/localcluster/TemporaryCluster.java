@@ -26,6 +26,11 @@ public final class TemporaryCluster implements AutoCloseable {
 
   /** Returns once every shard serves. */
   public static TemporaryCluster start(ClusterConfig config, DatabaseUrls urls) {
+    return start(config, urls, Installation.CURRENT);
+  }
+
+  public static TemporaryCluster start(
+      ClusterConfig config, DatabaseUrls urls, Installation installation) {
     ConfigFile.validate(config);
     DatabaseSetup.prepareDatabases(urls);
     TemporaryCluster temporary;
@@ -38,6 +43,7 @@ public final class TemporaryCluster implements AutoCloseable {
     System.err.printf(
         "starting %d nodes in %s%n", temporary.cluster.listNodeNames().size(), temporary.directory);
     urls.writeBeside(temporary.cluster.getConfigFile());
+    config.nodes().forEach(node -> temporary.cluster.setInstallation(node.name(), installation));
     temporary.cluster.startAll();
     temporary.setKeepsLogs(false);
     return temporary;

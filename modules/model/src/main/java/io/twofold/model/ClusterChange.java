@@ -20,6 +20,12 @@ public sealed interface ClusterChange {
   /** Adds nodes, or returns drained ones to service, and moves replicas onto them. */
   record AddNodes(List<NewNode> nodes) implements ClusterChange {}
 
+  /**
+   * Ends a rolling upgrade: raises the cluster version to that of the members' release, after which
+   * no node can be rolled back. It is INVALID while a member is down or runs an earlier release.
+   */
+  record Finalize() implements ClusterChange {}
+
   /** Moves all replicas off nodes, which stay members. */
   record DrainNodes(List<String> nodeNames) implements ClusterChange {}
 

@@ -77,6 +77,7 @@ public record ClusterStatus(
    * @param version the release that the node last ran, or null if it has not been heard from
    * @param warnings what is wrong with its data directory, settings or credentials
    * @param full whether its disk has no space for new data
+   * @param maxClusterVersion the highest cluster version of that release, or 0
    */
   public record NodeStatus(
       String name,
@@ -90,7 +91,8 @@ public record ClusterStatus(
       NodeState state,
       @Nullable String version,
       List<String> warnings,
-      boolean full) {}
+      boolean full,
+      int maxClusterVersion) {}
 
   /**
    * A shard, with its nodes by name.

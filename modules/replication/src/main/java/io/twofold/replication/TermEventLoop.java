@@ -147,6 +147,11 @@ final class TermEventLoop implements EventLoop {
   }
 
   @Override
+  public int getClusterVersion() {
+    return loop.getClusterVersion();
+  }
+
+  @Override
   public int getLimit(InternalLimit limit) {
     return loop.getLimit(limit);
   }

@@ -6,8 +6,8 @@ import java.util.random.RandomGenerator;
 /**
  * One thread that runs messages, timers and tasks in iterations.
  *
- * <p>Only {@link #execute}, {@link #register}, {@link #readClockMs} and {@link #getLimit} may be
- * called from other threads. A callback that throws stops the node.
+ * <p>Only {@link #execute}, {@link #register}, {@link #readClockMs}, {@link #getClusterVersion} and
+ * {@link #getLimit} may be called from other threads. A callback that throws stops the node.
  */
 public interface EventLoop extends Executor {
   /** Extends half a second to the time that the largest request takes at 10 Mbit/s. */
@@ -74,6 +74,12 @@ public interface EventLoop extends Executor {
    * @param address at least 0 and below 2^20
    */
   Cancellable register(int address, MessageHandler handler);
+
+  /**
+   * Returns the node's cluster version, for {@link Feature#isEnabledAt}, with one volatile read. It
+   * may lag the metadata's, and never leads it.
+   */
+  int getClusterVersion();
 
   /** Returns the value of a limit, which never changes. Only the simulator lowers it. */
   default int getLimit(InternalLimit limit) {

@@ -50,7 +50,13 @@ public interface NodeRuntime {
   /** Sets or replaces the network address of a peer. Messages to unknown peers are dropped. */
   void setPeerAddress(int nodeId, String host, int port);
 
-  /** Sets what this node presents to its peers, and disconnects those that no longer match. */
+  /** Returns the cluster versions of the node's release. Only the simulator varies them. */
+  VersionRange getSupportedVersions();
+
+  /**
+   * Sets what this node presents to its peers, and disconnects those that no longer match. It also
+   * sets {@link EventLoop#getClusterVersion}.
+   */
   void setIdentity(PeerIdentity identity);
 
   /**

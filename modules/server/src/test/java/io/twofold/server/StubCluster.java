@@ -171,7 +171,8 @@ final class StubCluster implements ClusterService, AutoCloseable {
                         NodeState.ACTIVE,
                         null,
                         List.of(),
-                        false))
+                        false,
+                        0))
             .toList();
     return CompletableFuture.completedFuture(
         new ClusterStatus(

@@ -56,21 +56,23 @@ public final class Simulation {
   private final Timeline timeline;
   private final Scenario scenario;
   private final SimulatedCluster cluster;
+  private final UpgradeInjector upgrades;
   private final SimulatedClient client;
   private final Workload workload;
   private final ChangingSchemaWriter schemaWriter;
 
-  private Simulation(SimulatedWorld world, Timeline timeline) {
+  private Simulation(SimulatedWorld world, Timeline timeline, long seed) {
     this.world = world;
     this.timeline = timeline;
     this.scenario = Scenario.draw(world.random());
     timeline.log("%s", scenario);
     world.network().setLatencyUs(100, scenario.maxLatencyUs());
     this.cluster = new SimulatedCluster(world, scenario.config(), scenario.loopCount());
+    this.upgrades = new UpgradeInjector(cluster, timeline, seed);
     this.client = new SimulatedClient(cluster, timeline);
     this.workload = new Workload(client, client, world.random().nextLong(), scenario.workload());
     this.schemaWriter = new ChangingSchemaWriter(cluster, client, timeline);
-    world.setHaltHandler(new Supervisor(cluster, timeline)::onHalt);
+    world.setHaltHandler(new Supervisor(cluster, timeline, upgrades::tryRepairHalt)::onHalt);
   }
 
   /** Runs a seed. {@code listener} gets a line for each fault, request and reply. */
@@ -80,7 +82,7 @@ public final class Simulation {
     world.setLimits(new SmallLimits(seed, timeline));
     Throwable failure = null;
     try {
-      new Simulation(world, timeline).runAndLogFinalState();
+      new Simulation(world, timeline, seed).runAndLogFinalState();
     } catch (RuntimeException | AssertionError e) {
       failure = e;
     }
@@ -117,14 +119,17 @@ public final class Simulation {
     DetachmentWorkload detachments = startDetachments();
     FaultInjector faults = new FaultInjector(cluster, scenario, timeline);
     workload.start();
+    upgrades.startAtRandom(scenario.durationMs());
     for (int round = 0; round < scenario.roundCount(); round++) {
       if (round > 0) {
         world.runFor(STATUS_PROPAGATION_MS);
         cluster.waitUntilSettled();
       }
       faults.start();
+      upgrades.setInjectsFaults(true);
       roundRunner.accept(scenario.durationMs() / scenario.roundCount());
       timeline.log("HEAL");
+      upgrades.setInjectsFaults(false);
       faults.heal();
     }
 
@@ -135,6 +140,7 @@ public final class Simulation {
     checkDetachments(cluster.waitFor("all is attached again and read", detachmentReport));
     cluster.waitUntilSettled();
     archive.ifPresent(ArchiveTrial::checkArchive);
+    upgrades.awaitRequestedFinalization();
     checkProgress();
     cluster.waitUntil(
         "no transaction, lock or intent is left", CLEANUP_TIMEOUT_MS, this::isClusterIdle);

@@ -17,8 +17,15 @@ final class Supervisor {
 
   private final SimulatedCluster cluster;
   private final Timeline timeline;
+  private final Predicate<Host> tryUpgrade;
 
   Supervisor(SimulatedCluster cluster, Timeline timeline) {
+    this(cluster, timeline, _ -> false);
+  }
+
+  /** {@code tryUpgrade} returns whether it has replaced a release that the cluster refuses. */
+  Supervisor(SimulatedCluster cluster, Timeline timeline, Predicate<Host> tryUpgrade) {
+    this.tryUpgrade = tryUpgrade;
     this.cluster = cluster;
     this.timeline = timeline;
   }
@@ -27,7 +34,9 @@ final class Supervisor {
     Host host = cluster.hosts().get(machine.id());
     timeline.log("%s halted: %s", host, cause);
     boolean isRefusal = hasCause(cause, ClusterIdentityException.class::isInstance);
-    if (isRefusal && host.isMisconfigured()) {
+    if (isRefusal && tryUpgrade.test(host)) {
+      timeline.count("halt.old_release");
+    } else if (isRefusal && host.isMisconfigured()) {
       timeline.count("halt.misconfiguration");
     } else if (host.isCorrupted()
         && (isRefusal || hasCause(cause, LogDamagedException.class::isInstance))) {

@@ -1,7 +1,5 @@
 package io.twofold.topology;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ErrorCode;
@@ -22,7 +20,6 @@ import io.twofold.topology.placement.MemberChanges;
 import io.twofold.topology.placement.ReplicaCount;
 import io.twofold.topology.recovery.RecoveryDriver;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -100,11 +97,10 @@ public final class Administration {
    * Notes the arrival of a request.
    *
    * @param token null to issue one now, which covers no delay before this call
-   * @param request a record whose text tells apart the changes that were sent with one token
+   * @param request tells apart the changes that were sent with one token; see {@link RequestHash}
    */
   public Change receive(@Nullable ChangeToken token, Object request, ChangeSubject subject) {
-    long requestHash =
-        UUID.nameUUIDFromBytes(request.toString().getBytes(UTF_8)).getLeastSignificantBits();
+    long requestHash = RequestHash.computeHash(request);
     CompletableFuture<Condition> arrival =
         resolveToken(token)
             .thenApply(
@@ -240,6 +236,10 @@ public final class Administration {
               NODES,
               current ->
                   MemberChanges.addNodes(current, nodes.stream().map(NodeConfig::of).toList()));
+      case ClusterChange.Finalize _ ->
+          topology
+              .getFinalizer()
+              .finalizeUpgrade(update -> applyOnce(token, change, "the cluster version", update));
       case ClusterChange.DrainNodes(List<String> names) ->
           applyOnce(
               token,
@@ -287,9 +287,17 @@ public final class Administration {
     return new ChangeToken(loop.random().nextLong(), metadata.version(), computeStartsDigest());
   }
 
+  /**
+   * Releases before 0.5.0 used the hash without the complement, and recorded other request hashes.
+   * Their tokens are thus foreign, so a resend gets UNKNOWN and never "not applied".
+   */
+  private int computeIssuerHash() {
+    return ~topology.getFoundingId().hashCode();
+  }
+
   /** See {@link ChangeToken#startsDigest}. */
   private long computeStartsDigest() {
-    return ((long) topology.getFoundingId().hashCode() << Integer.SIZE)
+    return ((long) computeIssuerHash() << Integer.SIZE)
         | Integer.toUnsignedLong(Long.hashCode(peers.computeStartsDigest()));
   }
 
@@ -297,7 +305,7 @@ public final class Administration {
    * Returns whether another cluster issued {@code token}, so that its version means nothing here.
    */
   private boolean isForeign(ChangeToken token) {
-    return (int) (token.startsDigest() >> Integer.SIZE) != topology.getFoundingId().hashCode();
+    return (int) (token.startsDigest() >> Integer.SIZE) != computeIssuerHash();
   }
 
   private static TwofoldException createStaleError(@Nullable ChangeToken token, String subject) {

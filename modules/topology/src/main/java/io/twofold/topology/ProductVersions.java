@@ -1,12 +1,17 @@
 package io.twofold.topology;
 
 import io.twofold.model.Release;
+import io.twofold.runtime.Feature;
+import io.twofold.runtime.VersionRange;
 
 /** What this build is and can work with. */
 public final class ProductVersions {
   public static final String RELEASE = Release.VERSION;
 
-  /** Nodes with different values refuse each other. */
+  /**
+   * Separates releases with rolling upgrades from earlier ones. A new message needs a {@code
+   * Feature}, and never changes this.
+   */
   public static final int PEER_PROTOCOL = 5;
 
   /** The cluster version until the metadata shard has recorded the founding. */
@@ -16,13 +21,16 @@ public final class ProductVersions {
   public static final int LEGACY_CLUSTER = 1;
 
   /**
-   * The highest cluster version of this build. A cluster moves to a version once all its members
-   * support it. A data directory requires it from the moment that this build opens it.
+   * The cluster version to which data of 0.4.0 and earlier rises without finalization. Every data
+   * directory that this build opens requires it.
    */
-  public static final int MAX_CLUSTER = 5;
+  public static final int BASE_CLUSTER = Feature.ROLLING_UPGRADE.getVersion();
+
+  /**
+   * The highest cluster version of this build. A node uses {@code
+   * NodeRuntime.getSupportedVersions}.
+   */
+  public static final int MAX_CLUSTER = VersionRange.OF_BUILD.max();
 
   private ProductVersions() {}
-
-  /** The first cluster version in which every shard logs its dependencies (R39). */
-  public static final int FIRST_CLUSTER_WITH_DEPENDENCIES = 5;
 }

@@ -222,7 +222,8 @@ public final class StatusBuilder {
         member.state(),
         identity.findRelease(node.id()),
         warnings,
-        peers.isFull(node.id()));
+        peers.isFull(node.id()),
+        identity.getMaxClusterVersion(node.id()));
   }
 
   private void addWarning(Member reporter, Heartbeat.Warning warning) {

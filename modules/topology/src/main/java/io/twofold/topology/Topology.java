@@ -35,6 +35,7 @@ import io.twofold.topology.recovery.Epoch;
 import io.twofold.topology.recovery.RecoverableReplicas;
 import io.twofold.topology.recovery.RecoveryDriver;
 import io.twofold.topology.recovery.RecoveryMember;
+import io.twofold.topology.upgrade.Finalizer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,6 +74,7 @@ public final class Topology {
   private final PeerDirectory peers = new PeerDirectory();
 
   private final MetadataMaintenance maintenance;
+  private final Finalizer finalizer;
   private final RecoveryMember recoveryMember;
   private final RecoveryDriver recoveryDriver;
 
@@ -117,6 +119,7 @@ public final class Topology {
     bootstrap = new ReplicaBootstrap(runtime, config, identity, peers, cache);
     maintenance =
         new MetadataMaintenance(loop, config, peers, directory, cache.getClient(), identity);
+    finalizer = new Finalizer(runtime, identity, cache.getClient());
     addressCheck = new AddressCheck(config, runtime.nodeId());
     addressCheck.requireSameAddresses(storedMetadata);
     recoveryMember =
@@ -164,6 +167,10 @@ public final class Topology {
 
   public ReplicaBootstrap getBootstrap() {
     return bootstrap;
+  }
+
+  Finalizer getFinalizer() {
+    return finalizer;
   }
 
   public Epoch getEpoch() {
@@ -273,6 +280,9 @@ public final class Topology {
     bootstrap.onHeartbeatInterval();
     recoveryMember.onHeartbeatInterval();
     maintenance.updateIfLeader(getMetadata());
+    if (directory.getLiveLeaderNodeId(ShardId.METADATA) == runtime.nodeId()) {
+      finalizer.commitIfConfirmed(getMetadata());
+    }
     if (!requireNonNull(listener).hasMetadataReplica() && bootstrap.trySurveyPeers()) {
       health.setWarning(ShardId.METADATA, bootstrap.findSurveyStallReason());
       listener.onMetadata(getMetadata(), false);
@@ -282,7 +292,8 @@ public final class Topology {
   private final class MetadataObserver implements MetadataCache.Observer {
     @Override
     public boolean prepareAdoption(ClusterMetadata newer) {
-      if (addressCheck.haltIfOwnAddressDiffers(newer, loop)) {
+      if (addressCheck.haltIfOwnAddressDiffers(newer, loop)
+          || identity.haltIfUnsupported(newer.state())) {
         return false;
       }
       identity.advanceClusterIdentity(newer.state());

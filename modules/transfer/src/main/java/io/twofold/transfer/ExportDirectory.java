@@ -168,7 +168,7 @@ public record ExportDirectory(Path path) {
             .toList();
     if (!storeNames.isEmpty()) {
       System.err.println(
-          "At the time of the backup, an import of release 0.4.0 had not finished in %s, which may hold half of a transaction. A restored or imported copy of them stays locked; see docs/operations/upgrading.md."
+          "At the time of the backup, an import of release 0.4.0 had not finished in %s, which may hold half of a transaction. A restored or imported copy of them stays locked; see docs/operations/upgrading-from-0.4.md."
               .formatted(String.join(", ", storeNames)));
     }
   }

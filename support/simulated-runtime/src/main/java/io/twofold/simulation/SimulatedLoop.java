@@ -64,6 +64,11 @@ final class SimulatedLoop implements EventLoop {
   }
 
   @Override
+  public int getClusterVersion() {
+    return process.getIdentity().getClusterVersion();
+  }
+
+  @Override
   public int getLimit(InternalLimit limit) {
     return process.getLimit(limit);
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.SyncMarker;
+import io.twofold.runtime.VersionRange;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -23,6 +24,7 @@ public final class SimulatedNode {
   private final Map<String, Long> stoppedProcessCounters = new TreeMap<>();
   private int hostCount = 1;
   private SimulatedSyncMarker syncMarker = new SimulatedSyncMarker(hostCount);
+  private VersionRange installedRelease = VersionRange.OF_BUILD;
   private @Nullable SimulatedProcess process;
   private long wallClockOffsetMs;
   private long maxWorkerDelayUs = 1_000;
@@ -166,5 +168,14 @@ public final class SimulatedNode {
     if (process != null) {
       process.addCountersTo(totals);
     }
+  }
+
+  /** Makes the next process a release whose highest cluster version is {@code maxVersion}. */
+  public void installRelease(int maxVersion) {
+    installedRelease = VersionRange.ofRelease(maxVersion);
+  }
+
+  public VersionRange getInstalledRelease() {
+    return installedRelease;
   }
 }

@@ -16,6 +16,7 @@ import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.PeerIdentity;
 import io.twofold.runtime.Settings;
 import io.twofold.runtime.SyncMarker;
+import io.twofold.runtime.VersionRange;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,6 +45,7 @@ final class SimulatedProcess implements NodeRuntime {
   private final ArrayDeque<EventQueue.Event> deferredEvents = new ArrayDeque<>();
   private final ByteWriter receiveBuffer = new ByteWriter();
   private final Map<Integer, PeerIdentity> peerIdentities = new TreeMap<>();
+  private final VersionRange supportedVersions;
   private PeerIdentity identity = PeerIdentity.UNSET;
   private @Nullable List<Runnable> workerResults;
   private @Nullable MemoryPlan memory;
@@ -54,6 +56,7 @@ final class SimulatedProcess implements NodeRuntime {
       SimulatedWorld world, SimulatedNode node, int loopCount, SplittableRandom random) {
     this.world = world;
     this.node = node;
+    this.supportedVersions = node.getInstalledRelease();
     this.random = random;
     this.monotonicOriginMs = random.nextLong(1_000, 1_000_000_000);
     List<EventLoop> created = new ArrayList<>();
@@ -111,6 +114,11 @@ final class SimulatedProcess implements NodeRuntime {
   /** Does nothing, because the simulated network routes by node id. */
   @Override
   public void setPeerAddress(int nodeId, String host, int port) {}
+
+  @Override
+  public VersionRange getSupportedVersions() {
+    return supportedVersions;
+  }
 
   @Override
   public void setIdentity(PeerIdentity newIdentity) {
@@ -221,6 +229,10 @@ final class SimulatedProcess implements NodeRuntime {
       if (senderIdentity != identity && !senderIdentity.matches(identity)) {
         return;
       }
+
+      Invariants.check(
+          senderIdentity.getClusterVersion() <= supportedVersions.max(),
+          "the receiver's release supports the cluster version of a message");
     }
     Registration registration = registrations.get(envelope.address());
     if (registration != null && envelope.segments() != null) {

@@ -4,6 +4,7 @@ import io.twofold.client.TwofoldClient;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.NodeState;
 import io.twofold.model.Role;
+import io.twofold.model.UpgradeStatus;
 import io.twofold.server.json.StatusJson;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,6 +116,8 @@ public final class StatusCommand implements Callable<Integer> {
     }
     List<String> lines = new ArrayList<>(List.of(text.format(), ""));
     lines.add("cluster version: " + status.clusterVersion());
+    UpgradeStatus.findUpgrade(status)
+        .ifPresent(upgrade -> lines.add("upgrade: " + upgrade.describeNextStep()));
     lines.addAll(RecoverCommand.describeRecovery(status.recovery()));
     status.settings().forEach((key, value) -> lines.add(key + ": " + value));
     for (ClusterStatus.NodeStatus node : status.nodes()) {

@@ -164,6 +164,23 @@ public final class FaultInjector {
     }
   }
 
+  /** Runs {@code action}, and then restarts a node with its data directory from before that. */
+  void restoreOldDiskAfter(Runnable action) {
+    String nodeName = choose(choose(damageableNamesByRole));
+    faultCounts.merge(Fault.OLD_DISK, 1, Integer::sum);
+    progress.println(">>> " + Fault.OLD_DISK + " " + nodeName);
+    try {
+      diskFaults.restartWithOldDisks(List.of(nodeName), action);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot restore the data directory of " + nodeName, e);
+    }
+  }
+
+  /** Returns the cluster, whose members a recovery changes. */
+  LocalCluster getCluster() {
+    return cluster;
+  }
+
   /** Returns the permit that each fault holds in which PostgreSQL loses writes. */
   public Semaphore getAttachmentPermit() {
     return attachmentPermit;

@@ -20,7 +20,7 @@ public record Document(
     implements Message {
   /** Follows a document's name in the error of a request that needs a lost body. */
   public static final String LOST_BODY_MESSAGE =
-      "has lost its body on the replica that was read; see docs/operations/upgrading.md";
+      "has lost its body on the replica that was read; see docs/operations/upgrading-from-0.4.md";
 
   public Document(long version, byte[] attachment, Outline outline, byte @Nullable [] value) {
     this(version, attachment, outline, value, false);

@@ -62,6 +62,7 @@ final class SystemEventLoop implements EventLoop {
   private long backlogSinceNs;
 
   private long messageCount;
+  private volatile int clusterVersion;
 
   /** The start of the running iteration, or 0. */
   private volatile long iterationStartNs;
@@ -88,6 +89,15 @@ final class SystemEventLoop implements EventLoop {
     this.addresses = addresses;
     this.outbox = outbox;
     this.longIterationTimer = longIterationTimer;
+  }
+
+  @Override
+  public int getClusterVersion() {
+    return clusterVersion;
+  }
+
+  void setClusterVersion(int version) {
+    clusterVersion = version;
   }
 
   @Override

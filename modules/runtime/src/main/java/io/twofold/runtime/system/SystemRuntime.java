@@ -12,6 +12,7 @@ import io.twofold.runtime.PeerIdentity;
 import io.twofold.runtime.Setting;
 import io.twofold.runtime.Settings;
 import io.twofold.runtime.SyncMarker;
+import io.twofold.runtime.VersionRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -295,9 +296,15 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   }
 
   @Override
+  public VersionRange getSupportedVersions() {
+    return VersionRange.OF_BUILD;
+  }
+
+  @Override
   public void setIdentity(PeerIdentity identity) {
     transport.getAdmission().setIdentity(identity);
     transport.closeRefusedConnections();
+    systemLoops.forEach(loop -> loop.setClusterVersion(identity.getClusterVersion()));
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.twofold.model.Catalog;
+import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
@@ -174,6 +175,7 @@ final class Routes {
         call -> respond(call.openSession().getStatus(), StatusJson::encodeCluster));
     add("PATCH", "/v1/cluster/settings", Routes::changeSetting);
     add("POST", "/v1/cluster/recover", Routes::recoverCluster);
+    add("POST", "/v1/cluster/finalize", Routes::finalizeUpgrade);
     add("GET", "/v1/locate", call -> respond(locate(call), StatusJson::encodeShard));
     add("GET", "/v1/inspection", call -> respond(call.openSession().inspect(), RecordJson::encode));
     add("GET", "/v1/archive", ArchiveRoutes::getStatus);
@@ -337,6 +339,12 @@ final class Routes {
         call.openSession()
             .changeCluster(StatusJson.readRecover(call.parseBody()), call.findChangeToken()),
         StatusJson::encodeRecovery);
+  }
+
+  private static CompletableFuture<Response> finalizeUpgrade(HttpCall call) {
+    return respond(
+        call.openSession().changeCluster(new ClusterChange.Finalize(), call.findChangeToken()),
+        StatusJson::encodeCluster);
   }
 
   private static CompletableFuture<Response> createTable(HttpCall call) {

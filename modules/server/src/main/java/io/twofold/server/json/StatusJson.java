@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.Role;
+import io.twofold.model.UpgradeStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,10 @@ public final class StatusJson {
           json.writeBooleanField("healthy", status.isHealthy());
           json.writeBooleanField("settled", status.isSettled());
           json.writeNumberField("cluster_version", status.clusterVersion());
+          UpgradeStatus upgrade = UpgradeStatus.findUpgrade(status).orElse(null);
+          if (upgrade != null) {
+            json.writeStringField("upgrade", upgrade.describeNextStep());
+          }
           writeRecoveryFields(json, status.recovery());
           json.writeObjectFieldStart("settings");
           for (Map.Entry<String, String> setting : status.settings().entrySet()) {
@@ -122,6 +127,7 @@ public final class StatusJson {
           json.writeStringField("version", node.version());
           JsonOutput.writeStringsField(json, "warnings", node.warnings());
           json.writeBooleanField("full", node.full());
+          json.writeNumberField("max_cluster_version", node.maxClusterVersion());
         });
   }
 }

@@ -86,6 +86,11 @@ final class RelayingLoop implements EventLoop {
   }
 
   @Override
+  public int getClusterVersion() {
+    return loop.getClusterVersion();
+  }
+
+  @Override
   public int getLimit(InternalLimit limit) {
     return loop.getLimit(limit);
   }

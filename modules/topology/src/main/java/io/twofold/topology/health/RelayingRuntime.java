@@ -8,6 +8,7 @@ import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.PeerIdentity;
 import io.twofold.runtime.Settings;
 import io.twofold.runtime.SyncMarker;
+import io.twofold.runtime.VersionRange;
 import io.twofold.topology.Topology;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +98,11 @@ public final class RelayingRuntime implements NodeRuntime {
   @Override
   public void setPeerAddress(int nodeId, String host, int port) {
     runtime.setPeerAddress(nodeId, host, port);
+  }
+
+  @Override
+  public VersionRange getSupportedVersions() {
+    return runtime.getSupportedVersions();
   }
 
   @Override

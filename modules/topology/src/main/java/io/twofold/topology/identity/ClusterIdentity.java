@@ -29,6 +29,8 @@ import java.util.stream.Collectors;
  * @param backupId the backup from which the cluster was restored, or {@link #NONE}. Data of release
  *     0.1.0 may have a mark here instead, which {@link ClusterIdentityFile} sets.
  * @param clusterVersion the highest that the directory's node has heard of
+ * @param requiredVersion the cluster version that a release must support to open the directory or
+ *     to be its peer. It exceeds {@code clusterVersion} during a finalization (R76).
  * @param epoch the result of the latest recovery that the directory has joined
  */
 public record ClusterIdentity(
@@ -36,6 +38,7 @@ public record ClusterIdentity(
     String foundingId,
     String backupId,
     int clusterVersion,
+    int requiredVersion,
     Epoch epoch) {
   public static final String NONE = "none";
 
@@ -54,7 +57,6 @@ public record ClusterIdentity(
   private static final String UPGRADE_ID_KEY = "upgrade id";
   private static final String UPGRADE_ID_PREFIX = "upgrade id ";
   private static final String NO_UPGRADE_ID = "not set";
-  private static final String CLUSTER_VERSION_KEY = "cluster_version";
   private static final String EPOCH_ID_KEY = "epoch";
   private static final String EPOCH_KEY = "epoch_record";
 
@@ -70,7 +72,13 @@ public record ClusterIdentity(
     for (Setting<?> setting : sharedSettings.fixed()) {
       parameters.put(setting.key(), config.settings().getText(setting));
     }
-    return new ClusterIdentity(parameters, NONE, NONE, ProductVersions.NO_CLUSTER, Epoch.FIRST);
+    return new ClusterIdentity(
+        parameters,
+        NONE,
+        NONE,
+        ProductVersions.NO_CLUSTER,
+        ProductVersions.BASE_CLUSTER,
+        Epoch.FIRST);
   }
 
   /** Summarizes what the first placement is derived from. */
@@ -151,15 +159,33 @@ public record ClusterIdentity(
 
   public ClusterIdentity withFounding(String newFoundingId, int newClusterVersion) {
     return new ClusterIdentity(
-        parameters, newFoundingId, backupId, Math.max(clusterVersion, newClusterVersion), epoch);
+        parameters,
+        newFoundingId,
+        backupId,
+        Math.max(clusterVersion, newClusterVersion),
+        Math.max(requiredVersion, newClusterVersion),
+        epoch);
+  }
+
+  /** Raises {@link #requiredVersion} to at least {@code version}. */
+  ClusterIdentity withRequiredVersion(int version) {
+    return new ClusterIdentity(
+        parameters,
+        foundingId,
+        backupId,
+        clusterVersion,
+        Math.max(requiredVersion, version),
+        epoch);
   }
 
   public ClusterIdentity withBackup(String newBackupId) {
-    return new ClusterIdentity(parameters, foundingId, newBackupId, clusterVersion, epoch);
+    return new ClusterIdentity(
+        parameters, foundingId, newBackupId, clusterVersion, requiredVersion, epoch);
   }
 
   ClusterIdentity withEpoch(Epoch newEpoch) {
-    return new ClusterIdentity(parameters, foundingId, backupId, clusterVersion, newEpoch);
+    return new ClusterIdentity(
+        parameters, foundingId, backupId, clusterVersion, requiredVersion, newEpoch);
   }
 
   /**
@@ -214,7 +240,8 @@ public record ClusterIdentity(
     if (epoch.number() > 0) {
       attributes.put(EPOCH_KEY, epoch.toText());
     }
-    attributes.put(CLUSTER_VERSION_KEY, Integer.toString(clusterVersion));
+    attributes.put(PeerIdentity.CLUSTER_VERSION_KEY, Integer.toString(clusterVersion));
+    attributes.put(PeerIdentity.MIN_VERSION_KEY, Integer.toString(requiredVersion));
     return new PeerIdentity(listRequirements(), attributes);
   }
 
@@ -263,7 +290,8 @@ public record ClusterIdentity(
         upgradeId.equals(NO_UPGRADE_ID)
             ? peer.requirements().getOrDefault(BACKUP_KEY, NONE)
             : UPGRADE_ID_PREFIX + upgradeId,
-        Integer.parseInt(peer.attributes().getOrDefault(CLUSTER_VERSION_KEY, "0")),
+        peer.getClusterVersion(),
+        peer.getVersionRange().min(),
         parseEpoch(peer));
   }
 

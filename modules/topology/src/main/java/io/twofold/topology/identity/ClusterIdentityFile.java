@@ -2,11 +2,13 @@ package io.twofold.topology.identity;
 
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Disk;
+import io.twofold.runtime.VersionRange;
 import io.twofold.topology.ChecksummedFile;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.ProductVersions;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.metadata.MetadataFile;
+import io.twofold.topology.metadata.RequiredVersion;
 import io.twofold.topology.metadata.SharedSettings;
 import io.twofold.topology.migration.LegacyDirectory;
 import io.twofold.topology.placement.ReplicaCount;
@@ -41,10 +43,21 @@ public final class ClusterIdentityFile {
 
   private final ClusterConfig config;
   private final int nodeId;
+  private final VersionRange supportedVersions;
   private final ClusterIdentity emptyClusterIdentity;
 
   public ClusterIdentityFile(
       Disk disk, ClusterConfig config, SharedSettings sharedSettings, int nodeId) {
+    this(disk, config, sharedSettings, nodeId, VersionRange.OF_BUILD);
+  }
+
+  ClusterIdentityFile(
+      Disk disk,
+      ClusterConfig config,
+      SharedSettings sharedSettings,
+      int nodeId,
+      VersionRange supportedVersions) {
+    this.supportedVersions = supportedVersions;
     this.disk = disk;
     this.file = new ChecksummedFile(disk, "", FILE_NAME);
     this.stamps =
@@ -57,9 +70,12 @@ public final class ClusterIdentityFile {
     this.emptyClusterIdentity = ClusterIdentity.createEmpty(config, sharedSettings);
   }
 
-  /** Marks the directory as filled from a backup. A restore also asks the first node to found. */
+  /**
+   * Marks the directory as filled from a backup, in this release's formats. A restore also asks the
+   * first node to found.
+   */
   public void recordRestore(String backupId) throws IOException {
-    write(emptyClusterIdentity.withBackup(backupId));
+    write(emptyClusterIdentity.withBackup(backupId).withRequiredVersion(supportedVersions.max()));
     if (nodeId == config.nodes().getFirst().id()) {
       new BootstrapRequest(disk).write(BootstrapRequest.NO_DEADLINE);
     }
@@ -70,7 +86,7 @@ public final class ClusterIdentityFile {
    * another cluster's, so it matches only directories with the same mark.
    */
   public void recordSupersededLegacy() throws IOException {
-    ClusterIdentity clusterIdentity = open(MetadataFile.load(disk));
+    ClusterIdentity clusterIdentity = open(loadMetadata());
     if (clusterIdentity.isLegacy()) {
       write(clusterIdentity.withBackup("an outdated or foreign directory of 0.1.0"));
     }
@@ -78,7 +94,13 @@ public final class ClusterIdentityFile {
 
   /** Makes the writes of a first start or an upgrade, so that a caller can retry them alone. */
   public void prepareStart() throws IOException {
-    open(MetadataFile.load(disk));
+    open(loadMetadata());
+  }
+
+  /** Checks the directory's version first, because a later release's metadata may not decode. */
+  private @Nullable ClusterMetadata loadMetadata() throws IOException {
+    var _ = read();
+    return MetadataFile.load(disk);
   }
 
   /** Returns whether the directory belongs to a founded cluster. */
@@ -96,6 +118,7 @@ public final class ClusterIdentityFile {
     ClusterIdentity clusterIdentity = read();
     if (metadata != null) {
       checkMetadata(clusterIdentity, metadata);
+      requireReadable(RequiredVersion.getValue(metadata.state()));
     }
     if (clusterIdentity.hasFoundingId()) {
       checkStamps(clusterIdentity);
@@ -105,7 +128,8 @@ public final class ClusterIdentityFile {
     } else if (clusterIdentity.isFounded()) {
       new BootstrapRequest(disk).delete();
     }
-    return clusterIdentity;
+    // This affects only an empty directory, and is not stored, so any release may still use that.
+    return clusterIdentity.withRequiredVersion(supportedVersions.min());
   }
 
   void write(ClusterIdentity clusterIdentity) throws IOException {
@@ -121,8 +145,7 @@ public final class ClusterIdentityFile {
                 .encode(
                     writer
                         .writeByte(FORMAT_VERSION)
-                        .writeVarint(
-                            Math.max(clusterIdentity.clusterVersion(), ProductVersions.MAX_CLUSTER))
+                        .writeVarint(clusterIdentity.requiredVersion())
                         .writeVarint(clusterIdentity.clusterVersion())
                         .writeVarint(nodeId)
                         .writeStringMap(clusterIdentity.parameters())
@@ -140,10 +163,11 @@ public final class ClusterIdentityFile {
     ByteReader reader = readContents();
     int formatVersion = reader.readByte();
     int requiredVersion = reader.readVarintAsInt();
-    if (formatVersion > FORMAT_VERSION || requiredVersion > ProductVersions.MAX_CLUSTER) {
+    requireReadable(requiredVersion);
+    if (formatVersion > FORMAT_VERSION) {
       throw new ClusterIdentityException(
-          "a later release wrote the data directory: it has cluster version %d, and release %s supports %d"
-              .formatted(requiredVersion, ProductVersions.RELEASE, ProductVersions.MAX_CLUSTER));
+          "a later release wrote the data directory: its file 'lineage' has format version "
+              + formatVersion);
     }
     int clusterVersion = formatVersion == 1 ? requiredVersion : reader.readVarintAsInt();
     requireEqual("the node's id", reader.readVarintAsInt(), nodeId);
@@ -153,10 +177,19 @@ public final class ClusterIdentityFile {
             reader.readString(),
             reader.readString(),
             clusterVersion,
+            Math.max(requiredVersion, ProductVersions.BASE_CLUSTER),
             formatVersion < 3 ? Epoch.FIRST : Epoch.decode(reader));
     if (!stored.isFounded() && stored.backupId().equals(ClusterIdentity.NONE)) {
       // The directory holds no data yet, so a corrected configuration may differ from the first.
       return emptyClusterIdentity;
+    }
+    if (stored.requiredVersion() < supportedVersions.min()) {
+      throw new ClusterIdentityException(
+          VersionRefusals.describeSkippedRelease(
+              "the data directory",
+              stored.requiredVersion(),
+              ProductVersions.RELEASE,
+              supportedVersions));
     }
     Map<String, String> fixedParameters = new TreeMap<>(stored.parameters());
     if (clusterVersion != ProductVersions.NO_CLUSTER) {
@@ -167,13 +200,23 @@ public final class ClusterIdentityFile {
     return emptyClusterIdentity
         .withBackup(stored.backupId())
         .withFounding(stored.foundingId(), clusterVersion)
+        .withRequiredVersion(stored.requiredVersion())
         .withEpoch(stored.epoch());
+  }
+
+  private void requireReadable(int requiredVersion) throws ClusterIdentityException {
+    if (requiredVersion > supportedVersions.max()) {
+      throw new ClusterIdentityException(
+          "a later release wrote the data directory: "
+              + VersionRefusals.describeOldRelease(
+                  "it", requiredVersion, ProductVersions.RELEASE, supportedVersions));
+    }
   }
 
   private boolean isWrittenByEarlierRelease() throws IOException {
     ByteReader reader = readContents();
     return reader.readByte() < FORMAT_VERSION
-        || reader.readVarintAsInt() < ProductVersions.MAX_CLUSTER;
+        || reader.readVarintAsInt() < ProductVersions.BASE_CLUSTER;
   }
 
   private ByteReader readContents() throws IOException {

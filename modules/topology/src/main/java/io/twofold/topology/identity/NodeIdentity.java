@@ -7,16 +7,19 @@ import io.twofold.runtime.Invariants;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.PeerIdentity;
 import io.twofold.runtime.Settings;
+import io.twofold.runtime.VersionRange;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
 import io.twofold.topology.ProductVersions;
 import io.twofold.topology.health.PeerDirectory;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.metadata.ClusterState;
+import io.twofold.topology.metadata.RequiredVersion;
 import io.twofold.topology.metadata.SharedSettings;
 import io.twofold.topology.migration.LegacyUpgrade;
 import io.twofold.topology.recovery.Epoch;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +45,6 @@ import org.slf4j.LoggerFactory;
 public final class NodeIdentity {
   private static final Logger logger = LoggerFactory.getLogger(NodeIdentity.class);
   private static final String RELEASE_KEY = "release";
-  private static final String MAX_CLUSTER_VERSION_KEY = "max_cluster_version";
 
   /** A handshake is all that reaches a removed node whose certificate is revoked. */
   private static final String REMOVED_NODES_KEY = "removed_nodes";
@@ -85,11 +87,18 @@ public final class NodeIdentity {
     this.sharedSettings = sharedSettings;
     this.peers = peers;
     loop = runtime.loops().getFirst();
-    file = new ClusterIdentityFile(runtime.disk(), config, sharedSettings, runtime.nodeId());
+    file =
+        new ClusterIdentityFile(
+            runtime.disk(),
+            config,
+            sharedSettings,
+            runtime.nodeId(),
+            runtime.getSupportedVersions());
     worker = runtime.createWorker("lineage", 1);
     attributes = new ConcurrentSkipListMap<>(sharedSettings.getFileValues(config.settings()));
     attributes.put(RELEASE_KEY, ProductVersions.RELEASE);
-    attributes.put(MAX_CLUSTER_VERSION_KEY, Integer.toString(ProductVersions.MAX_CLUSTER));
+    attributes.put(
+        PeerIdentity.MAX_VERSION_KEY, Integer.toString(runtime.getSupportedVersions().max()));
     drawnFoundingId = new UUID(loop.random().nextLong(), loop.random().nextLong()).toString();
     clusterIdentity = file.open(storedMetadata);
     isOriginalDirectory = new BootstrapRequest(runtime.disk()).isOriginalAt(loop.wallClockMs());
@@ -208,7 +217,10 @@ public final class NodeIdentity {
           .ifPresent(confirmed -> runOnWorker(() -> store(confirmed)));
     } else if (state.hasFoundingId()) {
       ClusterIdentity recorded =
-          clusterIdentity.withFounding(state.foundingId(), state.clusterVersion());
+          clusterIdentity
+              .withFounding(state.foundingId(), state.clusterVersion())
+              .withRequiredVersion(
+                  Math.max(RequiredVersion.getValue(state), findPeerRequiredVersion()));
       Invariants.check(
           !clusterIdentity.hasFoundingId()
               || clusterIdentity.foundingId().equals(state.foundingId()),
@@ -217,23 +229,61 @@ public final class NodeIdentity {
         runOnWorker(() -> store(recorded));
       }
     } else if (!clusterIdentity.hasFoundingId()) {
-      List<ClusterIdentity> offers =
-          runtime.getPeerIdentities().values().stream()
-              .flatMap(peer -> clusterIdentity.findAdoptable(peer).stream())
-              .toList();
+      List<ClusterIdentity> offers = listOffers();
       if (!offers.isEmpty()) {
         // A removed node neither rejoins nor bootstraps a second cluster.
         if (!isExpelled()
             && runtime.getPeerIdentities().values().stream()
                 .noneMatch(
                     peer -> isRemovedBy(peer) && clusterIdentity.findAdoptable(peer).isPresent())) {
-          chooseClusterIdentity(offers).ifPresent(chosen -> runOnWorker(() -> store(chosen)));
+          chooseClusterIdentity(offers)
+              .filter(chosen -> getVersionRange().contains(chosen.requiredVersion()))
+              .ifPresent(chosen -> runOnWorker(() -> store(chosen)));
         }
       } else if (!clusterIdentity.isFounded()
           && runtime.nodeId() == config.nodes().getFirst().id()) {
         foundIfRequested();
       }
     }
+  }
+
+  private List<ClusterIdentity> listOffers() {
+    return runtime.getPeerIdentities().values().stream()
+        .flatMap(peer -> clusterIdentity.findAdoptable(peer).stream())
+        .toList();
+  }
+
+  private VersionRange getVersionRange() {
+    return new VersionRange(
+        clusterIdentity.requiredVersion(), runtime.getSupportedVersions().max());
+  }
+
+  /** An old disk learns of a finalization from its peers, even while the metadata has no leader. */
+  private int findPeerRequiredVersion() {
+    return runtime.getPeerIdentities().values().stream()
+        .filter(
+            peer ->
+                peer.getVersionRange().min() > clusterIdentity.requiredVersion()
+                    && peer.matches(clusterIdentity.toIdentity(attributes)))
+        .mapToInt(peer -> peer.getVersionRange().min())
+        .max()
+        .orElse(clusterIdentity.requiredVersion());
+  }
+
+  /** Stops a node that was rolled back while a finalization began, and returns whether it did. */
+  public boolean haltIfUnsupported(ClusterState state) {
+    int requiredVersion = RequiredVersion.getValue(state);
+    boolean isUnsupported = requiredVersion > getVersionRange().max();
+    if (isUnsupported) {
+      String message =
+          VersionRefusals.describeRefusal(
+              requiredVersion, ProductVersions.RELEASE, getVersionRange());
+      loop.execute(
+          () -> {
+            throw new UncheckedIOException(message, new ClusterIdentityException(message));
+          });
+    }
+    return isUnsupported;
   }
 
   /**
@@ -247,7 +297,7 @@ public final class NodeIdentity {
     if (!state.hasFoundingId()) {
       state =
           clusterIdentity.hasFoundingId()
-              ? state.withFounding(clusterIdentity.foundingId(), ProductVersions.MAX_CLUSTER)
+              ? state.withFounding(clusterIdentity.foundingId(), clusterIdentity.requiredVersion())
               : state.withFounding(drawnFoundingId, ProductVersions.LEGACY_CLUSTER);
     }
     PeerIdentity own = clusterIdentity.toIdentity(attributes);
@@ -259,14 +309,10 @@ public final class NodeIdentity {
             .map(PeerIdentity::attributes)
             .toList();
     if (clusterIdentity.hasFoundingId() && memberAttributes.size() == memberIds.size()) {
-      int supportedVersion =
-          memberAttributes.stream()
-              .mapToInt(member -> Integer.parseInt(member.get(MAX_CLUSTER_VERSION_KEY)))
-              .min()
-              .orElseThrow();
+      // Every member has this peer protocol. Later versions need a finalization.
       state =
           state.withFounding(
-              state.foundingId(), Math.max(state.clusterVersion(), supportedVersion));
+              state.foundingId(), Math.max(state.clusterVersion(), ProductVersions.BASE_CLUSTER));
     }
     return sharedSettings.recordMajorityValues(
         state, memberAttributes.stream().map(Settings::new).toList(), memberIds.size());
@@ -275,6 +321,14 @@ public final class NodeIdentity {
   /** Returns the release that a node ran when it last connected, or null if it never has. */
   public @Nullable String findRelease(int nodeId) {
     return findIdentity(nodeId).map(peer -> peer.attributes().get(RELEASE_KEY)).orElse(null);
+  }
+
+  /** Returns the highest cluster version of a node's release when it last connected, or 0. */
+  public int getMaxClusterVersion(int nodeId) {
+    return findIdentity(nodeId)
+        .filter(peer -> peer.attributes().containsKey(PeerIdentity.MAX_VERSION_KEY))
+        .map(peer -> peer.getVersionRange().max())
+        .orElse(0);
   }
 
   /** Returns why this node has no cluster identity, or why it refuses the peer {@code nodeId}. */
@@ -298,6 +352,26 @@ public final class NodeIdentity {
       return LegacyUpgrade.describePeerWait(clusterIdentity);
     }
     PeerIdentity own = clusterIdentity.toIdentity(attributes);
+    VersionRange peerVersions = peer.getVersionRange();
+    boolean isSameCluster = peer.requirements().equals(own.requirements());
+    if (isSameCluster && peerVersions.min() > getVersionRange().max()) {
+      return "refuses this node: "
+          + VersionRefusals.describeRefusal(
+              peerVersions.min(), ProductVersions.RELEASE, getVersionRange());
+    }
+    boolean isUnsupported =
+        isSameCluster
+            ? !peer.matches(own)
+            : clusterIdentity.isFounded()
+                && clusterIdentity.isJoining(peer)
+                && !peerVersions.contains(clusterIdentity.requiredVersion());
+    if (isUnsupported) {
+      return "refused: "
+          + VersionRefusals.describeRefusal(
+              clusterIdentity.requiredVersion(),
+              peer.attributes().getOrDefault(RELEASE_KEY, "unknown"),
+              peerVersions);
+    }
     return peer.matches(own) || clusterIdentity.isJoining(peer)
         ? null
         : "refused (release %s): %s"
@@ -313,6 +387,15 @@ public final class NodeIdentity {
   private String describeWait() {
     if (isRemoved) {
       return "stopped: this node was removed from the cluster. Its data directory belongs to none, and cannot rejoin";
+    }
+    Optional<Integer> unsupportedVersion =
+        chooseClusterIdentity(listOffers())
+            .map(ClusterIdentity::requiredVersion)
+            .filter(version -> !getVersionRange().contains(version));
+    if (unsupportedVersion.isPresent()) {
+      return "cannot join: "
+          + VersionRefusals.describeRefusal(
+              unsupportedVersion.get(), ProductVersions.RELEASE, getVersionRange());
     }
     return hasBootstrapRequest
         ? "waiting for nodes %s to found the cluster".formatted(listMissingFounderIds())
@@ -355,17 +438,26 @@ public final class NodeIdentity {
                     >= minCount)
         .max(
             Comparator.comparingLong((ClusterIdentity offer) -> offer.epoch().number())
-                .thenComparingInt(ClusterIdentity::clusterVersion));
+                .thenComparingInt(ClusterIdentity::clusterVersion)
+                .thenComparingInt(ClusterIdentity::requiredVersion));
   }
 
   private void foundIfRequested() {
     boolean areFoundersReady = listMissingFounderIds().isEmpty();
     long wallClockMs = loop.wallClockMs();
+    int foundingVersion =
+        config.getFoundingNodes().stream()
+            .mapToInt(node -> getMaxClusterVersion(node.id()))
+            .min()
+            .orElseThrow();
     runOnWorker(
         () -> {
           hasBootstrapRequest = new BootstrapRequest(runtime.disk()).isValidAt(wallClockMs);
           if (hasBootstrapRequest && areFoundersReady) {
-            store(clusterIdentity.withFounding(drawnFoundingId, ProductVersions.NO_CLUSTER));
+            store(
+                clusterIdentity
+                    .withFounding(drawnFoundingId, ProductVersions.NO_CLUSTER)
+                    .withRequiredVersion(foundingVersion));
           }
         });
   }

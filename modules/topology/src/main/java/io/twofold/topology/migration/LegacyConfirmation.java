@@ -106,6 +106,6 @@ public record LegacyConfirmation(int nodeId, List<Integer> memberIds, int replic
 
   private static Optional<String> describeWait(String reason) {
     return Optional.of(
-        "the upgrade waits: %s (see docs/operations/upgrading.md)".formatted(reason));
+        "the upgrade waits: %s (see docs/operations/upgrading-from-0.4.md)".formatted(reason));
   }
 }

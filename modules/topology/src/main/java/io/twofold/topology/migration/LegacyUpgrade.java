@@ -74,6 +74,6 @@ public final class LegacyUpgrade {
     return identity.isUnconfirmed()
         ? null
         : "waiting for a peer whose data of release 0.1.0 has the same history. If all peers"
-            + " run, this data directory is another cluster's or far behind: see docs/operations/upgrading.md";
+            + " run, this data directory is another cluster's or far behind: see docs/operations/upgrading-from-0.4.md";
   }
 }

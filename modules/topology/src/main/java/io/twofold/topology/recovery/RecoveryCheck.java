@@ -4,7 +4,7 @@ import io.twofold.model.ShardId;
 import io.twofold.raft.LogPosition;
 import io.twofold.raft.LogSummary;
 import io.twofold.replication.Dependencies;
-import io.twofold.topology.ProductVersions;
+import io.twofold.runtime.Feature;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.placement.ShardPlacement;
 import java.util.ArrayList;
@@ -61,7 +61,7 @@ final class RecoveryCheck {
    */
   List<String> listLosses(ToLongFunction<ShardId> databaseFences) {
     List<String> losses = new ArrayList<>();
-    if (metadata.state().clusterVersion() < ProductVersions.FIRST_CLUSTER_WITH_DEPENDENCIES) {
+    if (!Feature.DEPENDENCY_LOGGING.isEnabledAt(metadata.state().clusterVersion())) {
       losses.add(
           "the logs cannot be compared, because the upgrade from cluster version %d has not reached every member"
               .formatted(metadata.state().clusterVersion()));

@@ -132,7 +132,7 @@ class ClusterIdentityTest {
 
       ByteReader contents = stored.read();
       assertThat(contents.readByte()).as("format version").isEqualTo(3);
-      assertThat(contents.readVarintAsInt()).isEqualTo(ProductVersions.MAX_CLUSTER);
+      assertThat(contents.readVarintAsInt()).isEqualTo(ProductVersions.BASE_CLUSTER);
       assertThat(file.open(null)).isEqualTo(EMPTY.withFounding("id", 2));
     }
   }

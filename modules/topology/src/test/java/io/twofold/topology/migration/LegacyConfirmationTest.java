@@ -25,6 +25,7 @@ class LegacyConfirmationTest {
           ClusterIdentity.NONE,
           ClusterIdentity.NONE,
           ProductVersions.NO_CLUSTER,
+          ProductVersions.BASE_CLUSTER,
           Epoch.FIRST);
   private static final LogSample OWN = createSample(8, 1);
   private static final LogSample FOREIGN = createSample(8, 2);

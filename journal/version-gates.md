@@ -1,0 +1,29 @@
+# Version gates and finalization
+
+## Problem
+
+Up to 0.4.0 peers needed an equal `peer_protocol`, opening a directory made earlier releases refuse it, and the cluster version rose by itself. So an upgrade stopped every node
+and could not be undone. Whatever the old side of a mixed cluster must do has to be in 0.5.0, one release before its first use.
+
+## Finalization
+
+| Option | Verdict |
+|---|---|
+| One metadata change, decided by cached handshakes | A node may have been rolled back since its handshake, and an old node that has not seen the change is a legal peer of another that has not. |
+| The command tells each node to mark its directory, and then commits | Rejected on paper. If the command dies, some directories are marked and nothing records it. A delayed mark can arrive during a later rollback. |
+| The metadata records the required version, nodes mark and confirm, and its leader commits | Chosen. One atomic change is the point of no return, it has a change token, `status` shows it, and any leader resumes. |
+
+The first plan had a node refuse earlier releases once it knew the new cluster version. That leaves a path: A knows it and sends a new log entry to B, which does not yet,
+becomes leader and replicates the entry to an old C. So the mark refuses them, one step earlier. The price is that a node that is rolled back between the check and the record stays out until it is upgraded again.
+
+Overlapping ranges alone would let a release with versions 6 and 7 join, on an empty disk, nodes with 5 and 6 that still run at 5. Its handshake would then have marked
+all of them. An empty directory therefore adopts an identity only if it supports the required version.
+
+The required version is an entry of the metadata's settings, like the replica count, so the metadata's format did not change.
+
+## The resend hash
+
+It was that of `toString()`, which changes with every new or renamed field. Reflection over records would have kept the dependence on names. The protobuf encoding has neither problem, and exists for every change.
+
+Entries that 0.4.0 recorded cannot be matched without keeping its `toString()` forever, and an unmatched resend would get "not applied" for a change that was applied.
+Tokens now carry the complement of the founding id's hash, so those of earlier releases count as foreign and get UNKNOWN with EXPIRED, which is true.

@@ -1,0 +1,35 @@
+package io.twofold.runtime;
+
+import java.util.stream.Stream;
+
+/**
+ * The version gates: each format or behaviour that the previous release lacks, with the cluster
+ * version that enables it (R75). Decoders never consult a gate, since nodes learn of a version at
+ * different times. See docs/internals/versions.md.
+ */
+public enum Feature {
+  /** Every shard logs its dependencies (R39). */
+  DEPENDENCY_LOGGING(5),
+
+  /** The cluster version rises only by finalization (R76). */
+  ROLLING_UPGRADE(5);
+
+  private final int version;
+
+  Feature(int version) {
+    this.version = version;
+  }
+
+  /** Returns the highest cluster version of this build. */
+  static int getLatestVersion() {
+    return Stream.of(values()).mapToInt(Feature::getVersion).max().orElseThrow();
+  }
+
+  public int getVersion() {
+    return version;
+  }
+
+  public boolean isEnabledAt(int clusterVersion) {
+    return clusterVersion >= version;
+  }
+}

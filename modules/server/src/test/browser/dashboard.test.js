@@ -338,3 +338,55 @@ test("the abort command has the TLS options after a sign-in, and its list resume
   await post("/v1/transactions/rollback", { handle });
   await page.locator("#locks").getByText("None").waitFor();
 });
+
+/** Opens a dashboard whose only lock has one holder, which its coordinator does not list. */
+function openDashboardWithLock(holdMs, refusalCount, unansweredShards) {
+  const holders = [{ attempt: "0.1.1", mode: "EXCLUSIVE", duration_ms: holdMs }];
+  const lock = { shard: "document-0", key: "busy", holders, holder_count: 1, longest_hold_ms: holdMs, waiters: [], waiter_count: 0, refusal_count: refusalCount };
+  return openDashboard({ "/v1/inspection": (inspection) => Object.assign(inspection, { locks: [lock], unanswered_shards: unansweredShards }) });
+}
+
+test("a lock whose short holds refuse many requests turns the header red, and has advice", async () => {
+  const page = await openDashboardWithLock(500, 9, []);
+  await page.locator("#summary.bad").getByText("1 saturated lock(s)").waitFor();
+  await page.locator("#locks .advice").getByText("Shorten these transactions").waitFor();
+});
+
+test("a queue behind successive holds of 500 ms is saturated", async () => {
+  const holdBriefly = async () => {
+    const { handle } = await post("/v1/transactions/begin", { id: randomUUID(), lease_ms: 60_000 });
+    await post("/v1/transactions/execute", { handle, step: 1, timeout_ms: 60_000, operations: [createLock("saturated")] });
+    await setTimeout(500);
+    await post("/v1/transactions/rollback", { handle });
+  };
+  const page = await openDashboard();
+  await Promise.all([...Array.from({ length: 14 }, holdBriefly), page.locator("#summary.bad").getByText("1 saturated lock(s)").waitFor()]);
+});
+
+test("advice names a coordinator only if it did not answer", async () => {
+  const readAdvice = async (shards) => (await openDashboardWithLock(2000, 0, shards)).locator("#locks .advice").innerText();
+  assert.match(await readAdvice(["row-0", "row-1"]), /Check the replicas of row-0, row-1/);
+  assert.match(await readAdvice(["coordinator-0"]), /once coordinator-0 answers/);
+});
+
+test("the refusals name a node whose counts are missing", async () => {
+  const page = await openDashboard({
+    "/v1/inspection": (inspection) => (inspection.traffic = inspection.traffic.filter(({ node }) => node !== "coordinator-node-0")),
+  });
+  assert.equal(await page.locator("#refusals-note").innerText(), "The counts omit coordinator-node-0, which did not answer.");
+});
+
+test("a late answer does not replace the outcome of a newer lookup", async () => {
+  const page = await openDashboard();
+  const delayedRoute = new Promise((resolve) => page.route("**/v1/outcomes?id=first", resolve));
+  for (const id of ["first", "second"]) {
+    await page.getByLabel("Transaction id").fill(id);
+    await page.getByRole("button", { name: "Look up" }).click();
+  }
+  await page.locator("#outcome").getByText("second").waitFor();
+
+  await (await delayedRoute).fulfill({ json: { status: "COMMITTED" } });
+  await page.waitForResponse("**/v1/inspection");
+
+  assert.match(await page.locator("#outcome").innerText(), /^"second"/);
+});

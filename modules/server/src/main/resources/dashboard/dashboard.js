@@ -7,10 +7,13 @@ const REQUEST_TIMEOUT_MS = 5000;
 const NOTABLE_AGE_MS = 100;
 const STUCK_AGE_MS = 1000;
 const NOTABLE_FAILURE_SHARE = 0.1;
+/** Fewer refusals under one holder may be only deadlock victims or rollbacks. */
+const SATURATED_REFUSAL_COUNT = 5;
 /** The length at which a node cuts each list of an inspection. */
 const MAX_LIST_LENGTH = 50;
 
 let token = "";
+let latestLookupNumber = 0;
 
 function createShardBadge(shard, nodeName) {
   const state = shard.leader === null ? "bad" : shard.leader === nodeName ? "leader" : "";
@@ -69,7 +72,7 @@ function renderDatabases(status) {
 const CREDENTIAL_OPTIONS = ' --ca-file "${TWOFOLD_CA_FILE:-ca.pem}" --token-file "${TWOFOLD_TOKEN_FILE:-secrets/admin.token}"';
 
 /** Says how to free a lock. `transaction` is undefined if the holder's coordinator did not list it. */
-function createAdvice(attempt, transaction, status) {
+function createAdvice(attempt, transaction, status, unansweredShards) {
   const gateway = status.nodes.find((node) => node.reachable && node.roles.includes("coordinator"));
   // The quotes keep a shell from reading the brackets as a pattern.
   const address = gateway?.host.includes(":") ? `'[${gateway.host}]:${gateway.grpc_port}'` : `${gateway?.host}:${gateway?.grpc_port}`;
@@ -86,11 +89,17 @@ function createAdvice(attempt, transaction, status) {
     DECIDING: [`Its commit is being logged. Check the replicas of ${coordinator}.`],
     COMMITTING: [`It has committed, and ends once ${awaitedShards || "every shard"} answers.`],
   };
-  return createElement("p", "advice", adviceByState[transaction?.state] ?? `It ends once ${coordinator} answers.`);
+  const unlistedAdvice = unansweredShards.includes(coordinator)
+    ? `It ends once ${coordinator} answers.`
+    : `It has ended on its coordinator, and its shards have yet to apply that. Check the replicas of ${unansweredShards.join(", ") || "this shard"}.`;
+  return createElement("p", "advice", adviceByState[transaction?.state] ?? unlistedAdvice);
 }
 
 const isBlocking = (lock) => lock.waiter_count > 0 || lock.refusal_count > 0;
 const isStuck = (lock) => isBlocking(lock) && lock.longest_hold_ms > STUCK_AGE_MS;
+const isSaturated = (lock) =>
+  !isStuck(lock) && (lock.refusal_count >= SATURATED_REFUSAL_COUNT || lock.waiters.some((waiter) => waiter.duration_ms > STUCK_AGE_MS));
+const SATURATION_ADVICE = "Requests arrive faster than its holders release it. Shorten these transactions, spread them over more keys, or use row.add.";
 
 function renderInspection(inspection, status) {
   const transactions = new Map(inspection.transactions.map((open) => [open.attempt, open]));
@@ -102,7 +111,7 @@ function renderInspection(inspection, status) {
       "request",
       createElement("p", "", createId(transactions.get(attempt)?.id)),
       createElement("p", "note", `attempt ${attempt}, ${mode.toLowerCase()}, ${formatDuration(duration_ms)}`),
-      isHolder && duration_ms > STUCK_AGE_MS ? createAdvice(attempt, transactions.get(attempt), status) : [],
+      isHolder && duration_ms > STUCK_AGE_MS ? createAdvice(attempt, transactions.get(attempt), status, inspection.unanswered_shards) : [],
     );
   const listRequests = (requests, totalCount, areHolders) => [
     ...requests.map((request) => createRequest(request, areHolders)),
@@ -111,6 +120,7 @@ function renderInspection(inspection, status) {
   const listWaiters = (lock) => [
     ...(lock.waiter_count > 0 ? [createElement("p", "", `${formatCount(lock.waiter_count)} waiting`)] : []),
     ...(lock.refusal_count > 0 ? [createElement("p", "bad", `${formatCount(lock.refusal_count)} attempt(s) refused or timed out`)] : []),
+    ...(isSaturated(lock) ? [createElement("p", "advice", SATURATION_ADVICE)] : []),
     ...listRequests(lock.waiters, lock.waiter_count, false),
   ];
   const renderList = (id, headings, entries, createRow) => renderTable(id, headings, entries.map(createRow), entries.length >= MAX_LIST_LENGTH);
@@ -164,6 +174,7 @@ function summarizeCluster(status, inspection) {
   const problems = [
     [failureShare < NOTABLE_FAILURE_SHARE ? 0 : Math.round(100 * failureShare), "% of the latest requests were refused or timed out"],
     [inspection.locks.filter(isStuck).length, " stuck lock(s)"],
+    [inspection.locks.filter(isSaturated).length, " saturated lock(s)"],
     [status.databases.filter((database) => !database.serving && isReported(database, status)).length, " database(s) unavailable"],
     [status.databases.filter((database) => database.serving && database.problem !== null).length, " database(s) with a problem"],
     [status.shards.filter((shard) => shard.lacks_database).length, " shard(s) cannot use their database"],
@@ -197,7 +208,7 @@ async function refreshPage() {
     if (getElement("pause").checked) {
       return;
     }
-    renderTraffic(inspection.traffic);
+    renderTraffic(inspection.traffic, status.nodes);
     summarizeCluster(status, inspection);
     renderWarnings(status);
     renderShards(status);
@@ -237,7 +248,11 @@ getElement("lookup").addEventListener("submit", async (event) => {
   const ids = [...new Set([id.trim() || id, id])];
   const warnings = ids.length > 1 ? [createElement("p", "bad", "The id starts or ends with whitespace, which makes it another id. Both were looked up.")] : [];
   output.replaceChildren();
-  output.replaceChildren(...warnings, ...(await Promise.all(ids.map(lookUpOutcome))));
+  const lookupNumber = ++latestLookupNumber;
+  const outcomes = await Promise.all(ids.map(lookUpOutcome));
+  if (lookupNumber === latestLookupNumber) {
+    output.replaceChildren(...warnings, ...outcomes);
+  }
 });
 
 getElement("login").addEventListener("submit", (event) => {

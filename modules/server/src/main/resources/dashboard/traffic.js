@@ -77,7 +77,9 @@ function renderReplies(traffic) {
   );
 }
 
-export function renderTraffic(traffic) {
+export function renderTraffic(traffic, nodes) {
+  const missingNames = nodes.filter(({ name, roles }) => roles.includes("coordinator") && !traffic.some(({ node }) => node === name)).map(({ name }) => name);
+  renderChildren("refusals-note", missingNames.length > 0 ? `The counts omit ${missingNames.join(", ")}, which did not answer.` : []);
   const timeMs = performance.now();
   polls.unshift({ traffic, timeMs });
   polls.splice(polls.filter((poll) => timeMs - poll.timeMs < WINDOW_MS).length + 1);

@@ -111,8 +111,24 @@ final class CallResponder {
     if (reply.status() == Status.UNKNOWN && !hasIdOrHandle(call.openRequest())) {
       reply = Reply.ofError(null, Status.RETRY, requireNonNull(latest.error()));
     }
-    counters.count(reply.status(), reply.error());
+    counters.count(isRequestedAbort(call, reply) ? Status.ABORTED : reply.status(), reply.error());
     call.complete(reply);
+  }
+
+  /**
+   * Returns whether a RETRY reports only the end of an attempt that a client has asked to end. It
+   * counts as ABORTED, because RETRY in a metric indicates a failure.
+   */
+  private static boolean isRequestedAbort(ClientCall call, Reply reply) {
+    TransactionError error = reply.error();
+    if (reply.status() != Status.RETRY || error == null) {
+      return false;
+    }
+    return switch (error.code()) {
+      case ROLLED_BACK -> true;
+      case OVERLOADED, UNAVAILABLE -> false;
+      default -> call.openRequest().kind() == RequestView.Kind.ABANDON;
+    };
   }
 
   private ReplyCounters getCounters(ClientCall call) {

@@ -22,11 +22,7 @@ final class ReplyCounters {
     this.meters = meters;
   }
 
-  /** Counts an abandon like a rollback, because RETRY in a metric indicates a failure. */
-  void count(Status replyStatus, @Nullable TransactionError error) {
-    boolean isAbandoned =
-        replyStatus == Status.RETRY && error != null && error.code() == ErrorCode.ROLLED_BACK;
-    Status status = isAbandoned ? Status.ABORTED : replyStatus;
+  void count(Status status, @Nullable TransactionError error) {
     int index =
         status.ordinal() * SLOTS_PER_STATUS + (error == null ? 0 : error.code().ordinal() + 1);
     Counter counter = counters.get(index);

@@ -15,6 +15,7 @@ import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
+import io.twofold.transaction.CommandCursor;
 import io.twofold.transaction.Participant;
 import io.twofold.transaction.ParticipantServer;
 import io.twofold.transaction.ParticipantStamp;
@@ -106,6 +107,9 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
 
   @Override
   public void execute(DocumentBranch branch) {
+    if (branch.isGroup()) {
+      countGroupWaits(new CommandCursor().moveTo(branch.getCommands()));
+    }
     commands.start(branch);
   }
 
@@ -150,6 +154,24 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
       inheritedIntentCounter.increment();
     }
     return owner;
+  }
+
+  /**
+   * Counts a hot key's wait for each later member of a group that writes the first member's
+   * document. It has waited for that document on its coordinator instead of in the lock table.
+   */
+  private void countGroupWaits(CommandCursor cursor) {
+    if (!cursor.hasCommand()) {
+      return;
+    }
+    CommandView command = new CommandView();
+    ByteKey key = command.wrap(cursor.bytes()).copyKey();
+    for (int memberIndex = cursor.operationIndex(); cursor.hasCommand(); cursor.advance()) {
+      if (cursor.operationIndex() != memberIndex && command.wrap(cursor.bytes()).hasKey(key)) {
+        memberIndex = cursor.operationIndex();
+        lockTable().getAwaitedKeys().add(key, loop.nowMs());
+      }
+    }
   }
 
   TransactionError createConflictError(ByteKey key) {

@@ -8,6 +8,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Inspection;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
+import io.twofold.model.Request;
 import io.twofold.model.Role;
 import io.twofold.simulation.CrashMode;
 import java.util.List;
@@ -70,6 +71,34 @@ final class DashboardDataTest extends ScriptedCluster {
     int waiterCount = inspectCluster().locks().getFirst().waiterCount();
 
     assertSoftly(softly -> softly.assertThat(waiterCount).isEqualTo(writerCount));
+  }
+
+  @Test
+  void hotKeyCountsAWaitForEveryMemberOfAWriteGroup() {
+    int writerCount = 61;
+    startCluster(StoreKind.ROWS);
+    String holder = beginWith(ID, createPut("k"));
+    List<CompletableFuture<Reply>> replies =
+        Stream.generate(() -> submit(createId(), createPut("k"))).limit(writerCount).toList();
+    world.runFor(3_000);
+    call(new Request.Rollback(holder));
+    replies.forEach(this::waitFor);
+
+    assertThat(inspectCluster().hotKeys().getFirst().waitCount()).isEqualTo(writerCount);
+  }
+
+  @Test
+  void abandonAfterTheLeaseIsNotCountedAsAFailure() {
+    startCluster(StoreKind.ROWS);
+    String handle = call(new Request.Begin(ID, 100, null)).handle();
+    world.runFor(500);
+
+    String code = call(new Request.Abandon(handle)).error().code().name();
+
+    assertThat(inspectCluster().traffic())
+        .flatExtracting(traffic -> traffic.replies().keySet())
+        .contains("ABORTED/" + code)
+        .doesNotContain("RETRY/" + code);
   }
 
   @Test

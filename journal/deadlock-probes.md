@@ -16,3 +16,27 @@ and no cycle was broken while that shard had no leader. It also never saw a wait
 
 The age penalty now counts a transaction's waiters on one shard, where the detector summed those of all shards.
 A member can still end during the hops between its confirmation and the abort, as it could between a report and the detector's abort.
+
+## Measurements
+
+**The first version was too slow.** It delayed every probe by 2 to 4 ms and started it with an empty path. In the simulator that broke cycles in 4 to 7 ms,
+but loaded nodes need longer for a hop. A later step of an interactive transaction now probes at once, with itself on the path, which also saves two hops.
+
+`bench deadlock --rate 40000 --duration 15 --warm-up 20 --vehicles 400000` on 32 cores, about 260 cycles a second; medians and ranges of three runs:
+
+| Version | Time to break a cycle: p50, ms | p99, ms |
+|---|--:|--:|
+| Detector | 7.9 | 13.8 (13.3 to 15.2) |
+| First version | 11.0 | 19.6 (18.9 to 21.2) |
+
+Faults, with the first version: 11 otherwise idle nodes on four cores of a busy machine, one cycle of a row and a document at a time over HTTP, one run.
+
+| Phase | Cycles | p50, ms | p99, ms |
+|---|--:|--:|--:|
+| Healthy | 896 | 5.2 | 10.0 |
+| The 8 s after a row node is paused | 438 | 4.6 | 7.3 |
+| The same for a document node | 380 | 4.7 | 9.4 |
+| The same for a coordinator node | 525 | 3.9 | 7.3 |
+| Coordinator shards 0 and 3 of five, and the metadata shard, without a leader | 1,099 | 5.6 | 12.6 |
+
+In the simulator, draining a queue of 50 one-shots on one key took 65 probe messages, and one of 500 took 671.

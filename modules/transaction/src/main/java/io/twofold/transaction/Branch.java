@@ -180,7 +180,12 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   }
 
   @Override
-  protected final int getCoordinatorNodeId() {
+  public final int getLatestRequestNumber() {
+    return requestNumber;
+  }
+
+  @Override
+  public final int getCoordinatorNodeId() {
     return coordinatorNodeId;
   }
 

@@ -73,7 +73,7 @@ public final class ParticipantServer<A extends Branch> {
             context.settings(),
             computeWaiterBudget(context),
             context.meters(),
-            prober::startProbe,
+            prober,
             participant);
     this.transitDelays = new TransitDelays(context.getShardMap().getShardCount(Role.COORDINATOR));
     this.admission = new AdmissionCheck(shard, context, participant, branches);

@@ -45,7 +45,8 @@ class RequestPreloaderTest {
 
   private static LockTable createLockTable() {
     EventLoop loop = new SimulatedWorld(1).addNode(1, _ -> {}).loop();
-    return new LockTable(loop, Settings.DEFAULTS, 1, new SimpleMeterRegistry(), _ -> {}, _ -> "");
+    return new LockTable(
+        loop, Settings.DEFAULTS, 1, new SimpleMeterRegistry(), (_, _) -> {}, _ -> "");
   }
 
   private WeakReference<byte[]> preloadExecute() {

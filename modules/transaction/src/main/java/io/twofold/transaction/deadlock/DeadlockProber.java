@@ -12,6 +12,7 @@ import io.twofold.transaction.deadlock.DeadlockMessage.HolderProbe;
 import io.twofold.transaction.lock.Blocker;
 import io.twofold.transaction.lock.LockOwner;
 import io.twofold.transaction.lock.LockWait;
+import io.twofold.transaction.lock.ProbeStarter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A waiter has no edge to the waiters ahead of it. They wait for the same holders, and each
  * grant starts a new probe. So the length of a queue adds no message.
  */
-public final class DeadlockProber {
+public final class DeadlockProber implements ProbeStarter {
   /** An evicted visit costs only duplicate messages, since a path contains no attempt twice. */
   private static final InternalLimit MAX_VISIT_COUNT =
       new InternalLimit("deadlock_probe_visits", 4_096, 16);
@@ -68,9 +69,21 @@ public final class DeadlockProber {
         });
   }
 
-  /** Starts a probe at {@code blockers}, the holders of one key. */
-  public void startProbe(List<Blocker> blockers) {
-    sendProbe(loop.random().nextLong(), WaitPath.EMPTY, blockers);
+  /** A path that starts with the waiter closes its cycle two hops earlier than an empty one. */
+  @Override
+  public void startProbe(@Nullable LockWait wait, List<Blocker> blockers) {
+    WaitPath path = WaitPath.EMPTY;
+    if (wait != null) {
+      LockOwner owner = wait.getOwner();
+      PathMember waiter =
+          new PathMember(
+              owner.getContender(),
+              owner.getCoordinatorNodeId(),
+              owner.getLatestRequestNumber(),
+              0);
+      path = path.appendWait(waiter, wait.describeKey());
+    }
+    sendProbe(loop.random().nextLong(), path, blockers);
   }
 
   /** Handles a probe whose {@code path} ends with {@code wait}. */
@@ -79,7 +92,7 @@ public final class DeadlockProber {
     for (int index = members.size() - 2; index >= 0; index--) {
       LockOwner owner = ownerLookup.apply(members.get(index).attempt());
       if (owner != null && wait.isBlockedBy(owner)) {
-        reportCycle(path.getSuffix(members.size() - index));
+        reportCycle(path.getSuffix(members.size() - index), wait.countBlockedWaiters(owner));
         break;
       }
     }
@@ -123,9 +136,10 @@ public final class DeadlockProber {
   }
 
   /** Sorts the members by age, so that all reports of one cycle reach the same coordinator. */
-  private void reportCycle(WaitPath cycle) {
-    List<PathMember> members =
-        cycle.members().stream().sorted(Comparator.comparing(PathMember::contender)).toList();
+  private void reportCycle(WaitPath cycle, int firstMemberWaiterCount) {
+    List<PathMember> members = new ArrayList<>(cycle.members());
+    members.set(0, members.getFirst().withBlockedWaiterCount(firstMemberWaiterCount));
+    members.sort(Comparator.comparing(PathMember::contender));
     String description =
         "deadlock of "
             + members.size()

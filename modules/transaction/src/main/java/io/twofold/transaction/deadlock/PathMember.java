@@ -23,6 +23,10 @@ public record PathMember(Contender contender, int nodeId, int requestNumber, int
         reader.readVarintAsInt());
   }
 
+  PathMember withBlockedWaiterCount(int waiterCount) {
+    return new PathMember(contender, nodeId, requestNumber, waiterCount);
+  }
+
   public AttemptId attempt() {
     return contender.attempt();
   }

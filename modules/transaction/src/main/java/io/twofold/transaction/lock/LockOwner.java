@@ -30,8 +30,13 @@ public abstract class LockOwner {
   /** Returns the owner's identity and age, by which deadlock victims are chosen. */
   public abstract Contender getContender();
 
+  /** Returns the number that the coordinator gave the owner's latest request. The first is 1. */
+  public int getLatestRequestNumber() {
+    return 1;
+  }
+
   /** Returns the node that sent the owner's latest request, or {@link ShardRouter#NO_LEADER}. */
-  protected int getCoordinatorNodeId() {
+  public int getCoordinatorNodeId() {
     return ShardRouter.NO_LEADER;
   }
 

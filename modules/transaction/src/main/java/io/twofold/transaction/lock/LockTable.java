@@ -9,9 +9,7 @@ import io.twofold.runtime.Settings;
 import io.twofold.transaction.inspection.FrequentKeys;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +46,7 @@ public final class LockTable {
       Settings settings,
       int waiterBudget,
       MeterRegistry meters,
-      Consumer<List<Blocker>> probeStarter,
+      ProbeStarter probeStarter,
       LockStore store) {
     this.loop = loop;
     this.store = store;

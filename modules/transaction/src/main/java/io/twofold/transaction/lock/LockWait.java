@@ -16,6 +16,15 @@ public final class LockWait {
     this.probes = probes;
   }
 
+  public LockOwner getOwner() {
+    return waiter.owner;
+  }
+
+  /** Returns the {@link Blocker#blockedWaiterCount} of {@code holder}. */
+  public int countBlockedWaiters(LockOwner holder) {
+    return probes.countBlockedWaiters(holder);
+  }
+
   /** Returns a number that no other queue of the lock table has had. */
   public long getQueueNumber() {
     return queue.number;

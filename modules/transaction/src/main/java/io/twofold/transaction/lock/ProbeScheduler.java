@@ -10,7 +10,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,14 +33,13 @@ final class ProbeScheduler {
 
   private final EventLoop loop;
   private final Collection<Lock> contendedLocks;
-  private final Consumer<List<Blocker>> probeStarter;
+  private final ProbeStarter probeStarter;
   private final Map<LockOwner, Integer> cachedWaiterCounts = new HashMap<>();
   private List<WaitQueue> scheduledQueues = new ArrayList<>();
   private double delayMs;
   private long decayTimeMs;
 
-  ProbeScheduler(
-      EventLoop loop, Collection<Lock> contendedLocks, Consumer<List<Blocker>> probeStarter) {
+  ProbeScheduler(EventLoop loop, Collection<Lock> contendedLocks, ProbeStarter probeStarter) {
     this.loop = loop;
     this.contendedLocks = contendedLocks;
     this.probeStarter = probeStarter;
@@ -51,6 +49,23 @@ final class ProbeScheduler {
   void onChanged(WaitQueue queue) {
     queue.probeIntervalMs = MIN_REPEAT_INTERVAL_MS;
     scheduleProbe(queue);
+  }
+
+  /**
+   * Probes without delay for a waiter that has the locks of earlier steps, unless the recent probes
+   * are many. It is far more likely to close a cycle than a one-shot transaction.
+   */
+  void onWaiterAdded(WaitQueue queue, Waiter waiter) {
+    if (waiter.owner.getLatestRequestNumber() <= 1 || computeDelayMs() > MIN_DELAY_MS) {
+      onChanged(queue);
+      return;
+    }
+    queue.probeIntervalMs = MIN_REPEAT_INTERVAL_MS;
+    if (queue.blockingWaiters.size() == 1) {
+      queue.probeTimeMs = loop.nowMs();
+    }
+    LockWait wait = new LockWait(waiter, this);
+    startProbe(wait, wait.listBlockers());
   }
 
   void repeatDueProbes() {
@@ -106,10 +121,12 @@ final class ProbeScheduler {
         scheduleProbe(queue);
       }
     }
-    for (List<Blocker> blockers : probes) {
-      delayMs += DELAY_MS_PER_PROBE + DELAY_MS_PER_HOLDER * blockers.size();
-      probeStarter.accept(blockers);
-    }
+    probes.forEach(blockers -> startProbe(null, blockers));
+  }
+
+  private void startProbe(@Nullable LockWait wait, List<Blocker> blockers) {
+    delayMs += DELAY_MS_PER_PROBE + DELAY_MS_PER_HOLDER * blockers.size();
+    probeStarter.startProbe(wait, blockers);
   }
 
   private long computeDelayMs() {
@@ -118,7 +135,7 @@ final class ProbeScheduler {
     return Math.clamp((long) delayMs, MIN_DELAY_MS, MAX_DELAY_MS);
   }
 
-  private int countBlockedWaiters(LockOwner owner) {
+  int countBlockedWaiters(LockOwner owner) {
     if (owner.getHoldCount() <= MAX_UNCACHED_HOLD_COUNT) {
       return sumBlockingWaiters(owner);
     }

@@ -17,7 +17,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The contended locks of a {@link LockTable}: queues their requests and passes the locks on. */
@@ -62,7 +61,7 @@ final class WaitScheduler {
       Settings settings,
       int waiterBudget,
       MeterRegistry meters,
-      Consumer<List<Blocker>> probeStarter) {
+      ProbeStarter probeStarter) {
     this.loop = loop;
     this.table = table;
     this.store = store;
@@ -186,7 +185,7 @@ final class WaitScheduler {
     owner.waiter = waiter;
     if (owner.isDistributed() || owner.getHoldCount() > 0 || owner.mayGainHoldWhileWaiting()) {
       requireNonNull(lock.queue).blockingWaiters.add(waiter);
-      probes.onChanged(lock.queue);
+      probes.onWaiterAdded(lock.queue, waiter);
     }
     return waiter;
   }

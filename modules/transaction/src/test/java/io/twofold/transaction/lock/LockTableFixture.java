@@ -27,7 +27,7 @@ final class LockTableFixture {
             settings,
             Integer.MAX_VALUE,
             new SimpleMeterRegistry(),
-            startedProbes::add,
+            (_, blockers) -> startedProbes.add(blockers),
             key -> new String(key, UTF_8));
   }
 

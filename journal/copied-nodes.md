@@ -31,8 +31,22 @@ A node whose file gives itself a wrong address no longer receives the metadata t
 | A counter that a newcomer watches (chosen) | It needs only the newcomer's monotonic clock. A reboot or move costs 3 s. |
 
 The holder is the host name, path, device, inode and boot id. The directory's lock admits one such process, so a restart need not wait. Host name, path and boot id alone are equal in two containers of one machine.
-A newcomer halts at the second renewal that it sees, since the first may be a dead process's last write. A holder never halts: after a failover the record may be an earlier one.
+
+The first version had one lease for each node. That left two gaps: the copy of a stopped node acquired its lease, and wrote before the other copies had halted; and a copy that a supervisor kept
+restarting won as soon as its original was down for 3 s.
+
+| Option | Result |
+|---|---|
+| A node votes only with its lease, so a copy needs a quorum of leases | A restarting copy collects that quorum during a rolling restart. And a node that reboots while a database is down cannot vote, which stops shards that do not use that database. |
+| A lease that a holder must have renewed within the timeout | A slow database would stop the flushes that relieve it. It would not keep a copy out, only end a displaced original a second earlier. |
+| One lease for the cluster, joined through a peer (chosen) | Any one running node keeps all copies out. A rebooted node no longer waits 3 s, unless all have rebooted. |
+
+Three details each answer a failure of a simpler version:
+
+- Only a call to the database starts a generation. If the renewal timer could, the copy of a single node would take the lease during a full restart, and halt its original.
+- A generation starts by a compare-and-set on one record. With one for each node, a copy and a rebooted original could each take some.
+- A known copy writes a marker, since otherwise it waits for the next full stop. It needs three renewals as proof: one can be a dead process's last write, and one a database that returns to a newer state.
 
 A lease is stored only in a database that records the cluster. Otherwise a renewal would create `twofold_internal` in a database that is about to be restored. A foreign key removes a trial's leases with its cluster.
 
-`NodeLeaseTest` has the cases.
+Every simulated node with external stores now holds leases. `IsolatedCopyTest` runs two whole clusters on the same databases, and `NodeLeaseTest` has the single steps.

@@ -11,6 +11,7 @@ import io.twofold.mongodb.MongoStore;
 import io.twofold.node.ExternalDatabases;
 import io.twofold.node.MachineLoad;
 import io.twofold.node.Node;
+import io.twofold.node.NodeLeases;
 import io.twofold.postgres.PostgresDatabase;
 import io.twofold.raft.log.SharedLog;
 import io.twofold.rowstore.external.RowDatabase;
@@ -41,7 +42,6 @@ record NodeProcess(
     SystemRuntime runtime,
     RocksStorageEngine engine,
     Node node,
-    NodeLeases leases,
     ApiServer server,
     @Nullable NodeCredentials credentials)
     implements AutoCloseable {
@@ -77,6 +77,8 @@ record NodeProcess(
     MemoryPlan memory =
         JvmMemory.planProcess(config.settings(), StorageSettings.sumNativeBytes(config.settings()));
     SystemRuntime runtime = SystemRuntime.start(options, memory);
+    NodeLeases leases =
+        new NodeLeases(runtime, LeaseHolder.describeHolder(dataDirectory), System::nanoTime);
     MachineLoad load = MachineLoadSampler.start(options.isLoopback(), runtime::setCpuPercent);
     CompletableFuture<?> prefetch = prefetchFiles(dataDirectory.resolve(SharedLog.DIRECTORY));
     new DataDirectory(dataDirectory, config, self).activateBootstrapRequest(runtime.disk());
@@ -97,7 +99,7 @@ record NodeProcess(
             });
     // A read that overlapped a direct write could leave the old bytes in the page cache.
     prefetch.join();
-    NodeLeases leases = new NodeLeases(self.id(), dataDirectory, runtime::halt);
+
     Node node =
         Node.start(
             runtime,
@@ -124,7 +126,7 @@ record NodeProcess(
       security.credentials().watchFiles(meters, node::setCredentialWarnings);
     }
     LOG.info("node {} started with {} event loops in {}", self.name(), loopCount, dataDirectory);
-    return new NodeProcess(runtime, engine, node, leases, server, security.credentials());
+    return new NodeProcess(runtime, engine, node, server, security.credentials());
   }
 
   static ExternalDatabases createDatabases(
@@ -182,7 +184,6 @@ record NodeProcess(
     if (credentials != null) {
       credentials.close();
     }
-    leases.close();
     runtime.close();
     node.close();
     engine.close();

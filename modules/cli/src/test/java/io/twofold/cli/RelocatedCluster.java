@@ -11,6 +11,7 @@ import io.twofold.model.Request;
 import io.twofold.node.ExternalDatabases;
 import io.twofold.node.MachineLoad;
 import io.twofold.node.Node;
+import io.twofold.node.NodeLeases;
 import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.Settings;
@@ -70,10 +71,7 @@ final class RelocatedCluster implements AutoCloseable {
               DatabaseUrls.readBeside(configFile, settings),
               config,
               MemoryPlan.createSimulated(Settings.DEFAULTS),
-              new NodeLeases(
-                  config.nodes().get(index).id(),
-                  ConfigFile.getDataDirectory(configFile, config.nodes().get(index).name()),
-                  runtime::halt));
+              new NodeLeases(runtime, "relocated node " + index, System::nanoTime));
       nodes.add(
           Node.start(
               runtime,

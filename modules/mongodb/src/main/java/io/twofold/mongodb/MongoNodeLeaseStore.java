@@ -7,6 +7,8 @@ import com.mongodb.client.model.Filters;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.external.NodeLease;
 import io.twofold.replication.external.NodeLease.State;
+import java.util.Map;
+import java.util.TreeMap;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
 import org.bson.BsonString;
@@ -14,22 +16,31 @@ import org.bson.conversions.Bson;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The documents {@code {_id: "FOUNDING_ID node NODE_ID", holder, renewalCount}} in {@link
- * Registration#COLLECTION}.
+ * The documents {@code {_id: "FOUNDING_ID node NODE_ID", holder, generation, renewalCount}} in
+ * {@link Registration#COLLECTION}.
  */
 record MongoNodeLeaseStore(MongoConnection connection) implements NodeLease.Store {
   private static final String HOLDER = "holder";
+  private static final String GENERATION = "generation";
   private static final String RENEWAL_COUNT = "renewalCount";
 
   @Override
-  public @Nullable State readState(String foundingId, int nodeId) {
+  public Map<Integer, State> readStates(String foundingId) {
+    String prefix = formatIdPrefix(foundingId);
+    Bson filter =
+        Filters.and(Filters.gt(RecordFormat.ID, prefix), Filters.lt(RecordFormat.ID, prefix + "~"));
     try {
-      BsonDocument document =
-          Registration.getCollection(connection).find(createFilter(foundingId, nodeId)).first();
-      return document == null
-          ? null
-          : new State(
-              document.getString(HOLDER).getValue(), document.getNumber(RENEWAL_COUNT).longValue());
+      Map<Integer, State> states = new TreeMap<>();
+      for (BsonDocument document : Registration.getCollection(connection).find(filter)) {
+        states.put(
+            Integer.valueOf(
+                document.getString(RecordFormat.ID).getValue().substring(prefix.length())),
+            new State(
+                document.getString(HOLDER).getValue(),
+                document.getNumber(GENERATION).longValue(),
+                document.getNumber(RENEWAL_COUNT).longValue()));
+      }
+      return states;
     } catch (MongoException e) {
       throw convertFailure(e);
     }
@@ -65,13 +76,14 @@ record MongoNodeLeaseStore(MongoConnection connection) implements NodeLease.Stor
     return TwofoldException.unavailable(connection.describeFailure(failure));
   }
 
-  private static BsonDocument createFilter(String foundingId, int nodeId) {
-    return new BsonDocument(RecordFormat.ID, new BsonString(foundingId + " node " + nodeId));
+  private static String formatIdPrefix(String foundingId) {
+    return foundingId + " node ";
   }
 
   private static BsonDocument encodeState(String foundingId, int nodeId, State state) {
-    return createFilter(foundingId, nodeId)
+    return new BsonDocument(RecordFormat.ID, new BsonString(formatIdPrefix(foundingId) + nodeId))
         .append(HOLDER, new BsonString(state.holder()))
+        .append(GENERATION, new BsonInt64(state.generation()))
         .append(RENEWAL_COUNT, new BsonInt64(state.renewalCount()));
   }
 }

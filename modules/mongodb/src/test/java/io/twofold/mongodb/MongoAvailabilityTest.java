@@ -191,13 +191,17 @@ final class MongoAvailabilityTest {
 
   @Test
   void nodeLeaseChangesAtomicallyAndExcludesACopy() {
-    NodeLease.State first = new NodeLease.State("original", 1);
-    NodeLease.State second = new NodeLease.State("original", 2);
+    NodeLease.State first = new NodeLease.State("original", 1, 1);
+    NodeLease.State second = new NodeLease.State("original", 1, 2);
     String url = server.getUrl(database.getName()).replace("//", "//app:password@");
     try (MongoConnection connection = MongoConnection.open(url)) {
       NodeLease.Registry leases =
           (name, records) ->
-              new NodeLease(name, records, new NodeLease.Claimant(0, "copy", _ -> {}), () -> 0);
+              new NodeLease(
+                  name,
+                  records,
+                  new NodeLease.Claimant(0, "copy", (_, _) -> false, _ -> {}),
+                  () -> 0);
       MongoNodeLeaseStore store = new MongoNodeLeaseStore(connection);
       assertThat(store.compareAndSet("founding", 0, null, first)).isTrue();
       assertThat(database.listCollectionNames()).isEmpty();
@@ -207,13 +211,16 @@ final class MongoAvailabilityTest {
       assertThat(store.compareAndSet("founding", 0, null, second)).isFalse();
       assertThat(store.compareAndSet("founding", 0, first, second)).isTrue();
       assertThat(store.compareAndSet("founding", 0, first, first)).isFalse();
-      assertThat(store.readState("founding", 0)).isEqualTo(second);
-      assertThat(store.readState("founding", 1)).isNull();
+      assertThat(store.compareAndSet("founding", NodeLease.GENERATION_RECORD_ID, null, second))
+          .isTrue();
+      assertThat(store.readStates("founding"))
+          .isEqualTo(Map.of(NodeLease.GENERATION_RECORD_ID, second, 0, second));
+      assertThat(store.readStates("other")).isEmpty();
 
       DocumentDatabase copy =
           createStore("").registerLeases(leases).getDatabase(ShardId.of(Role.DOCUMENT, 0));
       assertThatThrownBy(copy.write(Catalog.EMPTY, List.of(), 0, 1)::join)
-          .hasMessageContaining("last renewed on original");
+          .hasMessageContaining("acquired on original");
       assertThat(openShard("").readFence(Catalog.EMPTY).join()).isZero();
     }
   }

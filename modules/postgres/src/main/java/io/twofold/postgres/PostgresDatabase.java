@@ -93,6 +93,7 @@ public final class PostgresDatabase implements RowDatabase {
 
   @Override
   public Inspection inspectTables(Caller caller) throws DatabaseException {
+    requireLease(caller.foundingId());
     return rows.inspectTables(caller);
   }
 

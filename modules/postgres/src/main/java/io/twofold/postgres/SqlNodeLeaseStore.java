@@ -6,6 +6,8 @@ import io.twofold.replication.external.NodeLease.State;
 import io.twofold.rowstore.external.DatabaseException;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The table {@code node_leases}, which works with any format of the {@link InternalSchema}. */
@@ -13,29 +15,34 @@ record SqlNodeLeaseStore(PostgresDatabase database) implements NodeLease.Store {
   /** A lost renewal is harmless, whereas one that waits for a standby is invisible meanwhile. */
   private static final String COMPARE_AND_SET =
       """
-      INSERT INTO twofold_internal.node_leases AS stored VALUES (?, ?, ?, ?)
-      ON CONFLICT (founding_id, node_id) DO UPDATE SET holder = excluded.holder, renewal_count = excluded.renewal_count
+      INSERT INTO twofold_internal.node_leases AS stored VALUES (?, ?, ?, ?, ?)
+      ON CONFLICT (founding_id, node_id) DO UPDATE
+        SET holder = excluded.holder, generation = excluded.generation, renewal_count = excluded.renewal_count
         WHERE stored.holder = ? AND stored.renewal_count = ?
       RETURNING set_config('synchronous_commit', 'off', true)
       """;
 
-  private static final State ABSENT = new State("", 0);
+  private static final State ABSENT = new State("", 0, 0);
 
   @Override
-  public @Nullable State readState(String foundingId, int nodeId) {
-    List<State> states =
-        runCall(
-            session -> {
-              session.selectCluster(foundingId);
-              return hasTable(session)
-                  ? session.query(
-                      "SELECT holder, renewal_count FROM twofold_internal.node_leases WHERE founding_id = ? AND node_id = ?",
-                      row -> new State(row.getString(1), row.getLong(2)),
-                      foundingId,
-                      nodeId)
-                  : List.of();
-            });
-    return states.isEmpty() ? null : states.getFirst();
+  public Map<Integer, State> readStates(String foundingId) {
+    return runCall(
+        session -> {
+          session.selectCluster(foundingId);
+          Map<Integer, State> states = new TreeMap<>();
+          if (hasTable(session)) {
+            session
+                .query(
+                    "SELECT node_id, holder, generation, renewal_count FROM twofold_internal.node_leases WHERE founding_id = ?",
+                    row ->
+                        Map.entry(
+                            row.getInt(1),
+                            new State(row.getString(2), row.getLong(3), row.getLong(4))),
+                    foundingId)
+                .forEach(entry -> states.put(entry.getKey(), entry.getValue()));
+          }
+          return states;
+        });
   }
 
   @Override
@@ -58,6 +65,7 @@ record SqlNodeLeaseStore(PostgresDatabase database) implements NodeLease.Store {
               foundingId,
               nodeId,
               next.holder(),
+              next.generation(),
               next.renewalCount(),
               previous.holder(),
               previous.renewalCount());
@@ -75,7 +83,7 @@ record SqlNodeLeaseStore(PostgresDatabase database) implements NodeLease.Store {
     String schemaName = session.selectInternalSchema();
     String statement =
         ("CREATE TABLE IF NOT EXISTS %1$s.node_leases (founding_id text REFERENCES %1$s.clusters ON DELETE CASCADE,"
-                + " node_id int4, holder text NOT NULL, renewal_count int8 NOT NULL, PRIMARY KEY (founding_id, node_id))")
+                + " node_id int4, holder text NOT NULL, generation int8 NOT NULL, renewal_count int8 NOT NULL, PRIMARY KEY (founding_id, node_id))")
             .formatted(schemaName);
     List<String> owners =
         session.queryStrings(

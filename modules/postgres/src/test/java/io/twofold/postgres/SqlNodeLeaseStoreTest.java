@@ -9,11 +9,12 @@ import io.twofold.replication.external.NodeLease.State;
 import io.twofold.rowstore.external.DatabaseException;
 import io.twofold.rowstore.external.RowDatabase;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class SqlNodeLeaseStoreTest extends TestServer {
-  private static final State FIRST = new State("original", 1);
-  private static final State SECOND = new State("original", 2);
+  private static final State FIRST = new State("original", 1, 1);
+  private static final State SECOND = new State("original", 1, 2);
 
   @Test
   void recordChangesAtomicallyAndExistsOnlyWithItsCluster() throws DatabaseException {
@@ -28,11 +29,14 @@ class SqlNodeLeaseStoreTest extends TestServer {
       assertThat(store.compareAndSet("founding", 0, null, SECOND)).isFalse();
       assertThat(store.compareAndSet("founding", 0, FIRST, SECOND)).isTrue();
       assertThat(store.compareAndSet("founding", 0, FIRST, FIRST)).isFalse();
-      assertThat(store.readState("founding", 0)).isEqualTo(SECOND);
-      assertThat(store.readState("founding", 1)).isNull();
+      assertThat(store.compareAndSet("founding", NodeLease.GENERATION_RECORD_ID, null, SECOND))
+          .isTrue();
+      assertThat(store.readStates("founding"))
+          .isEqualTo(Map.of(NodeLease.GENERATION_RECORD_ID, SECOND, 0, SECOND));
+      assertThat(store.readStates("other")).isEmpty();
 
       database.dropClusters(_ -> true);
-      assertThat(store.readState("founding", 0)).isNull();
+      assertThat(store.readStates("founding")).isEmpty();
     }
   }
 
@@ -41,7 +45,11 @@ class SqlNodeLeaseStoreTest extends TestServer {
     try (PostgresDatabase database = new PostgresDatabase(createDatabase(), "test")) {
       NodeLease.Registry leases =
           (name, records) ->
-              new NodeLease(name, records, new NodeLease.Claimant(0, "copy", _ -> {}), () -> 0);
+              new NodeLease(
+                  name,
+                  records,
+                  new NodeLease.Claimant(0, "copy", (_, _) -> false, _ -> {}),
+                  () -> 0);
       SqlNodeLeaseStore store = new SqlNodeLeaseStore(database);
       RowDatabase.Caller caller = new RowDatabase.Caller("founding", 0, Catalog.EMPTY);
       applyCatalog(database, "founding", Catalog.EMPTY);
@@ -49,10 +57,10 @@ class SqlNodeLeaseStoreTest extends TestServer {
 
       store.compareAndSet("founding", 0, null, FIRST);
       assertThatThrownBy(() -> database.write(caller, new RowDatabase.Batch(1, 0, List.of())))
-          .hasMessageContaining("last renewed on original");
+          .hasMessageContaining("acquired on original");
       store.compareAndSet("founding", 0, FIRST, SECOND);
       assertThatThrownBy(() -> applyCatalog(database, "founding", Catalog.EMPTY))
-          .hasMessageContaining("last renewed on original");
+          .hasMessageContaining("acquired on original");
       assertThat(database.read(caller, List.of()).fence()).isZero();
     }
   }

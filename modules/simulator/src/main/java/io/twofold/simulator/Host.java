@@ -6,6 +6,7 @@ import io.twofold.archive.store.ObjectStore;
 import io.twofold.node.ExternalDatabases;
 import io.twofold.node.MachineLoad;
 import io.twofold.node.Node;
+import io.twofold.node.NodeLeases;
 import io.twofold.raft.log.SharedLog;
 import io.twofold.runtime.DiskFile;
 import io.twofold.runtime.NodeRuntime;
@@ -30,6 +31,7 @@ public final class Host implements MachineLoad {
     }
   }
 
+  private final SimulatedWorld world;
   private final NodeConfig config;
   private ExternalDatabases databases;
   private final SimulatedNode machine;
@@ -49,6 +51,7 @@ public final class Host implements MachineLoad {
       int loopCount,
       ExternalDatabases databases,
       ObjectStore objectStore) {
+    this.world = world;
     this.objectStore = objectStore;
     this.databases = databases;
     this.config = config;
@@ -182,7 +185,11 @@ public final class Host implements MachineLoad {
 
   private void startNode(NodeRuntime runtime) {
     try {
-      node = Node.start(runtime, engine, databases, _ -> objectStore, clusterConfig, this);
+      NodeLeases leases =
+          new NodeLeases(runtime, world.getNode(id()).getBootId(), () -> 1_000 * world.nowUs());
+      ExternalDatabases leased = new LeasedDatabases(leases).wrapDatabases(databases);
+      node = Node.start(runtime, engine, leased, _ -> objectStore, clusterConfig, this);
+      leases.startRenewal(node::findFoundingId);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

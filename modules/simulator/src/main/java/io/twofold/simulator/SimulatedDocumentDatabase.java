@@ -42,6 +42,7 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
 
   private final SimulatedWorld world;
   private final Map<ShardId, Shard> shards = new TreeMap<>();
+  private final SimulatedLeaseStore leaseStore = new SimulatedLeaseStore(this::drawFailure);
   private int failurePercent;
   private long lastSnapshotTime;
   private long fenceReadDurationMs;
@@ -216,6 +217,10 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
                             document.storedSize()));
               }
             });
+  }
+
+  SimulatedLeaseStore getLeaseStore() {
+    return leaseStore;
   }
 
   private boolean drawFailure() {

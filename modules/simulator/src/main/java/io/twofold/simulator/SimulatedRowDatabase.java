@@ -55,6 +55,7 @@ public final class SimulatedRowDatabase implements RowDatabase {
   private final Map<Integer, Integer> successorIds = new TreeMap<>();
 
   private int failurePercent;
+  private final SimulatedLeaseStore leaseStore = new SimulatedLeaseStore(this::drawFailure);
 
   private record State(long fence, NavigableMap<ByteKey, byte[]> rows) {}
 
@@ -379,8 +380,16 @@ public final class SimulatedRowDatabase implements RowDatabase {
         .collect(Collectors.toSet());
   }
 
+  SimulatedLeaseStore getLeaseStore() {
+    return leaseStore;
+  }
+
+  private boolean drawFailure() {
+    return world.random().nextInt(100) < failurePercent;
+  }
+
   private void failAtRandom(Runnable beforeFailure) throws DatabaseException {
-    if (world.random().nextInt(100) < failurePercent) {
+    if (drawFailure()) {
       beforeFailure.run();
       throw new DatabaseException("an injected failure", null);
     }

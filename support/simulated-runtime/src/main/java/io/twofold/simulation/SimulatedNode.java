@@ -47,6 +47,12 @@ public final class SimulatedNode {
     return id;
   }
 
+  /** Differs between machines, also of worlds with different seeds, and after a power loss. */
+  public String getBootId() {
+    return "%d/%d/%d/%d"
+        .formatted(world.getSeed(), id, syncMarker.getLocationId(), syncMarker.getBootCount());
+  }
+
   public SimulatedDisk disk() {
     return disk;
   }

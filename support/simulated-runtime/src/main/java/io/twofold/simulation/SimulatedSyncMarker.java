@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedSyncMarker implements SyncMarker {
   private final long locationId;
   private byte @Nullable [] value;
+  private int bootCount;
 
   SimulatedSyncMarker(long locationId) {
     this.locationId = locationId;
@@ -29,7 +30,12 @@ final class SimulatedSyncMarker implements SyncMarker {
     value = newValue.clone();
   }
 
+  int getBootCount() {
+    return bootCount;
+  }
+
   void clear() {
+    bootCount++;
     value = null;
   }
 }

@@ -101,6 +101,10 @@ public final class SimulatedWorld {
     return List.copyOf(nodes.values());
   }
 
+  long getSeed() {
+    return seed;
+  }
+
   public SimulatedNetwork network() {
     return network;
   }

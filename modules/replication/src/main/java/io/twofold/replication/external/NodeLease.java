@@ -2,24 +2,37 @@ package io.twofold.replication.external;
 
 import io.twofold.model.TwofoldException;
 import java.time.Duration;
+import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's lease on its id in one external database, which keeps a copy of the node from changing
- * that database (R42). A process that has acquired the lease never loses it, so no outage halts a
- * running node. Thread-safe.
+ * A node's share in its cluster's lease on one external database, which keeps a copy of the cluster
+ * from changing that database (R56). Thread-safe.
+ *
+ * <p>The processes that share a <em>generation</em> of the lease each renew a record. A process
+ * joins that generation only if one of those records is its own or a peer's. It starts the next
+ * generation only once no record has changed for a timeout.
  */
 public final class NodeLease {
-  /** For how long another holder's record must stay unchanged. */
+  /** For how long all records must stay unchanged before a new generation. */
   static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-  /** Applies after a failed call, since the holder may need several timeouts to reconnect. */
+  /** Applies after a failed call, since the holders may need several timeouts to reconnect. */
   static final Duration TIMEOUT_AFTER_FAILURE = Duration.ofSeconds(15);
 
-  /** The stored record. Two processes with an equal {@code holder} never run at the same time. */
-  public record State(String holder, long renewalCount) {}
+  /** The node id of the record whose compare-and-set starts a generation. */
+  public static final int GENERATION_RECORD_ID = -1;
+
+  /** One may be an ended process's delayed write, and one the return of a newer database state. */
+  private static final int MAX_FOREIGN_RENEWAL_COUNT = 2;
+
+  private static final long NO_GENERATION = 0;
+
+  /** A stored record. Two processes with an equal {@code holder} never run at the same time. */
+  public record State(String holder, long generation, long renewalCount) {}
 
   /**
    * The records of one database. Each call blocks, and throws {@link TwofoldException} if it fails.
@@ -27,7 +40,8 @@ public final class NodeLease {
    * restore: a write to it succeeds and stores nothing.
    */
   public interface Store {
-    @Nullable State readState(String foundingId, int nodeId);
+    /** Returns the cluster's records, ordered by node id. */
+    Map<Integer, State> readStates(String foundingId);
 
     /** Returns false unless the record was {@code expected}, where null means absent. */
     boolean compareAndSet(String foundingId, int nodeId, @Nullable State expected, State next);
@@ -38,18 +52,28 @@ public final class NodeLease {
     NodeLease addLease(String databaseName, Store store);
   }
 
-  /** The process that needs the lease. {@code haltHandler} is called if it is a copy. */
-  public record Claimant(int nodeId, String holder, Consumer<Throwable> haltHandler) {}
+  /**
+   * The process that needs the lease.
+   *
+   * @param peerCheck whether the node with an id has answered this process as a holder
+   * @param copyHandler receives the reason, once another process is known to run as this node
+   */
+  public record Claimant(
+      int nodeId,
+      String holder,
+      BiPredicate<Integer, String> peerCheck,
+      Consumer<String> copyHandler) {}
 
   private final String databaseName;
   private final Store store;
   private final Claimant claimant;
   private final LongSupplier nanoClock;
 
-  private volatile boolean isHeld;
-  private volatile long lastPollNanos;
-  private int observedRenewalCount;
-  private @Nullable State observed;
+  private volatile long heldGeneration = NO_GENERATION;
+  private volatile long pollCount;
+  private int foreignRenewalCount;
+  private @Nullable State newestForeignState;
+  private @Nullable Map<Integer, State> observedStates;
   private long observedNanos;
   private Duration timeout = TIMEOUT;
   private TwofoldException problem = TwofoldException.unavailable("the node's lease is pending");
@@ -61,71 +85,134 @@ public final class NodeLease {
     this.nanoClock = nanoClock;
   }
 
-  /** Throws {@link TwofoldException} unless this process has the lease, or can acquire it now. */
+  public boolean isHeld() {
+    return heldGeneration != NO_GENERATION;
+  }
+
+  /**
+   * Throws {@link TwofoldException} unless this process has the lease, or can acquire it now. Only
+   * this call starts a generation: its callers act for a quorum, which a copy of a minority of the
+   * nodes lacks.
+   */
   public void requireHeld(String foundingId) {
-    if (isHeld) {
+    if (isHeld()) {
       return;
     }
-    long previousPollNanos = lastPollNanos;
+    long previousPollCount = pollCount;
     synchronized (this) {
       // Concurrent callers share one poll, which lasts a whole timeout during an outage.
-      if (!isHeld && lastPollNanos == previousPollNanos) {
-        pollStore(foundingId);
+      if (!isHeld() && pollCount == previousPollCount) {
+        pollStore(foundingId, true);
       }
-      if (!isHeld) {
+      if (!isHeld()) {
         throw problem;
       }
     }
   }
 
-  /** Renews the lease, or makes one attempt to acquire it. */
-  public synchronized void pollStore(String foundingId) {
+  /** Renews this node's record, or tries to join the current generation. */
+  public void pollStore(String foundingId) {
+    pollStore(foundingId, false);
+  }
+
+  private synchronized void pollStore(String foundingId, boolean mayTakeOver) {
     if (isCopy()) {
       return;
     }
     try {
       long startNanos = nanoClock.getAsLong();
-      State current = store.readState(foundingId, claimant.nodeId());
-      if (isHeld
-          || current == null
-          || current.holder().equals(claimant.holder())
-          || (current.equals(observed) && startNanos - observedNanos >= timeout.toNanos())) {
-        State next = new State(claimant.holder(), current == null ? 1 : current.renewalCount() + 1);
-        if (store.compareAndSet(foundingId, claimant.nodeId(), current, next)) {
-          isHeld = true;
+      Map<Integer, State> states = store.readStates(foundingId);
+      long generation =
+          states.values().stream().mapToLong(State::generation).max().orElse(NO_GENERATION);
+      if (heldGeneration >= generation) {
+        // The database may have no record yet, or have lost the latest ones in a failover.
+        if (isHeld() || mayTakeOver) {
+          writeRecords(foundingId, states, Math.max(heldGeneration, 1));
         }
-      } else if (!current.equals(observed)) {
-        observeOtherHolder(current);
+      } else if (hasOwnOrPeerRecord(states, generation)) {
+        writeRecords(foundingId, states, generation);
+      } else if (!states.equals(observedStates)) {
+        observeForeignHolders(states, generation);
+      } else if (mayTakeOver && startNanos - observedNanos >= timeout.toNanos()) {
+        writeRecords(foundingId, states, generation + 1);
       }
     } catch (TwofoldException e) {
-      observed = null;
+      observedStates = null;
       timeout = TIMEOUT_AFTER_FAILURE;
       problem = e;
     } finally {
-      lastPollNanos = nanoClock.getAsLong();
+      pollCount++;
     }
   }
 
-  /** One renewal may be the delayed last write of a process that has ended. */
-  private boolean isCopy() {
-    return observedRenewalCount > 1;
+  private boolean hasOwnOrPeerRecord(Map<Integer, State> states, long generation) {
+    return states.entrySet().stream()
+        .filter(entry -> entry.getValue().generation() == generation)
+        .anyMatch(
+            entry ->
+                entry.getValue().holder().equals(claimant.holder())
+                    || (entry.getKey() != GENERATION_RECORD_ID
+                        && claimant.peerCheck().test(entry.getKey(), entry.getValue().holder())));
   }
 
-  private void observeOtherHolder(State current) {
-    if (observed != null && current.renewalCount() > observed.renewalCount()) {
-      observedRenewalCount++;
+  private void writeRecords(String foundingId, Map<Integer, State> states, long generation) {
+    State latest = states.get(GENERATION_RECORD_ID);
+    boolean isStarted = latest != null && latest.generation() == generation;
+    if (isStarted || tryWriteRecord(foundingId, GENERATION_RECORD_ID, states, generation)) {
+      if (tryWriteRecord(foundingId, claimant.nodeId(), states, generation)) {
+        heldGeneration = generation;
+        observedStates = null;
+        foreignRenewalCount = 0;
+        timeout = TIMEOUT;
+      }
     }
-    observed = current;
+  }
+
+  private boolean tryWriteRecord(
+      String foundingId, int nodeId, Map<Integer, State> states, long generation) {
+    State current = states.get(nodeId);
+    long renewalCount = current == null ? 1 : current.renewalCount() + 1;
+    return store.compareAndSet(
+        foundingId, nodeId, current, new State(claimant.holder(), generation, renewalCount));
+  }
+
+  private void observeForeignHolders(Map<Integer, State> states, long generation) {
+    heldGeneration = NO_GENERATION;
+    observedStates = states;
     observedNanos = nanoClock.getAsLong();
+    State example =
+        states.values().stream()
+            .filter(state -> state.generation() == generation)
+            .findFirst()
+            .orElseThrow();
     problem =
         TwofoldException.unavailable(
-            "node %d awaits the expiry of its lease, last renewed on %s"
-                .formatted(claimant.nodeId(), current.holder()));
-    if (isCopy()) {
-      String message =
-          "node %d already uses %s from %s, so this process is a copy of it; to copy a cluster, use backup and restore"
-              .formatted(claimant.nodeId(), databaseName, current.holder());
-      claimant.haltHandler().accept(new IllegalStateException(message));
+            "node %d reaches no holder of the cluster's lease and awaits its expiry; it was acquired on %s"
+                .formatted(claimant.nodeId(), example.holder()));
+    State state = states.get(claimant.nodeId());
+    if (state != null && !state.holder().equals(claimant.holder())) {
+      countForeignRenewal(state);
     }
+  }
+
+  /** Other nodes' renewals prove no copy, since a partition may separate this node from them. */
+  private void countForeignRenewal(State state) {
+    if (newestForeignState == null || !newestForeignState.holder().equals(state.holder())) {
+      newestForeignState = state;
+    } else if (state.renewalCount() > newestForeignState.renewalCount()) {
+      newestForeignState = state;
+      foreignRenewalCount++;
+      if (isCopy()) {
+        claimant
+            .copyHandler()
+            .accept(
+                "node %d already uses %s from %s"
+                    .formatted(claimant.nodeId(), databaseName, state.holder()));
+      }
+    }
+  }
+
+  private boolean isCopy() {
+    return foreignRenewalCount > MAX_FOREIGN_RENEWAL_COUNT;
   }
 }

@@ -7,42 +7,46 @@ import io.twofold.model.TwofoldException;
 import io.twofold.replication.external.NodeLease.State;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class NodeLeaseTest {
   private static final String FOUNDING_ID = "founding";
 
   private final FakeStore store = new FakeStore();
-  private final List<Throwable> haltCauses = new ArrayList<>();
+  private final List<String> haltCauses = new ArrayList<>();
   private final NodeLease original = createLease("original");
   private final NodeLease other = createLease("other");
   private long nowNanos;
 
   private static final class FakeStore implements NodeLease.Store {
-    State state;
+    final Map<Integer, State> states = new TreeMap<>();
     boolean isDown;
     Runnable beforeWrite = () -> {};
 
     @Override
-    public State readState(String foundingId, int nodeId) {
+    public Map<Integer, State> readStates(String foundingId) {
       if (isDown) {
         throw TwofoldException.unavailable("connection refused");
       }
-      return state;
+      return new TreeMap<>(states);
     }
 
     @Override
     public boolean compareAndSet(String foundingId, int nodeId, State expected, State next) {
-      beforeWrite.run();
-      boolean isMatch = Objects.equals(state, expected);
-      state = isMatch ? next : state;
-      return isMatch;
+      Runnable task = beforeWrite;
+      beforeWrite = () -> {};
+      task.run();
+      return expected == null
+          ? states.putIfAbsent(nodeId, next) == null
+          : states.replace(nodeId, expected, next);
     }
   }
 
   @Test
   void copyOfARunningNodeHaltsAndNeverAcquires() {
+    original.requireHeld(FOUNDING_ID);
     for (int round = 0; round < 5; round++) {
       original.pollStore(FOUNDING_ID);
       assertRefused(other);
@@ -50,15 +54,15 @@ class NodeLeaseTest {
     }
     assertRefused(other);
     assertThat(haltCauses).hasSize(1);
-    assertThat(haltCauses.getFirst()).hasMessageContaining("node 7 already uses db from original");
-    assertThat(store.state).isEqualTo(new State("original", 5));
+    assertThat(haltCauses.getFirst()).contains("node 7 already uses db from original");
+    assertThat(store.states.get(7)).isEqualTo(new State("original", 1, 6));
   }
 
   @Test
   void restartAcquiresImmediately() {
     original.requireHeld(FOUNDING_ID);
     createLease("original").requireHeld(FOUNDING_ID);
-    assertThat(store.state).isEqualTo(new State("original", 2));
+    assertThat(store.states.get(7)).isEqualTo(new State("original", 1, 2));
   }
 
   @Test
@@ -90,9 +94,55 @@ class NodeLeaseTest {
   }
 
   @Test
-  void concurrentWriteDefeatsAnAcquisition() {
-    store.beforeWrite = () -> store.state = new State("original", 1);
+  void onlyOneOfTwoUnconnectedNodesTakesOver() {
+    original.requireHeld(FOUNDING_ID);
+    NodeLease competitor = createLease(8, "competitor");
     assertRefused(other);
+    assertRefused(competitor);
+    nowNanos += NodeLease.TIMEOUT.toNanos();
+
+    store.beforeWrite = () -> competitor.requireHeld(FOUNDING_ID);
+    assertRefused(other);
+    assertRefused(other);
+    assertThat(competitor.isHeld()).isTrue();
+  }
+
+  @Test
+  void copyOfAStoppedNodeWaitsWhileAnotherNodeRenews() {
+    original.requireHeld(FOUNDING_ID);
+    NodeLease peer = createLease(8, "peer", "original");
+    for (int round = 0; round < 5; round++) {
+      peer.pollStore(FOUNDING_ID);
+      assertRefused(other);
+      nowNanos += NodeLease.TIMEOUT.toNanos();
+    }
+
+    createLease(7, "rebooted", "peer").requireHeld(FOUNDING_ID);
+    assertThat(haltCauses).isEmpty();
+  }
+
+  @Test
+  void nodeThatNeedsNoDatabaseDoesNotTakeOver() {
+    original.requireHeld(FOUNDING_ID);
+    other.pollStore(FOUNDING_ID);
+    nowNanos += NodeLease.TIMEOUT.toNanos();
+    other.pollStore(FOUNDING_ID);
+
+    assertThat(other.isHeld()).isFalse();
+  }
+
+  @Test
+  void recordOfAnEarlierGenerationAdmitsNoProcess() {
+    original.requireHeld(FOUNDING_ID);
+    NodeLease successor = createLease(8, "successor");
+    assertRefused(successor);
+    nowNanos += NodeLease.TIMEOUT.toNanos();
+    successor.requireHeld(FOUNDING_ID);
+
+    original.pollStore(FOUNDING_ID);
+    assertRefused(original);
+    assertRefused(createLease("original"));
+    assertRefused(createLease(9, "peer", "original"));
   }
 
   @Test
@@ -102,15 +152,24 @@ class NodeLeaseTest {
     original.pollStore(FOUNDING_ID);
     original.requireHeld(FOUNDING_ID);
     store.isDown = false;
-    store.state = new State("former host", 9);
+    store.states.put(7, new State("former host", 1, 9));
     original.pollStore(FOUNDING_ID);
-    assertThat(store.state).isEqualTo(new State("original", 10));
+    assertThat(store.states.get(7)).isEqualTo(new State("original", 1, 10));
     assertThat(haltCauses).isEmpty();
   }
 
   private NodeLease createLease(String holder) {
-    return new NodeLease(
-        "db", store, new NodeLease.Claimant(7, holder, haltCauses::add), () -> nowNanos);
+    return createLease(7, holder);
+  }
+
+  private NodeLease createLease(int nodeId, String holder, String... peerHolders) {
+    NodeLease.Claimant claimant =
+        new NodeLease.Claimant(
+            nodeId,
+            holder,
+            (_, peerHolder) -> List.of(peerHolders).contains(peerHolder),
+            haltCauses::add);
+    return new NodeLease("db", store, claimant, () -> nowNanos);
   }
 
   private static void assertRefused(NodeLease lease) {

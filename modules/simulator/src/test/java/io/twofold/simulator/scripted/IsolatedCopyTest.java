@@ -1,0 +1,162 @@
+package io.twofold.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.model.Role;
+import io.twofold.node.ExternalDatabases;
+import io.twofold.simulation.CrashMode;
+import io.twofold.simulation.SimulatedWorld;
+import io.twofold.simulator.Host;
+import io.twofold.simulator.SimulatedCluster;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A copy of the data directories that reaches the databases, but no original node (R56, R57). */
+final class IsolatedCopyTest extends ScriptedCluster {
+  private static final int STEP_MS = 20;
+
+  private final SimulatedWorld copyWorld = new SimulatedWorld(2);
+  private final Set<Integer> haltedCopyIds = new TreeSet<>();
+  private SimulatedCluster copy;
+  private Tally document;
+  private long commitCount;
+
+  @BeforeEach
+  void copyDirectories() {
+    startCluster(StoreKind.ROWS, "row_store_servers=1", "document_store_servers=1");
+    document = createTallyInOtherStore();
+    world.runFor(2_000);
+    copy =
+        new SimulatedCluster(
+            copyWorld,
+            cluster.config(),
+            1,
+            new ExternalDatabases(
+                List.copyOf(cluster.listRowDatabases()), _ -> cluster.getDocumentDatabase()));
+    for (Host host : copy.hosts()) {
+      host.machine().crash(CrashMode.POWER_LOSS);
+      host.restoreImage(cluster.hosts().get(host.id()).takeImage());
+    }
+    copyWorld.setHaltHandler(
+        (machine, cause) -> {
+          assertThat(cause).hasMessageContaining("this data directory is a copy");
+          haltedCopyIds.add(machine.id());
+          copyWorld.schedule(200, machine::start);
+        });
+  }
+
+  @Test
+  void copyOfAStoppedQuorumChangesNothing() {
+    List<Host> storeHosts =
+        cluster.hosts().stream().filter(host -> !host.config().canHold(Role.COORDINATOR)).toList();
+    crashHosts(storeHosts, CrashMode.POWER_LOSS);
+    startHosts(copy.hosts());
+    runBothFor(10_000);
+    assertThat(haltedCopyIds).containsExactly(0, 1, 2);
+
+    startHosts(storeHosts);
+    runBothFor(6_000);
+    assertOriginalIsIntact();
+    assertThat(haltedCopyIds).hasSize(9);
+  }
+
+  @Test
+  void restartingCopyDoesNotTakeOverWhileAllOriginalsAreDown() {
+    startHosts(copy.hosts());
+    runBothFor(5_000);
+    crashHosts(cluster.hosts(), CrashMode.POWER_LOSS);
+    runBothFor(10_000);
+
+    startHosts(cluster.hosts());
+    runBothFor(6_000);
+    assertOriginalIsIntact();
+  }
+
+  @Test
+  void copyWithoutAQuorumDoesNotTakeOverWhileAllOriginalsAreDown() {
+    crashHosts(cluster.hosts(), CrashMode.POWER_LOSS);
+    startHosts(copy.hosts().stream().filter(host -> host.id() % 3 == 0).toList());
+    runBothFor(6_000);
+
+    startHosts(cluster.hosts());
+    runBothFor(10_000);
+    assertThat(haltedCopyIds).containsExactly(0, 3, 6);
+    assertOriginalIsIntact();
+  }
+
+  @Test
+  void rebootedNodeInAPartitionWaitsAndDoesNotHalt() {
+    Host rebooted = getLeader(first.shard());
+    var partition =
+        network.hold(
+            envelope ->
+                (envelope.senderNodeId() == rebooted.id())
+                    != (envelope.receiverNodeId() == rebooted.id()));
+    rebooted.machine().restart(CrashMode.POWER_LOSS);
+    world.runFor(8_000);
+
+    partition.release();
+    cluster.waitUntilSettled();
+    assertOriginalIsIntact();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void originalSurvivesRandomRestartsAndOutagesWhileCopiesStart(long seed) {
+    Random random = new Random(seed);
+    for (int round = 0; round < 3; round++) {
+      int survivorId = random.nextInt(9);
+      List<Host> stopped =
+          cluster.hosts().stream()
+              .filter(host -> host.id() != survivorId && random.nextInt(4) > 0)
+              .toList();
+      crashHosts(stopped, random.nextBoolean() ? CrashMode.POWER_LOSS : CrashMode.PROCESS_KILL);
+      Runnable repair = cluster.listRowDatabases().getFirst().failCalls(50 * random.nextInt(3));
+      startHosts(copy.hosts().stream().filter(_ -> random.nextInt(3) > 0).toList());
+      runBothFor(random.nextInt(8_000));
+      repair.run();
+      startHosts(stopped);
+      runBothFor(3_000);
+      assertOriginalIsIntact();
+    }
+  }
+
+  /** Also sends the copy transactions, which must not reach the databases. */
+  private void runBothFor(long durationMs) {
+    for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += STEP_MS) {
+      if (elapsedMs % 500 == 0) {
+        for (Host gateway : copy.listGateways()) {
+          for (Tally tally : List.of(first, document)) {
+            var _ =
+                gateway
+                    .node()
+                    .transactions()
+                    .submit(createOneShot(createId(), 1_000, tally.increment()));
+          }
+        }
+      }
+      world.runFor(STEP_MS);
+      copyWorld.runFor(STEP_MS);
+    }
+  }
+
+  private void assertOriginalIsIntact() {
+    commit(first.increment(), document.increment());
+    commitCount++;
+    assertThat(readCounts(first, document)).containsExactly(commitCount, commitCount);
+  }
+
+  private static void crashHosts(List<Host> hosts, CrashMode mode) {
+    hosts.forEach(host -> host.machine().crash(mode));
+  }
+
+  private static void startHosts(List<Host> hosts) {
+    hosts.forEach(host -> host.machine().start());
+  }
+}

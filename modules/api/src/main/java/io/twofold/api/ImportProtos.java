@@ -39,7 +39,10 @@ public final class ImportProtos {
     } else if (step instanceof ImportStep.WriteBatch batch) {
       byte[] request =
           RequestWire.encode(new Request.OneShot(batch.batchName(), batch.operations()));
-      proto.setToken(batch.token()).setWriteBatch(ByteString.copyFrom(request));
+      proto
+          .setToken(batch.token())
+          .setWriteBatch(ByteString.copyFrom(request))
+          .addAllWriteTimesMs(batch.writeTimesMs());
     } else if (step instanceof ImportStep.Publish publish) {
       Proto.ImportStep.Publish.Builder builder =
           proto.setToken(publish.token()).getPublishBuilder();
@@ -93,7 +96,8 @@ public final class ImportProtos {
                           new ImportStep.StoredOutcome(
                               entry.getId(), entry.getOutcome().toByteArray()))
                   .toList());
-      case WRITE_BATCH -> decodeBatch(token, proto.getWriteBatch().toByteArray());
+      case WRITE_BATCH ->
+          decodeBatch(token, proto.getWriteBatch().toByteArray(), proto.getWriteTimesMsList());
       case PUBLISH ->
           new ImportStep.Publish(
               token,
@@ -131,28 +135,20 @@ public final class ImportProtos {
     return new ImportLog(records);
   }
 
-  private static ImportStep decodeBatch(long token, byte[] encodedRequest) {
+  private static ImportStep decodeBatch(
+      long token, byte[] encodedRequest, List<Long> writeTimesMs) {
     if (RequestView.open(encodedRequest).toRequest() instanceof Request.OneShot request) {
       return new ImportStep.WriteBatch(
-          token, requireNonNullElse(request.id(), ""), request.operations());
+          token, requireNonNullElse(request.id(), ""), request.operations(), writeTimesMs);
     }
     throw TwofoldException.invalid(ErrorCode.MALFORMED, "write_batch is no one-shot transaction");
   }
 
   private static List<Proto.StoreName> encodeStores(List<StoreName> stores) {
-    return stores.stream()
-        .map(
-            store ->
-                Proto.StoreName.newBuilder()
-                    .setIsTable(store.isTable())
-                    .setName(store.name())
-                    .build())
-        .toList();
+    return stores.stream().map(ExpiryProtos::toProto).toList();
   }
 
   private static List<StoreName> decodeStores(List<Proto.StoreName> stores) {
-    return stores.stream()
-        .map(store -> new StoreName(store.getIsTable(), store.getName()))
-        .toList();
+    return stores.stream().map(ExpiryProtos::fromProto).toList();
   }
 }

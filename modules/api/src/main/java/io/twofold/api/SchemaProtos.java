@@ -58,6 +58,8 @@ public final class SchemaProtos {
           proto.getSetBoundsBuilder().setTable(bounds.table()).setColumn(bounds.column());
       Optional.ofNullable(bounds.min()).map(ValueWire::toProto).ifPresent(builder::setMin);
       Optional.ofNullable(bounds.max()).map(ValueWire::toProto).ifPresent(builder::setMax);
+    } else if (change instanceof SchemaChange.ExpiryChange expiry) {
+      ExpiryProtos.encodeChange(expiry, proto);
     } else if (change instanceof SchemaChange.DropTable drop) {
       proto.setDropTable(drop.name());
     } else {
@@ -97,6 +99,9 @@ public final class SchemaProtos {
         builder.setDefinition(encodeTable(detachment.table()));
       }
     }
+    catalog
+        .expiryPolicies()
+        .forEach(policy -> proto.addExpiryPolicies(ExpiryProtos.toProto(policy)));
     for (Catalog.Table table : catalog.tables().values()) {
       proto.addTables(encodeTable(table));
     }
@@ -187,6 +192,13 @@ public final class SchemaProtos {
       case DETACH_TABLE -> new SchemaChange.DetachTable(proto.getDetachTable());
       case DETACH_COLLECTION -> new SchemaChange.DetachCollection(proto.getDetachCollection());
       case DROP_COLLECTION -> new SchemaChange.DropCollection(proto.getDropCollection());
+      case SET_EXPIRY -> ExpiryProtos.fromProto(proto.getSetExpiry());
+      case REMOVE_EXPIRY ->
+          new SchemaChange.RemoveExpiry(ExpiryProtos.fromProto(proto.getRemoveExpiry()));
+      case SET_EXPIRY_PAUSED ->
+          proto.getSetExpiryPaused()
+              ? new SchemaChange.PauseExpiry()
+              : new SchemaChange.ResumeExpiry();
       case KIND_NOT_SET -> throw ValueProtos.malformed("schema change has no known kind");
     };
   }
@@ -227,7 +239,8 @@ public final class SchemaProtos {
                         each.hasDefinition() ? decodeTable(each.getDefinition()) : null,
                         each.getMinFencesList()))
             .toList(),
-        null);
+        null,
+        proto.getExpiryPoliciesList().stream().map(ExpiryProtos::fromProto).toList());
   }
 
   private static TableSchema fromProto(Proto.TableSchema proto, boolean isStored) {

@@ -26,6 +26,7 @@ public final class TopologyProtos {
         .setEpoch(status.recovery().epoch())
         .addAllExpelledNodes(status.recovery().expelledNodes())
         .addAllLosses(status.recovery().losses())
+        .addAllExpiry(status.expiry().stream().map(ExpiryProtos::toProto).toList())
         .addAllStaleDatabases(
             status.staleDatabases().stream().map(TopologyProtos::toProto).toList())
         .build();
@@ -139,7 +140,8 @@ public final class TopologyProtos {
         new ClusterStatus.Recovery(
             proto.getEpoch(),
             List.copyOf(proto.getExpelledNodesList()),
-            List.copyOf(proto.getLossesList())));
+            List.copyOf(proto.getLossesList())),
+        proto.getExpiryList().stream().map(ExpiryProtos::fromProto).toList());
   }
 
   private static ClusterStatus.NodeStatus fromProto(Proto.NodeStatus proto) {

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.backup.migration.EarlierManifests;
 import io.twofold.coordinator.CoordinatorKeys;
+import io.twofold.document.json.WriteTimes;
+import io.twofold.document.store.BackupDocument;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.model.Role;
@@ -45,6 +47,11 @@ public final class Backup {
   /** Receives documents, collection by collection. */
   public interface DocumentHandler {
     void accept(String collection, String key, String json) throws IOException;
+  }
+
+  /** Receives documents with their Unix write times, which are 0 if unknown. */
+  public interface TimedDocumentHandler {
+    void accept(String collection, String key, String json, long writeTimeMs) throws IOException;
   }
 
   /** Receives outcomes in their stored encoding. */
@@ -95,6 +102,10 @@ public final class Backup {
 
   /** Reads all documents, in key order within each collection. */
   public void readDocuments(DocumentHandler handler) throws IOException {
+    readTimedDocuments((collection, key, json, _) -> handler.accept(collection, key, json));
+  }
+
+  public void readTimedDocuments(TimedDocumentHandler handler) throws IOException {
     Map<Integer, String> names = new HashMap<>();
     manifest
         .catalog()
@@ -104,11 +115,20 @@ public final class Backup {
         Role.DOCUMENT,
         entry -> {
           ByteKey key = DocumentFormat.toDocumentKey(entry.key());
+          BackupDocument document = decodeDocument(entry.value());
           handler.accept(
               requireNonNull(names.get(DocumentKeys.getCollectionId(key))),
               DocumentKeys.getName(key),
-              new String(entry.value(), UTF_8));
+              new String(document.text(), UTF_8),
+              document.writeTimeMs());
         });
+  }
+
+  BackupDocument decodeDocument(byte[] value) {
+    BackupDocument stored = BackupDocument.decode(value);
+    return new BackupDocument(
+        documentConverter.apply(stored.text()),
+        stored.writeTimeMs() == WriteTimes.PENDING ? manifest.timeMs() : stored.writeTimeMs());
   }
 
   /** Reads the outcomes of all ids. */
@@ -132,11 +152,7 @@ public final class Backup {
         }
       }
       for (FileCursor cursor = queue.poll(); cursor != null; cursor = queue.poll()) {
-        KeyValue entry = cursor.entry;
-        handler.accept(
-            role == Role.DOCUMENT
-                ? new KeyValue(entry.key(), documentConverter.apply(entry.value()))
-                : entry);
+        handler.accept(cursor.entry);
         if (cursor.advance()) {
           queue.add(cursor);
         }

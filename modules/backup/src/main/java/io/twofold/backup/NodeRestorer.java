@@ -3,9 +3,11 @@ package io.twofold.backup;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.coordinator.CoordinatorKeys;
+import io.twofold.document.store.BackupDocument;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.model.Catalog;
+import io.twofold.model.ExpiryChanges;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
@@ -83,7 +85,9 @@ public final class NodeRestorer {
 
   /** Writes the only record with which the metadata shard of a restored cluster starts. */
   public static void putCatalog(Catalog catalog, ReplicaSeed seed) throws IOException {
-    Message value = writer -> CatalogCodec.encode(catalog.withoutDetachments(), writer);
+    // The operator may have restored the cluster to recover what expiry has deleted (R84).
+    Catalog restored = ExpiryChanges.pausePolicies(catalog.withoutDetachments());
+    Message value = writer -> CatalogCodec.encode(restored, writer);
     seed.put(new byte[] {MetadataService.RESTORED_CATALOG_KEY}, value.toBytes());
   }
 
@@ -121,7 +125,9 @@ public final class NodeRestorer {
             if (seed == null) {
               return;
             }
-            for (ReplicatedStore.Entry stored : DocumentFormat.encodeDocument(key, entry.value())) {
+            BackupDocument document = backup.decodeDocument(entry.value());
+            for (ReplicatedStore.Entry stored :
+                DocumentFormat.encodeDocument(key, document.text(), document.writeTimeMs())) {
               if (stored.key()[0] == keyspace) {
                 seed.put(stored.key(), stored.value());
               }

@@ -10,6 +10,9 @@ public sealed interface Access {
   /** The value of a register that does not exist. */
   long ABSENT = 0;
 
+  /** The value of a read whose result had expired before a reply arrived. */
+  long UNKNOWN = -1;
+
   String key();
 
   /** Appends to a list. The elements of one transaction ascend. */

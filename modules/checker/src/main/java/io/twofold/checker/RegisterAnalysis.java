@@ -62,7 +62,9 @@ final class RegisterAnalysis extends KeyAnalysis {
       } else if (access instanceof Access.RegisterMismatch mismatch) {
         mismatches.add(new Observation(transaction, mismatch.value()));
       } else if (access instanceof Access.RegisterRead(_, long value)) {
-        if (currentValue == null) {
+        if (value == Access.UNKNOWN) {
+          initialValue = currentValue == null ? Long.valueOf(value) : initialValue;
+        } else if (currentValue == null) {
           initialValue = value;
           currentValue = value;
           reads.add(new Observation(transaction, value));
@@ -84,6 +86,11 @@ final class RegisterAnalysis extends KeyAnalysis {
   void analyze() {
     replacements.forEach(this::linkVersion);
     reads.stream().filter(read -> read.value != ABSENT).forEach(this::orderValueRead);
+    if (replacements.stream().anyMatch(replacement -> replacement.oldValue == Access.UNKNOWN)) {
+      // The chains have a gap, so the key's lifetimes are unknown.
+      mismatches.stream().filter(mismatch -> mismatch.value != ABSENT).forEach(this::checkMismatch);
+      return;
+    }
     for (Replacement replacement : replacements) {
       if (replacement.oldValue == ABSENT) {
         lifetimes.add(traceLifetime(requireNonNull(versions.get(replacement.newValue))));

@@ -2,6 +2,7 @@ package io.twofold.cli;
 
 import io.twofold.backup.BackupException;
 import io.twofold.cli.admin.CollectionCommand;
+import io.twofold.cli.admin.ExpiryCommand;
 import io.twofold.cli.admin.FeedCommand;
 import io.twofold.cli.admin.InspectCommand;
 import io.twofold.cli.admin.SnapshotCommand;
@@ -54,6 +55,7 @@ public final class Main {
           StatusCommand.class,
           TransactionCommand.class,
           SnapshotCommand.class,
+          ExpiryCommand.class,
           FeedCommand.class,
           TableCommand.class,
           CollectionCommand.class,

@@ -199,6 +199,7 @@ final class VerifyCommand implements Callable<Integer> {
     fields.put("history_commits", report.historyCommitCount());
     fields.put("audited_check_ins", report.checkInCount());
     fields.put("detachments", report.detachmentCount());
+    fields.put("expired_records", report.expiredCount());
     fields.put("faults_by_kind", faultCounts);
     fields.put("replies", report.replyCounts());
     return fields;

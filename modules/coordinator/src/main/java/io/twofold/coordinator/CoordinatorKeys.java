@@ -32,6 +32,9 @@ public final class CoordinatorKeys {
 
   // Release 0.4.0 left one record in keyspace 8, which nothing reads.
 
+  /** The single record of {@code ResultExpiry}. */
+  public static final byte RESULT_EXPIRY = 12;
+
   /** The time of an id that carries none. It is above every watermark. */
   public static final long NO_TIME = Long.MAX_VALUE;
 

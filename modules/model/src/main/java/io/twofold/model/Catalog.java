@@ -37,7 +37,8 @@ public record Catalog(
     List<PendingChange> pendingChanges,
     ImportLog imports,
     List<Detachment> detachments,
-    @Nullable ShardMap changedShardMap) {
+    @Nullable ShardMap changedShardMap,
+    List<ExpiryPolicy> expiryPolicies) {
   public static final long NO_FEED = 0;
 
   public static final Catalog EMPTY = new Catalog(0, 1, Map.of(), Map.of());
@@ -165,6 +166,7 @@ public record Catalog(
   public Catalog {
     pendingChanges = List.copyOf(pendingChanges);
     detachments = List.copyOf(detachments);
+    expiryPolicies = List.copyOf(expiryPolicies);
     tables = Collections.unmodifiableMap(new LinkedHashMap<>(tables));
     collections = Collections.unmodifiableMap(new LinkedHashMap<>(collections));
     importedCatalogs = List.copyOf(importedCatalogs);
@@ -185,7 +187,8 @@ public record Catalog(
         List.of(),
         ImportLog.EMPTY,
         List.of(),
-        null);
+        null,
+        List.of());
   }
 
   /** Returns this version's shard map, in a cluster that was founded with {@code foundingMap}. */
@@ -205,7 +208,8 @@ public record Catalog(
         pendingChanges,
         imports,
         detachments,
-        newMap);
+        newMap,
+        expiryPolicies);
   }
 
   /** Returns the ids of the tables and collections for which a binding to {@code since} holds. */
@@ -222,6 +226,39 @@ public record Catalog(
         .filter(detachment -> detachment.startVersion > since)
         .forEach(detachment -> ids.remove(detachment.storeId));
     return ids;
+  }
+
+  public Optional<ExpiryPolicy> findExpiryPolicy(int storeId) {
+    return expiryPolicies.stream().filter(policy -> policy.storeId() == storeId).findAny();
+  }
+
+  /** Returns the policies by table and collection, in the order of {@link #listStores}. */
+  public Map<StoreName, ExpiryPolicy> mapExpiryPolicies() {
+    if (expiryPolicies.isEmpty()) {
+      return Map.of();
+    }
+    Map<Integer, ExpiryPolicy> policiesById = new HashMap<>();
+    expiryPolicies.forEach(policy -> policiesById.put(policy.storeId(), policy));
+    Map<StoreName, ExpiryPolicy> policies = new LinkedHashMap<>();
+    listStores()
+        .forEach(
+            store -> policies.computeIfAbsent(store, name -> policiesById.get(name.getId(this))));
+    return policies;
+  }
+
+  Catalog withExpiryPolicies(List<ExpiryPolicy> newPolicies) {
+    return new Catalog(
+        version,
+        nextId,
+        tables,
+        collections,
+        importedCatalogs,
+        feedId,
+        pendingChanges,
+        imports,
+        detachments,
+        changedShardMap,
+        newPolicies);
   }
 
   public Optional<Detachment> findDetachment(int storeId) {
@@ -253,7 +290,8 @@ public record Catalog(
         pendingChanges,
         imports,
         newDetachments,
-        changedShardMap);
+        changedShardMap,
+        expiryPolicies);
   }
 
   private boolean isLockedAfter(StoreName store, long since) {
@@ -294,7 +332,8 @@ public record Catalog(
         changes,
         imports,
         detachments,
-        changedShardMap);
+        changedShardMap,
+        expiryPolicies);
   }
 
   /** Returns the next version, or this one if it has {@code newImports}. */
@@ -311,7 +350,8 @@ public record Catalog(
             pendingChanges,
             newImports,
             detachments,
-            changedShardMap);
+            changedShardMap,
+            expiryPolicies);
   }
 
   /**
@@ -339,7 +379,8 @@ public record Catalog(
             pendingChanges,
             imports,
             detachments,
-            changedShardMap);
+            changedShardMap,
+            expiryPolicies);
   }
 
   public Catalog withVersion(long newVersion) {
@@ -353,7 +394,8 @@ public record Catalog(
         pendingChanges,
         imports,
         detachments,
-        changedShardMap);
+        changedShardMap,
+        expiryPolicies);
   }
 
   public boolean hasFeed() {
@@ -390,7 +432,8 @@ public record Catalog(
         List.of(),
         imports,
         detachments,
-        changedShardMap);
+        changedShardMap,
+        expiryPolicies);
   }
 
   /** Returns the next version, or this one if no change up to {@code lastVersion} is pending. */
@@ -409,7 +452,8 @@ public record Catalog(
             remaining,
             imports,
             detachments,
-            changedShardMap);
+            changedShardMap,
+            expiryPolicies);
   }
 
   /** Returns the id of an operation's table or collection, or throws like {@link #getTable}. */
@@ -443,7 +487,8 @@ public record Catalog(
         pendingChanges,
         imports,
         detachments,
-        changedShardMap);
+        changedShardMap,
+        expiryPolicies);
   }
 
   /** Returns a table, or throws an INVALID {@link TwofoldException}. */
@@ -533,7 +578,8 @@ public record Catalog(
         newPendingChanges,
         newImports,
         detachments,
-        changedShardMap);
+        changedShardMap,
+        ExpiryChanges.followChange(this, change));
   }
 
   static void requireSameDefinition(boolean isSame, String subject) {

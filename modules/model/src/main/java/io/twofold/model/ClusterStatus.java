@@ -22,7 +22,8 @@ public record ClusterStatus(
     int clusterVersion,
     Map<String, String> settings,
     List<DatabaseState> staleDatabases,
-    Recovery recovery) {
+    Recovery recovery,
+    List<ExpiryStatus> expiry) {
   /** What a salvaged cluster answers to every request but a backup's. */
   public static final String SALVAGE_WARNING =
       "the cluster has lost data and was salvaged, so it serves only `twofold backup`. Restore that backup with --accept-loss";
@@ -56,7 +57,8 @@ public record ClusterStatus(
         clusterVersion,
         settings,
         staleDatabases,
-        new Recovery(0, List.of(), List.of()));
+        new Recovery(0, List.of(), List.of()),
+        List.of());
   }
 
   /**

@@ -17,9 +17,19 @@ public sealed interface ImportStep {
   /** Keeps ids from running, and gives them their outcomes once the import is published. */
   record ReserveIds(long token, List<StoredOutcome> outcomes) implements ImportStep {}
 
-  /** Writes records once for each {@link ImportRecord#BATCH_NAME}. */
-  record WriteBatch(long token, String batchName, List<Operation> operations)
-      implements ImportStep {}
+  /**
+   * Writes records once for each {@link ImportRecord#BATCH_NAME}.
+   *
+   * @param writeTimesMs by operation index, the Unix time that a document keeps as its write time;
+   *     0 or absent for the present time
+   */
+  record WriteBatch(
+      long token, String batchName, List<Operation> operations, List<Long> writeTimesMs)
+      implements ImportStep {
+    public WriteBatch(long token, String batchName, List<Operation> operations) {
+      this(token, batchName, operations, List.of());
+    }
+  }
 
   /** Makes everything visible. {@code source} is the catalog of the outcomes, if there are any. */
   record Publish(long token, @Nullable Catalog source) implements ImportStep {}

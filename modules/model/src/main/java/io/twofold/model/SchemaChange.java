@@ -1,5 +1,6 @@
 package io.twofold.model;
 
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** A change to the {@link Catalog}. Repeating a creation or an addition succeeds. */
@@ -65,4 +66,29 @@ public sealed interface SchemaChange {
   record DropTable(String name) implements SchemaChange {}
 
   record DropCollection(String name) implements SchemaChange {}
+
+  /** A change to {@link Catalog#expiryPolicies}. The feed shows only the deletions that follow. */
+  sealed interface ExpiryChange extends SchemaChange {}
+
+  /** Replaces the {@link ExpiryPolicy} of a table or collection. */
+  record SetExpiry(StoreName store, @Nullable String column, Duration after, boolean isPaused)
+      implements ExpiryChange {
+    /** Deletes each row once {@code after} has passed since the time in its {@code column}. */
+    public static SetExpiry ofTable(String table, String column, Duration after) {
+      return new SetExpiry(StoreName.ofTable(table), column, after, false);
+    }
+
+    /** Deletes each document once {@code after} has passed since its last write. */
+    public static SetExpiry ofCollection(String collection, Duration after) {
+      return new SetExpiry(StoreName.ofCollection(collection), null, after, false);
+    }
+  }
+
+  record RemoveExpiry(StoreName store) implements ExpiryChange {}
+
+  /** Pauses every policy, as a restore does. */
+  record PauseExpiry() implements ExpiryChange {}
+
+  /** Resumes every policy, and has the shards accept the cluster's present time. */
+  record ResumeExpiry() implements ExpiryChange {}
 }

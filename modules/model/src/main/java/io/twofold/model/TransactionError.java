@@ -37,4 +37,10 @@ public record TransactionError(ErrorCode code, String message, int operationInde
         code == ErrorCode.HISTORY_CHANGED ? code : ErrorCode.UNAVAILABLE,
         "the request may have applied; last error: " + message);
   }
+
+  /** Returns this error as an outcome keeps it after {@code outcome_retention}. */
+  public TransactionError toExpired() {
+    return new TransactionError(
+        code, "the details are older than outcome_retention", operationIndex);
+  }
 }

@@ -36,7 +36,7 @@ final class BulkWrite {
     int index = namespaceIndexes.computeIfAbsent(collection, this::addNamespace).getValue();
     namespaces.get(index).asDocument().put("collectionUUID", managed.uuid());
     String name = DocumentKeys.getName(write.key());
-    BsonDocument metadata = RecordFormat.encodeMetadata(write.version());
+    BsonDocument metadata = RecordFormat.encodeMetadata(write.version(), write.writeTimeMs());
     if (write.expectedVersion() == NO_RECORD) {
       addOperation("insert", collection)
           .put("document", createRecord(name, metadata, (MongoPatch.Replacement) write.patch()));
@@ -45,6 +45,8 @@ final class BulkWrite {
     BsonDocument filter = RecordFormat.encodeFilter(name, write.expectedVersion());
     if (write.version() == NO_RECORD) {
       addOperation("delete", collection).put("filter", filter);
+    } else if (write.patch() == null) {
+      addUpdate(collection, filter, RecordFormat.encodeVersionUpdate(write.version()));
     } else {
       addUpdate(collection, filter, encodeUpdate(name, metadata, (MongoPatch) write.patch()));
     }
@@ -65,8 +67,7 @@ final class BulkWrite {
         .append("bypassDocumentValidation", BsonBoolean.TRUE);
   }
 
-  private static BsonValue encodeUpdate(
-      String name, BsonDocument metadata, @Nullable MongoPatch patch) {
+  private static BsonValue encodeUpdate(String name, BsonDocument metadata, MongoPatch patch) {
     if (patch instanceof MongoPatch.Replacement replacement) {
       BsonDocument record = createRecord(name, metadata, replacement);
       // A plain replacement may not have names that start with '$'.

@@ -10,6 +10,7 @@ import io.twofold.document.json.ValueMapping;
 import io.twofold.document.store.CollectionDirectory;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore.KeyFilter;
+import io.twofold.document.store.WriteTimeStore;
 import io.twofold.model.Catalog;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
@@ -135,6 +136,12 @@ record MongoShard(
           return createReader(collections, snapshotTime)
               .scanKeys(fromKey, toKey, filter, limit, isCancelled);
         });
+  }
+
+  @Override
+  public CompletableFuture<List<WriteTimeStore.Stamp>> readWriteTimes(
+      Catalog catalog, List<ByteKey> keys) {
+    return call(() -> createReader(getCollections(catalog, LATEST), LATEST).readWriteTimes(keys));
   }
 
   @Override

@@ -2,7 +2,9 @@ package io.twofold.mongodb;
 
 import io.twofold.document.external.StoredDocument;
 import io.twofold.document.json.JsonPointers;
+import io.twofold.document.json.WriteTimes;
 import io.twofold.document.store.DocumentStore;
+import io.twofold.document.store.WriteTimeStore;
 import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.bson.BinaryBsonSource;
 import io.twofold.mongodb.bson.BsonMapping;
@@ -11,14 +13,17 @@ import io.twofold.mongodb.bson.BsonToJson;
 import io.twofold.mongodb.bson.DecodingLossDetector;
 import io.twofold.mongodb.bson.PlainBson;
 import io.twofold.mongodb.bson.ValueVisitor;
+import io.twofold.runtime.ByteKey;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.bson.BsonBinary;
 import org.bson.BsonBinaryReader;
 import org.bson.BsonBinaryWriter;
 import org.bson.BsonBoolean;
+import org.bson.BsonDateTime;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
 import org.bson.BsonString;
@@ -47,6 +52,7 @@ final class RecordFormat {
   static final String METADATA = "_twofold";
   static final String VERSION_PATH = METADATA + ".version";
   static final String SHARD_PATH = METADATA + ".shard";
+  private static final String WRITE_TIME = "writeTime";
   static final String ABSENT_PATH = METADATA + ".absent";
 
   /** Leaves room for the key and the metadata within MongoDB's 16 MiB. */
@@ -78,7 +84,7 @@ final class RecordFormat {
     }
     Header header = readHeader(encoded);
     BsonDocument metadata = header.metadata();
-    long version = metadata.getNumber("version", new BsonInt64(ATTACHED_VERSION)).longValue();
+    long version = decodeVersion(metadata);
     if (metadata.containsKey("version") && version <= ATTACHED_VERSION) {
       throw TwofoldException.unavailable(
           "its version is %d, expected more than %d".formatted(version, ATTACHED_VERSION));
@@ -90,7 +96,9 @@ final class RecordFormat {
     }
     byte[] text =
         BsonToJson.formatStream(sink -> streamBody(encoded, header, sink), header.bodySize());
-    StoredDocument document = new StoredDocument(version, attachment, text, header.bodySize());
+    StoredDocument document =
+        new StoredDocument(version, attachment, text, header.bodySize())
+            .withWriteTime(decodeWriteTimeMs(metadata));
     AtomicBoolean isAmbiguous = new AtomicBoolean();
     if (version == ATTACHED_VERSION || !isPlain) {
       streamBody(
@@ -181,8 +189,36 @@ final class RecordFormat {
         : filter.append(VERSION_PATH, new BsonInt64(version));
   }
 
-  static BsonDocument encodeMetadata(long version) {
-    return new BsonDocument("version", new BsonInt64(version));
+  static BsonDocument encodeMetadata(long version, long writeTimeMs) {
+    BsonDocument metadata = new BsonDocument("version", new BsonInt64(version));
+    return writeTimeMs == WriteTimes.NONE
+        ? metadata
+        : metadata.append(WRITE_TIME, new BsonDateTime(writeTimeMs));
+  }
+
+  /** Returns an update that sets the version, removes any intent, and keeps the write time. */
+  static BsonDocument encodeVersionUpdate(long version) {
+    BsonDocument intentFields = new BsonDocument();
+    Stream.of(METADATA + ".intent", SHARD_PATH, ABSENT_PATH)
+        .forEach(path -> intentFields.append(path, BsonBoolean.TRUE));
+    return new BsonDocument("$set", new BsonDocument(VERSION_PATH, new BsonInt64(version)))
+        .append("$unset", intentFields);
+  }
+
+  static WriteTimeStore.Stamp decodeStamp(ByteKey key, BsonDocument record) {
+    BsonDocument metadata =
+        record.get(METADATA) instanceof BsonDocument stored ? stored : new BsonDocument();
+    return new WriteTimeStore.Stamp(key, decodeVersion(metadata), decodeWriteTimeMs(metadata));
+  }
+
+  private static long decodeVersion(BsonDocument metadata) {
+    return metadata.getNumber("version", new BsonInt64(ATTACHED_VERSION)).longValue();
+  }
+
+  private static long decodeWriteTimeMs(BsonDocument metadata) {
+    return metadata.get(WRITE_TIME) instanceof BsonDateTime time
+        ? time.getValue()
+        : WriteTimes.NONE;
   }
 
   /** Returns the name of the field that holds a body's top-level member. */

@@ -9,6 +9,7 @@ import io.twofold.document.external.DocumentDatabase.ReadResult;
 import io.twofold.document.external.StoredDocument;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore.KeyFilter;
+import io.twofold.document.store.WriteTimeStore;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
@@ -24,6 +25,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
@@ -282,7 +284,30 @@ record ShardReader(
     return findKeys(collectionId, query, "_id_", keys.size());
   }
 
+  List<WriteTimeStore.Stamp> readWriteTimes(List<ByteKey> keys) {
+    int collectionId = DocumentKeys.getCollectionId(keys.getFirst());
+    if (!collections.containsKey(collectionId)) {
+      return List.of();
+    }
+    return findField(
+            collectionId,
+            createIdQuery("$in", toIds(keys)),
+            "_id_",
+            keys.size(),
+            RecordFormat.METADATA)
+        .map(record -> RecordFormat.decodeStamp(toKey(collectionId, record), record))
+        .toList();
+  }
+
   private List<ByteKey> findKeys(int collectionId, BsonDocument query, String index, int limit) {
+    return findField(collectionId, query, index, limit, RecordFormat.ID)
+        .map(record -> decodeListedKey(collectionId, record))
+        .toList();
+  }
+
+  /** Returns the _id and {@code field} of each match, in key order. */
+  private Stream<RawBsonDocument> findField(
+      int collectionId, BsonDocument query, String index, int limit, String field) {
     ManagedCollection collection = requireNonNull(collections.get(collectionId));
     BsonDocument idField = new BsonDocument(RecordFormat.ID, new BsonInt32(1));
     BsonDocument reply =
@@ -293,13 +318,11 @@ record ShardReader(
                 .append("filter", query)
                 .append("hint", new BsonString(index))
                 .append("sort", idField)
-                .append("projection", idField)
+                .append("projection", new BsonDocument(field, new BsonInt32(1)))
                 .append("limit", new BsonInt32(limit))
                 .append("batchSize", new BsonInt32(limit))
                 .append("singleBatch", BsonBoolean.TRUE));
-    return getFirstBatch(reply).stream()
-        .map(document -> decodeListedKey(collectionId, (RawBsonDocument) document))
-        .toList();
+    return getFirstBatch(reply).stream().map(RawBsonDocument.class::cast);
   }
 
   /** A scan would omit an _id that is not UTF-8, and could not continue after it. */

@@ -175,7 +175,7 @@ final class ConversionMemoryTest {
   private static void checkRoundTrip(String json) {
     byte[] text = json.getBytes(UTF_8);
     RawBsonDocument record =
-        RecordFormat.encodeRecord("key", RecordFormat.encodeMetadata(2), encodeFields(text));
+        RecordFormat.encodeRecord("key", RecordFormat.encodeMetadata(2, 0), encodeFields(text));
     assertThat(Arrays.equals(RecordFormat.decodeRecord(record).text(), text)).isTrue();
   }
 

@@ -415,7 +415,7 @@ abstract class MongoStoreContract extends DocumentStoreContract {
   }
 
   private BsonDocument restoreDocument(byte[] text) {
-    DocumentFormat.encodeDocument(KEY, text)
+    DocumentFormat.encodeDocument(KEY, text, 0)
         .forEach(entry -> records.put(entry.key(), entry.value()));
     world.runFor(10);
     startLeader();
@@ -601,7 +601,7 @@ abstract class MongoStoreContract extends DocumentStoreContract {
 
   @Test
   void restoredDocumentsMoveToTheDatabase() {
-    DocumentFormat.encodeDocument(KEY, toBytes("{\"a\":1}"))
+    DocumentFormat.encodeDocument(KEY, toBytes("{\"a\":1}"), 0)
         .forEach(entry -> records.put(entry.key(), entry.value()));
     world.runFor(10);
     startLeader();

@@ -26,6 +26,7 @@ import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
+import io.twofold.node.expiry.ExpiryService;
 import io.twofold.node.imports.ImportService;
 import io.twofold.raft.RaftSettings;
 import io.twofold.raft.log.LogSettings;
@@ -33,7 +34,9 @@ import io.twofold.raft.log.Redundancy;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.LeaderService;
 import io.twofold.replication.ReplicaHost;
+import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ReplicationSettings;
+import io.twofold.replication.ShardExpiry;
 import io.twofold.replication.external.ExternalStore;
 import io.twofold.replication.external.FenceAccess;
 import io.twofold.rowstore.RowBinder;
@@ -123,6 +126,7 @@ public final class Node implements AutoCloseable {
   private final ExternalStores externalStores;
   private final ShardCreations shardCreations;
   private final Gateway gateway;
+  private final ExpiryService expiry;
   private final CatalogPublisher catalogPublisher;
   private final SchemaChanger schemaChanger;
   private final SnapshotService snapshotService;
@@ -155,7 +159,8 @@ public final class Node implements AutoCloseable {
             () -> topology.getMetadata().catalog(),
             config.settings(),
             runtime.meters(),
-            runtime.getMemoryPlan(config.settings()));
+            runtime.getMemoryPlan(config.settings()),
+            this::openExpiry);
     rowStore = new RowStore(context);
     externalRows =
         databases.rows().isEmpty()
@@ -195,6 +200,7 @@ public final class Node implements AutoCloseable {
             new OperationCodec(rowBinder, documentBinder),
             catalogFetcher,
             this::serveSnapshotOrFeed);
+    expiry = new ExpiryService(topology, context, gateway);
     firstLoop = runtime.loops().getFirst();
     Executor snapshotWorker = runtime.createWorker("snapshot-reader", 2);
     ViewClient viewClient = new ViewClient(firstLoop, this::isMember);
@@ -344,6 +350,10 @@ public final class Node implements AutoCloseable {
     replicaHost.close();
     externalStores.close();
     archive.close();
+  }
+
+  private ShardExpiry openExpiry(ReplicatedStore store) {
+    return expiry.openShard(store);
   }
 
   private Redundancy getRedundancy() {

@@ -7,6 +7,7 @@ import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.Column;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.ExpiryChanges;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TwofoldException;
@@ -28,6 +29,8 @@ record SchemaChanger(
     ExternalStores externalStores,
     FlushChecker flushChecker,
     PendingBounds pendingBounds) {
+  private static final long MAX_CLOCK_DISAGREEMENT_MS = 10_000;
+
   CompletableFuture<Catalog> apply(SchemaChange change, @Nullable ChangeToken token) {
     if (change instanceof SchemaChange.AttachAllTables(boolean isManagedOnly)) {
       return new BulkAttacher(this, token).attachAllTables(isManagedOnly);
@@ -47,6 +50,7 @@ record SchemaChanger(
           new Detacher(this).detach(request, change, Role.ROW, name);
       case SchemaChange.DetachCollection(String name) ->
           new Detacher(this).detach(request, change, Role.DOCUMENT, name);
+      case SchemaChange.ExpiryChange expiry -> changeExpiry(request, expiry);
       default -> recordChange(request, change);
     };
   }
@@ -88,6 +92,27 @@ record SchemaChanger(
           fetchCatalog().thenCompose(catalog -> gateway.requireCatalogVersion(catalog.version()));
       default -> CompletableFuture.allOf();
     };
+  }
+
+  /** Completes once no deletion under the former policies can commit (R81). */
+  private CompletableFuture<Catalog> changeExpiry(
+      Administration.Change request, SchemaChange.ExpiryChange change) {
+    return request
+        .applyOnce(
+            metadata ->
+                metadata.withCatalog(
+                    ExpiryChanges.applyChange(metadata.catalog(), change, this::readAgreedTimeMs)))
+        .thenCompose(metadata -> finishChange(metadata.catalog(), this::activateCatalog));
+  }
+
+  private long readAgreedTimeMs() {
+    long latestTimeMs = topology.getLatestClusterTimeMs();
+    if (latestTimeMs == 0
+        || latestTimeMs - topology.getClusterTimeMs() > MAX_CLOCK_DISAGREEMENT_MS) {
+      throw TwofoldException.unavailable(
+          "expiry needs a majority of reachable nodes whose clocks agree");
+    }
+    return latestTimeMs;
   }
 
   CompletableFuture<Catalog> activateCatalog(Catalog recorded) {
@@ -182,6 +207,8 @@ record SchemaChanger(
       case SchemaChange.DropColumn drop -> List.of(drop.column());
       case SchemaChange.SetBounds bounds -> List.of(bounds.column());
       case SchemaChange.AttachTable _ -> List.of(ChangeSubject.ATTACHMENT);
+      case SchemaChange.SetExpiry set -> List.of(set.store().toString());
+      case SchemaChange.RemoveExpiry remove -> List.of(remove.store().toString());
       default -> List.of();
     };
   }
@@ -192,6 +219,7 @@ record SchemaChanger(
       case SchemaChange.ColumnChange alter -> "table " + alter.table();
       case SchemaChange.AttachTable attach -> "table " + attach.name();
       case SchemaChange.AttachAllTables _ -> "all tables";
+      case SchemaChange.ExpiryChange _ -> ChangeSubject.EXPIRY;
       case SchemaChange.DetachTable detach -> "table " + detach.name();
       case SchemaChange.DropTable drop -> "table " + drop.name();
       case SchemaChange.CreateCollection create -> "collection " + create.name();

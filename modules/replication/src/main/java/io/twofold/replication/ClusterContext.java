@@ -6,6 +6,7 @@ import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardMap;
 import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.Settings;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -19,7 +20,8 @@ public record ClusterContext(
     Supplier<Catalog> catalog,
     Settings settings,
     MeterRegistry meters,
-    MemoryPlan budgets) {
+    MemoryPlan budgets,
+    Function<ReplicatedStore, ShardExpiry> expiryFactory) {
   /** Creates the context of a simulated shard, with a memory plan of its own. */
   public ClusterContext(
       ShardCounts foundingCounts,
@@ -34,6 +36,17 @@ public record ClusterContext(
         settings,
         meters,
         MemoryPlan.createSimulated(settings));
+  }
+
+  /** Creates the context of a shard outside a cluster. */
+  public ClusterContext(
+      ShardMap foundingMap,
+      ShardRouter router,
+      Supplier<Catalog> catalog,
+      Settings settings,
+      MeterRegistry meters,
+      MemoryPlan budgets) {
+    this(foundingMap, router, catalog, settings, meters, budgets, _ -> ShardExpiry.DISABLED);
   }
 
   /** Returns the shard map of the newest catalog that this node has. */

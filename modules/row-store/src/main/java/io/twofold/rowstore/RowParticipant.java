@@ -8,6 +8,7 @@ import io.twofold.replication.DurabilityQueue;
 import io.twofold.replication.InheritedMemory;
 import io.twofold.replication.LargeWriteQueue;
 import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.ShardExpiry;
 import io.twofold.replication.TransientLog;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
@@ -53,6 +54,7 @@ final class RowParticipant implements Participant<RowBranch> {
   private final WriteApplier applier;
   private final CommitQueue commitQueue;
   private final LargeWriteQueue largeWrites;
+  private final ShardExpiry expiry;
   private CommandExecutor executor;
   private long commitCount;
   private boolean isRecovered;
@@ -66,6 +68,7 @@ final class RowParticipant implements Participant<RowBranch> {
     this.layouts = layouts;
     this.restrictions = restrictions;
     this.catalog = context.catalog();
+    this.expiry = context.expiryFactory().apply(store);
     this.writtenCatalogVersion = new WrittenCatalogVersion(store, catalog);
     this.server =
         new ParticipantServer<>(
@@ -208,6 +211,7 @@ final class RowParticipant implements Participant<RowBranch> {
         () -> {
           new DroppedTableCleaner(store, catalog, this::listTableIdsInUse).start();
           restrictions.setReadFailureHandler(this::refuseUnpreparedBranches);
+          expiry.startSweeps(new RowExpirySource(store, layouts, getLockTable()));
           isRecovered = true;
           onRecovered.run();
         };

@@ -22,8 +22,7 @@ public record Setting<T>(
 
   /** Declares a duration such as {@code 500ms} or {@code 35d}, read as milliseconds. */
   public static Setting<Long> ofDuration(String key, String defaultValue, String description) {
-    return new Setting<>(
-        key, defaultValue, description, text -> parseQuantity(text, DURATION_UNITS));
+    return new Setting<>(key, defaultValue, description, Setting::parseDurationMs);
   }
 
   /** Declares a size such as {@code 64MiB}, read as bytes. */
@@ -82,6 +81,20 @@ public record Setting<T>(
           }
           return value;
         });
+  }
+
+  public static long parseDurationMs(String text) {
+    return parseQuantity(text, DURATION_UNITS);
+  }
+
+  /** Formats a duration in the largest unit that divides it. */
+  public static String formatDuration(long durationMs) {
+    Map.Entry<String, Long> unit =
+        DURATION_UNITS.entrySet().stream()
+            .filter(entry -> durationMs % entry.getValue() == 0)
+            .max(Map.Entry.comparingByValue())
+            .orElseThrow();
+    return durationMs / unit.getValue() + unit.getKey();
   }
 
   public static long parseSize(String text) {

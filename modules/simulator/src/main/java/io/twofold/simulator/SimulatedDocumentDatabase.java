@@ -10,6 +10,7 @@ import io.twofold.document.store.CollectionDirectory;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.document.store.DocumentStore.KeyFilter;
+import io.twofold.document.store.WriteTimeStore;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.SchemaChange;
@@ -337,6 +338,22 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
                   .toList());
     }
 
+    @Override
+    public CompletableFuture<List<WriteTimeStore.Stamp>> readWriteTimes(
+        Catalog catalog, List<ByteKey> keys) {
+      return call(
+          () ->
+              selectState(LATEST).records().entrySet().stream()
+                  .filter(entry -> keys.contains(entry.getKey()))
+                  .map(
+                      entry ->
+                          new WriteTimeStore.Stamp(
+                              entry.getKey(),
+                              entry.getValue().version(),
+                              entry.getValue().writeTimeMs()))
+                  .toList());
+    }
+
     /** A snapshot that has left the history shows no fence, which its reader must refuse. */
     private State selectState(long snapshotTime) {
       if (snapshotTime != LATEST) {
@@ -380,7 +397,9 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
       } else {
         records.put(
             write.key(),
-            new StoredDocument(write.version(), DocumentStore.NO_ATTACHMENT, text, storedSize));
+            new StoredDocument(write.version(), DocumentStore.NO_ATTACHMENT, text, storedSize)
+                .withWriteTime(
+                    write.patch() == null ? current.writeTimeMs() : write.writeTimeMs()));
       }
     }
   }

@@ -8,6 +8,7 @@ import io.twofold.checker.Violation;
 import io.twofold.checker.workload.DetachmentWorkload;
 import io.twofold.checker.workload.ImportObserver;
 import io.twofold.checker.workload.Workload;
+import io.twofold.coordinator.CoordinatorSettings;
 import io.twofold.coordinator.outcome.OutcomeImport;
 import io.twofold.model.ClusterService;
 import io.twofold.model.Inspection;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -70,7 +72,15 @@ public final class Simulation {
     this.cluster = new SimulatedCluster(world, scenario.config(), scenario.loopCount());
     this.upgrades = new UpgradeInjector(cluster, timeline, seed);
     this.client = new SimulatedClient(cluster, timeline);
-    this.workload = new Workload(client, client, world.random().nextLong(), scenario.workload());
+    boolean isRetentionShort =
+        scenario.config().settings().get(CoordinatorSettings.OUTCOME_RETENTION)
+            < TimeUnit.HOURS.toMillis(1);
+    this.workload =
+        new Workload(
+            client,
+            client,
+            world.random().nextLong(),
+            scenario.workload().withExpiringResults(isRetentionShort));
     this.schemaWriter = new ChangingSchemaWriter(cluster, client, timeline);
     world.setHaltHandler(new Supervisor(cluster, timeline, upgrades::tryRepairHalt)::onHalt);
   }
@@ -117,6 +127,7 @@ public final class Simulation {
     LongConsumer roundRunner =
         world.random().nextInt(3) == 0 ? startImports()::runFor : world::runFor;
     DetachmentWorkload detachments = startDetachments();
+    Optional<ExpiryTrial> expiry = ExpiryTrial.startAtRandom(cluster, client, timeline);
     FaultInjector faults = new FaultInjector(cluster, scenario, timeline);
     workload.start();
     upgrades.startAtRandom(scenario.durationMs());
@@ -139,6 +150,7 @@ public final class Simulation {
     checkHistory(finishWorkload());
     checkDetachments(cluster.waitFor("all is attached again and read", detachmentReport));
     cluster.waitUntilSettled();
+    expiry.ifPresent(ExpiryTrial::checkDeletions);
     archive.ifPresent(ArchiveTrial::checkArchive);
     upgrades.awaitRequestedFinalization();
     checkProgress();

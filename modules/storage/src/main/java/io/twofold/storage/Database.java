@@ -50,6 +50,17 @@ public interface Database extends AutoCloseable {
    */
   void reclaimSpace() throws IOException;
 
+  /** An estimate of what the files hold. */
+  record Usage(long sizeBytes, long keyCount) {}
+
+  /** Does not block. */
+  Usage getUsage();
+
+  /**
+   * Rewrites all files, and returns false if deletions remain in them, as for an open checkpoint.
+   */
+  boolean compactDeletions() throws IOException;
+
   /** Waits for calls in progress. Later calls, on checkpoints and writers too, fail. */
   @Override
   void close();

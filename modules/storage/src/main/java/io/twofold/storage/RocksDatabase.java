@@ -181,6 +181,16 @@ final class RocksDatabase implements Database {
     getCurrent().reclaimSpace();
   }
 
+  @Override
+  public Database.Usage getUsage() {
+    return current.getUsage();
+  }
+
+  @Override
+  public boolean compactDeletions() throws IOException {
+    return getCurrent().compactDeletions();
+  }
+
   /** Does not block. */
   long getSizeBytes() {
     return current.getSizeBytes();

@@ -54,6 +54,8 @@ final class RocksInstance {
   /** The size of the files after the last ingestion or {@link #reclaimSpace}. */
   private volatile long sizeBytes;
 
+  private volatile long keyCount;
+
   /** The sequence number up to which {@link #reclaimSpace} has nothing left to do. */
   private volatile long compactedSequence = -1;
 
@@ -215,6 +217,27 @@ final class RocksInstance {
 
   private void measureSize() throws RocksDBException {
     sizeBytes = rocksDb.getLongProperty("rocksdb.live-sst-files-size");
+    keyCount = rocksDb.getLongProperty("rocksdb.estimate-num-keys");
+  }
+
+  Database.Usage getUsage() {
+    return new Database.Usage(sizeBytes, keyCount);
+  }
+
+  boolean compactDeletions() throws IOException {
+    try {
+      return callNative(
+          () -> {
+            compactAllFiles();
+            measureSize();
+            return !hasTombstones();
+          });
+    } catch (IOException e) {
+      if (!closing) {
+        throw e;
+      }
+      return true;
+    }
   }
 
   /**

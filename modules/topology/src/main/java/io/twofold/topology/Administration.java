@@ -178,7 +178,8 @@ public final class Administration {
         }
         requireUnchangedSubject(log);
         return changed.withChangeLog(
-            log.append(new ChangeLog.Entry(requestId, current.version() + 1, subject.name())));
+            log.append(
+                new ChangeLog.Entry(requestId, current.version() + 1, subject.getLogSubject())));
       };
     }
 

@@ -3,13 +3,18 @@ package io.twofold.topology;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ClusterStatus;
+import io.twofold.model.ExpiryPolicy;
+import io.twofold.model.ExpiryStatus;
 import io.twofold.model.NodeState;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
+import io.twofold.model.StoreName;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.Setting;
 import io.twofold.topology.health.CommitProbe;
 import io.twofold.topology.health.DatabaseReports;
+import io.twofold.topology.health.ExpiryProgress;
 import io.twofold.topology.health.Heartbeat;
 import io.twofold.topology.health.LeaderDirectory;
 import io.twofold.topology.health.LeaderEligibility;
@@ -87,7 +92,26 @@ public final class StatusBuilder {
                 listStaleDatabases(config, Role.DOCUMENT, TopologySettings.DOCUMENT_STORE_SERVERS)
                     .stream())
             .toList(),
-        describeRecovery());
+        describeRecovery(),
+        describeExpiry(metadata.catalog().getShardMap(config.createFoundingMap())));
+  }
+
+  private List<ExpiryStatus> describeExpiry(ShardMap shardMap) {
+    Map<Integer, ExpiryProgress> sums =
+        ExpiryProgress.sumByStoreId(
+            metadata.members().stream()
+                .flatMap(member -> Stream.ofNullable(peers.findHeartbeat(member.id())))
+                .flatMap(heartbeat -> heartbeat.expiry().stream()));
+    List<ExpiryStatus> statuses = new ArrayList<>();
+    for (Map.Entry<StoreName, ExpiryPolicy> entry :
+        metadata.catalog().mapExpiryPolicies().entrySet()) {
+      int storeId = entry.getValue().storeId();
+      int shardCount = shardMap.getShardCount(entry.getKey().isTable() ? Role.ROW : Role.DOCUMENT);
+      statuses.add(
+          sums.getOrDefault(storeId, new ExpiryProgress(storeId, 0, 0, 0, 0))
+              .toStatus(entry.getKey(), entry.getValue(), shardCount));
+    }
+    return statuses;
   }
 
   private ClusterStatus.Recovery describeRecovery() {

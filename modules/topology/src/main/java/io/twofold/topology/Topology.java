@@ -238,6 +238,11 @@ public final class Topology {
     return peers.computeMedianWallClockMs(getMetadata().listCurrentMemberIds());
   }
 
+  /** Returns a Unix time in milliseconds that no minority of wrong clocks can put behind. */
+  public long getLatestClusterTimeMs() {
+    return peers.computeUpperMedianWallClockMs(getMetadata().listCurrentMemberIds());
+  }
+
   public Administration getAdministration() {
     return administration;
   }

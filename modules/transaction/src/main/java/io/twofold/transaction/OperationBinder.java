@@ -14,6 +14,11 @@ public interface OperationBinder<T extends OperationView> {
    */
   void bind(T operation, Catalog catalog, BoundOperation bound);
 
+  /** Binds an operation of the node itself. Only document operations take an {@code argument}. */
+  default void bind(T operation, InternalArgument argument, Catalog catalog, BoundOperation bound) {
+    throw new IllegalArgumentException("the operation does not take " + argument);
+  }
+
   /**
    * Decodes an operation's result from the results of its shards, in the order that bind gave.
    *

@@ -12,6 +12,8 @@ public interface BatchWriter {
    * TwofoldException}.
    *
    * @param batchName an {@link ImportRecord#BATCH_NAME}
+   * @param writeTimesMs one for each operation; only the import of an export keeps them
    */
-  CompletableFuture<Boolean> writeBatch(String batchName, List<Operation> operations);
+  CompletableFuture<Boolean> writeBatch(
+      String batchName, List<Operation> operations, List<Long> writeTimesMs);
 }

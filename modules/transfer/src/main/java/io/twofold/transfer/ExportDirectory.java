@@ -26,7 +26,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The files of an export that is about to be imported. */
@@ -170,6 +172,15 @@ public record ExportDirectory(Path path) {
       System.err.println(
           "At the time of the backup, an import of release 0.4.0 had not finished in %s, which may hold half of a transaction. A restored or imported copy of them stays locked; see docs/operations/upgrading-from-0.4.md."
               .formatted(String.join(", ", storeNames)));
+    }
+  }
+
+  public static void reportPausedExpiry(Set<StoreName> stores) {
+    if (!stores.isEmpty()) {
+      System.err.println(
+          "Expiry is paused for %s. Check the data, and then run `twofold expiry resume`."
+              .formatted(
+                  stores.stream().map(StoreName::toString).collect(Collectors.joining(", "))));
     }
   }
 }

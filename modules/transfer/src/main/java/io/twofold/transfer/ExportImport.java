@@ -4,6 +4,7 @@ import io.twofold.client.TwofoldClient;
 import io.twofold.configuration.CommandException;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.ExpiryPolicy;
 import io.twofold.model.ImportRecord;
 import io.twofold.model.ImportStep;
 import io.twofold.model.SchemaChange;
@@ -12,7 +13,9 @@ import io.twofold.model.TwofoldException;
 import io.twofold.transfer.migration.AbsentKeyWriter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -100,9 +103,10 @@ public record ExportImport(
       client.await(client.changeSchema(creation));
     }
     BatchWriter writer =
-        (batchName, operations) ->
+        (batchName, operations, writeTimesMs) ->
             client
-                .runImportStep(new ImportStep.WriteBatch(record.token(), batchName, operations))
+                .runImportStep(
+                    new ImportStep.WriteBatch(record.token(), batchName, operations, writeTimesMs))
                 .thenApply(ImportStep.Response::isRepeated);
     // Release 0.4.0 has checked that its run may overwrite the keys that exist, except those that
     // an earlier release had imported.
@@ -116,8 +120,24 @@ public record ExportImport(
       counts = counts.addCounts(FileImport.writeRecords(data.file, data.target, options, writer));
     }
     Catalog source = findHeader().map(OutcomeFiles.Header::catalog).orElse(null);
+    if (source != null) {
+      copyExpiryPolicies(source);
+    }
     client.await(client.runImportStep(new ImportStep.Publish(record.token(), source)));
     return counts;
+  }
+
+  /** Adds the policies of {@code source}, paused (R84), to the stores that have none. */
+  private void copyExpiryPolicies(Catalog source) {
+    Map<StoreName, ExpiryPolicy> policies = new LinkedHashMap<>(source.mapExpiryPolicies());
+    policies.keySet().removeAll(client.await(client.getCatalog()).mapExpiryPolicies().keySet());
+    policies.forEach(
+        (store, policy) -> {
+          Duration after = Duration.ofMillis(policy.afterMs());
+          client.await(
+              client.changeSchema(new SchemaChange.SetExpiry(store, policy.column(), after, true)));
+        });
+    ExportDirectory.reportPausedExpiry(policies.keySet());
   }
 
   private Optional<OutcomeFiles.Header> findHeader() {

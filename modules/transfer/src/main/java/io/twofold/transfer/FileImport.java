@@ -101,7 +101,10 @@ public final class FileImport {
     sentBatches.add(
         new SentBatch(
             batch,
-            writer.writeBatch(batchName, batch.stream().map(InputRecord::operation).toList())));
+            writer.writeBatch(
+                batchName,
+                batch.stream().map(InputRecord::operation).toList(),
+                batch.stream().map(InputRecord::writeTimeMs).toList())));
   }
 
   private void awaitOldestBatch() {

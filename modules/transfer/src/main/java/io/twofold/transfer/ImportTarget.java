@@ -14,6 +14,8 @@ import io.twofold.rowstore.RowBinder;
 import io.twofold.server.json.JsonFields;
 import io.twofold.server.json.JsonInput;
 import io.twofold.server.json.ReplyJson;
+import java.time.DateTimeException;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -37,6 +39,11 @@ public sealed interface ImportTarget {
 
   /** Converts one JSON value, or throws an INVALID {@link TwofoldException}. */
   Operation parseRecord(JsonInput json);
+
+  /** Returns the Unix write time of a valid record, or 0. */
+  default long parseWriteTimeMs(JsonInput json) {
+    return 0;
+  }
 
   /** Returns a value that is equal for all spellings of an operation's key. */
   Object getKey(Operation operation);
@@ -179,13 +186,25 @@ public sealed interface ImportTarget {
 
     @Override
     public Operation parseRecord(JsonInput json) {
-      JsonFields fields = json.asObject().allowOnly("key", "value");
+      JsonFields fields = json.asObject().allowOnly("key", "value", "write_time");
       String key = fields.getString("key");
       String text = fields.get("value").getSourceText();
       String value = isExport ? limits.convertExportedDocument(text) : text;
       return replaces
           ? new Operation.DocumentPut(name, key, value)
           : new Operation.DocumentInsert(name, key, value);
+    }
+
+    @Override
+    public long parseWriteTimeMs(JsonInput json) {
+      try {
+        return json.asObject()
+            .find("write_time")
+            .map(time -> Instant.parse(time.asString()).toEpochMilli())
+            .orElse(0L);
+      } catch (DateTimeException | ArithmeticException _) {
+        throw FieldParser.createError("write_time must be an RFC 3339 time");
+      }
     }
 
     @Override

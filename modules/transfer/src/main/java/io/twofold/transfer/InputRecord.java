@@ -7,8 +7,9 @@ import io.twofold.model.Operation;
  *
  * @param idType the type of the MongoDB {@code _id} that became its key, or empty
  */
-record InputRecord(long lineNumber, int characterCount, Operation operation, String idType) {
+record InputRecord(
+    long lineNumber, int characterCount, Operation operation, String idType, long writeTimeMs) {
   InputRecord(long lineNumber, int characterCount, Operation operation) {
-    this(lineNumber, characterCount, operation, "");
+    this(lineNumber, characterCount, operation, "", 0);
   }
 }

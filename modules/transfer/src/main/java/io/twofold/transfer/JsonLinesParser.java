@@ -20,8 +20,11 @@ final class JsonLinesParser implements RecordParser {
       throws IOException {
     for (String line; (line = reader.readLine()) != null; lineNumber++) {
       if (!line.isBlank()) {
-        Operation operation = target.parseRecord(JsonInput.parse("the line", line));
-        consumer.accept(new InputRecord(lineNumber, line.length(), operation));
+        JsonInput json = JsonInput.parse("the line", line);
+        Operation operation = target.parseRecord(json);
+        consumer.accept(
+            new InputRecord(
+                lineNumber, line.length(), operation, "", target.parseWriteTimeMs(json)));
       }
     }
   }

@@ -83,7 +83,8 @@ final class MongoExportParser implements RecordParser {
                   lineNumber,
                   json.length(),
                   target.parseRecord(JsonInput.parse("the document", json)),
-                  idType));
+                  idType,
+                  0));
         } else if (token.isScalarValue()) {
           throw createError("expected a JSON object, got %.80s".formatted(parser.getText()));
         }

@@ -25,7 +25,8 @@ public record TransactionBatchWriter(TransactionService transactions) implements
   }
 
   @Override
-  public CompletableFuture<Boolean> writeBatch(String batchName, List<Operation> operations) {
+  public CompletableFuture<Boolean> writeBatch(
+      String batchName, List<Operation> operations, List<Long> writeTimesMs) {
     return submitBatch(batchName, operations, 0);
   }
 

@@ -146,6 +146,10 @@ public final class SimulatedNode {
     wallClockOffsetMs = offsetMs;
   }
 
+  public long getWallClockOffsetMs() {
+    return wallClockOffsetMs;
+  }
+
   /** Bounds the duration of a worker task, 1 ms by default. Raise it to simulate slow fsyncs. */
   public void setMaxWorkerDelayMs(long delayMs) {
     maxWorkerDelayUs = delayMs * 1000;

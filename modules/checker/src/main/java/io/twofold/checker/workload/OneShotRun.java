@@ -4,6 +4,7 @@ import io.twofold.checker.Transaction;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Status;
+import io.twofold.model.TransactionError;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +90,15 @@ final class OneShotRun {
         || first.status() == Status.EXPIRED
         || (reply.status() == first.status()
             && (!reply.isCommitted() || recorder.hasSameResults(actions, reply, first))
-            && Objects.equals(reply.error(), first.error()));
+            && isSameError(reply.error(), first.error()));
+  }
+
+  private boolean isSameError(@Nullable TransactionError error, @Nullable TransactionError first) {
+    return Objects.equals(error, first)
+        || (session.mayResultsExpire()
+            && error != null
+            && first != null
+            && (error.equals(first.toExpired()) || first.equals(error.toExpired())));
   }
 
   private void finish(Reply reply) {

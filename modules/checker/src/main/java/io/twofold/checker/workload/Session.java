@@ -42,8 +42,15 @@ final class Session {
   private int pendingCount;
   private boolean stopping;
   private @Nullable Runnable idleTask;
+  private final boolean mayResultsExpire;
 
-  Session(TransactionService service, Scheduler scheduler, RandomGenerator random, int timeoutMs) {
+  Session(
+      TransactionService service,
+      Scheduler scheduler,
+      RandomGenerator random,
+      int timeoutMs,
+      boolean mayResultsExpire) {
+    this.mayResultsExpire = mayResultsExpire;
     this.service = service;
     this.scheduler = scheduler;
     this.random = random;
@@ -242,5 +249,9 @@ final class Session {
         }
       }
     }
+  }
+
+  boolean mayResultsExpire() {
+    return mayResultsExpire;
   }
 }

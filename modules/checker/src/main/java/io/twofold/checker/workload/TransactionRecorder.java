@@ -45,7 +45,13 @@ final class TransactionRecorder {
 
   /** Compares what two replies say about the keys. Their rows may differ by an added column. */
   boolean hasSameResults(List<Action> actions, Reply first, Reply second) {
-    return interpretResults(actions, first).equals(interpretResults(actions, second));
+    return hasExpiredResults(first)
+        || hasExpiredResults(second)
+        || interpretResults(actions, first).equals(interpretResults(actions, second));
+  }
+
+  private boolean hasExpiredResults(Reply reply) {
+    return reply.isCommitted() && reply.resultsOmitted() && session.mayResultsExpire();
   }
 
   private List<Access> interpretResults(List<Action> actions, Reply reply) {
@@ -54,7 +60,12 @@ final class TransactionRecorder {
       for (int i = 0; i < actions.size(); i++) {
         Action action = actions.get(i);
         Function<Result, List<Access>> reader = action.reader();
-        if (reader != null) {
+        if (hasExpiredResults(reply)) {
+          action.writes().stream()
+              .filter(Access.RegisterWrite.class::isInstance)
+              .forEach(
+                  write -> stepAccesses.add(new Access.RegisterRead(write.key(), Access.UNKNOWN)));
+        } else if (reader != null) {
           stepAccesses.addAll(reader.apply(reply.results().get(i)));
         }
         stepAccesses.addAll(action.implied());

@@ -63,7 +63,13 @@ public final class Workload {
     SplittableRandom random = new SplittableRandom(seed);
     this.scheduler = scheduler;
     this.options = options;
-    this.session = new Session(service, scheduler, random.split(), options.requestTimeoutMs());
+    this.session =
+        new Session(
+            service,
+            scheduler,
+            random.split(),
+            options.requestTimeoutMs(),
+            options.mayResultsExpire());
     this.counters = new Counters(session);
     this.generator = new ActionGenerator(random.split(), options, counters);
   }

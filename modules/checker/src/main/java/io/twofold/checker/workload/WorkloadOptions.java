@@ -9,6 +9,7 @@ package io.twofold.checker.workload;
  * @param maxPaddingBytes bounds the filler in each written value
  * @param requestTimeoutMs the timeout of requests and the lease of interactive transactions
  * @param scansDocumentsUnderLocks false for a store that scans documents on snapshots only
+ * @param mayResultsExpire whether outcome_retention is shorter than the run (R85)
  */
 public record WorkloadOptions(
     int clientCount,
@@ -16,7 +17,8 @@ public record WorkloadOptions(
     int keyCount,
     int maxPaddingBytes,
     int requestTimeoutMs,
-    boolean scansDocumentsUnderLocks) {
+    boolean scansDocumentsUnderLocks,
+    boolean mayResultsExpire) {
   /** Enough contention for a cluster of real processes. */
   public static final WorkloadOptions DEFAULTS = new WorkloadOptions(64, 2, 32, 64, 2_000);
 
@@ -26,12 +28,29 @@ public record WorkloadOptions(
       int keyCount,
       int maxPaddingBytes,
       int requestTimeoutMs) {
-    this(clientCount, maxThinkTimeMs, keyCount, maxPaddingBytes, requestTimeoutMs, true);
+    this(clientCount, maxThinkTimeMs, keyCount, maxPaddingBytes, requestTimeoutMs, true, false);
   }
 
   /** Returns these options for a cluster whose documents are external or not. */
   public WorkloadOptions withExternalDocuments(boolean areExternal) {
     return new WorkloadOptions(
-        clientCount, maxThinkTimeMs, keyCount, maxPaddingBytes, requestTimeoutMs, !areExternal);
+        clientCount,
+        maxThinkTimeMs,
+        keyCount,
+        maxPaddingBytes,
+        requestTimeoutMs,
+        !areExternal,
+        mayResultsExpire);
+  }
+
+  public WorkloadOptions withExpiringResults(boolean mayExpire) {
+    return new WorkloadOptions(
+        clientCount,
+        maxThinkTimeMs,
+        keyCount,
+        maxPaddingBytes,
+        requestTimeoutMs,
+        scansDocumentsUnderLocks,
+        mayExpire);
   }
 }

@@ -4,6 +4,7 @@ import io.twofold.client.TwofoldClient;
 import io.twofold.configuration.CommandException;
 import io.twofold.model.Catalog;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.StoreName;
 import io.twofold.server.json.SchemaJson;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -52,6 +53,19 @@ public final class CollectionCommand {
       @Mixin AdminOptions options) {
     options.call(client -> client.changeSchema(new SchemaChange.DetachCollection(name)));
     options.print(SchemaJson.encodeName(name), "Detached collection " + name);
+  }
+
+  @Command(name = "set-expiry", description = "Delete each document a period after its last write.")
+  void setExpiry(
+      @Parameters(paramLabel = "COLLECTION", description = COLLECTION_HELP) String name,
+      @Option(
+              names = "--after",
+              required = true,
+              paramLabel = "DURATION",
+              description = ExpiryCommand.AFTER_HELP)
+          String after,
+      @Mixin AdminOptions options) {
+    ExpiryCommand.setPolicy(options, StoreName.ofCollection(name), null, after);
   }
 
   @Command(name = "drop", description = "Delete a collection and all of its documents.")

@@ -36,6 +36,9 @@ public final class StatusCommand implements Callable<Integer> {
     if (!status.listDatabases().isEmpty()) {
       text += "\n\n" + formatDatabases(status);
     }
+    if (!status.expiry().isEmpty()) {
+      text += "\n\n" + ExpiryCommand.formatStatuses(status.expiry());
+    }
     if (listsAllShards || !status.isSettled()) {
       text +=
           "\n\n"

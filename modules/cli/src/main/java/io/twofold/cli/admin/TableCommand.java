@@ -8,6 +8,7 @@ import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.StoreName;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.server.json.ReplyJson;
@@ -206,6 +207,26 @@ public final class TableCommand {
         options,
         new SchemaChange.SetBounds(
             tableName, name, parseBound("--min", type, min), parseBound("--max", type, max)));
+  }
+
+  @Command(
+      name = "set-expiry",
+      description = "Delete each row a period after the time in one of its columns.")
+  void setExpiry(
+      @Parameters(paramLabel = "TABLE", description = TABLE_HELP) String name,
+      @Option(
+              names = "--column",
+              paramLabel = "COLUMN",
+              description = "A timestamp or date column. Null never expires.")
+          @Nullable String column,
+      @Option(
+              names = "--after",
+              required = true,
+              paramLabel = "DURATION",
+              description = ExpiryCommand.AFTER_HELP)
+          String after,
+      @Mixin AdminOptions options) {
+    ExpiryCommand.setPolicy(options, StoreName.ofTable(name), column, after);
   }
 
   @Command(name = "drop", description = "Delete a table and all of its rows.")

@@ -15,6 +15,7 @@ import io.twofold.configuration.CommandException;
 import io.twofold.configuration.ConfigFile;
 import io.twofold.configuration.DataDirectory;
 import io.twofold.localcluster.LocalCluster;
+import io.twofold.model.Catalog;
 import io.twofold.model.ShardId;
 import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.Settings;
@@ -76,6 +77,10 @@ public final class ArchiveRestore {
 
   public RestorePoint getPoint() {
     return point;
+  }
+
+  public Catalog readCatalog() throws IOException {
+    return archive.readCatalog(point);
   }
 
   public Map<String, Object> describeRestore() {

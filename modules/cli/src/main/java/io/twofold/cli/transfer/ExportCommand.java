@@ -13,6 +13,8 @@ import io.twofold.backup.OutputDirectory;
 import io.twofold.cli.OutputOption;
 import io.twofold.configuration.CommandException;
 import io.twofold.model.Catalog;
+import io.twofold.model.ExpiryPolicy;
+import io.twofold.model.StoreName;
 import io.twofold.server.json.JsonOutput;
 import io.twofold.server.json.ReplyJson;
 import io.twofold.server.json.SchemaJson;
@@ -26,7 +28,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -86,8 +90,12 @@ public final class ExportCommand implements Callable<Integer> {
     }
     try (LineFiles files =
         new LineFiles(staging.resolve(COLLECTIONS), catalog.collections().keySet())) {
-      backup.readDocuments(
-          (collection, key, json) -> files.writeLine(collection, encodeDocument(key, json)));
+      Map<StoreName, ExpiryPolicy> policies = catalog.mapExpiryPolicies();
+      backup.readTimedDocuments(
+          (collection, key, json, writeTimeMs) -> {
+            ExpiryPolicy policy = policies.get(StoreName.ofCollection(collection));
+            files.writeLine(collection, encodeDocument(key, json, writeTimeMs, policy));
+          });
     }
     new OutcomeFiles(staging.resolve(OUTCOMES)).write(backup);
     new LineCounts(staging).write();
@@ -100,12 +108,18 @@ public final class ExportCommand implements Callable<Integer> {
     Directories.sync(directory);
   }
 
-  private static JsonOutput encodeDocument(String key, String value) {
+  private static JsonOutput encodeDocument(
+      String key, String value, long writeTimeMs, @Nullable ExpiryPolicy policy) {
     return JsonOutput.ofObject(
         json -> {
           json.writeStringField("key", key);
           json.writeFieldName("value");
           json.writeRawValue(value);
+          if (policy != null) {
+            json.writeStringField(
+                "write_time",
+                Instant.ofEpochMilli(policy.resolveWriteTimeMs(writeTimeMs)).toString());
+          }
         });
   }
 

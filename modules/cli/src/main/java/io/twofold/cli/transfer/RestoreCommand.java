@@ -27,6 +27,7 @@ import io.twofold.storage.RocksStorageEngine;
 import io.twofold.storage.StorageEngine;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
+import io.twofold.transfer.ExportDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -151,6 +152,7 @@ public final class RestoreCommand implements Callable<Integer> {
             new DataDirectory(
                 node.getDataDirectory(), config, ConfigFile.getNode(config, node.getName())));
       }
+      ExportDirectory.reportPausedExpiry(restore.readCatalog().mapExpiryPolicies().keySet());
       output.print(restore.describeRestore());
     } catch (IOException e) {
       throw new CommandException(BlockingTask.describeException(e), e);
@@ -177,6 +179,7 @@ public final class RestoreCommand implements Callable<Integer> {
       backup = prepareBackup(backup, DatabaseUrls.readBeside(node.getFile(), config.settings()));
       restoreNode(backup, config, self, node.getDataDirectory());
     }
+    ExportDirectory.reportPausedExpiry(backup.getManifest().catalog().mapExpiryPolicies().keySet());
     output.print(BackupCommand.describeBackup(backup.getManifest()));
   }
 

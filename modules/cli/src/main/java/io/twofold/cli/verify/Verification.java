@@ -9,6 +9,7 @@ import io.twofold.bench.load.Traffic;
 import io.twofold.checker.History;
 import io.twofold.checker.HistoryChecker;
 import io.twofold.checker.workload.DetachmentWorkload;
+import io.twofold.checker.workload.ExpiryWorkload;
 import io.twofold.checker.workload.ImportObserver;
 import io.twofold.checker.workload.Scheduler;
 import io.twofold.checker.workload.Workload;
@@ -31,8 +32,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * One check of a new cluster. Two loads run for as long as the faults do: the history checker's mix
- * of contended transactions, and check-ins, a fifth of them sent twice, which are audited. With
- * external databases, a {@link DetachmentWorkload} runs too.
+ * of contended transactions, and check-ins, a fifth of them sent twice, which are audited. An
+ * {@link ExpiryWorkload} runs on each store. With external databases, a {@link DetachmentWorkload}
+ * runs too.
  *
  * @param rate check-ins per second
  */
@@ -56,6 +58,7 @@ public record Verification(
       long historyCommitCount,
       long checkInCount,
       int detachmentCount,
+      int expiredCount,
       Map<String, Long> replyCounts,
       List<String> violations) {}
 
@@ -82,7 +85,19 @@ public record Verification(
                 Scheduler.of(executor),
                 seed,
                 attachmentPermit);
-        return runLoads(client, workload, detachments, injectFaults);
+        List<ExpiryWorkload> expiry =
+            ExpiryWorkload.STORES.stream()
+                .map(
+                    store ->
+                        new ExpiryWorkload(
+                            store,
+                            historyClient,
+                            call -> call.apply(historyClient),
+                            Scheduler.of(executor),
+                            store.isTable() ? seed : ~seed,
+                            () -> ExpiryWorkload.ClockFault.NONE))
+                .toList();
+        return runLoads(client, workload, detachments, expiry, injectFaults);
       } finally {
         executor.shutdownNow();
       }
@@ -93,6 +108,7 @@ public record Verification(
       TwofoldClient client,
       Workload workload,
       DetachmentWorkload detachments,
+      List<ExpiryWorkload> expiry,
       Runnable injectFaults) {
     BenchmarkRun checkIns =
         new BenchmarkRun(
@@ -110,7 +126,9 @@ public record Verification(
     }
     // The replica of the feed must see these creations.
     DetachmentWorkload.SCHEMA.forEach(change -> client.await(client.changeSchema(change)));
+    ExpiryWorkload.SCHEMA.forEach(change -> client.await(client.changeSchema(change)));
     workload.start();
+    expiry.forEach(ExpiryWorkload::start);
     Settings settings = cluster.getConfig().settings();
     detachments.start(
         settings.get(TopologySettings.ROW_STORE_SERVERS),
@@ -131,6 +149,8 @@ public record Verification(
 
     progress.println("checking the history...");
     CompletableFuture<DetachmentWorkload.Report> detachmentEnd = detachments.finish();
+    List<CompletableFuture<ExpiryWorkload.Report>> expiryEnds =
+        expiry.stream().map(Verification::finishExpiry).toList();
     History history =
         workload
             .finishWithin(FINISH_TIMEOUT_SECONDS)
@@ -153,12 +173,24 @@ public record Verification(
     List<String> violations = new ArrayList<>(checkIns.getLedger().getViolations());
     HistoryChecker.check(history).forEach(violation -> violations.add(violation.toString()));
     violations.addAll(detachmentReport.violations());
+    expiryEnds.forEach(end -> violations.addAll(end.join().violations()));
     return new Report(
         history.transactions().size(),
         history.countCommitted(),
         checkInCount,
         detachmentReport.detachmentCount(),
+        expiryEnds.stream().mapToInt(end -> end.join().deletionCount()).sum(),
         workload.getReplyCounts(),
         violations);
+  }
+
+  private static CompletableFuture<ExpiryWorkload.Report> finishExpiry(ExpiryWorkload workload) {
+    return workload
+        .finish()
+        .orTimeout(FINISH_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .exceptionally(
+            failure ->
+                new ExpiryWorkload.Report(
+                    0, List.of("the expiry workload did not finish: " + failure)));
   }
 }

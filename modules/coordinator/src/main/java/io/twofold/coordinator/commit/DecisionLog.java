@@ -4,6 +4,7 @@ import io.twofold.coordinator.Attempt;
 import io.twofold.coordinator.CoordinatorKeys;
 import io.twofold.coordinator.outcome.ImportVisibility;
 import io.twofold.coordinator.outcome.Outcome;
+import io.twofold.coordinator.outcome.ResultExpiry;
 import io.twofold.coordinator.outcome.Retention;
 import io.twofold.model.Catalog;
 import io.twofold.replication.ReplicatedStore;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class DecisionLog {
   private final ReplicatedStore store;
   private final Retention retention;
+  private final ResultExpiry resultExpiry;
   private final DecisionGate gate;
   private final TransientLog commitRecords;
   private final ByteWriter outcomeBytes = new ByteWriter();
@@ -46,11 +48,13 @@ public final class DecisionLog {
     store.excludeFromCache(CoordinatorKeys.TIMED_OUTCOME);
     store.excludeFromCache(CoordinatorKeys.PERMANENT_OUTCOME);
     this.retention = new Retention(store, retentionPolicy);
+    this.resultExpiry = new ResultExpiry(store, retention, retentionPolicy);
   }
 
   /** Loads the watermark, and the commits that earlier leaders did not finish. */
   public void recover(Consumer<List<CommitRecord>> onRecovered) {
     List<CommitRecord> commits = new ArrayList<>();
+    resultExpiry.start();
     retention.load(
         () ->
             commitRecords.recover(
@@ -65,9 +69,7 @@ public final class DecisionLog {
   public void findOutcome(byte[] key, Consumer<@Nullable Outcome> callback) {
     store.get(
         key,
-        value ->
-            callback.accept(
-                value == null ? null : resolveImport(Outcome.decode(new ByteReader(value)))));
+        value -> callback.accept(value == null ? null : resolveImport(decodeOutcome(key, value))));
   }
 
   /**
@@ -101,8 +103,9 @@ public final class DecisionLog {
       long commitTimeMs,
       List<Integer> stepDigests) {
     outcomeBytes.truncate(0);
-    Outcome.encodeFields(
-        attempt, fingerprint, null, results, commitTimeMs, stepDigests, outcomeBytes);
+    // A leader whose clock is behind must not make the results expire early.
+    long timeMs = Math.max(commitTimeMs, retention.getLastTimeMs());
+    Outcome.encodeFields(attempt, fingerprint, null, results, timeMs, stepDigests, outcomeBytes);
     writeOutcome(key);
   }
 
@@ -131,6 +134,10 @@ public final class DecisionLog {
     for (long handle : recordHandles) {
       commitRecords.remove(handle);
     }
+  }
+
+  private Outcome decodeOutcome(byte[] key, byte[] value) {
+    return resultExpiry.removeExpiredValues(key, Outcome.decode(new ByteReader(value)));
   }
 
   private @Nullable Outcome resolveImport(Outcome stored) {

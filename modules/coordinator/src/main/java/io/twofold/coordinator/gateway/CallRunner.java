@@ -127,7 +127,9 @@ final class CallRunner {
     call.setRequest(bound);
     String importRefusal = ImportLockCheck.findRefusal(request, call);
     String detachmentRefusal = detachmentCheck.findRefusal(request, call.catalog);
-    if ((importRefusal != null || detachmentRefusal != null) && !call.isCatalogFetched) {
+    if (call.expiryPolicy != null && !call.catalog.expiryPolicies().contains(call.expiryPolicy)) {
+      responder.refuseAsUnavailable(call, "the expiry policy has changed");
+    } else if ((importRefusal != null || detachmentRefusal != null) && !call.isCatalogFetched) {
       // The import or detachment may have ended since this node's catalog.
       refresher.restartWithNewestCatalog(call);
     } else if (importRefusal != null && isUnloggedId) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.api.wire.RequestView;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.model.Catalog;
+import io.twofold.model.ExpiryPolicy;
 import io.twofold.model.ImportRecord;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
@@ -14,8 +15,10 @@ import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteBudget.Priority;
 import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.RequestMemory;
+import io.twofold.transaction.InternalArgument;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +63,12 @@ public abstract class ClientCall extends RoutedCall {
 
   /** The import whose batch this is, in the phase that admits the batch. No client can set it. */
   @Nullable ImportRecord lockHolder;
+
+  /** The policy whose deletions these are. They run only under a catalog that has it (R81). */
+  @Nullable ExpiryPolicy expiryPolicy;
+
+  /** By operation index. */
+  Map<Integer, InternalArgument> internalArguments = Map.of();
 
   /** {@code encodedRequest} is the message {@code Request}, which may be malformed. */
   protected ClientCall(byte[] encodedRequest) {

@@ -11,6 +11,7 @@ import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.coordinator.outcome.Retention;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.ExpiryPolicy;
 import io.twofold.model.ImportRecord;
 import io.twofold.model.Limits;
 import io.twofold.model.Reply;
@@ -23,8 +24,10 @@ import io.twofold.model.TwofoldException;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.LeaderService;
 import io.twofold.runtime.EventLoop;
+import io.twofold.transaction.InternalArgument;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -116,10 +119,25 @@ public final class Gateway implements CallService {
   }
 
   /** Runs a transaction that passes the lock of {@code holder} while that stays in its phase. */
-  public CompletableFuture<Reply> submitImportBatch(Request.OneShot batch, ImportRecord holder) {
+  public CompletableFuture<Reply> submitImportBatch(
+      Request.OneShot batch, Map<Integer, InternalArgument> arguments, ImportRecord holder) {
+    return submitInternalBatch(batch, arguments, call -> call.lockHolder = holder);
+  }
+
+  /** Runs a transaction that commits only while the catalog has {@code policy}. */
+  public CompletableFuture<Reply> submitExpiryBatch(
+      Request.OneShot batch, Map<Integer, InternalArgument> arguments, ExpiryPolicy policy) {
+    return submitInternalBatch(batch, arguments, call -> call.expiryPolicy = policy);
+  }
+
+  private CompletableFuture<Reply> submitInternalBatch(
+      Request.OneShot batch,
+      Map<Integer, InternalArgument> arguments,
+      Consumer<ClientCall> initializer) {
     CompletableFuture<Reply> future = new CompletableFuture<>();
     ClientCall call = ClientCall.of(RequestWire.encode(batch), future::complete);
-    call.lockHolder = holder;
+    call.internalArguments = arguments;
+    initializer.accept(call);
     start(call);
     return future;
   }

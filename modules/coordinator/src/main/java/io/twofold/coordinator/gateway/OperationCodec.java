@@ -18,6 +18,7 @@ import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.transaction.BoundOperation;
+import io.twofold.transaction.InternalArgument;
 import io.twofold.transaction.OperationBinder;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,26 +51,35 @@ public final class OperationCodec {
 
   /** Validates and groups operations, or throws an INVALID {@link TwofoldException}. */
   public Work bind(RequestView request, Catalog catalog) {
-    return bind(request, catalog, _ -> {});
+    return bind(request, Map.of(), catalog, _ -> {});
   }
 
   /**
    * As {@link #bind(RequestView, Catalog)}.
    *
+   * @param arguments by operation index
    * @param memoryReserver gets the size of {@link Work#parts} before their allocation, and may
    *     throw
    */
-  Work bind(RequestView request, Catalog catalog, LongConsumer memoryReserver) {
+  Work bind(
+      RequestView request,
+      Map<Integer, InternalArgument> arguments,
+      Catalog catalog,
+      LongConsumer memoryReserver) {
     WorkBuilder builder = WorkBuilder.acquire(request.getByteCount());
     try {
-      return bind(request, catalog, memoryReserver, builder);
+      return bind(request, arguments, catalog, memoryReserver, builder);
     } finally {
       builder.release();
     }
   }
 
   private Work bind(
-      RequestView request, Catalog catalog, LongConsumer memoryReserver, WorkBuilder builder) {
+      RequestView request,
+      Map<Integer, InternalArgument> arguments,
+      Catalog catalog,
+      LongConsumer memoryReserver,
+      WorkBuilder builder) {
     WireWriter feedWrites = catalog.hasFeed() ? new WireWriter(request.getByteCount()) : null;
     boolean isStep = request.kind() != RequestView.Kind.TRANSACT;
     IntSet storeIds = isStep ? new IntLinkedOpenHashSet(4) : IntSet.of();
@@ -76,7 +87,8 @@ public final class OperationCodec {
     int groupKey = Work.NO_GROUP;
     for (int index = 0; index < request.getOperationCount(); index++) {
       OperationView operation = request.readOperation(index);
-      bindOperation(operation, index, catalog, builder.beginOperation());
+      InternalArgument argument = arguments.isEmpty() ? null : arguments.get(index);
+      bindOperation(operation, argument, index, catalog, builder.beginOperation());
       builder.endOperation(operation instanceof RowOperationView, operation.isWrite());
       onlyWrites &= operation.isWrite();
       if (operation instanceof DocumentOperationView document) {
@@ -142,11 +154,21 @@ public final class OperationCodec {
   }
 
   private void bindOperation(
-      OperationView operation, int index, Catalog catalog, BoundOperation bound) {
+      OperationView operation,
+      @Nullable InternalArgument argument,
+      int index,
+      Catalog catalog,
+      BoundOperation bound) {
     try {
       switch (operation) {
         case RowOperationView row -> rowBinder.bind(row, catalog, bound);
-        case DocumentOperationView document -> documentBinder.bind(document, catalog, bound);
+        case DocumentOperationView document -> {
+          if (argument == null) {
+            documentBinder.bind(document, catalog, bound);
+          } else {
+            documentBinder.bind(document, argument, catalog, bound);
+          }
+        }
       }
     } catch (TwofoldException e) {
       throw e.withOperationIndex(index);

@@ -129,7 +129,7 @@ final class RequestBinder {
     require(request.getOperationCount() > 0, "operations is empty");
     String id = request.id().isPresent() ? readId(request) : null;
     int timeoutMs = computeRemainingMs(request, call);
-    Work work = bindWork(id, request, catalog, memoryReserver);
+    Work work = bindWork(id, request, catalog, call, memoryReserver);
     return new CoordinatorRequest.OneShot(
         work.writes() ? id : null,
         timeoutMs,
@@ -184,13 +184,17 @@ final class RequestBinder {
         action,
         request.step(),
         timeoutMs,
-        bindWork(id, request, catalog, memoryReserver),
+        bindWork(id, request, catalog, call, memoryReserver),
         readCommitStep(request, call));
   }
 
   private Work bindWork(
-      @Nullable String id, RequestView request, Catalog catalog, LongConsumer memoryReserver) {
-    Work work = codec.bind(request, catalog, memoryReserver);
+      @Nullable String id,
+      RequestView request,
+      Catalog catalog,
+      ClientCall call,
+      LongConsumer memoryReserver) {
+    Work work = codec.bind(request, call.internalArguments, catalog, memoryReserver);
     require(id != null || !work.writes(), "a transaction that writes needs an id");
     return work;
   }

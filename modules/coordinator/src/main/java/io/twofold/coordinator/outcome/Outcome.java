@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param fingerprint that of the deciding request; empty matches any request
  * @param error why it aborted, or null if it committed
  * @param results those of the last step, or null if there were none
- * @param commitTimeMs the Unix time of the commit decision; 0 for an abort, and in outcomes of
- *     release 0.1.0
+ * @param commitTimeMs the Unix time of the commit decision, or 0 in outcomes of release 0.1.0. An
+ *     abort has 0 until {@link ResultExpiry} finds it.
  * @param stepDigests identify the requests that decided it; see {@link StepDigests}
  * @param origin null unless another cluster decided it
  */
@@ -113,6 +113,10 @@ public record Outcome(
     return request instanceof CoordinatorRequest.ForgetResults
         && results != null
         && !isHiddenFrom(request);
+  }
+
+  Outcome withAbort(TransactionError newError, long timeMs) {
+    return new Outcome(attempt, fingerprint, newError, null, timeMs, stepDigests, origin);
   }
 
   public Outcome withoutResults() {
@@ -207,7 +211,7 @@ public record Outcome(
           false,
           null,
           null,
-          commitTimeMs,
+          error == null ? commitTimeMs : 0,
           false,
           null,
           CoordinatorReply.Redelivery.NONE);

@@ -97,6 +97,9 @@ public final class Retention {
   private State state = State.INITIAL;
   private long advancedAtMs;
 
+  /** The policy's time at {@link #advancedAtMs}. */
+  private long lastTimeMs;
+
   public Retention(ReplicatedStore store, Policy policy) {
     this.store = store;
     this.policy = policy;
@@ -126,6 +129,15 @@ public final class Retention {
     return idTimeMs >= state.watermarkMs;
   }
 
+  /** Returns a recent time of the cluster, or 0. */
+  public long getLastTimeMs() {
+    return lastTimeMs;
+  }
+
+  long getWatermarkMs() {
+    return state.watermarkMs;
+  }
+
   public void raiseImportedWatermark(long watermarkMs) {
     if (watermarkMs > state.importedWatermarkMs) {
       save(state.withImportedWatermarkMs(watermarkMs));
@@ -143,6 +155,7 @@ public final class Retention {
     long elapsedMs = store.loop().nowMs() - advancedAtMs;
     advancedAtMs += elapsedMs;
     long timeMs = policy.getTimeMs();
+    lastTimeMs = timeMs == 0 ? lastTimeMs : timeMs;
     long retentionMs = policy.getRetentionMs();
 
     long limitMs = state.watermarkMs == 0 ? 0 : state.watermarkMs + elapsedMs;

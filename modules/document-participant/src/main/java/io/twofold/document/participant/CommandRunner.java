@@ -99,6 +99,10 @@ final class CommandRunner {
     DocumentCommand decoded = DocumentCommand.decode(bytes);
     if (decoded instanceof DocumentCommand.Read read) {
       startRead(branch, read);
+    } else if (decoded instanceof DocumentCommand.VersionCheck check) {
+      new DocumentRead(
+              branch, check.key(), null, true, (hold, _) -> completeVersionCheck(hold, check))
+          .run();
     } else if (access.checkAvailable(branch, decoded.key())) {
       new ScanExecution(
               participant,
@@ -243,7 +247,8 @@ final class CommandRunner {
             && get.slice() == null;
     DocumentRead.Callback onRead =
         isOnlyMeasured
-            ? (draft, _) -> completeGet(branch, read.key(), CommandResults.EMPTY, draft.getSize())
+            ? (hold, _) ->
+                completeGet(branch, read.key(), CommandResults.EMPTY, hold.getDraft().getSize())
             : (_, value) -> completeRead(branch, read, value);
     new DocumentRead(branch, read.key(), isOnlyMeasured ? null : read.path(), isExclusive, onRead)
         .run();
@@ -301,8 +306,15 @@ final class CommandRunner {
     }
   }
 
+  private void completeVersionCheck(DocumentHold hold, DocumentCommand.VersionCheck check) {
+    completeCheck(
+        hold.branch,
+        check,
+        hold.version == check.version() ? null : "has changed since it expired");
+  }
+
   private void completeCheck(
-      DocumentBranch branch, DocumentCommand.Check check, @Nullable String violation) {
+      DocumentBranch branch, DocumentCommand check, @Nullable String violation) {
     if (violation == null) {
       completeCommand(branch, CommandResults.EMPTY);
     } else {

@@ -9,6 +9,7 @@ import io.twofold.document.json.Edit;
 import io.twofold.document.json.JsonPointers;
 import io.twofold.document.json.JsonScanner;
 import io.twofold.document.json.JsonValidator;
+import io.twofold.document.json.WriteTimes;
 import io.twofold.document.participant.DocumentCommand.Precondition;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.RangeLister;
@@ -25,6 +26,7 @@ import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.transaction.BoundOperation;
+import io.twofold.transaction.InternalArgument;
 import io.twofold.transaction.OperationBinder;
 import java.util.List;
 
@@ -77,6 +79,32 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
           (Operation.DocumentScan) operation.toOperation(), catalog, maxPageBytes, bound);
       return;
     }
+    ByteWriter key = bindKey(operation, catalog, bound);
+    switch (operation.kind()) {
+      case GET -> bindGet(operation, key, bound);
+      case CHECK -> bindCheck(operation, key, bound);
+      default -> bindWrite(operation, key, WriteTimes.NONE, bound);
+    }
+  }
+
+  @Override
+  public void bind(
+      DocumentOperationView operation,
+      InternalArgument argument,
+      Catalog catalog,
+      BoundOperation bound) {
+    ByteWriter key = bindKey(operation, catalog, bound);
+    switch (argument) {
+      case InternalArgument.WriteTime(long timeMs) -> bindWrite(operation, key, timeMs, bound);
+      case InternalArgument.ExpectedVersion(long version) -> {
+        ByteWriter command = bound.commandWriter().writeByte(DocumentCommand.CHECK_VERSION);
+        bound.fingerprintInputWriter().writeRaw(command.writeBytes(key).writeLong(version));
+      }
+    }
+  }
+
+  private ByteWriter bindKey(
+      DocumentOperationView operation, Catalog catalog, BoundOperation bound) {
     int collectionId = operation.getStoreId(catalog);
     TextView name = operation.key();
     if (name.length() == 0) {
@@ -87,11 +115,7 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
     DocumentKeys.encode(collectionId, name.array(), name.offset(), name.length(), key);
     bound.addShard(DocumentKeys.locate(key, catalog.getShardMap(foundingMap)));
     bound.fingerprintInputWriter().writeByte(FINGERPRINT_INPUT_TAG);
-    switch (operation.kind()) {
-      case GET -> bindGet(operation, key, bound);
-      case CHECK -> bindCheck(operation, key, bound);
-      default -> bindWrite(operation, key, bound);
-    }
+    return key;
   }
 
   @Override
@@ -156,7 +180,8 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
   }
 
   /** A path fixes the depth of its value, so the nesting limit needs no stored document. */
-  private static void bindWrite(DocumentOperationView write, ByteWriter key, BoundOperation bound) {
+  private static void bindWrite(
+      DocumentOperationView write, ByteWriter key, long writeTimeMs, BoundOperation bound) {
     Kind kind = write.kind();
     ByteWriter command = bound.commandWriter().writeByte(DocumentCommand.WRITE).writeBytes(key);
     command.writeEnum(getPrecondition(write));
@@ -175,6 +200,11 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
       command.writeEnum(kind == Kind.DELETE ? Edit.Type.DELETE : Edit.Type.REPLACE);
     }
     bound.fingerprintInputWriter().writeRaw(command);
+    if (writeTimeMs != WriteTimes.NONE && (kind == Kind.PUT || kind == Kind.INSERT)) {
+      // Replaces the edit's type. The time is no part of the meaning.
+      command.truncate(command.size() - 1);
+      WriteTimes.encode(writeTimeMs, command.writeEnum(Edit.Type.IMPORT));
+    }
     if (kind != Kind.UNSET && kind != Kind.DELETE) {
       bindValue(write.json(), kind == Kind.APPEND ? depth + 1 : depth, bound);
     }

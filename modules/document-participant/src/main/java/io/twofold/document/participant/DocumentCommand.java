@@ -17,6 +17,7 @@ sealed interface DocumentCommand {
   int WRITE = 2;
   int GET_SLICE = 3;
   int SCAN = 4;
+  int CHECK_VERSION = 5;
 
   ByteKey key();
 
@@ -77,6 +78,19 @@ sealed interface DocumentCommand {
     }
   }
 
+  /** Requires that no one has written a document since a scan found {@code version} (R80). */
+  record VersionCheck(ByteKey key, long version) implements DocumentCommand {
+    @Override
+    public String path() {
+      return "";
+    }
+
+    @Override
+    public boolean isExclusive() {
+      return true;
+    }
+  }
+
   /** Reads one shard's first documents from {@code key} up to but excluding {@code toKey}. */
   record Scan(ByteKey key, ByteKey toKey, String path, int maxCount, int maxBytes)
       implements DocumentCommand {
@@ -132,6 +146,7 @@ sealed interface DocumentCommand {
               reader.readOptional(ByteReader::readBoolean),
               reader.readOptional(ByteReader::readBytes),
               reader.readOptional(ByteReader::readVarintAsInt));
+      case CHECK_VERSION -> new VersionCheck(key, reader.readLong());
       case SCAN ->
           new Scan(
               key,

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class DocumentRead implements Runnable {
   /** Receives the value, or null if there is none or if only the document's size was needed. */
   interface Callback {
-    void accept(Draft draft, byte @Nullable [] value);
+    void accept(DocumentHold hold, byte @Nullable [] value);
   }
 
   private final DocumentBranch branch;
@@ -46,9 +46,9 @@ final class DocumentRead implements Runnable {
     }
     Draft draft = hold.getDraft();
     if (path == null) {
-      callback.accept(draft, null);
+      callback.accept(hold, null);
     } else if (path.isEmpty() && !draft.hasEdits()) {
-      access.reread(hold, document -> callback.accept(draft, document.value()));
+      access.reread(hold, document -> callback.accept(hold, document.value()));
     } else if (draft.hasBody()) {
       String readPath = path;
       branch.addPathCost(draft);
@@ -56,7 +56,7 @@ final class DocumentRead implements Runnable {
           branch,
           draft.measure(path),
           () -> draft.read(readPath),
-          value -> callback.accept(draft, value));
+          value -> callback.accept(hold, value));
     } else {
       access.loadBody(hold, this);
     }
@@ -64,7 +64,7 @@ final class DocumentRead implements Runnable {
 
   private void onFirstRead(DocumentHold hold, Document document) {
     if (access.tryOpen(hold, document, this)) {
-      callback.accept(hold.getDraft(), document.value());
+      callback.accept(hold, document.value());
     }
   }
 }

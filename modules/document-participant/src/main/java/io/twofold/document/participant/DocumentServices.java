@@ -11,18 +11,21 @@ import io.twofold.document.store.DocumentView;
 import io.twofold.document.store.RemoteDocumentStore;
 import io.twofold.document.store.ReplicatedDocumentStore;
 import io.twofold.document.store.WritePacer;
+import io.twofold.document.store.WriteTimeStore;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.LeaderService;
 import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.ShardExpiry;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.replication.external.ForwardingStore;
 import io.twofold.runtime.EventLoop;
 import io.twofold.transaction.ParticipantStamp;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 
 /** Assembles document stores and participants according to {@link DocumentSettings#PLACEMENT}. */
 public final class DocumentServices {
@@ -57,8 +60,16 @@ public final class DocumentServices {
    */
   public LeaderService forDocumentShard(LeaderService views) {
     return host -> {
+      ShardExpiry expiry = context.expiryFactory().apply(host);
       ReplicatedDocumentStore.open(
-          host, createWorker(host), pacer, windows, store -> serveStore(host, store));
+          host,
+          createWorker(host),
+          pacer,
+          windows,
+          store -> {
+            ((WriteTimeStore) store).setWriteClock(expiry::getWriteTimeMs);
+            serveStore(host, store, placement, expiry);
+          });
       views.start(
           new ForwardingStore(host) {
             @Override
@@ -89,7 +100,9 @@ public final class DocumentServices {
               windows,
               context.budgets(),
               attachment -> Intent.decode(attachment).patch().decodeEdits());
-      store.start(monitor, () -> startParticipant(host, host.shard(), store, false));
+      ShardExpiry expiry = context.expiryFactory().apply(host);
+      store.setWriteClock(expiry::getWriteTimeMs);
+      store.start(monitor, () -> serveStore(host, store, ParticipantHost.STORE, expiry));
       ReplicatedStore viewSource =
           new ForwardingStore(host) {
             @Override
@@ -121,12 +134,20 @@ public final class DocumentServices {
     };
   }
 
-  private void serveStore(ReplicatedStore host, DocumentStore store) {
-    switch (placement) {
-      case STORE -> startParticipant(host, host.shard(), store, false);
-      case COORDINATOR ->
-          DocumentStoreServer.register(host.loop(), host.shard(), host.getDependencies(), store);
-    }
+  private void serveStore(
+      ReplicatedStore host,
+      DocumentStore store,
+      ParticipantHost participantHost,
+      ShardExpiry expiry) {
+    Predicate<byte[]> isLocked =
+        switch (participantHost) {
+          case STORE -> startParticipant(host, host.shard(), store, false).lockTable()::isLocked;
+          case COORDINATOR -> {
+            DocumentStoreServer.register(host.loop(), host.shard(), host.getDependencies(), store);
+            yield _ -> false;
+          }
+        };
+    expiry.startSweeps(new DocumentExpirySource(host.shard(), (WriteTimeStore) store, isLocked));
   }
 
   private BodyWorker createWorker(ReplicatedStore host) {
@@ -134,12 +155,13 @@ public final class DocumentServices {
         host.loop(), executor, context.settings().get(DocumentSettings.INLINE_SIZE));
   }
 
-  private void startParticipant(
+  private DocumentParticipant startParticipant(
       ReplicatedStore host, ShardId shard, DocumentStore store, boolean bypassesHostLog) {
     ParticipantStamp stamp = new ParticipantStamp(host, shard, bypassesHostLog);
     DocumentParticipant participant =
         DocumentParticipant.start(
             host.loop(), shard, host.term(), context, stamp, store, createWorker(host));
     host.onClose(participant::close);
+    return participant;
   }
 }

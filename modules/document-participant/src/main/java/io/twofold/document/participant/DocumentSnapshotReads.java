@@ -16,6 +16,7 @@ import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.replication.ShardView;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.DecodingException;
 import io.twofold.transaction.CommandResults;
 import io.twofold.transaction.ScanPage;
 import io.twofold.transaction.SnapshotRead;
@@ -37,6 +38,8 @@ public final class DocumentSnapshotReads {
           SnapshotRead.ofKey(
               toBodyKey(read.key()),
               text -> evaluateRead(read, project(text, read.path()), collectionNames, mapping));
+      case DocumentCommand.VersionCheck _ ->
+          throw new DecodingException("a snapshot has no document versions");
       case DocumentCommand.Scan scan ->
           new SnapshotRead(
               // One more document tells whether the page is the last.

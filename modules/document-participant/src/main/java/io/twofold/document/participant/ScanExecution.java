@@ -152,7 +152,8 @@ final class ScanExecution {
             key,
             scan.path(),
             false,
-            (draft, value) -> addDocument(key, draft, value != null ? value : CommandResults.EMPTY))
+            (hold, value) ->
+                addDocument(key, hold.getDraft(), value != null ? value : CommandResults.EMPTY))
         .run();
   }
 

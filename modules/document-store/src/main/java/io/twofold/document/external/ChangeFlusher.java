@@ -9,6 +9,7 @@ import io.twofold.document.external.DocumentDatabase.Write;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.Outline;
+import io.twofold.document.json.WriteTimes;
 import io.twofold.runtime.ByteKey;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -87,7 +88,7 @@ final class ChangeFlusher {
       // The record is gone, and only an attachment has changed.
       finish(key, version, Outcome.DURABLE);
     } else if (edits.isEmpty()) {
-      write(key, state, version, null, state.outline());
+      write(key, state, version, null, state.outline(), WriteTimes.NONE);
     } else {
       StoredDocument document =
           state.outline().exists() ? (usesBody ? state.document() : null) : StoredDocument.MISSING;
@@ -99,7 +100,13 @@ final class ChangeFlusher {
           plan -> {
             switch (plan) {
               case PatchPlan.Ready ready ->
-                  write(key, state, version, ready.patch(), ready.outline());
+                  write(
+                      key,
+                      state,
+                      version,
+                      ready.patch(),
+                      ready.outline(),
+                      getWriteTimeMs(edits.getLast()));
               case PatchPlan.NeedsBody _ -> session.read(key, true, read -> flush(key, read, true));
               case PatchPlan.Invalid(EditException cause, int _) -> {
                 store.problems.recordWriteFailure(key, String.valueOf(cause.getMessage()));
@@ -110,11 +117,23 @@ final class ChangeFlusher {
     }
   }
 
+  /** The time of the flush serves, because it is no earlier than that of the commit (R82). */
+  private long getWriteTimeMs(Edit lastEdit) {
+    return lastEdit instanceof Edit.Replace(_, long timeMs) && timeMs != WriteTimes.NONE
+        ? timeMs
+        : store.writeClock.getAsLong();
+  }
+
   private void write(
-      ByteKey key, RecordState state, long version, @Nullable EncodedPatch patch, Outline outline) {
+      ByteKey key,
+      RecordState state,
+      long version,
+      @Nullable EncodedPatch patch,
+      Outline outline,
+      long writeTimeMs) {
     int storedSize = patch == null ? state.storedSize() : patch.storedSize();
     session.write(
-        new Write(key, state.version(), version, patch),
+        new Write(key, state.version(), version, patch, writeTimeMs),
         new RecordState(version, NO_ATTACHMENT, outline, storedSize, null),
         outcome -> finish(key, version, outcome));
   }

@@ -5,6 +5,7 @@ import static io.twofold.document.store.DocumentFormat.BODY_KEYSPACE;
 import io.twofold.document.external.DocumentDatabase.ReadResult;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.ValueMapping;
+import io.twofold.document.json.WriteTimes;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentFormat.Attachment;
 import io.twofold.document.store.DocumentKeys;
@@ -203,8 +204,10 @@ record DatabaseView(
   }
 
   private static byte @Nullable [] encodeBody(StoredDocument document, List<Change> changes) {
-    byte[] text = document.editBody(Change.listEditsAfter(document.version(), changes)).read("");
-    return text == null ? null : new Edit.Replace(text).toBytes();
+    List<Edit> edits = Change.listEditsAfter(document.version(), changes);
+    byte[] text = document.editBody(edits).read("");
+    long writeTimeMs = edits.isEmpty() ? document.writeTimeMs() : WriteTimes.PENDING;
+    return text == null ? null : new Edit.Replace(text, writeTimeMs).toBytes();
   }
 
   private static byte @Nullable [] encodeAttachment(StoredDocument document, List<Change> changes) {

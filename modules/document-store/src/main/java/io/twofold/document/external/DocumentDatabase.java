@@ -2,7 +2,9 @@ package io.twofold.document.external;
 
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.ValueMapping;
+import io.twofold.document.json.WriteTimes;
 import io.twofold.document.store.DocumentStore.KeyFilter;
+import io.twofold.document.store.WriteTimeStore;
 import io.twofold.model.Catalog;
 import io.twofold.runtime.ByteKey;
 import java.util.List;
@@ -42,9 +44,18 @@ public interface DocumentDatabase {
    * @param expectedVersion {@link #NO_RECORD} to create the record, with a patch that was encoded
    *     for {@link StoredDocument#MISSING}
    * @param version {@link #NO_RECORD} to delete the record
-   * @param patch null to leave the body as it is
+   * @param patch null to leave the body and its write time as they are
    */
-  record Write(ByteKey key, long expectedVersion, long version, @Nullable EncodedPatch patch) {}
+  record Write(
+      ByteKey key,
+      long expectedVersion,
+      long version,
+      @Nullable EncodedPatch patch,
+      long writeTimeMs) {
+    public Write(ByteKey key, long expectedVersion, long version, @Nullable EncodedPatch patch) {
+      this(key, expectedVersion, version, patch, WriteTimes.NONE);
+    }
+  }
 
   /**
    * The result of {@link #read}.
@@ -167,4 +178,10 @@ public interface DocumentDatabase {
       int limit,
       long snapshotTime,
       BooleanSupplier isCancelled);
+
+  /**
+   * Reads the possibly outdated stamps of those {@code keys}, of one collection, that have a
+   * record.
+   */
+  CompletableFuture<List<WriteTimeStore.Stamp>> readWriteTimes(Catalog catalog, List<ByteKey> keys);
 }

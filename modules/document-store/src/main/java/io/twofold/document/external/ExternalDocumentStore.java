@@ -9,6 +9,7 @@ import io.twofold.document.json.EditException;
 import io.twofold.document.json.Outline;
 import io.twofold.document.json.Patch;
 import io.twofold.document.json.ValueMapping;
+import io.twofold.document.json.WriteTimes;
 import io.twofold.document.store.AbsentVersions;
 import io.twofold.document.store.BodyWindows;
 import io.twofold.document.store.BodyWorker;
@@ -17,6 +18,7 @@ import io.twofold.document.store.Document;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.document.store.PatchValidator;
+import io.twofold.document.store.WriteTimeStore;
 import io.twofold.model.Catalog;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.ClusterStatus.DatabaseState.Delay;
@@ -39,6 +41,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +51,7 @@ import org.jspecify.annotations.Nullable;
  * versions. A record has an attachment only if release 0.2.0 wrote it, until its next flush.
  */
 public final class ExternalDocumentStore
-    implements DocumentStore, PatchValidator, ValueMapping.Provider {
+    implements DocumentStore, WriteTimeStore, PatchValidator, ValueMapping.Provider {
   private static final RecordState UNREAD = RecordState.of(StoredDocument.MISSING);
   private static final long REPORT_INTERVAL_MS = 250;
   private static final long FENCE_POLL_INTERVAL_MS = 10;
@@ -79,6 +82,7 @@ public final class ExternalDocumentStore
   private final UnflushedChanges changes;
   private final ChangeFlusher flusher;
   private final ProjectionQueue projections;
+  LongSupplier writeClock = () -> WriteTimes.NONE;
   private boolean mayHaveStoredAttachments = true;
   private boolean hasRestoredRecords;
   private @Nullable String restoreFailure;
@@ -471,6 +475,30 @@ public final class ExternalDocumentStore
             () -> false),
         callback,
         _ -> retryLater.run());
+  }
+
+  @Override
+  public void setWriteClock(LongSupplier clock) {
+    writeClock = clock;
+  }
+
+  @Override
+  public void scanWriteTimes(
+      ByteKey fromKey, int limit, Consumer<List<WriteTimeStore.Stamp>> callback) {
+    Runnable retry = () -> scanWriteTimes(fromKey, limit, callback);
+    DatabaseCalls.await(
+        loop,
+        WriteTimeScan.readPage(database, collections.getCatalog(), fromKey, limit),
+        stamps ->
+            callback.accept(
+                stamps.stream()
+                    .map(
+                        stamp ->
+                            changes.get(stamp.key()).isEmpty()
+                                ? stamp
+                                : WriteTimeScan.createPendingStamp(stamp.key()))
+                    .toList()),
+        _ -> loop.schedule(DatabaseSession.RETRY_DELAY_MS, retry));
   }
 
   @Override

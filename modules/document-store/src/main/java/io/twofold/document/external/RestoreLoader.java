@@ -2,7 +2,6 @@ package io.twofold.document.external;
 
 import static io.twofold.document.store.DocumentFormat.BODY_KEYSPACE;
 import static io.twofold.document.store.DocumentFormat.HEAD_KEYSPACE;
-import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
@@ -12,6 +11,7 @@ import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteReader;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -81,9 +81,8 @@ final class RestoreLoader {
           }
         };
     for (ReplicatedStore.Entry entry : page) {
-      byte[] text = requireNonNull(DocumentFormat.decodeBody(entry.value()).read(""));
-      writeIfAbsent(
-          DocumentFormat.toDocumentKey(entry.key()), List.of(new Edit.Replace(text)), onWritten);
+      Edit replacement = Edit.decode(new ByteReader(entry.value()));
+      writeIfAbsent(DocumentFormat.toDocumentKey(entry.key()), List.of(replacement), onWritten);
     }
   }
 

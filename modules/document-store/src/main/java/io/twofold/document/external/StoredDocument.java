@@ -3,6 +3,7 @@ package io.twofold.document.external;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.JsonTree;
 import io.twofold.document.json.Outline;
+import io.twofold.document.json.WriteTimes;
 import io.twofold.document.store.DocumentStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,18 +21,29 @@ public record StoredDocument(
     byte @Nullable [] text,
     int storedSize,
     Outline outline,
-    boolean isEditable) {
+    boolean isEditable,
+    long writeTimeMs) {
   public static final StoredDocument MISSING =
       new StoredDocument(DocumentDatabase.NO_RECORD, DocumentStore.NO_ATTACHMENT, null, 0);
 
   public StoredDocument(long version, byte[] attachment, byte @Nullable [] text, int storedSize) {
-    this(version, attachment, text, storedSize, Outline.ofText(text), true);
+    this(version, attachment, text, storedSize, Outline.ofText(text), true, WriteTimes.NONE);
+  }
+
+  public StoredDocument withWriteTime(long timeMs) {
+    return new StoredDocument(version, attachment, text, storedSize, outline, isEditable, timeMs);
   }
 
   /** Its outline has no arrays, so that an append needs the body too, and is refused. */
   public StoredDocument toUneditable() {
     return new StoredDocument(
-        version, attachment, text, storedSize, new Outline(outline.size(), List.of()), false);
+        version,
+        attachment,
+        text,
+        storedSize,
+        new Outline(outline.size(), List.of()),
+        false,
+        writeTimeMs);
   }
 
   /** Returns a copy of the body with {@code edits} applied. */

@@ -13,7 +13,9 @@ public sealed interface Edit extends Message {
     DELETE,
     ASSIGN,
     APPEND,
-    UNSET;
+    UNSET,
+    /** A REPLACE with a write time before its value. An {@link EditCursor} shows it as REPLACE. */
+    IMPORT;
 
     static final Type[] VALUES = values();
   }
@@ -25,18 +27,30 @@ public sealed interface Edit extends Message {
     /** Returns the same edit with another value. */
     default WithValue withValue(byte[] value) {
       return switch (this) {
-        case Replace _ -> new Replace(value);
+        case Replace(_, long writeTimeMs) -> new Replace(value, writeTimeMs);
         case Assign _ -> new Assign(path(), value);
         case Append _ -> new Append(path(), value);
       };
     }
   }
 
-  /** Writes the whole body. */
-  record Replace(byte[] value) implements WithValue {
+  /**
+   * Writes the whole body.
+   *
+   * @param writeTimeMs the write time of an imported document, or else {@link WriteTimes#NONE}
+   */
+  record Replace(byte[] value, long writeTimeMs) implements WithValue {
+    public Replace(byte[] value) {
+      this(value, WriteTimes.NONE);
+    }
+
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeEnum(Type.REPLACE).writeBytes(value);
+      if (writeTimeMs == WriteTimes.NONE) {
+        writer.writeEnum(Type.REPLACE).writeBytes(value);
+      } else {
+        WriteTimes.encode(writeTimeMs, writer.writeEnum(Type.IMPORT)).writeBytes(value);
+      }
     }
   }
 
@@ -79,6 +93,10 @@ public sealed interface Edit extends Message {
   static Edit decode(ByteReader reader, PathCache paths) {
     return switch (reader.readEnum(Type.VALUES)) {
       case REPLACE -> new Replace(reader.readBytes());
+      case IMPORT -> {
+        long writeTimeMs = WriteTimes.decodeMs(reader);
+        yield new Replace(reader.readBytes(), writeTimeMs);
+      }
       case DELETE -> new Delete();
       case ASSIGN -> new Assign(paths.readPath(reader), reader.readBytes());
       case APPEND -> new Append(paths.readPath(reader), reader.readBytes());
@@ -93,7 +111,7 @@ public sealed interface Edit extends Message {
       Edit edit = patch.get(i);
       int valueBytes =
           switch (edit) {
-            case Replace(byte[] value) -> value.length;
+            case Replace(byte[] value, _) -> value.length;
             case Assign(_, byte[] value) -> value.length;
             case Append(_, byte[] value) -> value.length;
             case Unset _, Delete _ -> 0;

@@ -12,6 +12,7 @@ public final class EditCursor {
   private String path = "";
   private int start;
   private int valueSize;
+  private long writeTimeMs;
 
   /** Moves before the first of the edits in a range of {@code bytes}. */
   public EditCursor wrap(byte[] bytes, int offset, int length) {
@@ -30,6 +31,11 @@ public final class EditCursor {
     }
     start = reader.position();
     type = reader.readEnum(Edit.Type.VALUES);
+    writeTimeMs = WriteTimes.NONE;
+    if (type == Edit.Type.IMPORT) {
+      type = Edit.Type.REPLACE;
+      writeTimeMs = WriteTimes.decodeMs(reader);
+    }
     path = discardsBody() ? "" : paths.readPath(reader);
     valueSize = type == Edit.Type.DELETE || type == Edit.Type.UNSET ? 0 : reader.readVarintAsInt();
     reader.skip(valueSize);
@@ -46,6 +52,11 @@ public final class EditCursor {
 
   public int getValueSize() {
     return valueSize;
+  }
+
+  /** As {@link Edit.Replace#writeTimeMs}. */
+  public long getWriteTimeMs() {
+    return writeTimeMs;
   }
 
   /** As {@link Edit#discardsBody}. */

@@ -152,7 +152,7 @@ public final class JsonTree {
       appendTarget = null;
     }
     switch (edit) {
-      case Edit.Replace(byte[] value) -> replaceRoot(new Slice(value));
+      case Edit.Replace(byte[] value, _) -> replaceRoot(new Slice(value));
       case Edit.Delete _ -> replaceRoot(null);
       case Edit.Assign(String path, byte[] value) -> assign(path, new Slice(value));
       case Edit.Append(String path, byte[] value) -> append(path, new Slice(value));

@@ -1,10 +1,12 @@
 package io.twofold.document.store;
 
 import io.twofold.document.json.Edit;
+import io.twofold.document.json.EditCursor;
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.JsonTree;
 import io.twofold.document.json.Outline;
 import io.twofold.document.json.PathCache;
+import io.twofold.document.json.WriteTimes;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
@@ -46,7 +48,8 @@ public final class DocumentFormat {
   /** With an external database, holds the changes that it may lack. */
   public static final byte UNFLUSHED_KEYSPACE = 7;
 
-  private static final int FORMAT_VERSION = 2;
+  /** Version 3 adds write times to heads and edits. */
+  private static final int FORMAT_VERSION = 3;
 
   /** Starts the header that {@link BodyRecords} puts before some body records. */
   static final byte RELOCATION_MARK = (byte) 0x81;
@@ -54,10 +57,10 @@ public final class DocumentFormat {
   /** In a body record, an append to the same path as the append before it. */
   static final int REPEATED_APPEND = 0x80;
 
-  /** Starts the header of {@link #prependExpectedSize}, which is never stored. */
+  /** Starts the header of {@link #prependViewHeader}, which is never stored. */
   private static final byte SIZE_MARK = (byte) 0x82;
 
-  private static final int SIZE_HEADER_BYTES = 1 + Integer.BYTES;
+  private static final int SIZE_HEADER_BYTES = 1 + 2 * Integer.BYTES;
 
   /** A document's attachment and current version. */
   public record Attachment(long version, byte[] bytes) implements Message {
@@ -86,8 +89,10 @@ public final class DocumentFormat {
   }
 
   /** Returns the records that hold a document with the compact text {@code body} in a new shard. */
-  public static List<ReplicatedStore.Entry> encodeDocument(ByteKey key, byte[] body) {
+  public static List<ReplicatedStore.Entry> encodeDocument(
+      ByteKey key, byte[] body, long writeTimeMs) {
     Head head = new Head();
+    head.writeTimeMs = writeTimeMs;
     head.version = 1;
     head.size = body.length;
     head.arrays = Outline.ofText(body).arrays();
@@ -96,7 +101,7 @@ public final class DocumentFormat {
             toRecordKey(HEAD_KEYSPACE, key),
             head.encode(new ByteWriter(), new PathCache()).toByteArray()),
         new ReplicatedStore.Entry(
-            toRecordKey(BODY_KEYSPACE, key), new Edit.Replace(body).toBytes()));
+            toRecordKey(BODY_KEYSPACE, key), new Edit.Replace(body, writeTimeMs).toBytes()));
   }
 
   /**
@@ -112,13 +117,21 @@ public final class DocumentFormat {
     }
   }
 
-  /** Returns a body record of a {@link DocumentView}, which carries the size in its head. */
-  static byte[] prependExpectedSize(byte[] record, int expectedSize) {
-    return new ByteWriter(SIZE_HEADER_BYTES + record.length)
-        .writeByte(SIZE_MARK)
-        .writeInt(expectedSize)
-        .writeRaw(record)
-        .toByteArray();
+  /** Returns a body record of a view, which carries the size and the write time in its head. */
+  static byte[] prependViewHeader(byte[] record, int expectedSize, long writeTimeMs) {
+    ByteWriter writer = new ByteWriter(SIZE_HEADER_BYTES + record.length);
+    writer.writeByte(SIZE_MARK).writeInt(expectedSize);
+    return WriteTimes.encode(writeTimeMs, writer).writeRaw(record).toByteArray();
+  }
+
+  /** A view of an external database has no header, and one edit with the write time. */
+  public static long decodeViewWriteTimeMs(byte[] record) {
+    if (record[0] == SIZE_MARK) {
+      return WriteTimes.decodeMs(new ByteReader(record, 1 + Integer.BYTES, Integer.BYTES));
+    }
+    EditCursor edit = new EditCursor().wrap(record, 0, record.length);
+    edit.advance();
+    return edit.getWriteTimeMs();
   }
 
   /** Replays a body record of a view, or returns null if it does not match its head. */

@@ -125,8 +125,8 @@ public final class DocumentView implements ShardView {
             entries.add(
                 new Entry(
                     toRecordKey(BODY_KEYSPACE, key),
-                    DocumentFormat.prependExpectedSize(
-                        records.getOrDefault(key, NO_RECORD), head.size)));
+                    DocumentFormat.prependViewHeader(
+                        records.getOrDefault(key, NO_RECORD), head.size, head.writeTimeMs)));
           }
           onPage.accept(new ShardView.Page(entries, heads.hasMore() || bodies.hasMore()));
         },

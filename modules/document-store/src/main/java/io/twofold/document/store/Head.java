@@ -3,6 +3,7 @@ package io.twofold.document.store;
 import io.twofold.document.json.Outline;
 import io.twofold.document.json.Outline.KnownArray;
 import io.twofold.document.json.PathCache;
+import io.twofold.document.json.WriteTimes;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import java.util.List;
@@ -12,8 +13,12 @@ import org.jspecify.annotations.Nullable;
 class Head {
   private static final int ENDS_WITH_APPEND = 1;
   private static final int IS_RELOCATED = 2;
+  private static final int HAS_WRITE_TIME = 4;
 
   long version;
+
+  /** The Unix time of the last edit, or {@link WriteTimes#NONE}. */
+  long writeTimeMs;
 
   /** Estimates the bytes of superseded data and replay work in the body record. */
   int patchCost;
@@ -31,6 +36,7 @@ class Head {
 
   final Head copyFrom(Head other) {
     version = other.version;
+    writeTimeMs = other.writeTimeMs;
     patchCost = other.patchCost;
     endsWithAppend = other.endsWithAppend;
     isRelocated = other.isRelocated;
@@ -42,6 +48,7 @@ class Head {
   /** Makes this the head of an absent document. */
   final void clear() {
     version = 0;
+    writeTimeMs = WriteTimes.NONE;
     patchCost = 0;
     endsWithAppend = false;
     isRelocated = false;
@@ -56,14 +63,20 @@ class Head {
     endsWithAppend = (flags & ENDS_WITH_APPEND) != 0;
     isRelocated = (flags & IS_RELOCATED) != 0;
     size = reader.readVarintAsInt();
+    writeTimeMs = (flags & HAS_WRITE_TIME) != 0 ? WriteTimes.decodeMs(reader) : WriteTimes.NONE;
     arrays = paths.readArrays(reader);
   }
 
   final ByteWriter encode(ByteWriter writer, PathCache paths) {
-    Versions.encode(version, writer)
-        .writeVarint(patchCost)
-        .writeByte((endsWithAppend ? ENDS_WITH_APPEND : 0) | (isRelocated ? IS_RELOCATED : 0))
-        .writeVarint(size);
+    boolean hasWriteTime = writeTimeMs != WriteTimes.NONE;
+    int flags =
+        (endsWithAppend ? ENDS_WITH_APPEND : 0)
+            | (isRelocated ? IS_RELOCATED : 0)
+            | (hasWriteTime ? HAS_WRITE_TIME : 0);
+    Versions.encode(version, writer).writeVarint(patchCost).writeByte(flags).writeVarint(size);
+    if (hasWriteTime) {
+      WriteTimes.encode(writeTimeMs, writer);
+    }
     return paths.writeArrays(arrays, writer);
   }
 

@@ -113,6 +113,8 @@ final class PatchResult {
     if (!draft.hasEdits()) {
       return Kind.HEAD_ONLY;
     }
+    // The cursor is at the last edit. Unless that has a time, the store stamps the head.
+    head.writeTimeMs = cursor.getWriteTimeMs();
     if (isNewBody) {
       head.patchCost = 0;
       head.endsWithAppend = false;

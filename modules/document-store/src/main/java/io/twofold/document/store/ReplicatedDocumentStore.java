@@ -6,11 +6,13 @@ import static io.twofold.document.store.DocumentFormat.toRecordKey;
 import io.twofold.document.json.Outline;
 import io.twofold.document.json.Patch;
 import io.twofold.document.json.PathCache;
+import io.twofold.document.json.WriteTimes;
 import io.twofold.document.store.Attachments.Attached;
 import io.twofold.document.store.PatchResult.Kind;
 import io.twofold.replication.LargeWriteQueue;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWindow;
 import io.twofold.runtime.ByteWriter;
@@ -23,6 +25,7 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A deleted document leaves no record. Its version is one of the {@link AbsentVersions}.
  */
-public final class ReplicatedDocumentStore implements DocumentStore, RangeLister {
+public final class ReplicatedDocumentStore implements DocumentStore, RangeLister, WriteTimeStore {
   private static final InternalLimit SCAN_PAGE_BYTES =
       new InternalLimit("key_scan_page_bytes", 4 << 20, 16);
 
@@ -63,6 +66,8 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
   private final PathCache paths = new PathCache();
   private final ByteWriter headBytes = new ByteWriter();
   private final ByteSlice recordValue = new ByteSlice();
+
+  private LongSupplier writeClock = () -> WriteTimes.NONE;
 
   /** Serves the next call. Only an update that never waited is reused, so no callback names it. */
   private @Nullable Update idleUpdate;
@@ -396,6 +401,9 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
     } else if (result.kind == Kind.LARGE_RECORD) {
       result.head.isRelocated = !oldHead.isRelocated;
     }
+    if (result.kind != Kind.HEAD_ONLY && result.head.writeTimeMs == WriteTimes.NONE) {
+      result.head.writeTimeMs = writeClock.getAsLong();
+    }
     headBytes.truncate(0);
     records.put(
         recordKey.encode(HEAD_KEYSPACE, key),
@@ -447,6 +455,29 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
             records.confirmLeadership(() -> callback.accept(listing));
           }
         });
+  }
+
+  @Override
+  public void setWriteClock(LongSupplier clock) {
+    writeClock = clock;
+  }
+
+  @Override
+  public void scanWriteTimes(
+      ByteKey fromKey, int limit, Consumer<List<WriteTimeStore.Stamp>> callback) {
+    records.scan(
+        toRecordKey(HEAD_KEYSPACE, fromKey),
+        toRecordKey(HEAD_KEYSPACE, DocumentKeys.getCollectionEnd(fromKey)),
+        limit,
+        records.loop().getLimit(SCAN_PAGE_BYTES),
+        heads -> callback.accept(heads.stream().map(this::decodeStamp).toList()));
+  }
+
+  private WriteTimeStore.Stamp decodeStamp(ReplicatedStore.Entry record) {
+    Head head = new Head();
+    head.decode(new ByteReader(record.value()), paths);
+    return new WriteTimeStore.Stamp(
+        DocumentFormat.toDocumentKey(record.key()), head.version, head.writeTimeMs);
   }
 
   @Override

@@ -81,7 +81,8 @@ public final class ImportService {
               batch.token(),
               holder ->
                   writer
-                      .writeBatch(holder, batch.batchName(), batch.operations())
+                      .writeBatch(
+                          holder, batch.batchName(), batch.operations(), batch.writeTimesMs())
                       .thenApply(isRepeated -> ImportStep.Response.of(holder, isRepeated)));
       case ImportStep.Publish publish ->
           updateCatalog(

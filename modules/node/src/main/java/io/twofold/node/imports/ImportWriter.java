@@ -19,6 +19,8 @@ import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.node.SnapshotScan;
+import io.twofold.transaction.InternalArgument;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,13 +34,17 @@ record ImportWriter(Gateway gateway) {
 
   /** Commits a batch once, and completes with whether an earlier call had done so. */
   CompletableFuture<Boolean> writeBatch(
-      ImportRecord holder, String batchName, List<Operation> operations) {
+      ImportRecord holder, String batchName, List<Operation> operations, List<Long> writeTimesMs) {
     if (!ImportRecord.BATCH_NAME.matcher(batchName).matches()) {
       throw TwofoldException.invalid(
           ErrorCode.MALFORMED,
           "batch name '%s' must match %s".formatted(batchName, ImportRecord.BATCH_NAME));
     }
-    return submitBatch(holder, batchName, operations, 0);
+    Map<Integer, InternalArgument> arguments = new HashMap<>();
+    writeTimesMs.stream()
+        .limit(operations.size())
+        .forEach(timeMs -> arguments.put(arguments.size(), new InternalArgument.WriteTime(timeMs)));
+    return submitBatch(holder, batchName, operations, arguments, 0);
   }
 
   /** Deletes the records of a page of a {@link SnapshotScan}. */
@@ -48,7 +54,7 @@ record ImportWriter(Gateway gateway) {
     String digest = UUID.nameUUIDFromBytes(pageId.getBytes(UTF_8)).toString().replace("-", "");
     return deletions.isEmpty()
         ? CompletableFuture.allOf()
-        : writeBatch(holder, digest + "/0", deletions);
+        : writeBatch(holder, digest + "/0", deletions, List.of());
   }
 
   private static List<Operation> listDeletions(Catalog catalog, StoreName store, Result page) {
@@ -72,10 +78,14 @@ record ImportWriter(Gateway gateway) {
 
   /** An id that an earlier call left aborted stays so, and the batch moves on to a derived id. */
   private CompletableFuture<Boolean> submitBatch(
-      ImportRecord holder, String batchName, List<Operation> operations, int abortCount) {
+      ImportRecord holder,
+      String batchName,
+      List<Operation> operations,
+      Map<Integer, InternalArgument> arguments,
+      int abortCount) {
     String id = holder.formatBatchId(batchName, abortCount);
     return gateway
-        .submitImportBatch(new Request.OneShot(id, operations, BATCH_TIMEOUT_MS), holder)
+        .submitImportBatch(new Request.OneShot(id, operations, BATCH_TIMEOUT_MS), arguments, holder)
         .thenCompose(
             reply -> {
               if (reply.isCommitted()) {
@@ -83,7 +93,7 @@ record ImportWriter(Gateway gateway) {
               }
               boolean isAborted = reply.status() == Status.ABORTED;
               if (isAborted && reply.duplicate()) {
-                return submitBatch(holder, batchName, operations, abortCount + 1);
+                return submitBatch(holder, batchName, operations, arguments, abortCount + 1);
               }
               boolean isTemporary =
                   reply.status() == Status.RETRY || reply.status() == Status.UNKNOWN;

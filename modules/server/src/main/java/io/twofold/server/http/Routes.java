@@ -178,6 +178,11 @@ final class Routes {
     add("POST", "/v1/cluster/finalize", Routes::finalizeUpgrade);
     add("GET", "/v1/locate", call -> respond(locate(call), StatusJson::encodeShard));
     add("GET", "/v1/inspection", call -> respond(call.openSession().inspect(), RecordJson::encode));
+    add("GET", "/v1/expiry", ExpiryRoutes::getStatus);
+    add("POST", "/v1/expiry/pause", ExpiryRoutes::pausePolicies);
+    add("POST", "/v1/expiry/resume", ExpiryRoutes::resumePolicies);
+    add("POST", "/v1/tables/*/expiry", ExpiryRoutes::setTablePolicy);
+    add("POST", "/v1/collections/*/expiry", ExpiryRoutes::setCollectionPolicy);
     add("GET", "/v1/archive", ArchiveRoutes::getStatus);
     add("POST", "/v1/archive/start", ArchiveRoutes::startArchive);
     add("POST", "/v1/archive/stop", ArchiveRoutes::stopArchive);

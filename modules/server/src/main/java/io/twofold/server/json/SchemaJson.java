@@ -187,6 +187,7 @@ public final class SchemaJson {
             case SchemaChange.DropCollection drop ->
                 writeCollectionChange(json, "collection.drop", drop.name());
             case SchemaChange.AttachAllTables _,
+                SchemaChange.ExpiryChange _,
                 SchemaChange.DetachTable _,
                 SchemaChange.DetachCollection _ ->
                 throw new IllegalArgumentException("no feed entry has the change " + change);

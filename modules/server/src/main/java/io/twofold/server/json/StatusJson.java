@@ -34,6 +34,9 @@ public final class StatusJson {
           JsonOutput.writeArrayField(json, "shards", status.shards(), StatusJson::encodeShard);
           JsonOutput.writeArrayField(
               json, "databases", status.listDatabases(), StatusJson::encodeDatabase);
+          if (!status.expiry().isEmpty()) {
+            JsonOutput.writeArrayField(json, "expiry", status.expiry(), ExpiryJson::encodeStatus);
+          }
         });
   }
 

@@ -20,6 +20,7 @@ import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
 import io.twofold.transaction.ParticipantRequest;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -115,7 +116,7 @@ final class ImportPhaseTest extends ScriptedCluster {
 
     assertClientWriteSurvives(
         holdCatalogChanges(),
-        () -> gateway.submitImportBatch(lateDeletion, aborting),
+        () -> gateway.submitImportBatch(lateDeletion, Map.of(), aborting),
         Phase.ABORTED);
   }
 

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.JsonTree;
 import io.twofold.document.json.ValueMapping;
+import io.twofold.document.json.WriteTimes;
 import io.twofold.document.participant.DocumentSnapshotReads;
 import io.twofold.document.participant.Intent;
 import io.twofold.document.participant.IntentToken;
+import io.twofold.document.store.BackupDocument;
 import io.twofold.document.store.Document;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
@@ -91,6 +93,19 @@ final class DocumentInDoubtResolution implements ShardInDoubtResolution {
     patch.forEach(body::apply);
     byte[] text = body.read("");
     return text == null || patch.isEmpty() ? text : mapping.normalize(text);
+  }
+
+  @Override
+  public byte @Nullable [] settleBackupValue(byte[] key, byte @Nullable [] storedValue) {
+    byte[] text = settleValue(key, storedValue);
+    if (text == null) {
+      return null;
+    }
+    long writeTimeMs =
+        storedValue == null || patches.containsKey(new ByteKey(key))
+            ? WriteTimes.PENDING
+            : DocumentFormat.decodeViewWriteTimeMs(storedValue);
+    return new BackupDocument(text, writeTimeMs).toBytes();
   }
 
   @Override

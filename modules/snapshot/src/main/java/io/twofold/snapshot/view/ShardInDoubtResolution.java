@@ -31,10 +31,15 @@ interface ShardInDoubtResolution {
   /** Returns the committed value of a key, or null if it has none. */
   byte @Nullable [] settleValue(byte[] key, byte @Nullable [] storedValue);
 
+  /** Is {@link #settleValue} in the format of a backup. */
+  default byte @Nullable [] settleBackupValue(byte[] key, byte @Nullable [] storedValue) {
+    return settleValue(key, storedValue);
+  }
+
   SnapshotRead decodeRead(byte[] command);
 
   /** Returns the committed entries of the part of a query's range that {@code stored} covers. */
-  default ScanPage settlePage(ShardView.Query query, ShardView.Page stored) {
+  default ScanPage settlePage(ShardView.Query query, ShardView.Page stored, boolean isForBackup) {
     byte[] resumeKey = findResumeKey(query, stored);
     NavigableSet<ByteKey> unstoredKeys =
         new TreeSet<>(
@@ -43,7 +48,8 @@ interface ShardInDoubtResolution {
     List<ReplicatedStore.Entry> entries = new ArrayList<>(stored.entries().size());
     BiConsumer<byte[], byte @Nullable []> settler =
         (key, storedValue) -> {
-          byte[] value = settleValue(key, storedValue);
+          byte[] value =
+              isForBackup ? settleBackupValue(key, storedValue) : settleValue(key, storedValue);
           if (value != null) {
             entries.add(new ReplicatedStore.Entry(key, value));
           }

@@ -201,7 +201,7 @@ final class ViewReader {
         page ->
             inDoubtResolution == null
                 ? new ScanPage(page.entries(), ShardInDoubtResolution.findResumeKey(query, page))
-                : inDoubtResolution.settlePage(query, page));
+                : inDoubtResolution.settlePage(query, page, true));
   }
 
   /** Returns the {@link ReadResults}. */
@@ -296,7 +296,7 @@ final class ViewReader {
         read.query(),
         deadlineMs,
         stored -> {
-          ScanPage page = store.settlePage(read.query(), stored);
+          ScanPage page = store.settlePage(read.query(), stored, false);
           try {
             return read.evaluator().evaluate(page.entries(), page.resumeKey());
           } catch (TwofoldException e) {

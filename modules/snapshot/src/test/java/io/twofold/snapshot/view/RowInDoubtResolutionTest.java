@@ -20,7 +20,7 @@ class RowInDoubtResolutionTest {
     ShardView.Page stored =
         new ShardView.Page(List.of(new ReplicatedStore.Entry(key, new byte[] {0})), true);
 
-    ScanPage page = new RowInDoubtResolution(Catalog.EMPTY).settlePage(query, stored);
+    ScanPage page = new RowInDoubtResolution(Catalog.EMPTY).settlePage(query, stored, false);
 
     assertThat(page.entries()).isEmpty();
     assertThat(page.resumeKey()).isEqualTo(Arrays.copyOf(key, key.length + 1));

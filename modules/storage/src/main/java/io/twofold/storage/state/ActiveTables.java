@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * The tables that take a store's committed batches, and the batches that they do not hold yet.
@@ -22,6 +23,7 @@ final class ActiveTables {
   private static final int MAX_QUEUED_CHUNK_COUNT = 4;
 
   private final Executor worker;
+  private final LongAdder deletionCounter;
   private final Runnable chunkApplier = this::applyOldestChunk;
   private final Queue<Chunk> chunks = new ConcurrentLinkedQueue<>();
   private final AtomicInteger queuedBytes = new AtomicInteger();
@@ -38,7 +40,9 @@ final class ActiveTables {
 
   private record Chunk(List<byte[]> batches, int byteCount) {}
 
-  ActiveTables(Memtable memtable, TransientTable transients, Executor worker) {
+  ActiveTables(
+      Memtable memtable, TransientTable transients, Executor worker, LongAdder deletionCounter) {
+    this.deletionCounter = deletionCounter;
     this.memtable = memtable;
     this.transients = transients;
     this.worker = worker;
@@ -134,7 +138,8 @@ final class ActiveTables {
   }
 
   private void applyBatches(List<byte[]> committed) {
-    MutationApplier.getInstance().applyBatches(committed, memtable, transients);
+    deletionCounter.add(
+        MutationApplier.getInstance().applyBatches(committed, memtable, transients));
     appliedCount.addAndGet(committed.size());
     publishSizes();
   }

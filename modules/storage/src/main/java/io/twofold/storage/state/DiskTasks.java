@@ -144,6 +144,15 @@ final class DiskTasks {
     write(resources.getCompactor(), task, _ -> onEnded.run(), onEnded);
   }
 
+  /** Runs {@link Database#compactDeletions}. The result is false if the disk was too full. */
+  void compactDeletions(Database database, Consumer<Boolean> callback) {
+    write(
+        resources.getCompactor(),
+        database::compactDeletions,
+        callback,
+        () -> callback.accept(false));
+  }
+
   /** Runs {@link Database#setServesReads}, which takes effect on a full disk too. */
   void setServesReads(Database database, boolean servesReads) {
     Task<Boolean> task =

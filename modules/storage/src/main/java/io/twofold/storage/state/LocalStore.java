@@ -22,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -61,6 +62,7 @@ public final class LocalStore {
   private final DiskTasks diskTasks;
   private final ByteWindow.Share scanShare;
   private final KeyFilters filters;
+  private final LongAdder deletionCounter = new LongAdder();
   private final SpaceReclaimer reclaimer;
   private final Counter checkpointCounter;
   private final Counter diskReadCounter;
@@ -110,7 +112,7 @@ public final class LocalStore {
     this.diskTasks = new DiskTasks(name, loop, resources, onDamaged);
     this.scanShare = resources.openScanShare(task -> loop.execute(() -> diskTasks.runIfOpen(task)));
     this.filters = new KeyFilters(database, loop, resources, diskTasks);
-    this.reclaimer = new SpaceReclaimer(database, loop, diskTasks);
+    this.reclaimer = new SpaceReclaimer(database, loop, diskTasks, deletionCounter);
     this.checkpointCounter = resources.getMeters().counter("twofold.storage.checkpoints");
     this.diskReadCounter = resources.getMeters().counter("twofold.storage.disk.reads");
     this.checkpoint = SharedCheckpoint.open(database);
@@ -414,6 +416,7 @@ public final class LocalStore {
                 written -> {
                   switchToCheckpoint(written, laterWrites);
                   checkpointCounter.increment();
+                  reclaimer.onCheckpointWritten();
                   onDurable.run();
                 }));
   }
@@ -503,7 +506,8 @@ public final class LocalStore {
   private ActiveTables createTables(List<byte[]> storedTransientKeys) {
     TransientTable transients = new TransientTable(resources.getPool(), loop.random().nextLong());
     storedTransientKeys.forEach(key -> transients.addSpilled(Key.of(key)));
-    return new ActiveTables(active.getMemtable(), transients, resources.getAppliers());
+    return new ActiveTables(
+        active.getMemtable(), transients, resources.getAppliers(), deletionCounter);
   }
 
   private void reportUsedBytes() {

@@ -11,6 +11,7 @@ import io.twofold.storage.memory.SlabPool;
 import io.twofold.storage.memory.TransientTable;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,7 @@ public final class LogReplayer implements AutoCloseable {
     memtable = new Memtable(pool, hashSeed);
     transients = new TransientTable(pool, hashSeed);
     transientKeys.forEach(key -> transients.addSpilled(Key.of(key)));
-    tables = new ActiveTables(memtable, transients, Runnable::run);
+    tables = new ActiveTables(memtable, transients, Runnable::run, new LongAdder());
   }
 
   /** Returns the metadata of a database's newest checkpoint, or null if it has none. */

@@ -30,6 +30,7 @@ final class MutationApplier {
       Stream.generate(Mutation::new).limit(GROUP_SIZE).toArray(Mutation[]::new);
   private final Preloader preloader = new Preloader(GROUP_SIZE);
   private int mutationCount;
+  private int deletionCount;
 
   /** Gives the preloading reads a result, so that the compiler keeps them. */
   @SuppressWarnings("UnusedVariable")
@@ -41,7 +42,9 @@ final class MutationApplier {
     return INSTANCE.get();
   }
 
-  void applyBatches(List<byte[]> batches, Memtable memtable, TransientTable transients) {
+  /** Returns the number of deletions of records that are not transient. */
+  int applyBatches(List<byte[]> batches, Memtable memtable, TransientTable transients) {
+    deletionCount = 0;
     mutationCount = 0;
     int byteCount = 0;
     for (int i = 0; i < batches.size(); i++) {
@@ -61,6 +64,7 @@ final class MutationApplier {
         byteCount = 0;
       }
     }
+    return deletionCount;
   }
 
   private void applyGroup(Memtable memtable, TransientTable transients) {
@@ -77,11 +81,13 @@ final class MutationApplier {
     mutationCount = 0;
   }
 
-  private static void applyMutation(
-      Mutation mutation, Memtable memtable, TransientTable transients) {
+  private void applyMutation(Mutation mutation, Memtable memtable, TransientTable transients) {
     switch (mutation.getType()) {
       case PUT -> memtable.put(mutation.key, mutation.value);
-      case DELETE -> memtable.delete(mutation.key);
+      case DELETE -> {
+        memtable.delete(mutation.key);
+        deletionCount++;
+      }
       case APPEND -> memtable.append(mutation.key, mutation.value);
       case PUT_TRANSIENT -> transients.put(mutation.key, mutation.value);
       case DELETE_TRANSIENT -> transients.delete(mutation.key, memtable);

@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
 
 class ActiveTablesTest {
@@ -61,7 +62,7 @@ class ActiveTablesTest {
   }
 
   private ActiveTables createTables(Executor worker) {
-    return new ActiveTables(memtable, new TransientTable(pool, 0), worker);
+    return new ActiveTables(memtable, new TransientTable(pool, 0), worker, new LongAdder());
   }
 
   private void addAppends(ActiveTables tables, int count) {

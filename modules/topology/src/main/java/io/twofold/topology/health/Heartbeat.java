@@ -31,7 +31,8 @@ public record Heartbeat(
     List<Warning> warnings,
     List<String> nodeWarnings,
     List<DatabaseReports.Report> databases,
-    List<ShardId> reachableDatabases)
+    List<ShardId> reachableDatabases,
+    List<ExpiryProgress> expiry)
     implements Message {
   public static final int INTERVAL_MS = 100;
 
@@ -67,7 +68,8 @@ public record Heartbeat(
         reader.readList(input -> new Warning(decodeShard(input), input.readString())),
         reader.readList(ByteReader::readString),
         reader.readList(DatabaseReports.Report::decode),
-        reader.readList(Heartbeat::decodeShard));
+        reader.readList(Heartbeat::decodeShard),
+        reader.readList(ExpiryProgress::decode));
   }
 
   private static ShardId decodeShard(ByteReader reader) {
@@ -98,6 +100,7 @@ public record Heartbeat(
             (warning, output) -> output.writeVarint(warning.shard.code()).writeString(warning.text))
         .writeList(nodeWarnings, (text, output) -> output.writeString(text))
         .writeList(databases, DatabaseReports.Report::encode)
-        .writeList(reachableDatabases, (shard, output) -> output.writeVarint(shard.code()));
+        .writeList(reachableDatabases, (shard, output) -> output.writeVarint(shard.code()))
+        .writeList(expiry, ExpiryProgress::encode);
   }
 }

@@ -35,6 +35,7 @@ public final class NodeHealth {
   private boolean isWarmingUp;
   private int cpuPercent;
   private volatile boolean isShortOfSpace;
+  private volatile Supplier<List<ExpiryProgress>> expiryReporter = List::of;
   private volatile List<String> credentialWarnings = List.of();
   private volatile Function<ShardId, CompletableFuture<?>> databaseProber =
       _ -> new CompletableFuture<>();
@@ -162,6 +163,10 @@ public final class NodeHealth {
     databaseProber = prober;
   }
 
+  public void setExpiryReporter(Supplier<List<ExpiryProgress>> reporter) {
+    expiryReporter = reporter;
+  }
+
   public DatabaseMonitor getDatabaseMonitor() {
     return databaseReports;
   }
@@ -213,7 +218,8 @@ public final class NodeHealth {
         List.copyOf(localWarnings.values()),
         warnings,
         databaseReports.listReports(),
-        databaseReachability.getReachableDatabases());
+        databaseReachability.getReachableDatabases(),
+        expiryReporter.get());
   }
 
   private LeaderEligibility computeOwnEligibility() {

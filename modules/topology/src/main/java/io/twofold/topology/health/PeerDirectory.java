@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +94,20 @@ public final class PeerDirectory {
             .sorted()
             .toArray();
     return times[(times.length - 1) / 2];
+  }
+
+  /**
+   * Returns the upper median of the nodes' last reported clocks, which a minority cannot put
+   * behind. If no majority is reachable, it returns the highest clock, or 0 without any.
+   */
+  public long computeUpperMedianWallClockMs(Collection<Integer> nodeIds) {
+    return nodeIds.stream()
+        .flatMap(nodeId -> Stream.ofNullable(findHeartbeat(nodeId)))
+        .mapToLong(Heartbeat::wallClockMs)
+        .sorted()
+        .limit(nodeIds.size() / 2 + 1)
+        .max()
+        .orElse(0);
   }
 
   /** Returns a number that changes whenever a node starts or becomes unreachable. */

@@ -12,7 +12,18 @@ public record ChangeSubject(String name, List<String> columns) {
   /** The only entry of {@code columns} for a table's attachment. It is no valid column name. */
   public static final String ATTACHMENT = "(attachment)";
 
+  /**
+   * The name for a change of policies. An entry of {@code columns} then names a table or
+   * collection.
+   */
+  public static final String EXPIRY = "expiry";
+
   private static final String COLUMN_SEPARATOR = " column ";
+
+  /** Returns the log subject of a request that alters something. Policies change independently. */
+  public String getLogSubject() {
+    return name.equals(EXPIRY) ? listFenceSubjects().getFirst() : name;
+  }
 
   /** Returns the log subjects that the request fences if it alters nothing. */
   List<String> listFenceSubjects() {
@@ -27,7 +38,10 @@ public record ChangeSubject(String name, List<String> columns) {
       // An attachment keeps the definition that a repeated creation or addition has confirmed.
       return listFenceSubjects().contains(loggedSubject);
     }
-    return loggedSubject.equals(name)
+    // A delayed policy must not reach a table or collection that has replaced its own.
+    boolean isStoreChange = name.equals(EXPIRY) && !isFence && columns.contains(loggedSubject);
+    return isStoreChange
+        || loggedSubject.equals(name)
         || (loggedSubject.startsWith(name + COLUMN_SEPARATOR)
             && (columns.isEmpty() || listFenceSubjects().contains(loggedSubject)));
   }

@@ -120,7 +120,8 @@ final class DatabaseReachabilityTest {
         List.of(),
         List.of(),
         reports,
-        reachable);
+        reachable,
+        List.of());
   }
 
   private static List<DatabaseReports.Report> createReports(

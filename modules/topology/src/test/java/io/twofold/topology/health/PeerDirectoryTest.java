@@ -37,6 +37,7 @@ final class PeerDirectoryTest {
             List.of(),
             List.of(),
             List.of(),
+            List.of(),
             List.of()));
   }
 }

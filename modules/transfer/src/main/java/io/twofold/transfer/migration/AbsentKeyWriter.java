@@ -13,9 +13,10 @@ import java.util.concurrent.CompletableFuture;
 /** Writes only those inserts of a batch whose keys are absent. */
 public record AbsentKeyWriter(BatchWriter writer) implements BatchWriter {
   @Override
-  public CompletableFuture<Boolean> writeBatch(String batchName, List<Operation> inserts) {
+  public CompletableFuture<Boolean> writeBatch(
+      String batchName, List<Operation> inserts, List<Long> writeTimesMs) {
     return writer
-        .writeBatch(batchName, inserts)
+        .writeBatch(batchName, inserts, writeTimesMs)
         .exceptionallyCompose(
             failure -> {
               if (!(failure.getCause() instanceof TwofoldException cause)
@@ -26,11 +27,16 @@ public record AbsentKeyWriter(BatchWriter writer) implements BatchWriter {
                 return CompletableFuture.completedFuture(true);
               }
               int middle = inserts.size() / 2;
-              return writeBatch(deriveName(batchName, 0), inserts.subList(0, middle))
+              return writeBatch(
+                      deriveName(batchName, 0),
+                      inserts.subList(0, middle),
+                      writeTimesMs.subList(0, middle))
                   .thenCompose(
                       _ ->
                           writeBatch(
-                              deriveName(batchName, 1), inserts.subList(middle, inserts.size())));
+                              deriveName(batchName, 1),
+                              inserts.subList(middle, inserts.size()),
+                              writeTimesMs.subList(middle, inserts.size())));
             });
   }
 

@@ -174,6 +174,16 @@ public final class MemoryStorageEngine implements StorageEngine {
     public void reclaimSpace() {}
 
     @Override
+    public Database.Usage getUsage() {
+      return new Database.Usage(0, 0);
+    }
+
+    @Override
+    public boolean compactDeletions() {
+      return true;
+    }
+
+    @Override
     public boolean isCompactionBehind() {
       return false;
     }

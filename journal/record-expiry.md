@@ -1,0 +1,40 @@
+# Expiry of rows, documents and stored results
+
+At 40,000 check-ins a second the fleet stores 34 TB in 35 days, and nothing was ever deleted.
+
+## How a deletion is made safe
+
+The design had the participant compare a document's write time with the cutoff under the lock. That would have put the time into every `Document`,
+into the remote store's replies, and into the logged changes and the cache of a MongoDB shard. Versions never repeat (R7), so the transaction checks
+the scanned version instead. The check-in's path then only stores four bytes in the head, and MongoDB can stamp a document when it is flushed.
+A row needs nothing new: its batch is a `row.check` with a `max`, and a `row.delete`.
+
+| After a batch fails | Result |
+|---|---|
+| Halve the page, and double it after a success | With the participant on a coordinator, the sweep cannot see locks. One locked document among 40 cost a 2 s timeout at each halving, and its neighbours missed the 10 s bound. |
+| One transaction for each record of the page (chosen) | One timeout. Halving remains for failures that no record explains. |
+
+## Clocks
+
+The design took the cutoff from `Retention`, which trusts a clock reading only after a whole period of monotonic time. A new policy of 180 days
+would then delete nothing for 180 days. The median alone would let one bad time server delete every record at once. So each shard replicates a slewed time that
+starts at the operator's command and runs at most twice as fast as monotonic time. Its cost: after a downtime, expiry needs as long again to catch up.
+
+The existing median counts an unreachable node as 0, which is safe for a cutoff and wrong for a write time: one slow clock and one stopped node of three would stamp
+documents in the past. Write times therefore use the upper median. In return, one fast clock and one stopped node stamp documents in the future, and those stay too long.
+
+## Pace
+
+There is no `expiry_rate`. A pass spreads the previous pass's record count over 40% of the promised delay, and runs without pauses when it is behind or has no count yet.
+
+## Results of ids without a time
+
+Outcomes are keyed by id, so an index by time would cost each commit a write, and would miss the outcomes of earlier releases. A read filters by the watermark instead,
+and a pass rewrites the stored outcomes 20 times in each retention. An abort's message can quote a column, and an abort has no time, so the first pass stamps it.
+With a retention of 300 ms, 11 of 240 simulator seeds then failed, because the checker expected every commit's results. It now accepts `results_omitted` in runs with a short retention,
+and skips the checks of absent reads for a register whose chain of values has such a gap.
+
+## Disk space
+
+Universal compaction frees deleted data only once a shard has tripled, and an idle shard never does. A replica now counts the deletions that it applies, and forces a checkpoint
+and a full compaction. The delay is proportional to the shard's size, so short periods cannot make it rewrite without pause. The count is not stored: after a restart the next deletion starts the slower rule.

@@ -1,0 +1,45 @@
+package io.twofold.model;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says when the records of a table or collection are deleted.
+ *
+ * @param column the timestamp or date column from which a row's age counts; null for a collection,
+ *     whose documents count from their last write
+ * @param afterMs the age from which a record is deleted
+ * @param startTimeMs the Unix time from which a document without a write time counts
+ * @param changeTimeMs the Unix time at which an operator last set or resumed the policy
+ */
+public record ExpiryPolicy(
+    int storeId,
+    @Nullable String column,
+    long afterMs,
+    long startTimeMs,
+    long changeTimeMs,
+    boolean isPaused) {
+  private static final long MIN_DELAY_MS = 10_000;
+  private static final long MAX_DELAY_MS = 86_400_000;
+
+  /** Returns the time within which a record is deleted once it has expired. */
+  public long getMaxDelayMs() {
+    return Math.max(MIN_DELAY_MS, Math.min(MAX_DELAY_MS, afterMs / 10));
+  }
+
+  /** Returns the time from which a document counts, given its write time or 0. */
+  public long resolveWriteTimeMs(long writeTimeMs) {
+    return writeTimeMs == 0 ? startTimeMs : writeTimeMs;
+  }
+
+  ExpiryPolicy withColumn(String newColumn) {
+    return new ExpiryPolicy(storeId, newColumn, afterMs, startTimeMs, changeTimeMs, isPaused);
+  }
+
+  ExpiryPolicy toPaused() {
+    return new ExpiryPolicy(storeId, column, afterMs, startTimeMs, changeTimeMs, true);
+  }
+
+  ExpiryPolicy toResumed(long timeMs) {
+    return new ExpiryPolicy(storeId, column, afterMs, startTimeMs, timeMs, false);
+  }
+}

@@ -1,0 +1,109 @@
+package io.twofold.node.expiry;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.twofold.coordinator.gateway.Gateway;
+import io.twofold.model.ExpiryPolicy;
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.ShardId;
+import io.twofold.replication.ClusterContext;
+import io.twofold.replication.ExpirySource;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.ShardExpiry;
+import io.twofold.topology.Topology;
+import io.twofold.topology.health.ExpiryProgress;
+import io.twofold.transaction.InternalArgument;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/** What the {@link ShardSweeper}s of one node share. Thread-safe. */
+public final class ExpiryService {
+  /** Starts the id of each transaction that deletes expired records. */
+  public static final String ID_PREFIX = "twofold-expiry/";
+
+  private static final int BATCH_TIMEOUT_MS = 2_000;
+
+  final Topology topology;
+  final ClusterContext context;
+  final Counter scannedCounter;
+  private final Gateway gateway;
+  private final Counter deletedCounter;
+  private final Counter failedBatchCounter;
+  private final Map<ShardId, Report> reportsByShard = new ConcurrentSkipListMap<>();
+
+  /** A leader's sweeps, and by how much the worst exceeds {@link ExpiryPolicy#getMaxDelayMs}. */
+  record Report(List<ExpiryProgress> progress, long overdueMs) {}
+
+  public ExpiryService(Topology topology, ClusterContext context, Gateway gateway) {
+    this.topology = topology;
+    this.context = context;
+    this.gateway = gateway;
+    MeterRegistry meters = context.meters();
+    scannedCounter = meters.counter("twofold.expiry.scanned");
+    deletedCounter = meters.counter("twofold.expiry.deleted");
+    failedBatchCounter = meters.counter("twofold.expiry.failed.batches");
+    Gauge.builder("twofold.expiry.overdue.seconds", () -> getOverdueMs() / 1e3).register(meters);
+    Gauge.builder("twofold.expiry.paused.policies", this::countPausedPolicies).register(meters);
+    topology.getHealth().setExpiryReporter(this::sumProgress);
+  }
+
+  public ShardExpiry openShard(ReplicatedStore store) {
+    store.onClose(() -> reportsByShard.remove(store.shard()));
+    ShardSweeper sweeper = new ShardSweeper(this, store);
+    sweeper.loadState();
+    return sweeper;
+  }
+
+  void setReport(ShardId shard, Report report) {
+    reportsByShard.put(shard, report);
+  }
+
+  /** Checks and deletes all of {@code candidates} in one transaction, or none (R80). */
+  CompletableFuture<Reply> deleteRecords(
+      String id, List<ExpirySource.Candidate> candidates, ExpiryPolicy policy) {
+    List<Operation> operations = new ArrayList<>();
+    Map<Integer, InternalArgument> arguments = new HashMap<>();
+    for (ExpirySource.Candidate candidate : candidates) {
+      if (candidate.check() instanceof Operation.DocumentCheck) {
+        arguments.put(operations.size(), new InternalArgument.ExpectedVersion(candidate.version()));
+      }
+      operations.add(candidate.check());
+      operations.add(candidate.deletion());
+    }
+    return gateway
+        .submitExpiryBatch(new Request.OneShot(id, operations, BATCH_TIMEOUT_MS), arguments, policy)
+        .thenApply(
+            reply -> {
+              if (reply.isCommitted()) {
+                deletedCounter.increment(candidates.size());
+              } else {
+                failedBatchCounter.increment();
+              }
+              return reply;
+            });
+  }
+
+  private List<ExpiryProgress> sumProgress() {
+    return reportsByShard.isEmpty()
+        ? List.of()
+        : List.copyOf(
+            ExpiryProgress.sumByStoreId(
+                    reportsByShard.values().stream().flatMap(report -> report.progress.stream()))
+                .values());
+  }
+
+  private long getOverdueMs() {
+    return reportsByShard.values().stream().mapToLong(Report::overdueMs).max().orElse(0);
+  }
+
+  private long countPausedPolicies() {
+    return context.catalog().get().expiryPolicies().stream().filter(ExpiryPolicy::isPaused).count();
+  }
+}

@@ -1,0 +1,310 @@
+package io.twofold.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twofold.model.ChangeToken;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.ExpiryStatus;
+import io.twofold.model.FeedTransaction;
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.Result;
+import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.Status;
+import io.twofold.model.StoreName;
+import io.twofold.model.TableSchema;
+import io.twofold.model.TransactionError;
+import io.twofold.model.Value;
+import io.twofold.node.expiry.ExpiryService;
+import io.twofold.replication.Endpoint;
+import io.twofold.simulation.Interceptor;
+import io.twofold.simulation.SimulatedWorld;
+import io.twofold.simulator.Host;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Rows and documents are deleted on time, and never early (R80 to R85). */
+final class RecordExpiryTest extends RestorableCluster {
+  private static final String NAME = "shifts";
+  private static final String COLUMN = "ended_at";
+  private static final long PERIOD_MS = 20_000;
+  private static final long MAX_DELAY_MS = 10_000;
+  private static final long YEAR_MS = Duration.ofDays(365).toMillis();
+
+  @ParameterizedTest
+  @EnumSource
+  void deletesOnlyExpiredRecordsAndShowsThemInTheFeed(StoreKind kind) {
+    startWithPolicy(kind);
+    commit(IntStream.range(0, 1_200).mapToObj(this::createPut).toArray(Operation[]::new));
+    world.runFor(PERIOD_MS - 1_000);
+    assertThat(countRecords(1_200)).isEqualTo(1_200);
+    commit(createPut(0));
+    String cursor = call(new Request.EnableFeed(null)).findFeedPage().cursor();
+
+    world.runFor(MAX_DELAY_MS);
+
+    assertThat(countRecords(1_200)).isEqualTo(countRecords(1)).isOne();
+    assertThat(call(new Request.ReadFeed(cursor, 100)).findFeedPage().transactions())
+        .allMatch(transaction -> transaction.id().startsWith(ExpiryService.ID_PREFIX))
+        .flatMap(FeedTransaction::operations)
+        .hasSize(1_199);
+    assertThat(getStatus().deletedCount()).isEqualTo(1_199);
+    assertThat(getStatus().sweptUntilMs()).isBetween(getTimeMs() - MAX_DELAY_MS, getTimeMs());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void writeBetweenScanAndDeletionKeepsTheRecord(StoreKind kind) {
+    startWithPolicy(kind);
+    Interceptor batch = holdDeletionOfOneRecord();
+    commit(createPut(0));
+    batch.release();
+    world.runFor(1_000);
+    assertThat(countRecords(1)).isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noDeletionCommitsAfterItsPolicyWasChanged(StoreKind kind) {
+    startWithPolicy(kind);
+    Interceptor batch = holdDeletionOfOneRecord();
+    setPeriod(YEAR_MS);
+    batch.release();
+    world.runFor(1_000);
+    assertThat(countRecords(1)).isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void lockedRecordDelaysNoOther(StoreKind kind) {
+    startWithPolicy(kind);
+    commit(IntStream.range(0, 40).mapToObj(this::createPut).toArray(Operation[]::new));
+    String handle = beginWith(ID, createGet(0));
+    world.runFor(PERIOD_MS + MAX_DELAY_MS);
+    assertThat(countRecords(40)).isOne();
+
+    assertThat(call(createCommit(handle)).status()).isEqualTo(Status.COMMITTED);
+    world.runFor(MAX_DELAY_MS);
+    assertThat(countRecords(40)).isZero();
+  }
+
+  @Test
+  void clocksThatAllJumpAheadDeleteNothing() {
+    startWithPolicy(StoreKind.ROWS);
+    commit(createPut(0));
+    setAllClockOffsets(YEAR_MS);
+    restartNodes(Role.ROW);
+    world.runFor(PERIOD_MS / 3);
+    assertThat(countRecords(1)).isOne();
+
+    setAllClockOffsets(0);
+    world.runFor(PERIOD_MS);
+    assertThat(countRecords(1)).isZero();
+  }
+
+  @Test
+  void documentWrittenWhileAllClocksAreBehindIsKept() {
+    startWithPolicy(StoreKind.DOCUMENTS);
+    world.runFor(500);
+    setAllClockOffsets(-YEAR_MS);
+    world.runFor(1_000);
+    commit(createPut(0));
+    setAllClockOffsets(0);
+    world.runFor(PERIOD_MS - 2_000);
+    assertThat(countRecords(1)).isOne();
+  }
+
+  @Test
+  void documentWrittenByLeadersWithSlowClocksIsKeptByALaterPolicy() {
+    startWithPolicy(StoreKind.DOCUMENTS);
+    cluster.changeSchema(new SchemaChange.RemoveExpiry(StoreName.ofCollection(NAME)));
+    cluster.hosts().stream()
+        .filter(host -> host.config().canHold(Role.DOCUMENT))
+        .forEach(host -> host.machine().setWallClockOffsetMs(-YEAR_MS));
+    world.runFor(1_000);
+    commit(createPut(0));
+    setPeriod(PERIOD_MS);
+    world.runFor(MAX_DELAY_MS);
+    assertThat(countRecords(1)).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ROWS,row_store_servers=1", "DOCUMENTS,document_store_servers=1"})
+  void expiresTheRecordsOfAnExternalDatabase(StoreKind kind, String setting) {
+    startWithPolicy(kind, setting);
+    commit(createPut(1));
+    Interceptor batch = holdDeletionOfOneRecord();
+    commit(createPut(0));
+    batch.release();
+    world.runFor(MAX_DELAY_MS);
+    assertThat(countRecords(2)).isEqualTo(countRecords(1)).isOne();
+  }
+
+  @Test
+  void restoredClusterKeepsWriteTimesAndDeletesNothingUntilResumed() throws IOException {
+    startWithPolicy(StoreKind.DOCUMENTS);
+    commit(createPut(1));
+    world.runFor(PERIOD_MS - 2_000);
+    commit(createPut(0));
+    takeBackup("backup");
+    restoreWholeCluster();
+    world.runFor(MAX_DELAY_MS);
+    assertThat(countRecords(2)).isEqualTo(2);
+    assertThat(getStatus().policy().isPaused()).isTrue();
+
+    cluster.changeSchema(new SchemaChange.ResumeExpiry());
+    world.runFor(1_000);
+    assertThat(countRecords(2)).isEqualTo(countRecords(1)).isOne();
+  }
+
+  @Test
+  void delayedPolicyFollowsNeitherARemovalNorAReplacedCollection() {
+    startWithPolicy(StoreKind.DOCUMENTS);
+    SchemaChange removal = new SchemaChange.RemoveExpiry(StoreName.ofCollection(NAME));
+    SchemaChange delayed = SchemaChange.SetExpiry.ofCollection(NAME, Duration.ofSeconds(1));
+    for (SchemaChange later :
+        List.of(
+            removal,
+            removal,
+            new SchemaChange.PauseExpiry(),
+            new SchemaChange.DropCollection(NAME))) {
+      ChangeToken token = waitFor(getService().issueChangeToken());
+      cluster.changeSchema(later);
+      cluster.changeSchema(new SchemaChange.CreateCollection(NAME));
+      assertThatThrownBy(() -> waitFor(getService().changeSchema(delayed, token)))
+          .hasMessageContaining("was not applied");
+    }
+  }
+
+  @Test
+  void idWithoutATimeLosesItsResultsButKeepsItsOutcome() throws IOException {
+    startCluster(StoreKind.DOCUMENTS, "outcome_retention=5s");
+    cluster.changeSchema(new SchemaChange.CreateCollection(NAME));
+    Request request =
+        createOneShot(ID, 1_000, new Operation.DocumentPut(NAME, "0", "\"secret\""), createGet(0));
+    List<Result> results = call(request).results();
+    world.runFor(4_000);
+    assertThat(call(request).results()).isEqualTo(results);
+
+    world.runFor(6_000);
+
+    Reply resend = call(request);
+    assertThat(resend.isCommitted() && resend.duplicate() && resend.resultsOmitted()).isTrue();
+    assertThat(call(createOneShot(ID, 1_000, createPut(0))).status()).isEqualTo(Status.ID_CONFLICT);
+    takeBackup("backup");
+    assertThat(
+            Files.readString(
+                directory.resolve("backup/" + COORDINATOR + ".data"), StandardCharsets.ISO_8859_1))
+        .contains(ID)
+        .doesNotContain("secret");
+  }
+
+  @Test
+  void abortOfAnIdWithoutATimeLosesTheValuesInItsMessage() {
+    startCluster(StoreKind.ROWS, "outcome_retention=5s");
+    createStores();
+    commit(createPut(0));
+    Operation check =
+        new Operation.RowCheck(
+            NAME, createRowKey(0), null, Map.of(COLUMN, Value.NULL), Map.of(), Map.of());
+    Request request = createOneShot(ID, 1_000, check, createPut(1));
+    assertThat(call(request).error().message()).contains(COLUMN);
+
+    world.runFor(10_000);
+
+    assertThat(call(request).error())
+        .isEqualTo(
+            new TransactionError(
+                ErrorCode.CHECK_FAILED, "the details are older than outcome_retention", 0));
+  }
+
+  private void startWithPolicy(StoreKind kind, String... settings) {
+    startCluster(kind, settings);
+    createStores();
+    setPeriod(PERIOD_MS);
+  }
+
+  private void createStores() {
+    List<Column> columns =
+        List.of(
+            Column.of("id", ColumnType.INT64),
+            Column.of(COLUMN, ColumnType.TIMESTAMP).withNullable());
+    cluster.changeSchema(
+        new SchemaChange.CreateTable(new TableSchema(NAME, List.of("id"), List.of(), columns)));
+    cluster.changeSchema(new SchemaChange.CreateCollection(NAME));
+  }
+
+  private void setPeriod(long periodMs) {
+    Duration period = Duration.ofMillis(periodMs);
+    cluster.changeSchema(
+        store.role == Role.ROW
+            ? SchemaChange.SetExpiry.ofTable(NAME, COLUMN, period)
+            : SchemaChange.SetExpiry.ofCollection(NAME, period));
+  }
+
+  /** Holds the transaction that deletes record 0, on its way from the store to the coordinator. */
+  private Interceptor holdDeletionOfOneRecord() {
+    commit(createPut(0));
+    List<Integer> gatewayIds = cluster.listGateways().stream().map(Host::id).toList();
+    Interceptor batch =
+        network.hold(
+            envelope ->
+                envelope.address() == Endpoint.FIRST_GATEWAY_NODE_ADDRESS
+                    && !gatewayIds.contains(envelope.senderNodeId()));
+    waitUntilCaptured(PERIOD_MS + MAX_DELAY_MS, batch);
+    return batch;
+  }
+
+  private void setAllClockOffsets(long offsetMs) {
+    cluster.hosts().forEach(host -> host.machine().setWallClockOffsetMs(offsetMs));
+  }
+
+  private ExpiryStatus getStatus() {
+    return waitFor(getService().getStatus()).expiry().getFirst();
+  }
+
+  /** Counts the records with the keys from 0 to below {@code endKey}. */
+  private long countRecords(int endKey) {
+    return commit(IntStream.range(0, endKey).mapToObj(this::createGet).toArray(Operation[]::new))
+        .results()
+        .stream()
+        .filter(result -> !result.equals(Result.NONE))
+        .count();
+  }
+
+  private Operation createPut(int key) {
+    return store.role == Role.ROW
+        ? new Operation.RowPut(
+            NAME, createRowKey(key), Map.of(COLUMN, Value.of(Instant.ofEpochMilli(getTimeMs()))))
+        : new Operation.DocumentPut(NAME, Integer.toString(key), "{}");
+  }
+
+  private Operation createGet(int key) {
+    return store.role == Role.ROW
+        ? new Operation.RowGet(NAME, createRowKey(key), false)
+        : new Operation.DocumentGet(NAME, Integer.toString(key), "", false);
+  }
+
+  private static Map<String, Value> createRowKey(int key) {
+    return Map.of("id", Value.of(key));
+  }
+
+  private long getTimeMs() {
+    return SimulatedWorld.START_WALL_CLOCK_MS + world.nowMs();
+  }
+}

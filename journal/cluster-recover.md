@@ -93,3 +93,9 @@ Three expected failures asked for what no system can detect, so their replacemen
 |---|---|---|
 | `olderCopyWithItsOldFileServesNothing...`, `removedFoundersWithTheirOldFileServeNothing...` | Their disks, files and messages equal those of an ordinary reboot. | Each asserts a lower membership version than clients have seen, and `HistoryChangeTest` that such a node gets no request. |
 | `LegacyConfirmationTest.foreignDirectoryWithTheUpgradeIdWaits` | Data of 0.1.0 names no cluster. | A limit in the upgrade guide |
+
+## Requests that overlap a recovery
+
+Three of 4,000 new seeds ended with a drain or a removal that no node could complete. For about 400 ms after a recovery the metadata still listed the expelled node as active, so the check for
+enough remaining nodes counted it. An operator's change now removes the expelled nodes first. The same traces showed a copy of the request on another node waiting 20 s, and then saying
+"nothing was changed" of a recovery that had succeeded. It now ends with that epoch.

@@ -141,7 +141,13 @@ public final class Administration {
       Object request,
       String subject,
       UnaryOperator<ClusterMetadata> update) {
-    return receive(token, request, new ChangeSubject(subject, List.of())).applyOnce(update);
+    return receive(token, request, new ChangeSubject(subject, List.of()))
+        .applyOnce(current -> update.apply(removeExpelledNodes(current)));
+  }
+
+  /** The first metadata after a recovery still lists the expelled nodes as active. */
+  private ClusterMetadata removeExpelledNodes(ClusterMetadata metadata) {
+    return MemberChanges.removeExpelledNodes(metadata, topology.getEpoch().expelledIds());
   }
 
   /**

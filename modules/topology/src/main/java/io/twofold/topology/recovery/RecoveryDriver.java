@@ -130,7 +130,7 @@ public final class RecoveryDriver {
     if (change.expelledNodeNames().isEmpty() && !change.allowsSalvage()) {
       throw createRefusal("name at least one node to expel");
     }
-    if (expelledIds.isEmpty() && (!change.expelledNodeNames().isEmpty() || epoch.isSalvaged())) {
+    if (isFulfilled(change, epoch)) {
       return CompletableFuture.completedFuture(epoch);
     }
     List<Integer> removedIds =
@@ -180,6 +180,9 @@ public final class RecoveryDriver {
 
   private void poll(Run current) {
     try {
+      if (current.epoch == null) {
+        current.epoch = findConcurrentEpoch(current);
+      }
       if (current.epoch == null
           && collectReports(current)
           && collectFences(current)
@@ -196,6 +199,26 @@ public final class RecoveryDriver {
       run = null;
       current.result.completeExceptionally(e);
     }
+  }
+
+  /** Returns the epoch that another node has started for the same nodes, or null if none has. */
+  private @Nullable Epoch findConcurrentEpoch(Run current) {
+    Epoch epoch = identity.getEpoch();
+    if (epoch.id() == current.request.epochId()) {
+      return null;
+    }
+    if (!isFulfilled(current.change, epoch)) {
+      throw createRefusal("another `cluster recover` has completed meanwhile");
+    }
+    return epoch;
+  }
+
+  private boolean isFulfilled(ClusterChange.Recover change, Epoch epoch) {
+    return change.expelledNodeNames().isEmpty()
+        ? epoch.isSalvaged()
+        : change.expelledNodeNames().stream()
+            .map(this::getNodeId)
+            .allMatch(nodeId -> epoch.expelledIds().contains(nodeId));
   }
 
   /** Returns whether every survivor has reported, and none with newer metadata than this node's. */
@@ -274,9 +297,6 @@ public final class RecoveryDriver {
 
   private Epoch decide(Run current) {
     Epoch previous = identity.getEpoch();
-    if (previous.id() != current.request.epochId()) {
-      throw createRefusal("another `cluster recover` has completed meanwhile");
-    }
     RecoveryCheck check =
         new RecoveryCheck(
             metadata.get(),

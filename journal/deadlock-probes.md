@@ -24,19 +24,26 @@ but loaded nodes need longer for a hop. A later step of an interactive transacti
 
 `bench deadlock --rate 40000 --duration 15 --warm-up 20 --vehicles 400000` on 32 cores, about 260 cycles a second; medians and ranges of three runs:
 
-| Version | Time to break a cycle: p50, ms | p99, ms |
-|---|--:|--:|
-| Detector | 7.9 | 13.8 (13.3 to 15.2) |
-| First version | 11.0 | 19.6 (18.9 to 21.2) |
+| Version | Time to break a cycle: p50, ms | p99, ms | Check-in p50, ms | CPU for each commit, µs |
+|---|--:|--:|--:|--:|
+| Detector | 7.9 | 13.8 (13.3 to 15.2) | 9.1 | 287 |
+| First version | 11.0 | 19.6 (18.9 to 21.2) | 9.8 | 295 |
+| Detector, second comparison | 7.3 | 12.9 (12.7 to 16.3) | 8.1 | 274 |
+| Final version | 6.0 | 12.5 (12.0 to 13.8) | 8.9 | 282 |
 
-Faults, with the first version: 11 otherwise idle nodes on four cores of a busy machine, one cycle of a row and a document at a time over HTTP, one run.
+Every run had as many victims as the clients counted cycles. The 3% more CPU and the slower check-ins appear in both comparisons, and were not profiled.
 
-| Phase | Cycles | p50, ms | p99, ms |
-|---|--:|--:|--:|
-| Healthy | 896 | 5.2 | 10.0 |
-| The 8 s after a row node is paused | 438 | 4.6 | 7.3 |
-| The same for a document node | 380 | 4.7 | 9.4 |
-| The same for a coordinator node | 525 | 3.9 | 7.3 |
-| Coordinator shards 0 and 3 of five, and the metadata shard, without a leader | 1,099 | 5.6 | 12.6 |
+Faults: 11 otherwise idle nodes on four cores of a busy machine, one cycle of a row and a document at a time over HTTP, one run of each version.
+
+| Phase | Cycles | p50, ms | p99, ms | First version's p99, ms |
+|---|--:|--:|--:|--:|
+| Healthy | 824 | 2.8 | 10.7 | 10.0 |
+| The 8 s after a row node is paused | 305 | 2.9 | 9.7 | 7.3 |
+| The same for a document node | 197 | 3.9 | 16.5 | 9.4 |
+| The 12 s after that node resumes | 254 | 5.8 | 17.5 | 10.1 |
+| The 8 s after a coordinator node is paused | 325 | 2.8 | 9.9 | 7.3 |
+| Coordinator shards 0 and 3 of five, and the metadata shard, without a leader | 1,117 | 2.9 | 10.1 | 12.6 |
+
+The two phases of the document node miss the target of 15 ms. The cause is not known.
 
 In the simulator, draining a queue of 50 one-shots on one key took 65 probe messages, and one of 500 took 671.

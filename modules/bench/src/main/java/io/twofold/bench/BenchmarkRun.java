@@ -14,6 +14,7 @@ import io.twofold.bench.resources.ResourceMonitor;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.Role;
 import java.io.PrintStream;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -129,6 +130,22 @@ public final class BenchmarkRun {
         .flatMap(node -> findProcess(node.name()).stream())
         .mapToLong(ResourceMonitor::readCpuMicros)
         .sum();
+  }
+
+  /** Returns 0 if the nodes run on other machines. */
+  public long sampleNodeResidentBytes() {
+    return nodes.stream()
+        .flatMap(node -> findProcess(node.name()).stream())
+        .mapToLong(ResourceMonitor::readResidentBytes)
+        .sum();
+  }
+
+  /** Is empty if the nodes run on other machines. */
+  public List<Path> listDataDirectories() {
+    NodeProcesses processes = target.processes();
+    return processes == null
+        ? List.of()
+        : nodes.stream().map(node -> processes.getDataDirectory(node.name())).toList();
   }
 
   private Optional<ProcessHandle> findProcess(String nodeName) {

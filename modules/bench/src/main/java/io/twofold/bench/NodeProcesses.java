@@ -1,5 +1,6 @@
 package io.twofold.bench;
 
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
@@ -27,4 +28,6 @@ public interface NodeProcesses {
 
   /** Starts the node unless it is running. */
   void start(String nodeName);
+
+  Path getDataDirectory(String nodeName);
 }

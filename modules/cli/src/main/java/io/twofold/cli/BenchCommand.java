@@ -1,11 +1,15 @@
 package io.twofold.cli;
 
+import io.twofold.archive.ArchiveSettings;
+import io.twofold.archive.ClusterArchive;
 import io.twofold.bench.BenchmarkOptions;
 import io.twofold.bench.BenchmarkTarget;
 import io.twofold.bench.Reports;
 import io.twofold.bench.driver.Benchmark;
 import io.twofold.bench.driver.Workloads;
+import io.twofold.bench.workload.SoakWorkload;
 import io.twofold.client.TwofoldClient;
+import io.twofold.coordinator.CoordinatorSettings;
 import io.twofold.localcluster.LocalCluster;
 import io.twofold.localcluster.TemporaryCluster;
 import io.twofold.runtime.process.Ports;
@@ -156,12 +160,25 @@ final class BenchCommand implements Callable<Integer> {
 
   /** Runs a benchmark on a new cluster, which is deleted unless the run fails. */
   static Map<String, Object> runOnTemporaryCluster(BenchmarkOptions options, LayoutOptions layout) {
+    boolean isSoak = options.workload().equals(SoakWorkload.NAME);
+    int periodSeconds = SoakWorkload.getPeriodSeconds(options);
+    String archivePeriod = 2 * periodSeconds + "s";
+    if (isSoak) {
+      layout.setDefaultSetting(CoordinatorSettings.OUTCOME_RETENTION, periodSeconds + "s");
+      layout.setDefaultSetting(ArchiveSettings.BASE_INTERVAL, archivePeriod);
+    }
     try (TemporaryCluster temporary =
             TemporaryCluster.start(
                 layout.createLayout(Ports::findRandomFreeRange).createTemporaryConfig(),
                 layout.getDatabases().getUrls());
         TwofoldClient client = temporary.getCluster().connect()) {
       temporary.setKeepsLogs(true);
+      if (isSoak
+          && !ClusterArchive.hasExternalDatabases(temporary.getCluster().getConfig().settings())) {
+        // Only this directory is deleted after a failed run too.
+        String url = temporary.getDirectory().resolve("data/archive").toString();
+        client.await(client.getArchive().startArchive(url, archivePeriod, null));
+      }
       Map<String, Object> report = runBenchmark(options, client, temporary.getCluster());
       temporary.setKeepsLogs(!Reports.hasPassedAudit(report));
       return report;

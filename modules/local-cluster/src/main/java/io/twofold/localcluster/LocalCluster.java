@@ -170,6 +170,7 @@ public final class LocalCluster implements NodeProcesses {
     return config.nodes().stream().map(NodeConfig::name).toList();
   }
 
+  @Override
   public Path getDataDirectory(String nodeName) {
     return getNode(nodeName).getDataDirectory();
   }

@@ -20,6 +20,7 @@ import io.twofold.bench.workload.FailoverWorkload;
 import io.twofold.bench.workload.HotDepotWorkload;
 import io.twofold.bench.workload.MixedWorkload;
 import io.twofold.bench.workload.OverloadWorkload;
+import io.twofold.bench.workload.SoakWorkload;
 import io.twofold.bench.workload.Workload;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class Workloads {
   static {
     FACTORIES.put("checkin", () -> new Workload() {});
     FACTORIES.put("mixed", MixedWorkload::new);
+    FACTORIES.put(SoakWorkload.NAME, SoakWorkload::new);
     FACTORIES.put("aged", AgedWorkload::new);
     FACTORIES.put("hot-depot", HotDepotWorkload::new);
     FACTORIES.put("exclusive", ExclusiveWorkload::new);

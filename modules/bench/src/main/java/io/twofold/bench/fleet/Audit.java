@@ -104,6 +104,14 @@ public final class Audit {
     BitSet differences = ledger.getVehicles().getAppliedSequences(vehicle);
     differences.xor(totals.sequences);
     for (int i = differences.nextSetBit(0); i >= 0; i = differences.nextSetBit(i + 1)) {
+      if (isExpired(vehicle, i, totals.sequences)) {
+        // A charge outlives its trip.
+        Reading reading = new Reading("", i, fleet.getReadingBits(vehicle, i));
+        totals.readingCount++;
+        totals.cents += reading.getChargeCents();
+        totals.meters += reading.getMeters();
+        continue;
+      }
       String problem = totals.sequences.get(i) ? "stored but did not commit" : "committed but lost";
       addViolation(vehicle, "reading " + i + " is " + problem);
     }
@@ -111,6 +119,12 @@ public final class Audit {
     compareCounter(vehicle, billing, FleetSchema.READING_COUNT, totals.readingCount);
     compareCounter(vehicle, shift, FleetSchema.DISTANCE, totals.meters);
     readingCountByDepot.addAndGet(fleet.getDepot(vehicle), totals.readingCount);
+  }
+
+  /** A trip expires as a whole, so it lacks only readings that precede all of its stored ones. */
+  private boolean isExpired(int vehicle, int sequence, BitSet storedSequences) {
+    return storedSequences.previousSetBit(sequence) < sequence - sequence % Fleet.READINGS_PER_TRIP
+        && ledger.mayHaveExpired(vehicle, sequence);
   }
 
   private void compareCounter(int vehicle, Result row, String column, long expected) {

@@ -15,6 +15,7 @@ import io.twofold.model.Result;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionService;
 import io.twofold.model.Value;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -299,9 +300,11 @@ public final class FleetTransactions {
     long count = FleetSchema.getCounter(results.getFirst(), READING_COUNT);
     boolean isExact =
         earlier.isSettled() && vehicles.getCurrentTrip(vehicle) == earlier.currentTrip();
+    long missingCount = count - earlier.readingCount() - readings.size();
     boolean isConsistent =
         isExact
-            ? cents == expectedCents && count == earlier.readingCount() + readings.size()
+            ? areExpiredReadings(
+                vehicle, earlier.currentTrip(), missingCount, cents - expectedCents)
             : cents >= expectedCents;
     if (!isConsistent) {
       ledger.addViolation(
@@ -314,5 +317,26 @@ public final class FleetTransactions {
                   readings.size(),
                   earlier));
     }
+  }
+
+  /**
+   * Returns whether a trip's first {@code count} readings cost {@code cents} and may have expired.
+   */
+  private boolean areExpiredReadings(int vehicle, int trip, long count, long cents) {
+    if (count <= 0) {
+      return count == 0 && cents == 0;
+    }
+    BitSet applied = vehicles.getAppliedSequences(vehicle);
+    int[] sequences =
+        IntStream.range(trip * Fleet.READINGS_PER_TRIP, (trip + 1) * Fleet.READINGS_PER_TRIP)
+            .filter(applied::get)
+            .limit(count)
+            .toArray();
+    return sequences.length == count
+        && ledger.mayHaveExpired(vehicle, sequences[sequences.length - 1])
+        && IntStream.of(sequences)
+                .map(sequence -> Reading.getChargeCents(fleet.getReadingBits(vehicle, sequence)))
+                .sum()
+            == cents;
   }
 }

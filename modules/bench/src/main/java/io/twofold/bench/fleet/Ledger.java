@@ -6,6 +6,7 @@ import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionService;
+import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +14,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What the cluster has acknowledged, and the violations seen so far. Thread-safe. */
 public final class Ledger {
@@ -23,6 +26,7 @@ public final class Ledger {
   private final Queue<Unresolved> unresolved = new ConcurrentLinkedQueue<>();
   private final List<String> violations = new CopyOnWriteArrayList<>();
   private final AtomicLong violationCount = new AtomicLong();
+  private volatile @Nullable ExpiryCutoff expiryCutoff;
 
   /** Learns, exactly once, whether a transaction applied. */
   public interface InDoubtResolution {
@@ -38,6 +42,19 @@ public final class Ledger {
 
   VehicleRecords getVehicles() {
     return vehicles;
+  }
+
+  /** Has the audits accept the loss of readings that are older than {@code period}. */
+  public ExpiryCutoff expectExpiry(Fleet fleet, Duration period) {
+    ExpiryCutoff cutoff = new ExpiryCutoff(vehicles, fleet.getVehicleCount(), period);
+    cutoff.takeSample();
+    expiryCutoff = cutoff;
+    return cutoff;
+  }
+
+  boolean mayHaveExpired(int vehicle, int sequence) {
+    ExpiryCutoff cutoff = expiryCutoff;
+    return cutoff != null && cutoff.mayHaveExpired(vehicle, sequence);
   }
 
   void addSuppliedStock(int depot, long quantity) {
@@ -65,8 +82,8 @@ public final class Ledger {
 
   /** Makes the outcome of each UNKNOWN transaction final. */
   public void resolveUnknown(TransactionService service) {
-    List<Unresolved> pending = List.copyOf(unresolved);
-    unresolved.clear();
+    List<Unresolved> pending =
+        Stream.generate(unresolved::remove).limit(unresolved.size()).toList();
     BulkRunner.forEachRange(
         pending.size(), 200, (start, end) -> resolveAll(service, pending.subList(start, end)));
   }

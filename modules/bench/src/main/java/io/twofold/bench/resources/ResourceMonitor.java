@@ -138,4 +138,8 @@ public final class ResourceMonitor implements AutoCloseable {
         .max()
         .orElse(0);
   }
+
+  public static long readResidentBytes(ProcessHandle process) {
+    return ProcFiles.readResidentBytes(process.pid());
+  }
 }

@@ -206,7 +206,10 @@ record DatabaseView(
   private static byte @Nullable [] encodeBody(StoredDocument document, List<Change> changes) {
     List<Edit> edits = Change.listEditsAfter(document.version(), changes);
     byte[] text = document.editBody(edits).read("");
-    long writeTimeMs = edits.isEmpty() ? document.writeTimeMs() : WriteTimes.PENDING;
+    long writeTimeMs =
+        edits.isEmpty()
+            ? document.writeTimeMs()
+            : edits.getLast().resolveWriteTimeMs(WriteTimes.PENDING);
     return text == null ? null : new Edit.Replace(text, writeTimeMs).toBytes();
   }
 

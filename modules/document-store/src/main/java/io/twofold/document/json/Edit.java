@@ -121,6 +121,13 @@ public sealed interface Edit extends Message {
     return byteCount;
   }
 
+  /** Returns the write time after this edit: that of an import, or else {@code presentMs}. */
+  default long resolveWriteTimeMs(long presentMs) {
+    return this instanceof Replace(_, long timeMs) && timeMs != WriteTimes.NONE
+        ? timeMs
+        : presentMs;
+  }
+
   /** Returns the location that this edit changes. */
   default String path() {
     return "";

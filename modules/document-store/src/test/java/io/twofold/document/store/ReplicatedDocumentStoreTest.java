@@ -178,8 +178,8 @@ final class ReplicatedDocumentStoreTest extends DocumentStoreContract {
 
   @Test
   void unknownFormatVersionIsRefused() {
-    assertThatThrownBy(() -> DocumentFormat.decodeEpoch(new byte[] {3, 1}))
-        .hasMessageContaining("format version 3");
+    assertThatThrownBy(() -> DocumentFormat.decodeEpoch(new byte[] {4, 1}))
+        .hasMessageContaining("format version 4");
   }
 
   /** Random patches give the same text, size and failures as a Jackson tree. */

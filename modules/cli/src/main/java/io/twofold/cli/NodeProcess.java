@@ -30,6 +30,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -49,6 +50,7 @@ record NodeProcess(
 
   private static final int PREFETCH_BUFFER_BYTES = 1 << 20;
   private static final long HANDOVER_TIMEOUT_MS = 5_000;
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
 
   /** Lets the successors collect this node's vote, and clients move to them. */
   private static final long REROUTE_DELAY_MS = 250;
@@ -180,6 +182,7 @@ record NodeProcess(
   @Override
   public void close() {
     handOverLeadership();
+    server.drainCalls(DRAIN_TIMEOUT);
     server.close();
     if (credentials != null) {
       credentials.close();

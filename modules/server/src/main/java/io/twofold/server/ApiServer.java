@@ -4,12 +4,14 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.twofold.coordinator.gateway.CallService;
 import io.twofold.model.ClusterService;
 import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.process.Waiting;
 import io.twofold.server.access.GuardedServices;
 import io.twofold.server.access.LargeRequests;
 import io.twofold.server.access.RequestTimer;
 import io.twofold.server.grpc.GrpcServer;
 import io.twofold.server.http.HttpServer;
 import java.io.IOException;
+import java.time.Duration;
 
 /** The gRPC and HTTP servers of one node. */
 public final class ApiServer implements AutoCloseable {
@@ -54,6 +56,13 @@ public final class ApiServer implements AutoCloseable {
 
   public int getHttpPort() {
     return http.getPort();
+  }
+
+  /** Accepts no further calls, and waits up to {@code timeout} for the replies to running ones. */
+  public void drainCalls(Duration timeout) {
+    grpc.startDrain();
+    http.startDrain();
+    Waiting.waitUntil(timeout, () -> grpc.isDrained() && http.isDrained());
   }
 
   /** Closes every connection. Clients resend what was in flight to other nodes. */

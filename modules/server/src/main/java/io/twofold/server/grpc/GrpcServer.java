@@ -59,6 +59,7 @@ public final class GrpcServer implements AutoCloseable {
 
   private final EventLoopGroup ioThreads;
   private final Server server;
+  private final UnaryCallTracker unaryCalls = new UnaryCallTracker();
 
   private GrpcServer(ServerOptions options, GuardedServices services) throws IOException {
     ServerCredentials credentials = createCredentials(options.certificate());
@@ -82,6 +83,7 @@ public final class GrpcServer implements AutoCloseable {
                         connections, services.budgets(), GrpcService.findCurrentThread(ioThreads));
                   }
                 })
+            .addStreamTracerFactory(unaryCalls)
             .directExecutor()
             .flowControlWindow(Batcher.FLOW_CONTROL_WINDOW_BYTES)
             .maxInboundMessageSize(Batcher.MAX_MESSAGE_BYTES)
@@ -118,6 +120,15 @@ public final class GrpcServer implements AutoCloseable {
 
   public int getPort() {
     return server.getPort();
+  }
+
+  /** Refuses new calls. Request streams stay open until {@link #close}. */
+  public void startDrain() {
+    server.shutdown();
+  }
+
+  public boolean isDrained() {
+    return unaryCalls.isIdle();
   }
 
   @Override

@@ -44,6 +44,8 @@ import org.slf4j.LoggerFactory;
  * when the previous response has been written, so a client that does not read holds little memory.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+  static final Object DRAIN_EVENT = new Object();
+
   private static final Logger logger = LoggerFactory.getLogger(HttpConnection.class);
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
@@ -89,6 +91,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final Queue<Exchange> waitingExchanges = new ArrayDeque<>();
   private @Nullable Exchange receiving;
   private boolean isResponding;
+  private boolean isDraining;
   private boolean isAuthenticated;
   private boolean hasProgressed;
   private boolean isDiscardingInput;
@@ -244,6 +247,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void write(ChannelHandlerContext context, Exchange exchange, Response response) {
+    exchange.keepAlive &= !isDraining;
     releaseBody(exchange);
     RequestMemory.Stage replyMemory = exchange.memory.reply();
     SlowClientGuard guard = new SlowClientGuard(replyMemory, context.executor(), context::close);
@@ -269,7 +273,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                   guard.stopWaiting();
                   exchange.memory.close();
                   headerMemory.releaseRequest(exchange.headerBytes);
-                  if (written.isSuccess() && exchange.keepAlive) {
+                  if (written.isSuccess() && exchange.keepAlive && !isDraining) {
                     isResponding = false;
                     respondToNext(context);
                   } else {
@@ -331,7 +335,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof IdleStateEvent) {
+    isDraining |= DRAIN_EVENT.equals(event);
+    if (event instanceof IdleStateEvent || (isDraining && !isResponding && receiving == null)) {
       context.close();
     }
   }

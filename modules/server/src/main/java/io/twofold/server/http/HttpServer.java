@@ -29,6 +29,8 @@ import io.twofold.server.access.IdentityCheck;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,7 @@ public final class HttpServer implements AutoCloseable {
 
   private final EventLoopGroup ioThreads;
   private final ChannelFuture binding;
+  private final Set<SocketChannel> channels = ConcurrentHashMap.newKeySet();
   private final MemoryPlan budgets;
   private final Routes routes;
   private final @Nullable NodeCertificate certificate;
@@ -111,6 +114,17 @@ public final class HttpServer implements AutoCloseable {
     return ((InetSocketAddress) binding.channel().localAddress()).getPort();
   }
 
+  /** Stops listening, and closes each connection after the response that it owes. */
+  public void startDrain() {
+    binding.channel().close().awaitUninterruptibly();
+    channels.forEach(
+        channel -> channel.pipeline().fireUserEventTriggered(HttpConnection.DRAIN_EVENT));
+  }
+
+  public boolean isDrained() {
+    return channels.isEmpty();
+  }
+
   @Override
   public void close() {
     ioThreads.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
@@ -127,6 +141,8 @@ public final class HttpServer implements AutoCloseable {
       channel.pipeline().addLast(certificate.getHttpContext().newHandler(channel.alloc()));
     }
     channel.pipeline().addLast(createHandlers(routes, budgets));
+    channels.add(channel);
+    channel.closeFuture().addListener(_ -> channels.remove(channel));
   }
 
   /** Returns the handlers of one connection that follow TLS. */

@@ -3,6 +3,7 @@ package io.twofold.configuration;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.TextNode;
+import io.twofold.configuration.migration.RemovedSettings;
 import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.node.Node;
@@ -121,15 +122,7 @@ public final class ConfigFile {
     if (root.has("settings")) {
       ConfigSection settings = root.getSection("settings");
       settings.listKeys().forEach(key -> overrides.put(key, settings.getText(key)));
-      // Release 0.2.0 wrote this setting, and a cluster with either value opens as it is.
-      overrides.remove("document_writes");
-      overrides.remove("wound_grace_period");
-      String deadlockPolicy = overrides.remove("deadlock_policy");
-      if (deadlockPolicy != null && !deadlockPolicy.equals("detector")) {
-        throw new IllegalArgumentException(
-            "deadlock_policy is %s, but since 0.3.0 only the detector breaks deadlocks: delete the setting"
-                .formatted(deadlockPolicy));
-      }
+      RemovedSettings.discardSettings(overrides);
     }
     return new ClusterConfig(
         root.getText("cluster_id"),

@@ -140,8 +140,8 @@ public final class Simulation {
       upgrades.setInjectsFaults(true);
       roundRunner.accept(scenario.durationMs() / scenario.roundCount());
       timeline.log("HEAL");
-      upgrades.setInjectsFaults(false);
       faults.heal();
+upgrades.setInjectsFaults(false);
     }
 
     schemaWriter.stop();

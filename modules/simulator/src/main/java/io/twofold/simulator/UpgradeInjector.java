@@ -1,5 +1,6 @@
 package io.twofold.simulator;
 
+import java.util.ArrayList;
 import io.twofold.model.ClusterChange;
 import io.twofold.runtime.VersionRange;
 import io.twofold.simulation.CrashMode;
@@ -19,7 +20,8 @@ final class UpgradeInjector {
   private final SimulatedCluster cluster;
   private final Timeline timeline;
   private final SplittableRandom random;
-  private boolean injectsFaults;
+  private final List<Host> refusedHosts = new ArrayList<>();
+private boolean injectsFaults;
 
   /** Whether a finalization may have begun, so that the old release may be refused. */
   private boolean isFinalizationRequested;
@@ -46,6 +48,8 @@ final class UpgradeInjector {
     this.injectsFaults = injectsFaults;
     if (!injectsFaults && isFinalizationRequested) {
       listOldHosts().forEach(host -> installRelease(host, NEW_VERSION));
+List.copyOf(refusedHosts).forEach(host -> host.machine().start());
+refusedHosts.clear();
     }
   }
 
@@ -55,6 +59,7 @@ final class UpgradeInjector {
         isFinalizationRequested && host.machine().getInstalledRelease().max() == OLD_VERSION;
     if (isRefused) {
       host.machine().installRelease(NEW_VERSION);
+refusedHosts.add(host);
     }
     return isRefused;
   }

@@ -27,3 +27,11 @@ It was that of `toString()`, which changes with every new or renamed field. Refl
 
 Entries that 0.4.0 recorded cannot be matched without keeping its `toString()` forever, and an unmatched resend would get "not applied" for a change that was applied.
 Tokens now carry the complement of the founding id's hash, so those of earlier releases count as foreign and get UNKNOWN with EXPIRED, which is true.
+
+## Format samples
+
+About 250 classes write to a `ByteWriter`. Fixtures written one by one would miss the next new encoder, so the test finds the encoders in the bytecode and generates their arguments.
+Each value is seeded by its path and not by one random stream, so that a new field shifts no other value.
+
+That gives bytes for 186 methods. It fails for encoders of mutable state and for lambdas, about 100 classes, among them `Execute` and the prepare record. They get only the
+sequence of their `ByteWriter` calls, which shows an added field but not two swapped fields of one type. Recording the simulator's traffic would cover them, but any change of the code changes what a seed sends.

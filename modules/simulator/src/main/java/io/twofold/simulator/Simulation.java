@@ -141,7 +141,7 @@ public final class Simulation {
       roundRunner.accept(scenario.durationMs() / scenario.roundCount());
       timeline.log("HEAL");
       faults.heal();
-upgrades.setInjectsFaults(false);
+      upgrades.setInjectsFaults(false);
     }
 
     schemaWriter.stop();

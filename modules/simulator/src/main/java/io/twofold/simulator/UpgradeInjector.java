@@ -1,10 +1,10 @@
 package io.twofold.simulator;
 
-import java.util.ArrayList;
 import io.twofold.model.ClusterChange;
 import io.twofold.runtime.VersionRange;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.SimulatedNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -21,7 +21,7 @@ final class UpgradeInjector {
   private final Timeline timeline;
   private final SplittableRandom random;
   private final List<Host> refusedHosts = new ArrayList<>();
-private boolean injectsFaults;
+  private boolean injectsFaults;
 
   /** Whether a finalization may have begun, so that the old release may be refused. */
   private boolean isFinalizationRequested;
@@ -48,8 +48,8 @@ private boolean injectsFaults;
     this.injectsFaults = injectsFaults;
     if (!injectsFaults && isFinalizationRequested) {
       listOldHosts().forEach(host -> installRelease(host, NEW_VERSION));
-List.copyOf(refusedHosts).forEach(host -> host.machine().start());
-refusedHosts.clear();
+      List.copyOf(refusedHosts).forEach(host -> host.machine().start());
+      refusedHosts.clear();
     }
   }
 
@@ -59,7 +59,7 @@ refusedHosts.clear();
         isFinalizationRequested && host.machine().getInstalledRelease().max() == OLD_VERSION;
     if (isRefused) {
       host.machine().installRelease(NEW_VERSION);
-refusedHosts.add(host);
+      refusedHosts.add(host);
     }
     return isRefused;
   }

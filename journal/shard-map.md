@@ -2,7 +2,7 @@
 
 **Problem.** A split of a shard had no place to take effect. `ShardCounts` came from `cluster.yaml` and located every id and key, and a shard's database server and feed partition were its index modulo a count, written out in four classes.
 
-**Decision.** `ShardMap` owns those rules. A map is the founding counts and a list of splits, each with its catalog version, so no stored map can have a gap or an overlap. A shard's server and partition follow its founding ancestor. Nothing splits a shard yet.
+**Decision.** `ShardMap` owns those rules. A map is the founding counts and a list of splits, each with its catalog version, so no stored map can have a gap or an overlap. A shard's server and partition follow its founding ancestor.
 
 | Lookup | Table for 32 shards | |
 |---|--:|---|
@@ -12,6 +12,4 @@
 
 **The catalog holds only a changed map.** `Catalog.EMPTY` and the decoders of backups and archives do not know the founding counts, so a catalog without a map means the founding one. It is still written as format 5, and no stored byte changes. The map is not in the protobuf message, which clients receive. A logical restore divides the data again, and so drops the map.
 
-**Left for splits.** These read the map once, or only the founding one: the arrays by shard in `CoordinatorRouter`, `ParticipantLinks`, `ParticipantLoad`, `BranchTable`, `RequestRunner`, `TransitDelays` and `LeaderDirectory`; the shares of `DirtyMemory`, `DeadlockDetector` and the waiter budget; `SnapshotService`; `MongoStore`; `PointRestorer`; and the client, whose `ClusterStatus` has only the founding counts.
-
-**Requests name a version (R60).** `Execute` already has a catalog version, so each split records its own, and only the forwarded coordinator request gains a field. A leader compares it with its node's catalog. That suffices only until shards really split: the parent must then take its range from its own log, since its node's catalog can lag. Feed calls and raises of the minimum catalog version fail on a stale map, and do not fetch a new one.
+**Requests name a version (R60).** `Execute` already has a catalog version, so each split records its own, and only the forwarded coordinator request gains a field. A leader compares it with its node's catalog. That catalog can lag, so [a sealed parent](splits.md) waits for it. Feed calls and raises of the minimum catalog version fail on a stale map, and do not fetch a new one.

@@ -8,6 +8,7 @@ import io.twofold.model.NodeState;
 import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardLoad;
 import java.util.List;
 
 /** Converts the cluster's status and the targets of {@code locate}. */
@@ -15,7 +16,7 @@ public final class TopologyProtos {
   private TopologyProtos() {}
 
   public static Proto.ClusterStatus toProto(ClusterStatus status) {
-    return Proto.ClusterStatus.newBuilder()
+    return SplitProtos.createStatusBuilder(status.splits())
         .setCoordinatorShardCount(status.shardCounts().coordinator())
         .setRowShardCount(status.shardCounts().row())
         .setDocumentShardCount(status.shardCounts().document())
@@ -59,7 +60,10 @@ public final class TopologyProtos {
             .addAllMovingTo(status.movingTo())
             .addAllWarnings(status.warnings())
             .setStalled(status.isStalled())
-            .setNeedsFullNode(status.needsFullNode());
+            .setNeedsFullNode(status.needsFullNode())
+            .setSizeBytes(status.load().sizeBytes())
+            .setWriteBytesPerSecond(status.load().writeBytesPerSecond())
+            .setSplitAdvised(status.load().isSplitAdvised());
     if (status.database() != null) {
       proto.setDatabase(toProto(status.database()));
     }
@@ -86,6 +90,13 @@ public final class TopologyProtos {
       proto.getDrainBuilder().addAllNames(drain.nodeNames());
     } else if (change instanceof ClusterChange.RemoveNodes remove) {
       proto.getRemoveBuilder().addAllNames(remove.nodeNames());
+    } else if (change instanceof ClusterChange.SplitShard split) {
+      proto.setSplitShard(split.shard().toString());
+    } else if (change instanceof ClusterChange.SplitRole split) {
+      proto
+          .getSplitRoleBuilder()
+          .setRole(Proto.Role.valueOf(split.role().name()))
+          .setShardCount(split.shardCount());
     } else if (change instanceof ClusterChange.SetSetting setting) {
       proto.getSetBuilder().setKey(setting.key()).setValue(setting.value());
     } else {
@@ -141,7 +152,8 @@ public final class TopologyProtos {
             proto.getEpoch(),
             List.copyOf(proto.getExpelledNodesList()),
             List.copyOf(proto.getLossesList())),
-        proto.getExpiryList().stream().map(ExpiryProtos::fromProto).toList());
+        proto.getExpiryList().stream().map(ExpiryProtos::fromProto).toList(),
+        SplitProtos.fromProto(proto));
   }
 
   private static ClusterStatus.NodeStatus fromProto(Proto.NodeStatus proto) {
@@ -170,7 +182,9 @@ public final class TopologyProtos {
         List.copyOf(proto.getWarningsList()),
         proto.hasDatabase() ? fromProto(proto.getDatabase()) : null,
         proto.getStalled(),
-        proto.getNeedsFullNode());
+        proto.getNeedsFullNode(),
+        new ShardLoad(
+            proto.getSizeBytes(), proto.getWriteBytesPerSecond(), proto.getSplitAdvised()));
   }
 
   private static ClusterStatus.DatabaseState fromProto(Proto.DatabaseState proto) {
@@ -191,6 +205,10 @@ public final class TopologyProtos {
       case DRAIN -> new ClusterChange.DrainNodes(List.copyOf(proto.getDrain().getNamesList()));
       case REMOVE -> new ClusterChange.RemoveNodes(List.copyOf(proto.getRemove().getNamesList()));
       case SET -> new ClusterChange.SetSetting(proto.getSet().getKey(), proto.getSet().getValue());
+      case SPLIT_SHARD -> new ClusterChange.SplitShard(ShardId.parse(proto.getSplitShard()));
+      case SPLIT_ROLE ->
+          new ClusterChange.SplitRole(
+              fromProtoRole(proto.getSplitRole().getRole()), proto.getSplitRole().getShardCount());
       case RECOVER ->
           new ClusterChange.Recover(
               List.copyOf(proto.getRecover().getExpelList()), proto.getRecover().getSalvage());

@@ -139,6 +139,9 @@ final class ClusterWaiter {
             .collect(
                 Collectors.groupingBy(
                     ClusterWaiter::describeNextStep, TreeMap::new, Collectors.counting()));
+    if (!status.splits().pending().isEmpty()) {
+      shardCounts.put("split", (long) status.splits().pending().size());
+    }
     String steps =
         shardCounts.entrySet().stream()
             .map(entry -> entry.getValue() + " shard(s) to " + entry.getKey())

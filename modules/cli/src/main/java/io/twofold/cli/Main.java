@@ -61,6 +61,7 @@ public final class Main {
           CollectionCommand.class,
           InspectCommand.class,
           ClusterCommand.class,
+          ShardCommand.class,
           BenchCommand.class,
           MergeReportsCommand.class,
           VerifyCommand.class,

@@ -40,7 +40,7 @@ final class DispatcherPool {
     this.options = options;
     inFlight =
         new InFlightLimit(options.maxInFlight(), options.maxBurstInFlight(), System.nanoTime());
-    shardMap = ShardMap.createFounding(status.shardCounts());
+    shardMap = status.createShardMap();
     for (int i = 0; i < options.ioThreads(); i++) {
       dispatchers.add(new Dispatcher(ioThreads.next(), options, inFlight, retryBudget));
     }
@@ -49,7 +49,7 @@ final class DispatcherPool {
   }
 
   void updateMembership(ClusterStatus status) {
-    shardMap = ShardMap.createFounding(status.shardCounts());
+    shardMap = status.createShardMap();
     List<String> addresses = Channels.listCoordinatorAddresses(status);
     dispatchers.forEach(dispatcher -> dispatcher.setAddresses(addresses));
   }
@@ -70,6 +70,14 @@ final class DispatcherPool {
   boolean hasLeaderlessShard() {
     return dispatchers.get(0).getLeaders().ledShardCount()
         < shardMap.getShardCount(Role.COORDINATOR);
+  }
+
+  /**
+   * Returns whether the nodes lead a coordinator shard that a split has made since the last status.
+   */
+  boolean hasUnknownShard() {
+    return dispatchers.get(0).getLeaders().ledShardCount()
+        > shardMap.getShardCount(Role.COORDINATOR);
   }
 
   /** Sends a request. Completing the future from outside ends its resends. */

@@ -54,7 +54,9 @@ final class MembershipRefresher {
   private void tick() {
     leaderlessTickCount = dispatchers.hasLeaderlessShard() ? leaderlessTickCount + 1 : 0;
     boolean isDue =
-        ++tickCount % REFRESH_INTERVAL_SECONDS == 0 || leaderlessTickCount == LEADERLESS_SECONDS;
+        ++tickCount % REFRESH_INTERVAL_SECONDS == 0
+            || leaderlessTickCount == LEADERLESS_SECONDS
+            || dispatchers.hasUnknownShard();
     if (isDue && refresh.isDone()) {
       dispatchers.refreshMembership(this::startRefresh);
     }

@@ -108,6 +108,7 @@ public final class Coordinator {
   private final CoordinatorReply diskRefusal;
   private final Counter inheritedCommitCounter;
   private final Counter presumedAbortCounter;
+  private final boolean isChild;
   private boolean isClosed;
   private @Nullable TransactionError clientRefusal;
   private long wallClockMs;
@@ -122,6 +123,7 @@ public final class Coordinator {
     loop = store.loop();
     shardIndex = store.shard().index();
     term = store.term();
+    isChild = context.foundingMap().isChild(store.shard());
     table = new TransactionTable(loop, term);
     seenIds = new SeenIds(loop::getLimit);
     decisionLog = new DecisionLog(store, decisionGate, retentionPolicy, context.catalog());
@@ -512,7 +514,11 @@ public final class Coordinator {
     AttemptId attempt = step.attempt();
     Attempt running = table.findAttempt(attempt);
     if (attempt.coordinatorShard() != shardIndex) {
-      call.reply(INVALID_HANDLE);
+      // The split that moved the id to this shard has ended the attempt (R63).
+      call.reply(
+          isChild && attempt.coordinatorShard() < shardIndex
+              ? CoordinatorReply.ofError(Status.RETRY, table.getRefusal(attempt))
+              : INVALID_HANDLE);
     } else if (running != null
         && running.transaction instanceof InteractiveTransaction transaction) {
       if (Objects.equals(call.getRequest().id(), transaction.id)) {

@@ -3,6 +3,7 @@ package io.twofold.coordinator;
 import io.micrometer.core.instrument.Counter;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
@@ -30,12 +31,13 @@ public final class ParticipantLinks {
   private final EventLoop loop;
   private final ShardRouter router;
   private final Counter resendCounter;
-  private final List<ShardId> participants;
+  private final ClusterContext context;
+  private List<ShardId> participants = List.of();
 
   /** By shard code. */
-  private final long[] leaderTerms;
+  private long[] leaderTerms = {};
 
-  private final long[] leaderChangeTimesMs;
+  private long[] leaderChangeTimesMs = {};
 
   private int resendBudget;
 
@@ -43,21 +45,33 @@ public final class ParticipantLinks {
     this.loop = loop;
     this.router = context.router();
     this.resendCounter = context.meters().counter("twofold.coordinator.resends");
-    this.participants =
+    this.context = context;
+    addNewParticipants();
+  }
+
+  private void addNewParticipants() {
+    ShardMap shardMap = context.getShardMap();
+    if (shardMap.countParticipants() == participants.size()) {
+      return;
+    }
+    List<ShardId> known = participants;
+    participants =
         Stream.of(Role.ROW, Role.DOCUMENT)
-            .flatMap(role -> context.getShardMap().listShards(role).stream())
+            .flatMap(role -> shardMap.listShards(role).stream())
             .toList();
     int codeCount = participants.stream().mapToInt(ShardId::code).max().orElseThrow() + 1;
-    this.leaderTerms = new long[codeCount];
-    this.leaderChangeTimesMs = new long[codeCount];
-    Arrays.fill(leaderChangeTimesMs, Long.MIN_VALUE);
-    participants.forEach(
-        shard -> leaderTerms[shard.code()] = router.getLeaderTerm(Endpoint.PARTICIPANT, shard));
+    leaderTerms = Arrays.copyOf(leaderTerms, codeCount);
+    leaderChangeTimesMs = Arrays.copyOf(leaderChangeTimesMs, codeCount);
+    if (known.isEmpty()) {
+      Arrays.fill(leaderChangeTimesMs, Long.MIN_VALUE);
+      participants.forEach(
+          shard -> leaderTerms[shard.code()] = router.getLeaderTerm(Endpoint.PARTICIPANT, shard));
+    }
   }
 
   /** Returns a number above the code of every participant. */
   public int getShardCodeCount() {
-    return leaderTerms.length;
+    return 1 << ShardId.CODE_BITS;
   }
 
   public List<ShardId> getParticipants() {
@@ -95,7 +109,7 @@ public final class ParticipantLinks {
   }
 
   public boolean hasLeaderChangedSince(int shardCode, long timeMs) {
-    return leaderChangeTimesMs[shardCode] >= timeMs;
+    return shardCode < leaderChangeTimesMs.length && leaderChangeTimesMs[shardCode] >= timeMs;
   }
 
   void refillResendBudget() {
@@ -103,6 +117,7 @@ public final class ParticipantLinks {
   }
 
   void onTick() {
+    addNewParticipants();
     refillResendBudget();
     for (ShardId participant : participants) {
       long term = router.getLeaderTerm(Endpoint.PARTICIPANT, participant);

@@ -44,4 +44,13 @@ public sealed interface ClusterChange {
 
   /** Sets a cluster-wide setting, such as {@code outcome_retention}. */
   record SetSetting(String key, String value) implements ClusterChange {}
+
+  /**
+   * Moves the upper half of a shard's slots to a new shard. Each request that follows the end of
+   * that split divides the shard again.
+   */
+  record SplitShard(ShardId shard) implements ClusterChange {}
+
+  /** Splits the shards with the most slots until {@code role} has {@code shardCount} shards. */
+  record SplitRole(Role role, int shardCount) implements ClusterChange {}
 }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One node's view of the cluster. Clients route by it.
  *
+ * @param shardCounts those of the founding; see {@link #createShardMap}
  * @param clusterVersion 0 until the cluster is founded; it rises once every member runs a newer
  *     release
  * @param settings the values of the cluster-wide settings, by key
@@ -23,7 +24,8 @@ public record ClusterStatus(
     Map<String, String> settings,
     List<DatabaseState> staleDatabases,
     Recovery recovery,
-    List<ExpiryStatus> expiry) {
+    List<ExpiryStatus> expiry,
+    SplitStatus splits) {
   /** What a salvaged cluster answers to every request but a backup's. */
   public static final String SALVAGE_WARNING =
       "the cluster has lost data and was salvaged, so it serves only `twofold backup`. Restore that backup with --accept-loss";
@@ -58,7 +60,8 @@ public record ClusterStatus(
         settings,
         staleDatabases,
         new Recovery(0, List.of(), List.of()),
-        List.of());
+        List.of(),
+        SplitStatus.NONE);
   }
 
   /**
@@ -115,7 +118,30 @@ public record ClusterStatus(
       List<String> warnings,
       @Nullable DatabaseState database,
       boolean isStalled,
-      boolean needsFullNode) {
+      boolean needsFullNode,
+      ShardLoad load) {
+    /** Creates the status of a shard whose load is unknown. */
+    public ShardStatus(
+        ShardId shard,
+        @Nullable String leader,
+        List<String> replicas,
+        List<String> movingTo,
+        List<String> warnings,
+        @Nullable DatabaseState database,
+        boolean isStalled,
+        boolean needsFullNode) {
+      this(
+          shard,
+          leader,
+          replicas,
+          movingTo,
+          warnings,
+          database,
+          isStalled,
+          needsFullNode,
+          ShardLoad.UNKNOWN);
+    }
+
     /** Creates the status of a shard that is not stalled and needs no full node. */
     public ShardStatus(
         ShardId shard,
@@ -236,9 +262,20 @@ public record ClusterStatus(
     return shards.stream().anyMatch(shard -> shard.warnings.contains(REMOVED_NODE_WARNING));
   }
 
-  /** Returns whether every shard is settled, so that any one node can be stopped. */
+  public ShardMap createShardMap() {
+    ShardMap shardMap = ShardMap.createFounding(shardCounts);
+    for (ShardMap.Split split : splits.completed()) {
+      shardMap = shardMap.withSplit(split.parent(), split.catalogVersion());
+    }
+    return shardMap;
+  }
+
+  /**
+   * Returns whether every shard is settled and none will split, so that any one node can be
+   * stopped.
+   */
   public boolean isSettled() {
-    return shards.stream().allMatch(ShardStatus::isSettled);
+    return shards.stream().allMatch(ShardStatus::isSettled) && splits.pending().isEmpty();
   }
 
   /** Returns the names of the nodes whose disks have no space for new data. */

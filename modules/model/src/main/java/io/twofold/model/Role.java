@@ -14,4 +14,14 @@ public enum Role {
   public String getLabel() {
     return name().toLowerCase(Locale.ROOT);
   }
+
+  /** Returns the role with {@code label}, or throws an INVALID {@link TwofoldException}. */
+  public static Role parse(String label) {
+    for (Role role : values()) {
+      if (role.getLabel().equals(label)) {
+        return role;
+      }
+    }
+    throw TwofoldException.invalid(ErrorCode.MALFORMED, "role is not coordinator, row or document");
+  }
 }

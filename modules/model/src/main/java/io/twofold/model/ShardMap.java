@@ -121,6 +121,26 @@ public final class ShardMap {
     return false;
   }
 
+  /** Returns the version of the last split that made or divided {@code shard}, or 0. */
+  public long getRangeVersion(ShardId shard) {
+    long version = 0;
+    int childIndex = foundingCounts.getCount(shard.role());
+    for (Split split : splits) {
+      if (split.parent.role() == shard.role()) {
+        if (split.parent.equals(shard) || childIndex == shard.index()) {
+          version = split.catalogVersion;
+        }
+        childIndex++;
+      }
+    }
+    return version;
+  }
+
+  /** Returns whether only a split can have made {@code shard}, which this map need not have. */
+  public boolean isChild(ShardId shard) {
+    return shard.index() >= foundingCounts.getCount(shard.role());
+  }
+
   /** Returns the shard that owned the slots of {@code shard} at the founding. */
   public ShardId getFoundingAncestor(ShardId shard) {
     return ShardId.of(shard.role(), getTable(shard.role()).getAncestorIndex(shard.index()));

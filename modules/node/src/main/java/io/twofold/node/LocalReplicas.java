@@ -13,6 +13,7 @@ import io.twofold.runtime.NodeRuntime;
 import io.twofold.topology.Topology;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.recovery.Epoch;
+import io.twofold.topology.split.SplitAttempt;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
@@ -58,6 +60,9 @@ final class LocalReplicas implements Topology.Listener {
 
   /** A shard keeps its loop, so that its deletion and its next start run in order. */
   private final Map<ShardId, EventLoop> loopsByShard = new HashMap<>();
+
+  /** The attempt for which each running child of an undecided split was started. */
+  private final Map<ShardId, Long> attemptIdsByChild = new HashMap<>();
 
   private boolean isSuspended;
 
@@ -96,11 +101,58 @@ final class LocalReplicas implements Topology.Listener {
       }
     }
 
+    updateUndecidedChildren(metadata, current && !isSuspended && !topology.getEpoch().isSalvaged());
     if (current && host.getLogRepair().isInProgress() && !hasResumedLogRepair) {
       hasResumedLogRepair = true;
       deleteUnlistedCheckpoints(metadata);
       pollLogRepair();
     }
+  }
+
+  /**
+   * Runs the child of an undecided split, and deletes those of abandoned attempts, which have never
+   * voted or stored an entry (R61).
+   */
+  private void updateUndecidedChildren(ClusterMetadata metadata, boolean mayChange) {
+    Optional<SplitAttempt> undecided =
+        metadata
+            .state()
+            .splits()
+            .findUndecided()
+            .filter(attempt -> attempt.voters().contains(runtime.nodeId()));
+    for (ShardId shard : new TreeSet<>(shardsOnDisk)) {
+      boolean isNeeded =
+          metadata.placement().containsKey(shard)
+              || undecided
+                  .filter(
+                      attempt ->
+                          attempt.child().equals(shard)
+                              && attemptIdsByChild.getOrDefault(shard, attempt.id())
+                                  == attempt.id())
+                  .isPresent();
+      if (mayChange && !isNeeded) {
+        deleteReplica(shard, metadata);
+        attemptIdsByChild.remove(shard);
+      }
+    }
+    undecided
+        .filter(
+            attempt ->
+                shardsOnDisk.contains(attempt.child()) || mayCreate(attempt.child(), mayChange))
+        .ifPresent(
+            attempt -> {
+              attemptIdsByChild.putIfAbsent(attempt.child(), attempt.id());
+              startReplica(attempt.child(), metadata);
+            });
+  }
+
+  /** The child of an attempt that was abandoned since {@code metadata} has no newer voters. */
+  private List<Integer> listInitialVoters(ShardId shard, ClusterMetadata metadata) {
+    if (topology.getEpoch().isSalvaged()) {
+      return List.of(runtime.nodeId());
+    }
+    List<Integer> newest = topology.getMetadata().getReplicas(shard);
+    return newest.isEmpty() ? metadata.getReplicas(shard) : newest;
   }
 
   /** See {@link io.twofold.topology.recovery.RecoverableReplicas#setSuspended}. */
@@ -179,10 +231,7 @@ final class LocalReplicas implements Topology.Listener {
             host.startReplica(
                 shard,
                 loop,
-                () ->
-                    topology.getEpoch().isSalvaged()
-                        ? List.of(runtime.nodeId())
-                        : topology.getMetadata().getReplicas(shard),
+                () -> listInitialVoters(shard, metadata),
                 hasCheckpoint -> topology.getBootstrap().mayFound(shard, hasCheckpoint),
                 topology.getBootstrap().createRollbackCheck(shard, loop),
                 services.apply(shard, loop),
@@ -196,7 +245,7 @@ final class LocalReplicas implements Topology.Listener {
     if (hasOpenViews.test(shard)) {
       scheduleDeletionRetry();
     } else if (shardsOnDisk.remove(shard)) {
-      logger.info("deleting the replica of {}, which has moved to other nodes", shard);
+      logger.info("deleting the replica of {}, which is no longer placed on this node", shard);
       runtime.meters().counter("twofold.replicas.deleted").increment();
       ReplicaAgent agent = agents.remove(shard);
       EventLoop loop = getLoop(shard, metadata);
@@ -243,13 +292,13 @@ final class LocalReplicas implements Topology.Listener {
   }
 
   private EventLoop getLoop(ShardId shard, ClusterMetadata metadata) {
-    boolean isPreferredLeader =
-        metadata.getPlacement(shard).desired().getFirst() == runtime.nodeId();
+    int preferredNodeId =
+        metadata.getPlacement(shard).desired().stream().findFirst().orElse(runtime.nodeId());
+    boolean isPreferredLeader = preferredNodeId == runtime.nodeId();
     // Outside the first leader zone a node leads nothing, or after a failover everything.
     boolean isStandby =
         metadata.hasMember(runtime.nodeId())
-            && metadata.getZoneRank(runtime.nodeId())
-                > metadata.getZoneRank(metadata.getPlacement(shard).desired().getFirst());
+            && metadata.getZoneRank(runtime.nodeId()) > metadata.getZoneRank(preferredNodeId);
     List<EventLoop> loops =
         isPreferredLeader || isStandby ? runtime.loops() : runtime.followerLoops();
     return loopsByShard.computeIfAbsent(

@@ -28,6 +28,7 @@ import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.node.expiry.ExpiryService;
 import io.twofold.node.imports.ImportService;
+import io.twofold.node.split.ShardSplitter;
 import io.twofold.raft.RaftSettings;
 import io.twofold.raft.log.LogSettings;
 import io.twofold.raft.log.Redundancy;
@@ -136,6 +137,7 @@ public final class Node implements AutoCloseable {
   private final ClusterArchive archive;
   private final ClusterService clusterService;
   private final DocumentServices documentServices;
+  private final ShardSplitter splitter;
   private final ReplicaHost replicaHost;
   private final LocalReplicas replicas;
   private final NodeRecovery recovery;
@@ -271,14 +273,19 @@ public final class Node implements AutoCloseable {
             documentBinder);
     documentServices = new DocumentServices(context, runtime.createWorker("document-parser", 2));
     replicaHost = ReplicaHost.open(runtime, engine, config.settings(), this::getRedundancy);
-    replicaHost.setReplicaListener(
+    splitter = new ShardSplitter(topology, context);
+    NodeUploader uploader =
         new NodeUploader(
-                runtime,
-                config.settings(),
-                topology::getMetadata,
-                archive.getConnection(),
-                replicaHost::getLogBytes)
-            ::addReplica);
+            runtime,
+            config.settings(),
+            topology::getMetadata,
+            archive.getConnection(),
+            replicaHost::getLogBytes);
+    replicaHost.setReplicaListener(
+        replica -> {
+          uploader.addReplica(replica);
+          splitter.addReplica(replica);
+        });
     viewResources =
         new ViewResources(
             snapshotWorker, replicaHost::isShortOfSpace, context.budgets(), runtime.meters());
@@ -423,9 +430,9 @@ public final class Node implements AutoCloseable {
         ? all
         : store -> {
           if (topology.getEpoch().isSalvaged()) {
-            recovery.startSalvagedShard(store, all);
+            recovery.startSalvagedShard(store, splitter.guardService(all));
           } else {
-            shardCreations.startOnceRecorded(store, all);
+            shardCreations.startOnceRecorded(store, splitter.guardService(all));
           }
         };
   }

@@ -102,6 +102,10 @@ final class ReplicaAgent {
       return;
     }
     ClusterMetadata metadata = topology.getMetadata();
+    if (!metadata.placement().containsKey(shard)) {
+      // The shard is the child of an undecided split.
+      return;
+    }
     ShardPlacement placement = metadata.getPlacement(shard);
     if (metadata.version() != metadataVersion) {
       metadataVersion = metadata.version();

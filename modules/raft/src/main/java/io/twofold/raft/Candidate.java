@@ -82,7 +82,7 @@ final class Candidate implements RaftRole {
     }
   }
 
-  private void requestMissingVotes() {
+  void requestMissingVotes() {
     LogPosition last = state.getLastPosition();
     sessions.forEach(
         (nodeId, session) -> {

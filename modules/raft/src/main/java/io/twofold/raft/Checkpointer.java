@@ -104,10 +104,8 @@ final class Checkpointer {
     maxReplayTicks = drawMaxReplayTicks();
     ticksUntilCheckpoint = NOT_SCHEDULED;
     state.counters.checkpoints().increment();
-    CheckpointMetadata metadata =
-        new CheckpointMetadata(state.getPosition(index), state.configurations.getAt(index));
     stateMachine.checkpoint(
-        metadata.toBytes(),
+        state.describeCheckpoint(index).toBytes(),
         () -> {
           inProgress = false;
           onCheckpointDurable(index);

@@ -23,6 +23,8 @@ final class Leader implements RaftRole {
     SERVING,
     /** Proposals have ended, and the successor is receiving the last entries. */
     HANDING_OVER,
+    /** The last command is proposed, and the term ends once that is applied. */
+    ENDING,
     STOPPED
   }
 
@@ -111,6 +113,12 @@ final class Leader implements RaftRole {
     Invariants.check(phase == Phase.SERVING, "only a serving leader proposes");
     Invariants.check(command.length > 0, "a command is not empty");
     return append(EntryType.COMMAND, command);
+  }
+
+  void proposeLast(byte[] command, Runnable onApplied) {
+    long index = propose(command);
+    endService(Phase.ENDING);
+    reads.add(index, onApplied);
   }
 
   void confirmLeadership(Runnable callback) {

@@ -1,6 +1,7 @@
 package io.twofold.raft;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /** The local replica of a Raft group, as its state machine and its operators use it. */
 public interface RaftGroup {
@@ -43,6 +44,30 @@ public interface RaftGroup {
 
   /** Describes the log, also after {@link #close}. */
   LogSummary describeLog();
+
+  /**
+   * Ends the leadership with {@code command}. Once that is applied, the replica campaigns for the
+   * next term.
+   */
+  void proposeLast(byte[] command);
+
+  /** Returns the metadata of a checkpoint at {@code index}, which is being applied. */
+  byte[] encodeCheckpointMetadata(long index);
+
+  /**
+   * Has a replica with an empty log adopt its group's inherited state like a snapshot, and then
+   * runs {@code onEnded}. Any other replica only runs that.
+   *
+   * @param installer replaces the state, and runs its first argument, or its second after a failure
+   */
+  void installInheritedState(
+      byte[] metadata, BiConsumer<Runnable, Runnable> installer, Runnable onEnded);
+
+  /**
+   * Campaigns or repeats its vote requests, and returns true, while no term follows the inherited
+   * one.
+   */
+  boolean tryCampaignForFirstTerm();
 
   /** Tells a replica the newest placement, which supersedes {@link RaftOptions#initialVoters}. */
   void updatePlacement(KnownPlacement placement);

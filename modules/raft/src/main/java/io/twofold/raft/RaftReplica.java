@@ -21,6 +21,7 @@ import io.twofold.runtime.Invariants;
 import io.twofold.runtime.UrgentHandler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -163,6 +164,64 @@ public final class RaftReplica implements RaftGroup {
   }
 
   @Override
+  public void proposeLast(byte[] command) {
+    if (!(role instanceof Leader leader)) {
+      throw new IllegalStateException("proposeLast was called on a replica that does not lead");
+    }
+    leader.proposeLast(command, () -> state.loop.execute(() -> restartTerm(leader)));
+  }
+
+  private void restartTerm(Leader leader) {
+    if (leader.equals(role)) {
+      becomeFollower();
+      if (canCampaign()) {
+        becomeCandidate();
+      }
+    }
+  }
+
+  @Override
+  public byte[] encodeCheckpointMetadata(long index) {
+    return state.describeCheckpoint(index).toBytes();
+  }
+
+  @Override
+  public void installInheritedState(
+      byte[] metadata, BiConsumer<Runnable, Runnable> installer, Runnable onEnded) {
+    if (state.isClosed() || state.log.getLastIndex() > 0 || snapshotReceiver.isInstalling()) {
+      onEnded.run();
+      return;
+    }
+    snapshotReceiver.abort();
+    snapshotReceiver.install(
+        installer,
+        CheckpointMetadata.fromBytes(metadata),
+        () -> {
+          if (!role.hasLiveLeader()) {
+            // Restarts the election timer, so that the preferred voter wins.
+            becomeFollower();
+          }
+          onEnded.run();
+        });
+  }
+
+  @Override
+  public boolean tryCampaignForFirstTerm() {
+    boolean isFirstTerm =
+        !state.isClosed()
+            && canCampaign()
+            && !role.hasLiveLeader()
+            && state.log.getLastIndex() == state.log.getBaseIndex()
+            && state.getTerm() == state.getLastPosition().term();
+    if (isFirstTerm && role instanceof Candidate candidate) {
+      candidate.requestMissingVotes();
+    } else if (isFirstTerm) {
+      becomePreVoteCandidate();
+    }
+    return isFirstTerm;
+  }
+
+  @Override
   public void updatePlacement(KnownPlacement placement) {
     state.setPlacement(placement);
   }
@@ -244,7 +303,10 @@ public final class RaftReplica implements RaftGroup {
         state.send(senderNodeId, new Superseded());
       }
       case TermMessage message -> {
-        if (divergenceReason == null && !recovery.isProbing() && checkTerm(senderNodeId, message)) {
+        if (divergenceReason == null
+            && !recovery.isProbing()
+            && stateMachine.getInheritance() != Inheritance.UNDECIDED
+            && checkTerm(senderNodeId, message)) {
           dispatch(senderNodeId, message);
         }
       }
@@ -400,6 +462,7 @@ public final class RaftReplica implements RaftGroup {
     return !(role instanceof Leader)
         && divergenceReason == null
         && state.getConfiguration().isVoter(state.nodeId)
+        && (state.log.getLastIndex() > 0 || stateMachine.getInheritance() == Inheritance.NONE)
         && recovery.permitsVoteFor(state.getLastPosition())
         && !snapshotReceiver.isInstalling();
   }

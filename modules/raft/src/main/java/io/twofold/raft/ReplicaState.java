@@ -82,9 +82,7 @@ final class ReplicaState {
       hardState.discardedPosition = LogPosition.max(getLastPosition(), getDiscardedPosition());
       saveHardState();
     }
-    if (checkpoint.position().term() > getTerm()) {
-      saveVote(checkpoint.position().term(), HardState.VOTE_FORFEITED);
-    }
+
     adoptCheckpoint(checkpoint);
     for (LogEntry entry : log.getControlEntries()) {
       if (entry.index() > checkpointIndex) {
@@ -100,6 +98,9 @@ final class ReplicaState {
   /** Continues the log after a durable checkpoint, keeping the entries that extend it. */
   void adoptCheckpoint(CheckpointMetadata checkpoint) {
     LogPosition position = checkpoint.position();
+    if (position.term() > getTerm()) {
+      saveVote(position.term(), HardState.VOTE_FORFEITED);
+    }
     if (!containsEntry(position)) {
       log.reset(position.index(), position.term());
       configurations.truncate(position.index() + 1);
@@ -342,6 +343,10 @@ final class ReplicaState {
 
   LogPosition getPosition(long index) {
     return new LogPosition(log.getTerm(index), index);
+  }
+
+  CheckpointMetadata describeCheckpoint(long index) {
+    return new CheckpointMetadata(getPosition(index), configurations.getAt(index));
   }
 
   LogPosition getLastPosition() {

@@ -3,6 +3,7 @@ package io.twofold.raft;
 import io.twofold.raft.RaftMessage.SnapshotChunk;
 import io.twofold.raft.RaftMessage.SnapshotReply;
 import io.twofold.raft.StateMachine.SnapshotSink;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +88,17 @@ final class SnapshotReceiver {
     } else if (!current.writing) {
       byte[] data = chunk.data();
       if (data == null) {
-        install(current.sink, checkpoint, () -> reply(leaderNodeId, chunk, SnapshotReply.ENDED));
+        install(
+            (onInstalled, onDiskFull) ->
+                current.sink.finish(
+                    chunk.metadata(),
+                    () -> {
+                      state.counters.snapshotsInstalled().increment();
+                      onInstalled.run();
+                    },
+                    onDiskFull),
+            checkpoint,
+            () -> reply(leaderNodeId, chunk, SnapshotReply.ENDED));
       } else {
         write(current, data, () -> reply(leaderNodeId, chunk, current.nextSequence));
       }
@@ -116,12 +127,13 @@ final class SnapshotReceiver {
         });
   }
 
-  private void install(SnapshotSink sink, CheckpointMetadata checkpoint, Runnable onEnded) {
+  /** {@code installer} replaces the state, as {@link SnapshotSink#finish} does. */
+  void install(
+      BiConsumer<Runnable, Runnable> installer, CheckpointMetadata checkpoint, Runnable onEnded) {
     transfer = null;
     installing = true;
     applier.pause();
-    sink.finish(
-        checkpoint.toBytes(),
+    installer.accept(
         () -> {
           if (state.isClosed()) {
             return;
@@ -130,7 +142,6 @@ final class SnapshotReceiver {
           state.adoptCheckpoint(checkpoint);
           applier.resumeAfter(checkpoint.position().index());
           checkpointer.onCheckpointDurable(checkpoint.position().index());
-          state.counters.snapshotsInstalled().increment();
           state.logInfo("installed a snapshot up to " + checkpoint.position());
           onEnded.run();
         },

@@ -11,6 +11,11 @@ public interface StateMachine {
   /** Returns false while applying must pause because checkpoints are behind. Raft polls it. */
   boolean canApply();
 
+  /** Raft polls it. */
+  default Inheritance getInheritance() {
+    return Inheritance.NONE;
+  }
+
   /** Applies a committed command. Indexes ascend, and skip Raft's own entries. */
   void apply(long index, byte[] command);
 

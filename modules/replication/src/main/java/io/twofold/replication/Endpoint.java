@@ -21,7 +21,10 @@ public enum Endpoint {
   INSPECTION,
   BACKUP,
   /** Asks whether an external database has all commits of a table or collection. */
-  FLUSH_CHECK;
+  FLUSH_CHECK,
+  /** Asks a replica of a shard that is being split about its fork. */
+  FORK,
+  FORK_RESPONSES;
 
   /** Addresses from this one up belong to the node as a whole. The first 256 are the topology's. */
   public static final int FIRST_NODE_ADDRESS = 1 << 19;

@@ -58,6 +58,7 @@ final class LeaderStore implements ReplicatedStore {
   private long appliedBatchNumber;
   private long unappliedBytes;
   private BooleanSupplier handoverCheck = () -> true;
+  private @Nullable Drainable drainable;
   private boolean closed;
 
   private record Waiter(long batchNumber, Runnable callback) {}
@@ -117,6 +118,28 @@ final class LeaderStore implements ReplicatedStore {
   @Override
   public void setHandoverCheck(BooleanSupplier check) {
     handoverCheck = check;
+  }
+
+  @Override
+  public void setDrainable(Drainable participant) {
+    drainable = participant;
+  }
+
+  @Nullable Drainable findDrainable() {
+    return drainable;
+  }
+
+  @Override
+  public ShardUsage getUsage() {
+    return new ShardUsage(
+        localStore.getDatabase().getUsage().sizeBytes(), localStore.getAppliedBytes());
+  }
+
+  /** Proposes the open batch, if there is one, before the end of the loop's iteration. */
+  void proposeOpenBatch() {
+    if (isBatchOpen) {
+      proposeBatch();
+    }
   }
 
   boolean prepareHandover() {

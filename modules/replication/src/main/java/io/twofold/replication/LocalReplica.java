@@ -3,6 +3,7 @@ package io.twofold.replication;
 import io.twofold.model.ShardId;
 import io.twofold.raft.RaftFormats;
 import io.twofold.raft.RaftGroup;
+import io.twofold.raft.RaftStatus;
 import io.twofold.raft.log.GroupLog;
 import io.twofold.runtime.EventLoop;
 import io.twofold.storage.Database;
@@ -68,6 +69,14 @@ public final class LocalReplica {
   /** Keeps the entries above the supplied index in the log. Raft polls it. */
   public void setReleasableIndex(LongSupplier releasableIndex) {
     stateMachine.setReleasableIndex(releasableIndex);
+  }
+
+  public ReplicaForks getForks() {
+    return new ReplicaForks(store, raft, stateMachine);
+  }
+
+  public RaftStatus getRaftStatus() {
+    return raft.getStatus();
   }
 
   /** Runs {@code callback} after the replica has stopped, for a removal or a repair. */

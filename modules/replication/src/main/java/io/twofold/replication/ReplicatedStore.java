@@ -52,6 +52,13 @@ public interface ReplicatedStore {
    */
   default void setHandoverCheck(BooleanSupplier check) {}
 
+  /** Names the participant of this shard, once that has recovered. */
+  default void setDrainable(Drainable participant) {}
+
+  default ShardUsage getUsage() {
+    return new ShardUsage(0, 0);
+  }
+
   void put(byte[] key, byte[] value);
 
   default void put(ByteSlice key, ByteSlice value) {

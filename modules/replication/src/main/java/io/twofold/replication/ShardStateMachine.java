@@ -3,12 +3,14 @@ package io.twofold.replication;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ShardId;
+import io.twofold.raft.Inheritance;
 import io.twofold.raft.RaftGroup;
 import io.twofold.raft.StateMachine;
 import io.twofold.runtime.EventLoop;
 import io.twofold.storage.state.LocalStore;
 import io.twofold.storage.state.SnapshotInstaller;
 import io.twofold.storage.state.SnapshotReader;
+import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -28,6 +30,10 @@ final class ShardStateMachine implements StateMachine {
   private LongSupplier releasableIndex = () -> Long.MAX_VALUE;
   private @Nullable RaftGroup raft;
   private @Nullable LeaderStore leaderStore;
+  private Inheritance inheritance = Inheritance.NONE;
+
+  /** The log entry at which the store's mirror becomes a fork. */
+  private byte @Nullable [] forkCommand;
 
   ShardStateMachine(
       ShardId shard,
@@ -74,6 +80,32 @@ final class ShardStateMachine implements StateMachine {
     if (leaderStore != null) {
       leaderStore.onBatchApplied(index, byteCount);
     }
+    if (Arrays.equals(command, forkCommand)) {
+      localStore.forkMirror(requireNonNull(raft).encodeCheckpointMetadata(index));
+    }
+  }
+
+  @Override
+  public Inheritance getInheritance() {
+    return inheritance;
+  }
+
+  void setInheritance(Inheritance newInheritance) {
+    inheritance = newInheritance;
+  }
+
+  void forkAt(Seal seal) {
+    forkCommand = seal.encodeCommand();
+  }
+
+  @Nullable Drainable findDrainable() {
+    return leaderStore == null ? null : leaderStore.findDrainable();
+  }
+
+  /** Ends the service, logs {@code seal}, and ends the term once that is committed (R63). */
+  void logSeal(Seal seal) {
+    requireNonNull(leaderStore).proposeOpenBatch();
+    requireNonNull(raft).proposeLast(seal.encodeCommand());
   }
 
   @Override

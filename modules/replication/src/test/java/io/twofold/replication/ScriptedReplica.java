@@ -30,6 +30,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** A state machine on a simulated node, with the test in the role of Raft. */
@@ -265,6 +266,27 @@ final class ScriptedReplica implements RaftGroup {
 
   @Override
   public void addLearners(long version, List<Integer> voters) {}
+
+  @Override
+  public void proposeLast(byte[] command) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public byte[] encodeCheckpointMetadata(long index) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void installInheritedState(
+      byte[] metadata, BiConsumer<Runnable, Runnable> installer, Runnable onEnded) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean tryCampaignForFirstTerm() {
+    throw new UnsupportedOperationException();
+  }
 
   @Override
   public LogSummary describeLog() {

@@ -189,7 +189,7 @@ final class ArchiveTrial {
         Collections.nCopies(
             replicaCount + choices.pick(0, 0, 1),
             List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT)),
-        point.countShards(),
+        point.foundingCounts(),
         replicaCount,
         settings);
   }

@@ -45,6 +45,8 @@ enum Fault {
   ADD_NODES,
   CHANGE_REPLICA_COUNT,
   CHANGE_LEADER_ZONES,
+  /** The operator splits a shard, or adds two shards to its role. */
+  SPLIT_SHARD,
   DRAIN_NODE,
   REMOVE_NODE
 }

@@ -59,6 +59,10 @@ final class FaultInjector {
     if (!operator.isChangingReplicaCount()) {
       disks.setReplicaCount(operator.getReplicaCount());
     }
+    if (scenario.faults().contains(Fault.SPLIT_SHARD)) {
+      // A split needs all replicas to begin, which later faults rarely allow.
+      operator.splitShard(choices.pick(cluster.getShardMap().listAllShards()));
+    }
     pendingRepairs.add(
         network.stallAttempts(
             scenario.stalledMessagePercent(), scenario.workload().requestTimeoutMs()));
@@ -82,7 +86,7 @@ final class FaultInjector {
 
   private void injectNext() {
     Fault fault = choices.pick(scenario.faults());
-    ShardId shard = choices.pick(cluster.config().createFoundingMap().listAllShards());
+    ShardId shard = choices.pick(cluster.getShardMap().listAllShards());
     boolean needsLeader = fault == Fault.DEPOSE_LEADER || fault == Fault.STALE_LEADER;
     Host anyHost = choices.pick(cluster.hosts());
     Host host =
@@ -170,6 +174,7 @@ final class FaultInjector {
       case CHANGE_REPLICA_COUNT -> runOnce(this::changeReplicaCount);
       case CHANGE_LEADER_ZONES ->
           () -> operator.changeLeaderZones(host, choices.pick(cluster.hosts()));
+      case SPLIT_SHARD -> runOnce(() -> operator.splitShard(shard));
       case ADD_NODES -> () -> operator.addNodes(host);
       case DRAIN_NODE -> operator.drainNode(host);
       case REMOVE_NODE -> () -> operator.removeNode(host);
@@ -206,7 +211,7 @@ final class FaultInjector {
   }
 
   private Host pickCoordinatorLeader(Host observer) {
-    ShardId shard = choices.pick(cluster.config().createFoundingMap().listShards(Role.COORDINATOR));
+    ShardId shard = choices.pick(cluster.getShardMap().listShards(Role.COORDINATOR));
     return cluster.findLeader(observer, shard).orElse(observer);
   }
 

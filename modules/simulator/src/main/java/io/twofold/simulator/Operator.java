@@ -1,6 +1,7 @@
 package io.twofold.simulator;
 
 import io.twofold.model.ClusterChange;
+import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
 import io.twofold.topology.placement.LeaderZones;
@@ -18,10 +19,12 @@ import java.util.stream.Stream;
 final class Operator {
   private static final int RETRY_INTERVAL_MS = 300;
   private static final int MAX_NODE_COUNT = 16;
+  private static final int MAX_SPLIT_REQUEST_COUNT = 5;
 
   private final SimulatedCluster cluster;
   private final Timeline timeline;
   private int replicaCount;
+  private int splitRequestCount;
   private boolean isChangingReplicaCount;
 
   Operator(SimulatedCluster cluster, Timeline timeline) {
@@ -77,6 +80,16 @@ final class Operator {
             .distinct()
             .collect(Collectors.joining(","));
     request(new ClusterChange.SetSetting(LeaderZones.KEY, zones));
+  }
+
+  void splitShard(ShardId shard) {
+    int shardCount = cluster.getShardMap().getShardCount(shard.role());
+    if (splitRequestCount++ < MAX_SPLIT_REQUEST_COUNT) {
+      request(
+          cluster.world().random().nextInt(3) == 0
+              ? new ClusterChange.SplitRole(shard.role(), shardCount + 2)
+              : new ClusterChange.SplitShard(shard));
+    }
   }
 
   /** Drains a node, and returns what puts it back into service. */

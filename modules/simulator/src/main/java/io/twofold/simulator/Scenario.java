@@ -89,6 +89,9 @@ record Scenario(
     if (changesReplicaCount) {
       faults.addAll(Collections.nCopies(1 + faults.size() / 4, Fault.CHANGE_REPLICA_COUNT));
     }
+    if (choices.random().nextInt(3) == 0) {
+      faults.addAll(Collections.nCopies(1 + faults.size() / 4, Fault.SPLIT_SHARD));
+    }
     return faults;
   }
 

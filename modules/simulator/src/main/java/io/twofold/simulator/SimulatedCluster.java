@@ -8,6 +8,7 @@ import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.node.ExternalDatabases;
 import io.twofold.node.Node;
 import io.twofold.rowstore.external.RowDatabase;
@@ -18,6 +19,7 @@ import io.twofold.topology.NodeConfig;
 import io.twofold.topology.TopologySettings;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -144,6 +146,17 @@ public final class SimulatedCluster {
         .findFirst();
   }
 
+  /** Returns the newest shard map that a node has. */
+  public ShardMap getShardMap() {
+    return hosts.stream()
+        .filter(host -> !isExcluded(host))
+        .map(SimulatedCluster::getStatus)
+        .filter(status -> status.shardCounts().equals(config.shardCounts()))
+        .map(ClusterStatus::createShardMap)
+        .max(Comparator.comparingLong(ShardMap::getVersion))
+        .orElseGet(config::createFoundingMap);
+  }
+
   /** Returns the hosts of each shard's replicas. */
   public List<List<Host>> listReplicaSets() {
     Host observer = hosts.stream().filter(host -> !isExcluded(host)).findFirst().orElseThrow();
@@ -179,11 +192,14 @@ public final class SimulatedCluster {
     return hosts.stream()
         .filter(this::shouldServe)
         .flatMap(
-            host ->
-                getStatus(host).shards().stream()
-                    .filter(shard -> !shard.isSettled())
-                    .map(shard -> host + " sees " + shard))
+            host -> describeUnsettledShards(getStatus(host)).map(shard -> host + " sees " + shard))
         .findFirst();
+  }
+
+  private static Stream<String> describeUnsettledShards(ClusterStatus status) {
+    return Stream.concat(
+        status.shards().stream().filter(shard -> !shard.isSettled()).map(String::valueOf),
+        status.splits().pending().stream().map(shard -> "a pending split of " + shard));
   }
 
   /** Like {@link SimulatedWorld#runUntil}, for a condition too costly to test after every event. */

@@ -23,6 +23,7 @@ import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.model.Value;
 import io.twofold.replication.Endpoint;
 import io.twofold.rowstore.format.RowKeys;
@@ -79,6 +80,38 @@ class ArchiveTest {
     assertThat(findPoint(points.getLast().timeMs() - 1).number())
         .isEqualTo(points.getLast().number() - 1);
     assertThatThrownBy(() -> findPoint(0)).hasMessageContaining("its earliest time is");
+  }
+
+  /** R69. No child can store a base, while retention deletes the earlier bases of other shards. */
+  @Test
+  void pointsBeforeDuringAndAfterSplitsRestore() {
+    startArchive("2s");
+    trial.checkRestore(trial.awaitNextPoint());
+    ShardMap foundingMap = cluster.getShardMap();
+    store.failWrites(
+        name ->
+            name.contains("/bases/")
+                && foundingMap.listAllShards().stream()
+                    .noneMatch(shard -> name.contains("/" + shard + "/")));
+    for (Role role : ALL_ROLES) {
+      ClusterChange change = new ClusterChange.SplitRole(role, foundingMap.getShardCount(role) + 1);
+      cluster.waitFor(
+          "the split is queued", cluster.callGateway(service -> service.changeCluster(change)));
+    }
+    trial.checkRestore(trial.awaitNextPoint());
+    cluster.waitUntilSettled();
+    ClusterChange secondSplit =
+        new ClusterChange.SplitShard(cluster.getShardMap().listShards(Role.ROW).getLast());
+    cluster.waitFor(
+        "the split is queued", cluster.callGateway(service -> service.changeCluster(secondSplit)));
+    world.runFor(20_000);
+    RestorePoint point = trial.awaitNextPoint();
+    assertThat(point.shards()).filteredOn(state -> state.fork() != null).hasSize(4);
+    trial.checkRestore(point);
+
+    store.failWrites(_ -> false);
+    trial.checkArchive();
+    assertThat(trial.awaitNextPoint().shards()).allMatch(state -> state.fork() == null);
   }
 
   @Test

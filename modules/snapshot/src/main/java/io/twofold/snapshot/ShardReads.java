@@ -149,7 +149,10 @@ final class ShardReads {
         cut.views().stream()
             .filter(candidate -> candidate.shard().equals(shard))
             .findFirst()
-            .orElseThrow();
+            .orElseThrow(
+                () ->
+                    TwofoldException.invalid(
+                        ErrorCode.MALFORMED, "snapshot has no view of shard " + shard));
     ShardRequest request =
         cut.createRequest(
             ShardRequest.Kind.EXECUTE,

@@ -14,7 +14,7 @@ import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
-import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.model.Status;
 import io.twofold.model.StoreName;
 import io.twofold.model.TransactionError;
@@ -66,7 +66,6 @@ public final class SnapshotService {
   private final CutScheduler scheduler;
   private final OperationCodec codec;
   private final Executor worker;
-  private final List<ShardId> shards;
 
   /** The leases that this node need not renew yet. */
   private final Set<Lease> renewedLeases = new HashSet<>();
@@ -91,7 +90,6 @@ public final class SnapshotService {
     this.scheduler = scheduler;
     this.codec = codec;
     this.worker = worker;
-    this.shards = Cut.listShards(context.getShardMap());
   }
 
   /** {@code encodedRequest} is {@code request} as wire bytes. The future completes normally. */
@@ -311,7 +309,13 @@ public final class SnapshotService {
 
   /** A mismatch is not INVALID, because this node's shard counts may be the wrong ones (R23). */
   private void requireSameShards(Cut cut) {
-    if (!cut.views().stream().map(ViewAddress::shard).toList().equals(shards)) {
+    // Either the cut or this node may lack the shards of a split.
+    ShardMap foundingMap = context.foundingMap();
+    if (!cut.views().stream()
+        .map(ViewAddress::shard)
+        .filter(shard -> !foundingMap.isChild(shard))
+        .toList()
+        .equals(Cut.listShards(foundingMap))) {
       throw new TwofoldException(
           Status.RETRY,
           new TransactionError(

@@ -2,6 +2,7 @@ package io.twofold.storage;
 
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sorted key-value data that changes only by whole checkpoints. Thread-safe, with one writer at a
@@ -40,6 +41,16 @@ public interface Database extends AutoCloseable {
 
   /** Returns the files of the newest committed state. The caller closes them. */
   DatabaseExport exportFiles() throws IOException;
+
+  /**
+   * Copies the newest committed state of {@code source}, a database of the same engine. The mirror
+   * outlasts a reopening, but not the next mirror or a replacement.
+   *
+   * @throws IOException also if {@code id} does not exceed that of the last mirror
+   */
+  Mirror createMirror(long id, Database source) throws IOException;
+
+  @Nullable Mirror findMirror(long id) throws IOException;
 
   /** Returns whether updates should wait, because each would make reads slower still. */
   boolean isCompactionBehind() throws IOException;

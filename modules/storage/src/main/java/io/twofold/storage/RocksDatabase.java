@@ -17,11 +17,15 @@ import org.jspecify.annotations.Nullable;
  * A database as a directory of numbered generations, each a RocksDB instance.
  *
  * <p>A replacement fills the next generation and then creates its marker file. The highest
- * generation with a marker is the database, and everything else is deleted on opening.
+ * generation with a marker is the database, and everything else but a later mirror is deleted on
+ * opening.
  */
 final class RocksDatabase implements Database {
 
   static final String MARKER_FILE = "COMPLETE";
+
+  /** Followed by the id, it names the marker file of a generation that is a {@link Mirror}. */
+  private static final String MIRROR_MARKER_PREFIX = "MIRROR-";
 
   private final Path directory;
   private final RocksOptions options;
@@ -34,6 +38,8 @@ final class RocksDatabase implements Database {
   private volatile RocksInstance current;
   private volatile @Nullable Reservation lastReservation;
   private long nextGeneration = 1;
+  private @Nullable RocksMirror mirror;
+  private long lastMirrorId;
   private boolean closed;
 
   RocksDatabase(Path directory, RocksOptions options, ReplacementSpace replacementSpace)
@@ -43,10 +49,10 @@ final class RocksDatabase implements Database {
     this.options = options;
     Directories.createDurably(directory);
     checkMarkerExists(directory);
-    Path newest = deleteObsoleteGenerations(directory);
+    Path newest = deleteObsoleteGenerations();
     if (newest == null) {
       current = createGeneration();
-      markComplete(current.getDirectory());
+      createMarker(current.getDirectory(), MARKER_FILE);
     } else {
       nextGeneration = Long.parseLong(newest.getFileName().toString()) + 1;
       current = RocksInstance.openExisting(newest, options);
@@ -85,21 +91,21 @@ final class RocksDatabase implements Database {
   }
 
   /** Returns the generation that remains, if any. */
-  private static @Nullable Path deleteObsoleteGenerations(Path directory) throws IOException {
+  private @Nullable Path deleteObsoleteGenerations() throws IOException {
     Path newest = null;
     for (Path generation : Directories.list(directory).reversed()) {
       if (newest == null && Files.exists(generation.resolve(MARKER_FILE))) {
         newest = generation;
-      } else {
+      } else if (newest != null || mirror != null || !tryAdoptMirror(generation)) {
         Directories.deleteRecursively(generation);
       }
     }
     return newest;
   }
 
-  private static void markComplete(Path generation) throws IOException {
+  private static void createMarker(Path generation, String name) throws IOException {
     try {
-      Files.createFile(generation.resolve(MARKER_FILE));
+      Files.createFile(generation.resolve(name));
     } catch (FileSystemException e) {
       throw RocksInstance.translateFileException(e);
     }
@@ -114,7 +120,11 @@ final class RocksDatabase implements Database {
   @Override
   public CheckpointWriter beginUpdate(List<KeyRange> deletedRanges, boolean mayDropFiles)
       throws IOException {
-    RocksInstance instance = getCurrent();
+    return createUpdateWriter(getCurrent(), deletedRanges, mayDropFiles);
+  }
+
+  private static CheckpointWriter createUpdateWriter(
+      RocksInstance instance, List<KeyRange> deletedRanges, boolean mayDropFiles) {
     return new SstCheckpointWriter(instance, null) {
       @Override
       void install(List<String> files) throws IOException {
@@ -148,6 +158,7 @@ final class RocksDatabase implements Database {
         instance.ingest(files);
         replaceCurrent(instance);
         reservation.commitBytes();
+        discardMirror();
       }
 
       @Override
@@ -191,6 +202,34 @@ final class RocksDatabase implements Database {
     return getCurrent().compactDeletions();
   }
 
+  @Override
+  public synchronized Mirror createMirror(long id, Database source) throws IOException {
+    checkOpen();
+    if (id <= lastMirrorId) {
+      throw new IOException("mirror id is " + id + ", expected more than " + lastMirrorId);
+    }
+    discardMirror();
+    lastMirrorId = id;
+    RocksMirror created = new RocksMirror(getGenerationDirectory(directory, nextGeneration++));
+    mirror = created;
+    try {
+      ((RocksDatabase) source).current.linkFiles(created.generation);
+      created.getOrOpenInstance();
+      createMarker(created.generation, MIRROR_MARKER_PREFIX + id);
+      Directories.sync(directory);
+    } catch (IOException e) {
+      discardMirror();
+      throw e;
+    }
+    return created;
+  }
+
+  @Override
+  public synchronized @Nullable Mirror findMirror(long id) throws IOException {
+    checkOpen();
+    return id == lastMirrorId ? mirror : null;
+  }
+
   /** Does not block. */
   long getSizeBytes() {
     return current.getSizeBytes();
@@ -221,7 +260,7 @@ final class RocksDatabase implements Database {
 
   private synchronized void replaceCurrent(RocksInstance replacement) throws IOException {
     checkOpen();
-    markComplete(replacement.getDirectory());
+    createMarker(replacement.getDirectory(), MARKER_FILE);
     current.retire();
     current = replacement;
   }
@@ -229,6 +268,78 @@ final class RocksDatabase implements Database {
   private void checkOpen() throws IOException {
     if (closed) {
       throw new IOException("database " + directory + " is closed");
+    }
+  }
+
+  private boolean tryAdoptMirror(Path generation) throws IOException {
+    for (Path file : Directories.list(generation)) {
+      String name = String.valueOf(file.getFileName());
+      if (name.startsWith(MIRROR_MARKER_PREFIX)) {
+        lastMirrorId = Long.parseLong(name.substring(MIRROR_MARKER_PREFIX.length()));
+        mirror = new RocksMirror(generation);
+      }
+    }
+    return mirror != null;
+  }
+
+  private synchronized void discardMirror() {
+    if (mirror != null) {
+      mirror.discard();
+    }
+  }
+
+  private final class RocksMirror implements Mirror {
+    private final Path generation;
+    private @Nullable RocksInstance instance;
+
+    RocksMirror(Path generation) {
+      this.generation = generation;
+    }
+
+    @Override
+    public Checkpoint openCheckpoint() throws IOException {
+      return getOrOpenInstance().openCheckpoint();
+    }
+
+    @Override
+    public CheckpointWriter beginUpdate(List<KeyRange> deletedRanges) throws IOException {
+      return createUpdateWriter(getOrOpenInstance(), deletedRanges, true);
+    }
+
+    @Override
+    public void promote() throws IOException {
+      synchronized (RocksDatabase.this) {
+        replaceCurrent(getOrOpenInstance());
+        mirror = null;
+      }
+    }
+
+    @Override
+    public void discard() {
+      synchronized (RocksDatabase.this) {
+        if (!closed && equals(mirror)) {
+          mirror = null;
+          if (instance == null) {
+            RocksInstance.deleteFiles(generation);
+          } else {
+            instance.retire();
+          }
+        }
+      }
+    }
+
+    private RocksInstance getOrOpenInstance() throws IOException {
+      synchronized (RocksDatabase.this) {
+        checkOpen();
+        if (!equals(mirror)) {
+          throw new IOException("mirror " + generation + " was discarded or promoted");
+        }
+        if (instance == null) {
+          instance = RocksInstance.openExisting(generation, options);
+          instances.add(instance);
+        }
+        return instance;
+      }
     }
   }
 }

@@ -365,11 +365,15 @@ final class RocksInstance {
 
   private void deleteIfUnused() {
     if (retired && checkpoints.isEmpty() && close()) {
-      try {
-        Directories.deleteRecursively(directory);
-      } catch (IOException e) {
-        LOG.warn("Cannot delete {}; the next start retries", directory, e);
-      }
+      deleteFiles(directory);
+    }
+  }
+
+  static void deleteFiles(Path directory) {
+    try {
+      Directories.deleteRecursively(directory);
+    } catch (IOException e) {
+      LOG.warn("Cannot delete {}; the next start retries", directory, e);
     }
   }
 

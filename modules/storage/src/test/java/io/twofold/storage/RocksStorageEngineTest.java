@@ -1,6 +1,7 @@
 package io.twofold.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -57,6 +58,40 @@ class RocksStorageEngineTest {
 
     assertThatThrownBy(() -> RocksStorageEngine.open(path, Settings.DEFAULTS))
         .hasMessageContaining("above U+FFFF");
+  }
+
+  @Test
+  void mirrorSharesFilesAndOutlastsAReopening() throws IOException {
+    Database source = engine.openDatabase("row-1");
+    appendAndCommit(source.beginUpdate(List.of(), false), "a");
+    Mirror mirror = database.createMirror(7, source);
+    assertThat(Files.getAttribute(findFiles(".sst").getFirst(), "unix:nlink")).isEqualTo(2);
+    appendAndCommit(mirror.beginUpdate(List.of()), "b");
+    appendAndCommit(source.beginUpdate(List.of(), false), "c");
+    engine.close();
+    openDatabase();
+    engine.deleteDatabase("row-1");
+
+    assertThat(database.getUsage().sizeBytes()).isZero();
+    assertThat(database.findMirror(6)).isNull();
+    assertThatThrownBy(() -> database.createMirror(7, database))
+        .hasMessageContaining("more than 7");
+    requireNonNull(database.findMirror(7)).promote();
+    assertThat(readValue()).isEqualTo("ab");
+    engine.close();
+    openDatabase();
+    assertThat(readValue()).isEqualTo("ab");
+    assertThat(database.findMirror(7)).isNull();
+  }
+
+  @Test
+  void replacementDiscardsTheMirror() throws IOException {
+    Mirror mirror = database.createMirror(7, engine.openDatabase("row-1"));
+    appendAndCommit(database.beginReplacement(Long.MAX_VALUE), "a");
+
+    assertThatThrownBy(mirror::promote).hasMessageContaining("discarded");
+    assertThat(readValue()).isEqualTo("a");
+    assertThat(Directories.list(directory.resolve(NAME))).hasSize(1);
   }
 
   @Test

@@ -4,6 +4,8 @@ import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.NodeState;
+import io.twofold.model.Role;
+import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
@@ -19,6 +21,7 @@ import io.twofold.topology.placement.LeaderZones;
 import io.twofold.topology.placement.MemberChanges;
 import io.twofold.topology.placement.ReplicaCount;
 import io.twofold.topology.recovery.RecoveryDriver;
+import io.twofold.topology.split.SplitRequests;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -41,6 +44,7 @@ public final class Administration {
   private final PeerDirectory peers;
   private final RecoveryDriver recoveryDriver;
   private final SharedSettings sharedSettings;
+  private final SplitRequests splitRequests;
   private final TokenInvalidator tokenInvalidator;
 
   Administration(
@@ -48,7 +52,9 @@ public final class Administration {
       Topology topology,
       PeerDirectory peers,
       RecoveryDriver recoveryDriver,
-      SharedSettings sharedSettings) {
+      SharedSettings sharedSettings,
+      SplitRequests splitRequests) {
+    this.splitRequests = splitRequests;
     this.loop = loop;
     this.topology = topology;
     this.peers = peers;
@@ -261,6 +267,18 @@ public final class Administration {
               current -> MemberChanges.evacuateNodes(current, names, NodeState.LEAVING));
       case ClusterChange.SetSetting(String key, String value) ->
           applyOnce(token, change, "setting " + key, current -> changeSetting(current, key, value));
+      case ClusterChange.SplitShard(ShardId shard) ->
+          applyOnce(
+              token,
+              change,
+              "the slot range of shard " + shard,
+              current -> splitRequests.requestSplit(current, shard));
+      case ClusterChange.SplitRole(Role role, int shardCount) ->
+          applyOnce(
+              token,
+              change,
+              "the number of " + role.getLabel() + " shards",
+              current -> splitRequests.requestShardCount(current, role, shardCount));
       case ClusterChange.Recover recover ->
           CompletableFuture.completedFuture(recover)
               .thenComposeAsync(

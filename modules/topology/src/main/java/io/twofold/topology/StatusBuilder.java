@@ -8,7 +8,9 @@ import io.twofold.model.ExpiryStatus;
 import io.twofold.model.NodeState;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardLoad;
 import io.twofold.model.ShardMap;
+import io.twofold.model.SplitStatus;
 import io.twofold.model.StoreName;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.Setting;
@@ -25,11 +27,13 @@ import io.twofold.topology.metadata.Member;
 import io.twofold.topology.placement.ReplicaCount;
 import io.twofold.topology.placement.ShardPlacement;
 import io.twofold.topology.recovery.Epoch;
+import io.twofold.topology.split.SplitQueue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
@@ -42,6 +46,12 @@ public final class StatusBuilder {
   private static final Pattern NODE_IDS = Pattern.compile("nodes \\[(\\d{1,5}(, \\d{1,5})*)]");
 
   private static final String NO_REPORT = "no shard leader reports on it";
+
+  /** A larger shard takes hours to move or to rebuild. */
+  private static final long MAX_ADVISED_SHARD_BYTES = 512L << 30;
+
+  /** One loop runs a shard's leader, and needs capacity to spare for a backlog. */
+  private static final long MAX_ADVISED_WRITE_BYTES_PER_SECOND = 16 << 20;
 
   private final ClusterMetadata metadata;
   private final PeerDirectory peers;
@@ -93,7 +103,8 @@ public final class StatusBuilder {
                     .stream())
             .toList(),
         describeRecovery(),
-        describeExpiry(metadata.catalog().getShardMap(config.createFoundingMap())));
+        describeExpiry(metadata.catalog().getShardMap(config.createFoundingMap())),
+        describeSplits(config));
   }
 
   private List<ExpiryStatus> describeExpiry(ShardMap shardMap) {
@@ -112,6 +123,29 @@ public final class StatusBuilder {
               .toStatus(entry.getKey(), entry.getValue(), shardCount));
     }
     return statuses;
+  }
+
+  private SplitStatus describeSplits(ClusterConfig config) {
+    SplitQueue queue = metadata.state().splits();
+    return new SplitStatus(
+        metadata.catalog().getShardMap(config.createFoundingMap()).listSplits(),
+        queue.parents(),
+        queue.failure().isEmpty() ? null : replaceNodeIds(queue.failure()));
+  }
+
+  private ShardLoad describeLoad(ShardId shard) {
+    return Optional.ofNullable(peers.findHeartbeat(leaders.getLiveLeaderNodeId(shard))).stream()
+        .flatMap(heartbeat -> heartbeat.leaderships().stream())
+        .filter(leadership -> leadership.shard().equals(shard))
+        .findAny()
+        .map(
+            leadership ->
+                new ShardLoad(
+                    leadership.sizeBytes(),
+                    leadership.writeBytesPerSecond(),
+                    leadership.sizeBytes() > MAX_ADVISED_SHARD_BYTES
+                        || leadership.writeBytesPerSecond() > MAX_ADVISED_WRITE_BYTES_PER_SECOND))
+        .orElse(ShardLoad.UNKNOWN);
   }
 
   private ClusterStatus.Recovery describeRecovery() {
@@ -204,7 +238,8 @@ public final class StatusBuilder {
         warnings,
         databasesByShard.get(shard),
         isStalled,
-        peers.needsFullNode(leaders.getLiveLeaderNodeId(shard), shard));
+        peers.needsFullNode(leaders.getLiveLeaderNodeId(shard), shard),
+        describeLoad(shard));
   }
 
   /**

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.NodeState;
+import io.twofold.model.Role;
 import io.twofold.model.ServedHistory;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
@@ -35,6 +36,7 @@ import io.twofold.topology.recovery.Epoch;
 import io.twofold.topology.recovery.RecoverableReplicas;
 import io.twofold.topology.recovery.RecoveryDriver;
 import io.twofold.topology.recovery.RecoveryMember;
+import io.twofold.topology.split.SplitRequests;
 import io.twofold.topology.upgrade.Finalizer;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -134,7 +136,15 @@ public final class Topology {
         new HeartbeatExchange(
             loop, peers, directory, cache, this::createHeartbeat, recoveryMember::refusesNode);
     recoveryDriver = new RecoveryDriver(loop, config, identity, peers, this::getMetadata);
-    administration = new Administration(loop, this, peers, recoveryDriver, sharedSettings);
+    ShardId documentHost = participantHosts.apply(ShardId.of(Role.DOCUMENT, 0));
+    administration =
+        new Administration(
+            loop,
+            this,
+            peers,
+            recoveryDriver,
+            sharedSettings,
+            new SplitRequests(config, documentHost.role() == Role.COORDINATOR));
   }
 
   /** Starts the heartbeats. {@code listener} gets the current metadata and each newer version. */
@@ -322,6 +332,7 @@ public final class Topology {
                   .filter(member -> member.state() != NodeState.REMOVED)
                   .map(Member::node)
                   .toList());
+      getMetadata().placement().keySet().forEach(directory::addShard);
       runtime.setRevokedCertificates(getMetadata().listRemovedNodeNames());
       listener.onMetadata(getMetadata(), cache.isCurrent());
       queueHeartbeat();

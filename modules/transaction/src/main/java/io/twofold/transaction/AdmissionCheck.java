@@ -23,6 +23,7 @@ final class AdmissionCheck {
   private final TransactionError attemptLimitError;
   private final TransactionError congestionError;
   private final TransactionError expiryError;
+  private @Nullable TransactionError drainError;
 
   AdmissionCheck(
       ShardId shard, ClusterContext context, Participant<?> participant, BranchTable<?> branches) {
@@ -43,6 +44,11 @@ final class AdmissionCheck {
             ErrorCode.OVERLOADED, "the log or storage of shard " + shard + " is congested");
   }
 
+  /** Refuses every request with {@code error}, unless that is null. */
+  void setDrainError(@Nullable TransactionError error) {
+    drainError = error;
+  }
+
   /** Returns why {@code request} is refused, or null. {@code branch} is null for a new attempt. */
   @Nullable TransactionError findRefusal(
       @Nullable Branch branch, Execute request, int remainingMs) {
@@ -55,6 +61,9 @@ final class AdmissionCheck {
     if (branch != null && branch.isPrepared) {
       return new TransactionError(
           ErrorCode.LOCK_LOST, "the transaction is already prepared on shard " + shard);
+    }
+    if (drainError != null) {
+      return drainError;
     }
     if (context.getShardMap().isSplitAfter(shard, request.catalogVersion())) {
       // A check of the keys would let a scan omit the new shard (R60).

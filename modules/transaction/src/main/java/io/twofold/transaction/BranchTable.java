@@ -9,6 +9,7 @@ import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +34,10 @@ final class BranchTable<A extends Branch> {
    * For each coordinator shard, the highest sequence number that was added of its highest known
    * term.
    */
-  private final long[] highestSequences;
+  private long[] highestSequences;
 
   /** The highest known term of each coordinator shard. */
-  private final long[] coordinatorTerms;
+  private long[] coordinatorTerms;
 
   private boolean hasNewCoordinatorTerm;
   private boolean isSweepScheduled;
@@ -58,6 +59,7 @@ final class BranchTable<A extends Branch> {
   }
 
   private @Nullable A find(int coordinator, long term, long sequence) {
+    addCoordinator(coordinator);
     boolean isNew =
         term == coordinatorTerms[coordinator] && sequence > highestSequences[coordinator];
     return isNew ? null : branches.findById(new AttemptId(coordinator, term, sequence));
@@ -74,6 +76,7 @@ final class BranchTable<A extends Branch> {
     if (!isSweepScheduled) {
       observeAnnouncedTerms();
     }
+    addCoordinator(coordinator);
     observeTerm(coordinator, term);
     A branch = findByLockToken(lockToken);
     boolean isRequested =
@@ -117,6 +120,15 @@ final class BranchTable<A extends Branch> {
       inquirer.addInDoubt(branch);
     } else {
       inquirer.inquire(branch);
+    }
+  }
+
+  /** A split can add a coordinator shard before this node has the new shard map. */
+  private void addCoordinator(int coordinator) {
+    if (coordinator >= coordinatorTerms.length) {
+      coordinatorTerms = Arrays.copyOf(coordinatorTerms, coordinator + 1);
+      highestSequences = Arrays.copyOf(highestSequences, coordinator + 1);
+      observeAnnouncedTerms();
     }
   }
 

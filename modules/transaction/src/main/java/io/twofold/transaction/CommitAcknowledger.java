@@ -35,7 +35,7 @@ public final class CommitAcknowledger {
   private final ShardId shard;
   private final Participant<?> participant;
   private final Dependencies dependencies;
-  private final @Nullable Range[] lastRangesByCoordinator;
+  private @Nullable Range[] lastRangesByCoordinator;
   private List<Range> ranges = new ArrayList<>();
   private boolean isBatchScheduled;
 
@@ -53,6 +53,10 @@ public final class CommitAcknowledger {
   }
 
   void add(Branch branch) {
+    if (branch.coordinatorShard() >= lastRangesByCoordinator.length) {
+      lastRangesByCoordinator =
+          Arrays.copyOf(lastRangesByCoordinator, branch.coordinatorShard() + 1);
+    }
     Range range = lastRangesByCoordinator[branch.coordinatorShard()];
     if (range != null
         && range.firstNumber + range.count == branch.deliveryNumber

@@ -1,12 +1,15 @@
 package io.twofold.transaction;
 
+import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Dependencies;
+import io.twofold.replication.Drainable;
 import io.twofold.replication.Endpoint;
+import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
@@ -30,10 +33,11 @@ import org.jspecify.annotations.Nullable;
  * <p>It passes each numbered request to the {@link RequestRunner} once and repeats its reply (R6),
  * checks lock tokens (R11), limits admission and refuses the work of replaced coordinators (R5).
  */
-public final class ParticipantServer<A extends Branch> {
+public final class ParticipantServer<A extends Branch> implements Drainable {
   private final EventLoop loop;
   private final ShardId shard;
   private final Participant<A> participant;
+  private final ShardRouter router;
   private final ParticipantStamp stamp;
   private final Dependencies dependencies;
   private final LockTable lockTable;
@@ -63,6 +67,7 @@ public final class ParticipantServer<A extends Branch> {
     this.loop = loop;
     this.shard = shard;
     this.participant = participant;
+    this.router = context.router();
     this.stamp = stamp;
     this.dependencies = stamp.getHostDependencies();
     this.branches = new BranchTable<>(loop, shard, hostTerm, context);
@@ -104,7 +109,49 @@ public final class ParticipantServer<A extends Branch> {
             preloader.preload(messages);
           }
         });
-    stamp.load(() -> participant.recover(earlyRequests::onRecovered));
+    stamp.load(
+        () ->
+            participant.recover(
+                () -> {
+                  stamp.getHost().setDrainable(this);
+                  earlyRequests.onRecovered();
+                }));
+  }
+
+  @Override
+  public void setDraining(boolean isDraining) {
+    TransactionError error = createDrainError();
+    admission.setDrainError(isDraining ? error : null);
+    if (isDraining) {
+      for (A branch : List.copyOf(branches.getAll())) {
+        if (!branch.isPrepared) {
+          branch.refuse(error);
+        }
+      }
+    }
+  }
+
+  @Override
+  public boolean hasAttempts() {
+    return branches.size() > 0;
+  }
+
+  @Override
+  public void preemptAttempts() {
+    TransactionError error = createDrainError();
+    for (A branch : branches.getAll()) {
+      if (branch.isActive()) {
+        router.send(
+            loop,
+            Endpoint.COORDINATOR,
+            branch.getCoordinator(),
+            new ParticipantResponse.Preempt(branch.attempt(), shard, error));
+      }
+    }
+  }
+
+  private TransactionError createDrainError() {
+    return new TransactionError(ErrorCode.LOCK_LOST, "shard " + shard + " is being split");
   }
 
   /** Frees the server's gauge and memory. To be called when the host's term ends. */

@@ -27,7 +27,27 @@ public final class ParticipantStamp {
   public ParticipantStamp(ReplicatedStore host, ShardId shard, boolean bypassesHostLog) {
     this.host = host;
     this.bypassesHostLog = bypassesHostLog;
-    this.key = new ByteWriter().writeByte(KEYSPACE).writeVarint(shard.code()).toByteArray();
+    this.key = encodeKey(shard);
+  }
+
+  /** Copies the stamp of {@code parent} to the key of the shard that was split from it (R67). */
+  public static void inheritStamp(ReplicatedStore child, ShardId parent, Runnable onWritten) {
+    child.get(
+        encodeKey(parent),
+        stored -> {
+          if (stored != null) {
+            child.put(encodeKey(child.shard()), stored);
+          }
+          onWritten.run();
+        });
+  }
+
+  private static byte[] encodeKey(ShardId shard) {
+    return new ByteWriter().writeByte(KEYSPACE).writeVarint(shard.code()).toByteArray();
+  }
+
+  ReplicatedStore getHost() {
+    return host;
   }
 
   void load(Runnable onLoaded) {

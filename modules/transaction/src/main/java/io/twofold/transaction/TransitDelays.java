@@ -1,5 +1,7 @@
 package io.twofold.transaction;
 
+import java.util.Arrays;
+
 /**
  * Measures how long each request has spent in queues, so that its deadline holds on the participant
  * although the two nodes share no clock.
@@ -12,12 +14,12 @@ final class TransitDelays {
   private static final int MS_PER_DRIFT_MS = 32;
 
   /** By coordinator shard. One term is one process, and so has one monotonic clock. */
-  private final long[] terms;
+  private long[] terms;
 
   /** Differences of the low 32 bits of two clocks, so they wrap around. */
-  private final int[] minOffsetsMs;
+  private int[] minOffsetsMs;
 
-  private final long[] minOffsetTimesMs;
+  private long[] minOffsetTimesMs;
 
   TransitDelays(int coordinatorShardCount) {
     terms = new long[coordinatorShardCount];
@@ -27,6 +29,11 @@ final class TransitDelays {
 
   int measureDelayMs(AttemptRef attempt, int sendTimeMs, long nowMs) {
     int index = attempt.coordinatorShard();
+    if (index >= terms.length) {
+      terms = Arrays.copyOf(terms, index + 1);
+      minOffsetsMs = Arrays.copyOf(minOffsetsMs, index + 1);
+      minOffsetTimesMs = Arrays.copyOf(minOffsetTimesMs, index + 1);
+    }
     if (attempt.term() < terms[index]) {
       return 0;
     }

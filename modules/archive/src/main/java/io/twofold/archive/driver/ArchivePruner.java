@@ -7,8 +7,10 @@ import io.twofold.archive.format.PointSearch;
 import io.twofold.archive.format.RestorePoint;
 import io.twofold.model.ShardId;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Deletes what no point within the retention period needs (B7). Blocks; one call at a time. */
 final class ArchivePruner {
@@ -31,7 +33,13 @@ final class ArchivePruner {
       return requireNonNullElse(search.findEarliestPoint(), latest);
     }
     archive.deletePointsBefore(first);
-    for (RestorePoint.ShardState state : first.shards()) {
+    // A shard without a base needs an earlier one of its parent (R69).
+    Map<ShardId, RestorePoint.ShardState> oldestStates = new TreeMap<>();
+    first.shards().stream()
+        .flatMap(state -> state.listLineage().stream())
+        .sorted(Comparator.comparingLong(RestorePoint.ShardState::baseNumber))
+        .forEach(state -> oldestStates.putIfAbsent(state.shard(), state));
+    for (RestorePoint.ShardState state : oldestStates.values()) {
       if (prunedBaseNumbers.getOrDefault(state.shard(), 0L) < state.baseNumber()) {
         archive.getShard(state.shard()).deleteObjectsBefore(state);
         prunedBaseNumbers.put(state.shard(), state.baseNumber());

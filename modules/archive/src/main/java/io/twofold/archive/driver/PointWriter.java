@@ -13,6 +13,7 @@ import io.twofold.model.ShardId;
 import io.twofold.model.TwofoldException;
 import io.twofold.snapshot.cut.LogCut;
 import io.twofold.topology.NodeConfig;
+import io.twofold.topology.split.SplitOrigin;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -100,7 +101,10 @@ final class PointWriter {
 
   /** Returns how many shards hold the next point up because their chain has no base yet. */
   int countShardsWithoutBase() {
-    return (int) shards.values().stream().filter(shard -> !shard.hasBase()).count();
+    return (int)
+        List.copyOf(shards.keySet()).stream()
+            .filter(shard -> !getProgress(shard).hasBase() && continueState(shard).isEmpty())
+            .count();
   }
 
   Optional<String> findBaseProblem() {
@@ -182,13 +186,19 @@ final class PointWriter {
     for (LogCut.ShardPosition position : cut.positions()) {
       ChainEnd end = getProgress(position.shard()).chain.getEnd();
       Base.Summary base = bases.get(position.shard());
+      Optional<RestorePoint.ShardState> state =
+          isBaseOf(base, end)
+              ? Optional.of(
+                  new RestorePoint.ShardState(
+                      position.shard(), requireNonNull(base).number(), null, requireNonNull(end)))
+              : continueState(position.shard());
       if (!isActive()
           || hasDiverged()
-          || !isBaseOf(base, end)
+          || state.isEmpty()
           || !requireNonNull(end).position().equals(position.position())) {
         return CompletableFuture.completedFuture(Optional.empty());
       }
-      states.add(new RestorePoint.ShardState(position.shard(), requireNonNull(base).number(), end));
+      states.add(state.get());
     }
     long number = lastNumber + 1;
     long timeMs = lastTimeMs;
@@ -203,6 +213,7 @@ final class PointWriter {
                       timeMs,
                       epochId,
                       archive.putCatalog(cut.catalog(), number, previous),
+                      cut.foundingCounts(),
                       states);
               return archive.putPoint(point) ? Optional.of(point) : Optional.<RestorePoint>empty();
             })
@@ -223,9 +234,49 @@ final class PointWriter {
               findState(stored.latest, shard).map(RestorePoint.ShardState::end).orElse(null);
           ShardBases.Newest newest = stored.bases.getOrDefault(shard, ShardBases.Newest.NONE);
           return new ShardProgress(
-              new ShardChain(context, target, shard, end, this::isActive),
+              new ShardChain(
+                  context,
+                  target,
+                  shard,
+                  end,
+                  end == null ? findNewOrigin(shard) : null,
+                  this::isActive),
               new ShardBases(context, target, shard, newest, this::isActive));
         });
+  }
+
+  private @Nullable RestorePoint getLatestPoint() {
+    return published != null ? published : stored.latest;
+  }
+
+  /** Returns the origin of a shard that the latest point lacks, if there is such a point. */
+  private @Nullable SplitOrigin findNewOrigin(ShardId shard) {
+    return getLatestPoint() == null
+        ? null
+        : context.topology().getMetadata().state().splits().findOrigin(shard).orElse(null);
+  }
+
+  /**
+   * Returns the state at the end of a shard's chain that uses only the latest point's bases. Those
+   * were complete before any later split, unlike the newest ones (R69).
+   */
+  private Optional<RestorePoint.ShardState> continueState(ShardId shard) {
+    ShardChain chain = getProgress(shard).chain;
+    ChainEnd end = chain.getEnd();
+    SplitOrigin origin = chain.getOrigin();
+    if (end == null) {
+      return Optional.empty();
+    }
+    Optional<RestorePoint.ShardState> latest = findState(getLatestPoint(), shard);
+    return latest.isPresent() || origin == null
+        ? latest
+            .filter(state -> state.end().chainId() == end.chainId())
+            .map(state -> state.withEnd(end))
+        : continueState(origin.parent())
+            .map(
+                parent ->
+                    new RestorePoint.ShardState(
+                        shard, 0, new RestorePoint.Fork(parent, origin.position()), end));
   }
 
   private static boolean isBaseOf(Base.@Nullable Summary base, @Nullable ChainEnd end) {

@@ -9,6 +9,7 @@ import io.twofold.archive.upload.UploadRequest;
 import io.twofold.model.ShardId;
 import io.twofold.model.TwofoldException;
 import io.twofold.snapshot.cut.LogCut;
+import io.twofold.topology.split.SplitOrigin;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -38,6 +39,9 @@ final class ShardChain {
 
   private boolean hasDiverged;
 
+  /** Where the first chain of a new shard starts, until that chain ends. */
+  private @Nullable SplitOrigin origin;
+
   /**
    * The replicas that have failed since the chain last advanced, and those that lack the entries.
    */
@@ -50,12 +54,18 @@ final class ShardChain {
       ArchiveTarget target,
       ShardId shard,
       @Nullable ChainEnd end,
+      @Nullable SplitOrigin origin,
       BooleanSupplier isActive) {
+    this.origin = origin;
     this.context = context;
     this.target = target;
     this.shard = shard;
     this.end = end;
     this.isActive = isActive;
+  }
+
+  @Nullable SplitOrigin getOrigin() {
+    return origin;
   }
 
   @Nullable ChainEnd getEnd() {
@@ -71,6 +81,7 @@ final class ShardChain {
 
   /** Leaves a gap: the shard has no further point until it has a new chain and a base for it. */
   void endChain() {
+    origin = null;
     end = null;
     context.meters().counter("twofold.archive.gaps").increment();
   }
@@ -91,7 +102,12 @@ final class ShardChain {
   CompletableFuture<?> extendTo(LogCut.ShardPosition cut, long newChainId) {
     triedNodeIds.clear();
     if (end == null) {
-      end = new ChainEnd(newChainId, cut.position(), ChainEnd.NO_CHECKSUM, 0);
+      end =
+          new ChainEnd(
+              newChainId,
+              origin == null ? cut.position() : origin.position(),
+              ChainEnd.NO_CHECKSUM,
+              0);
       isConfirmed = true;
       discardingNodeIds.clear();
     }

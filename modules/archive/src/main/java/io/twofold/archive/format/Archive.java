@@ -4,6 +4,7 @@ import io.twofold.archive.store.ArchiveUrl;
 import io.twofold.archive.store.ObjectStore;
 import io.twofold.model.Catalog;
 import io.twofold.model.ShardId;
+import io.twofold.raft.LogPosition;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Message;
@@ -123,5 +124,27 @@ public final class Archive {
 
   private String getCatalogObjectName(String catalogName) {
     return header.archiveId() + "/catalogs/" + catalogName;
+  }
+
+  /**
+   * Like {@link ShardArchive#readLog}, but {@code start} may precede the forks of {@code state}.
+   */
+  public void readLog(
+      LogPosition start, RestorePoint.ShardState state, ShardArchive.CommandHandler handler)
+      throws IOException {
+    RestorePoint.Fork fork = state.fork();
+    if (fork == null || start.index() >= fork.position().index()) {
+      getShard(state.shard()).readLog(start, state.end(), handler);
+      return;
+    }
+    readLog(
+        start,
+        fork.parent(),
+        (position, command) -> {
+          if (position.index() <= fork.position().index()) {
+            handler.applyCommand(position, command);
+          }
+        });
+    readLog(fork.position(), state, handler);
   }
 }

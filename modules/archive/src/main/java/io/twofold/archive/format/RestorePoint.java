@@ -1,13 +1,15 @@
 package io.twofold.archive.format;
 
-import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.raft.LogPosition;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cut that the archive can restore (B1, B4). Points are numbered consecutively.
@@ -17,21 +19,62 @@ import java.util.List;
  * @param catalogName see {@link Archive#putCatalog}
  */
 public record RestorePoint(
-    long number, long timeMs, long epochId, String catalogName, List<ShardState> shards)
+    long number,
+    long timeMs,
+    long epochId,
+    String catalogName,
+    ShardCounts foundingCounts,
+    List<ShardState> shards)
     implements Message {
 
-  /** A shard at the cut: a base, and the log after it up to {@code end}. */
-  public record ShardState(ShardId shard, long baseNumber, ChainEnd end) implements Message {
+  /**
+   * The state with which a split has started a shard: that of {@code parent}, whose log counts only
+   * up to {@code position} (R69).
+   */
+  public record Fork(ShardState parent, LogPosition position) {}
+
+  /**
+   * A shard at the cut: a base, and the log after it up to {@code end}. Until a new shard has a
+   * base, {@code baseNumber} is 0 and its log follows {@code fork}.
+   */
+  public record ShardState(ShardId shard, long baseNumber, @Nullable Fork fork, ChainEnd end)
+      implements Message {
+    public ShardState withEnd(ChainEnd newEnd) {
+      return new ShardState(shard, baseNumber, fork, newEnd);
+    }
+
+    /**
+     * Returns the states that this one is built from. The first has a base, and the last is this
+     * one.
+     */
+    public List<ShardState> listLineage() {
+      return fork == null
+          ? List.of(this)
+          : Stream.concat(fork.parent.listLineage().stream(), Stream.of(this)).toList();
+    }
+
     static ShardState decode(ByteReader reader) {
       int shardCode = reader.readVarintAsInt();
       ObjectCodec.require(shardCode < 1 << ShardId.CODE_BITS, "a shard code is out of range");
       return new ShardState(
-          ShardId.fromCode(shardCode), reader.readVarint(), ChainEnd.decode(reader));
+          ShardId.fromCode(shardCode),
+          reader.readVarint(),
+          reader.readOptional(input -> new Fork(decode(input), LogPosition.decode(input))),
+          ChainEnd.decode(reader));
     }
 
     @Override
     public void encode(ByteWriter writer) {
-      end.encode(writer.writeVarint(shard.code()).writeVarint(baseNumber));
+      writer
+          .writeVarint(shard.code())
+          .writeVarint(baseNumber)
+          .writeOptional(
+              fork,
+              (value, output) -> {
+                value.parent.encode(output);
+                value.position.encode(output);
+              });
+      end.encode(writer);
     }
   }
 
@@ -41,20 +84,13 @@ public record RestorePoint(
         reader.readVarint(),
         reader.readLong(),
         ObjectCodec.readPathComponent(reader),
+        new ShardCounts(
+            reader.readVarintAsInt(), reader.readVarintAsInt(), reader.readVarintAsInt()),
         reader.readList(ShardState::decode));
   }
 
   public Instant getTime() {
     return Instant.ofEpochMilli(timeMs);
-  }
-
-  public ShardCounts countShards() {
-    return new ShardCounts(
-        countShards(Role.COORDINATOR), countShards(Role.ROW), countShards(Role.DOCUMENT));
-  }
-
-  private int countShards(Role role) {
-    return (int) shards.stream().filter(state -> state.shard.role() == role).count();
   }
 
   @Override
@@ -64,6 +100,9 @@ public record RestorePoint(
         .writeVarint(timeMs)
         .writeLong(epochId)
         .writeString(catalogName)
+        .writeVarint(foundingCounts.coordinator())
+        .writeVarint(foundingCounts.row())
+        .writeVarint(foundingCounts.document())
         .writeList(shards, ShardState::encode);
   }
 }

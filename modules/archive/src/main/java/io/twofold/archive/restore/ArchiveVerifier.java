@@ -117,16 +117,17 @@ public final class ArchiveVerifier {
   }
 
   private void verifySpan(Span span, Set<Base.Part> checkedParts) throws IOException {
-    ShardArchive shard = archive.getShard(span.last.shard());
-    Base base = shard.readBase(span.last.baseNumber());
+    ShardState root = span.last.listLineage().getFirst();
+    ShardArchive shard = archive.getShard(root.shard());
+    Base base = shard.readBase(root.baseNumber());
     for (Base.Part part : base.listParts()) {
       if (checkedParts.add(part)) {
         runCheck(span.lastPointNumber, () -> shard.copyPart(part, OutputStream.nullOutputStream()));
         byteCount.add(part.byteCount());
       }
     }
-    shard.readLog(
-        base.summary().position(), span.last.end(), (_, command) -> byteCount.add(command.length));
+    archive.readLog(
+        base.summary().position(), span.last, (_, command) -> byteCount.add(command.length));
   }
 
   private void compareStates(
@@ -135,7 +136,7 @@ public final class ArchiveVerifier {
       stateDigester.computeDigest(archive, last);
       return;
     }
-    ShardState replayed = new ShardState(last.shard(), last.baseNumber(), next.end());
+    ShardState replayed = last.withEnd(next.end());
     if (stateDigester.computeDigest(archive, replayed)
         != stateDigester.computeDigest(archive, next)) {
       ShardArchive shard = archive.getShard(last.shard());

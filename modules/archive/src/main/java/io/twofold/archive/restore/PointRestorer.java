@@ -14,6 +14,7 @@ import io.twofold.storage.StorageEngine;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.identity.RestoreSource;
 import io.twofold.topology.metadata.ClusterMetadata;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -29,7 +30,7 @@ public record PointRestorer(ShardRestorer shards, RestorePoint point, ClusterCon
 
   /** Throws {@link BackupException} unless a cluster with {@code config} can take the point. */
   public static void requireRestorable(RestorePoint point, ClusterConfig config) {
-    ShardCounts counts = point.countShards();
+    ShardCounts counts = point.foundingCounts();
     if (!counts.equals(config.shardCounts())) {
       throw new BackupException(
           "the new cluster needs the archive's shards: %d coordinator, %d row and %d document shards"
@@ -51,15 +52,17 @@ public record PointRestorer(ShardRestorer shards, RestorePoint point, ClusterCon
    * Returns one task for each replica of a node. They may run at the same time, and resume the work
    * of earlier ones in {@code engine}.
    */
-  public List<BlockingTask<ShardId>> listTasks(int nodeId, StorageEngine engine) {
-    ClusterMetadata metadata = ClusterMetadata.createInitial(config);
+  public List<BlockingTask<ShardId>> listTasks(int nodeId, StorageEngine engine)
+      throws IOException {
+    // A restored cluster must accept no cursor of the feed.
+    Catalog catalog = shards.archive().readCatalog(point).withFeedId(Catalog.NO_FEED);
+    ClusterMetadata metadata = ClusterMetadata.createInitial(config).withRestoredCatalog(catalog);
     List<BlockingTask<ShardId>> tasks = new ArrayList<>();
     if (metadata.getReplicas(ShardId.METADATA).contains(nodeId)) {
       tasks.add(
           () -> {
             engine.deleteDatabase(ShardId.METADATA.toString());
-            // A restored cluster must accept no cursor of the feed.
-            Catalog catalog = shards.archive().readCatalog(point).withFeedId(Catalog.NO_FEED);
+
             try (ReplicaSeed seed =
                 new ReplicaSeed(engine, ShardId.METADATA, metadata.getReplicas(ShardId.METADATA))) {
               NodeRestorer.putCatalog(catalog, seed);

@@ -7,6 +7,7 @@ import io.twofold.archive.format.ShardArchive;
 import io.twofold.raft.LogPosition;
 import io.twofold.raft.RaftFormats;
 import io.twofold.replication.Dependencies;
+import io.twofold.replication.Seal;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.MemoryPlan;
 import io.twofold.storage.Database;
@@ -40,10 +41,12 @@ public record ShardRestorer(
       String databaseName,
       List<Integer> voters)
       throws IOException {
-    ShardArchive shard = archive.getShard(state.shard());
+
     if (!hasCheckpoint(engine, databaseName)) {
       engine.deleteDatabase(databaseName);
-      importBase(shard, shard.readBase(state.baseNumber()), engine.beginImport(databaseName));
+      RestorePoint.ShardState root = state.listLineage().getFirst();
+      ShardArchive shard = archive.getShard(root.shard());
+      importBase(shard, shard.readBase(root.baseNumber()), engine.beginImport(databaseName));
     }
     // B2: the attempts that the state has prepared then belong to an earlier term.
     LogPosition restored =
@@ -53,9 +56,9 @@ public record ShardRestorer(
       LogPosition start =
           RaftFormats.decodeCheckpointPosition(LogReplayer.readCheckpointMetadata(database));
       if (!start.equals(restored)) {
-        shard.readLog(
+        archive.readLog(
             start,
-            state.end(),
+            state,
             (position, command) -> {
               replayer.applyBatch(command);
               byteListener.accept(command.length);
@@ -67,6 +70,8 @@ public record ShardRestorer(
       // The shard may have recorded positions of a coordinator that follow the cut (R39).
       MutationBatch deletion = new MutationBatch();
       deletion.delete(ByteSlice.of(new byte[] {Dependencies.KEYSPACE}));
+      // A seal names a version of the former cluster's metadata.
+      deletion.delete(ByteSlice.of(Seal.createKey()));
       replayer.applyBatch(deletion.encode());
       replayer.writeCheckpoint(RaftFormats.encodeCheckpointMetadata(restored, voters));
     }

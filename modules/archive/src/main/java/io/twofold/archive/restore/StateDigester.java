@@ -43,8 +43,9 @@ public final class StateDigester {
 
   synchronized long computeDigest(Archive archive, RestorePoint.ShardState state)
       throws IOException {
-    ShardArchive shard = archive.getShard(state.shard());
-    long requiredBytes = FREE_BYTES_PER_BASE_BYTE * shard.readBase(state.baseNumber()).countBytes();
+    RestorePoint.ShardState root = state.listLineage().getFirst();
+    ShardArchive shard = archive.getShard(root.shard());
+    long requiredBytes = FREE_BYTES_PER_BASE_BYTE * shard.readBase(root.baseNumber()).countBytes();
     if (freeBytesReader.run() < requiredBytes) {
       throw new IOException(
           "a deep verification of shard %s needs %d bytes of free disk space"
@@ -58,8 +59,7 @@ public final class StateDigester {
         return hashRecords(checkpoint);
       }
     } catch (DamagedDataException e) {
-      throw DamagedArchiveException.ofDamaged(
-          shard.getBaseName(state.baseNumber()), e.getMessage());
+      throw DamagedArchiveException.ofDamaged(shard.getBaseName(root.baseNumber()), e.getMessage());
     } finally {
       engine.beginImport(DATABASE_NAME).discard();
       engine.deleteDatabase(DATABASE_NAME);

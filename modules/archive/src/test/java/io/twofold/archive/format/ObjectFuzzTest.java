@@ -8,6 +8,7 @@ import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
@@ -54,9 +55,10 @@ class ObjectFuzzTest {
                 1_000,
                 0,
                 "1-hash",
+                new ShardCounts(1, 2, 3),
                 List.of(
                     new RestorePoint.ShardState(
-                        new ShardId(Role.ROW, 3), 2, new ChainEnd(5, POSITION, -1, 9)))),
+                        new ShardId(Role.ROW, 3), 2, null, new ChainEnd(5, POSITION, -1, 9)))),
             RestorePoint::decode),
         new Sample(
             new Base(

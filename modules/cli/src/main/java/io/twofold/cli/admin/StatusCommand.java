@@ -4,10 +4,12 @@ import io.twofold.client.TwofoldClient;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.NodeState;
 import io.twofold.model.Role;
+import io.twofold.model.ShardId;
 import io.twofold.model.UpgradeStatus;
 import io.twofold.server.json.StatusJson;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -39,13 +41,13 @@ public final class StatusCommand implements Callable<Integer> {
     if (!status.expiry().isEmpty()) {
       text += "\n\n" + ExpiryCommand.formatStatuses(status.expiry());
     }
-    if (listsAllShards || !status.isSettled()) {
-      text +=
-          "\n\n"
-              + formatShards(
-                  status.shards().stream()
-                      .filter(shard -> listsAllShards || !shard.isSettled())
-                      .toList());
+
+    List<ClusterStatus.ShardStatus> listedShards =
+        status.shards().stream()
+            .filter(shard -> listsAllShards || !shard.isSettled() || shard.load().isSplitAdvised())
+            .toList();
+    if (!listedShards.isEmpty()) {
+      text += "\n\n" + formatShards(listedShards);
     }
     options.print(StatusJson.encodeCluster(status), text);
     boolean hasDatabaseProblem =
@@ -54,15 +56,21 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   static String formatShards(List<ClusterStatus.ShardStatus> shards) {
-    TextTable text = new TextTable("SHARD", "LEADER", "REPLICAS", "NOTES");
+    TextTable text = new TextTable("SHARD", "LEADER", "REPLICAS", "SIZE", "WRITES", "NOTES");
     shards.forEach(
         shard ->
             text.addRow(
                 shard.shard(),
                 shard.leader(),
                 String.join(", ", shard.replicas()),
+                formatMebibytes(shard.load().sizeBytes()),
+                formatMebibytes(shard.load().writeBytesPerSecond()) + "/s",
                 formatNotes(shard)));
     return text.format();
+  }
+
+  private static String formatMebibytes(long byteCount) {
+    return String.format(Locale.ROOT, "%,.1f MiB", byteCount / (double) (1 << 20));
   }
 
   private static String formatDatabases(ClusterStatus status) {
@@ -83,6 +91,9 @@ public final class StatusCommand implements Callable<Integer> {
     List<String> notes = new ArrayList<>(shard.warnings());
     if (!shard.movingTo().isEmpty()) {
       notes.addFirst("moving to " + String.join(", ", shard.movingTo()));
+    }
+    if (shard.load().isSplitAdvised()) {
+      notes.add("should be split");
     }
     return String.join("; ", notes);
   }
@@ -123,6 +134,16 @@ public final class StatusCommand implements Callable<Integer> {
         .ifPresent(upgrade -> lines.add("upgrade: " + upgrade.describeNextStep()));
     lines.addAll(RecoverCommand.describeRecovery(status.recovery()));
     status.settings().forEach((key, value) -> lines.add(key + ": " + value));
+    if (!status.splits().pending().isEmpty()) {
+      lines.add(
+          "pending splits: "
+              + status.splits().pending().stream()
+                  .map(ShardId::toString)
+                  .collect(Collectors.joining(", ")));
+    }
+    if (status.splits().failure() != null) {
+      lines.add("WARNING " + status.splits().failure());
+    }
     for (ClusterStatus.NodeStatus node : status.nodes()) {
       node.warnings().forEach(warning -> lines.add("WARNING " + node.name() + ": " + warning));
     }

@@ -142,7 +142,7 @@ public final class RestoreCommand implements Callable<Integer> {
         new ArchiveStores(node == null ? null : node.getFile()).openStore(url)) {
       ArchiveRestore restore = new ArchiveRestore(Archive.open(store, url), maxTime);
       if (node == null) {
-        layout.setDefaultShardCounts(restore.getPoint().countShards());
+        layout.setDefaultShardCounts(restore.getPoint().foundingCounts());
         ClusterConfig config = layout.createLayout(Ports::findFreeRange).createConfig();
         ConfigFile.validate(config);
         restore.restoreLocalCluster(config, requireNonNull(directory));

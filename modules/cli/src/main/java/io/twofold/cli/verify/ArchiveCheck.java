@@ -154,7 +154,7 @@ public final class ArchiveCheck implements AutoCloseable {
             first.httpPort());
     return new ClusterConfig(
         UUID.randomUUID().toString(),
-        point.countShards(),
+        point.foundingCounts(),
         1,
         List.of(node),
         cluster.getConfig().settings());

@@ -30,6 +30,8 @@ public enum Fault {
   CUT_ZONE,
   /** The leaders move to one zone, which is then cut off. */
   CUT_LEADER_ZONE,
+  /** A shard of each role is split, and one node gets SIGKILL meanwhile. */
+  SPLIT,
   /** SIGKILL of two nodes of every role. */
   KILL_TWO,
   /** One node of every role is paused, while another restarts without its sync marker. */

@@ -151,6 +151,10 @@ public final class FaultInjector {
       case CUT_ZONE ->
           runFault(() -> cluster.partition(listZonePeers(nodeName)), cluster::healNetwork);
       case CUT_LEADER_ZONE -> cutLeaderZone(nodeName);
+      case SPLIT -> {
+        SplitFault.requestSplits(cluster, random, progress);
+        injectNodeFault(Fault.KILL, nodeName);
+      }
       case KILL_TWO -> killTwoOfEachRole();
       case PAUSE_AND_REBOOT -> pauseAndReboot();
       case EMPTY_DISK -> diskFaults.restartWithEmptyDisks(List.of(nodeName));

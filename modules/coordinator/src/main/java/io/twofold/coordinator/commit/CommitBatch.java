@@ -8,10 +8,10 @@ import io.twofold.runtime.InternalLimit;
 import io.twofold.transaction.ParticipantRequest.Commit;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The encoded messages for the commits of one Raft entry: usually one for each participant. */
@@ -48,12 +48,11 @@ final class CommitBatch {
     private final IntArrayList votes = new IntArrayList();
 
     /** By shard code. */
-    private final int[] firstVotes;
+    private int[] firstVotes = new int[0];
 
-    Encoder(IntFunction<CommitStream> streams, int shardCodeCount, int maxMessageBytes) {
+    Encoder(IntFunction<CommitStream> streams, int maxMessageBytes) {
       this.streams = streams;
       this.maxMessageBytes = maxMessageBytes;
-      this.firstVotes = IntStream.generate(() -> NO_VOTE).limit(shardCodeCount).toArray();
     }
 
     /** {@code commits} are of one term. */
@@ -78,6 +77,11 @@ final class CommitBatch {
       for (int index = 0; index < voters.count(); index++) {
         if (voters.hasVoted(index)) {
           int shardCode = voters.getShardCode(index);
+          if (shardCode >= firstVotes.length) {
+            int oldLength = firstVotes.length;
+            firstVotes = Arrays.copyOf(firstVotes, shardCode + 1);
+            Arrays.fill(firstVotes, oldLength, firstVotes.length, NO_VOTE);
+          }
           int nextVote = firstVotes[shardCode];
           if (nextVote == NO_VOTE) {
             shardCodes.add(shardCode);

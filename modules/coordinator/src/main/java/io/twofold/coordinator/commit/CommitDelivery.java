@@ -15,6 +15,7 @@ import io.twofold.transaction.PreparedAttemptGauge;
 import io.twofold.transaction.inspection.InspectionOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -38,7 +39,7 @@ public final class CommitDelivery {
   private final PreparedAttemptGauge preparedGauge;
   private final CommitBatch.Encoder encoder;
   private final List<CommitStream> streams = new ArrayList<>();
-  private final @Nullable CommitStream[] streamsByShardCode;
+  private @Nullable CommitStream[] streamsByShardCode = new CommitStream[0];
   private final ArrayDeque<CommitBatch> unsentBatches = new ArrayDeque<>();
 
   /** Oldest first. */
@@ -55,12 +56,10 @@ public final class CommitDelivery {
     this.decisionLog = decisionLog;
     this.links = links;
     this.preparedGauge = preparedGauge;
-    this.streamsByShardCode = new CommitStream[links.getShardCodeCount()];
+
     this.encoder =
         new CommitBatch.Encoder(
-            this::getStream,
-            links.getShardCodeCount(),
-            store.loop().getLimit(CommitBatch.MAX_MESSAGE_BYTES));
+            this::getStream, store.loop().getLimit(CommitBatch.MAX_MESSAGE_BYTES));
   }
 
   /** Adds a commit whose record the caller has just logged. */
@@ -184,6 +183,9 @@ public final class CommitDelivery {
   }
 
   private CommitStream getStream(int shardCode) {
+    if (shardCode >= streamsByShardCode.length) {
+      streamsByShardCode = Arrays.copyOf(streamsByShardCode, shardCode + 1);
+    }
     CommitStream stream = streamsByShardCode[shardCode];
     if (stream == null) {
       stream = new CommitStream(shardCode, store.term());

@@ -94,11 +94,13 @@ public record FeedCursor(
   /** Returns the shards of the partition, or throws an INVALID {@link TwofoldException}. */
   List<ShardId> selectShards(ShardMap shardMap) {
     List<ShardId> shards = shardMap.listShards(Role.COORDINATOR);
-    if (partition < 0 || partition >= partitionCount || partitionCount > shards.size()) {
+    // A shard is in the partition of its founding ancestor (R68).
+    int maxPartitionCount = shardMap.getFoundingCounts().coordinator();
+    if (partition < 0 || partition >= partitionCount || partitionCount > maxPartitionCount) {
       throw TwofoldException.invalid(
           ErrorCode.MALFORMED,
           "partition is %d and partition_count is %d, expected 0 <= partition < partition_count <= %d"
-              .formatted(partition, partitionCount, shards.size()));
+              .formatted(partition, partitionCount, maxPartitionCount));
     }
     return shards.stream()
         .filter(shard -> shardMap.getFeedPartition(shard, partitionCount) == partition)

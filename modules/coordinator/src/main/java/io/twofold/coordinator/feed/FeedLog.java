@@ -43,6 +43,19 @@ public final class FeedLog {
   /** Bounds the effect of a wrong wall clock, which every later stamp would inherit. */
   private static final int MAX_CLOCK_OFFSET_MS = 2_000;
 
+  private static final Retention.Policy NO_EXPIRY =
+      new Retention.Policy() {
+        @Override
+        public long getTimeMs() {
+          return 0;
+        }
+
+        @Override
+        public long getRetentionMs() {
+          return Long.MAX_VALUE;
+        }
+      };
+
   private final ReplicatedStore store;
   private final EventLoop loop;
   private final Supplier<Catalog> localCatalog;
@@ -98,6 +111,27 @@ public final class FeedLog {
           onTick();
           loop.scheduleRepeating(TICK_MS, this::onTick);
           onLoaded.run();
+        });
+  }
+
+  /**
+   * Empties the log of a shard that was split from another. It keeps the watermark, up to which its
+   * epoch is 0, so that the digests of existing cursors still match (R68).
+   */
+  public static void deleteInheritedEntries(ReplicatedStore store, Runnable onWritten) {
+    store.get(
+        STATE_KEY,
+        value -> {
+          if (value != null) {
+            FeedLog log = new FeedLog(store, () -> Catalog.EMPTY, NO_EXPIRY);
+            log.decodeState(new ByteReader(value));
+            log.deleteAllEntries();
+            log.deletedStamp = 0;
+            log.newestStamp = 0;
+            log.epochs = FeedEpochs.INITIAL;
+            store.put(STATE_KEY, log.encodeState());
+          }
+          onWritten.run();
         });
   }
 
@@ -206,9 +240,7 @@ public final class FeedLog {
   private void adoptFeed(long version, long newFeedId) {
     if (version > catalogVersion && newFeedId != feedId) {
       if (isEnabled()) {
-        chunk.truncate(0);
-        store.deleteRange(encodeKey(0), encodeKey(newestStamp + 1));
-        ageIndex.deleteSamplesUpTo(retentionClockMs);
+        deleteAllEntries();
       }
       catalogVersion = version;
       feedId = newFeedId;
@@ -218,6 +250,12 @@ public final class FeedLog {
       beginEpoch();
       scheduleWrite();
     }
+  }
+
+  private void deleteAllEntries() {
+    chunk.truncate(0);
+    store.deleteRange(encodeKey(0), encodeKey(newestStamp + 1));
+    ageIndex.deleteSamplesUpTo(retentionClockMs);
   }
 
   private void onTick() {

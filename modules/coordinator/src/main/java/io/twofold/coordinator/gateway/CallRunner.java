@@ -110,6 +110,11 @@ final class CallRunner {
     boolean isStep = request.kind() != RequestView.Kind.TRANSACT;
     CoordinatorRequest bound;
     try {
+      if (isStep && !call.isCatalogFetched && binder.hasUnknownShard(request, call.catalog)) {
+        // A split may have made the shard since this node's catalog.
+        refresher.restartWithNewestCatalog(call);
+        return;
+      }
       bound =
           binder.bind(
               request, call.catalog, call, partBytes -> reserveExpansion(call, isStep, partBytes));

@@ -42,8 +42,7 @@ final class CoordinatorRouter {
   CoordinatorRouter(List<EventLoop> loops, ClusterContext context) {
     this.context = context;
     this.maxForwardedCount = context.settings().get(TransactionSettings.MAX_RUNNING_TRANSACTIONS);
-    this.localLeaders =
-        new AtomicReferenceArray<>(context.getShardMap().getShardCount(Role.COORDINATOR));
+    this.localLeaders = new AtomicReferenceArray<>(ShardId.MAX_SHARDS_PER_ROLE);
     this.backlog = new Backlog(context.settings().get(CoordinatorSettings.MAX_QUEUED_REQUESTS));
     this.forwardedMemory = new ForwardedRequestMemory(context.budgets().requests());
     for (EventLoop loop : loops) {
@@ -72,7 +71,8 @@ final class CoordinatorRouter {
 
   List<Integer> listLedShardIndexes() {
     List<Integer> indexes = new ArrayList<>();
-    for (int index = 0; index < localLeaders.length(); index++) {
+    int shardCount = context.getShardMap().getShardCount(Role.COORDINATOR);
+    for (int index = 0; index < shardCount; index++) {
       if (localLeaders.get(index) != null) {
         indexes.add(index);
       }
@@ -142,7 +142,7 @@ final class CoordinatorRouter {
       return request.attempt().getCoordinator();
     }
     // Any shard can run a transaction without an id. A local leader saves a round trip.
-    int shardCount = localLeaders.length();
+    int shardCount = shardMap.getShardCount(Role.COORDINATOR);
     int start = Math.floorMod((nextShardIndex.getAndIncrement() * 0x9E3779B9) >>> 8, shardCount);
     ShardId fallback = null;
     for (int offset = 0; offset < shardCount; offset++) {

@@ -65,6 +65,16 @@ final class RequestBinder {
     };
   }
 
+  /** Returns whether the handle of {@code request} names a shard that {@code catalog} lacks. */
+  boolean hasUnknownShard(RequestView request, Catalog catalog) {
+    return switch (request.kind()) {
+      case EXECUTE, COMMIT, ROLLBACK, ABANDON ->
+          Handle.parse(request.handle()).coordinatorShard()
+              >= catalog.getShardMap(foundingMap).getShardCount(Role.COORDINATOR);
+      default -> false;
+    };
+  }
+
   /** Returns whether {@link #bind} might not have thrown {@code error} under other schemas. */
   static boolean dependsOnSchemas(Request request, TransactionError error, Catalog catalog) {
     if (error.operationIndex() == TransactionError.NO_OPERATION) {

@@ -50,7 +50,7 @@ public final class DocumentServices {
    */
   public static ShardId getHostShard(ShardId documentShard, ShardMap shardMap) {
     return new ShardId(
-        Role.COORDINATOR, documentShard.index() % shardMap.getShardCount(Role.COORDINATOR));
+        Role.COORDINATOR, documentShard.index() % shardMap.getFoundingCounts().coordinator());
   }
 
   /**

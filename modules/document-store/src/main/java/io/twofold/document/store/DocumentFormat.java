@@ -36,6 +36,10 @@ public final class DocumentFormat {
 
   static final byte RELOCATED_BODY_KEYSPACE = 6;
 
+  /** The keyspaces with one record for a document, in ascending order. */
+  public static final List<Byte> DOCUMENT_KEYSPACES =
+      List.of(HEAD_KEYSPACE, BODY_KEYSPACE, RELOCATED_BODY_KEYSPACE);
+
   /** The key of the shard's format version and latest epoch. */
   static final byte[] EPOCH_KEY = {0};
 

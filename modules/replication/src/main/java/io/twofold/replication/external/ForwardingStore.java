@@ -2,6 +2,7 @@ package io.twofold.replication.external;
 
 import io.twofold.model.ShardId;
 import io.twofold.replication.Dependencies;
+import io.twofold.replication.Drainable;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.ValueCache;
@@ -27,6 +28,11 @@ public abstract class ForwardingStore implements ReplicatedStore {
   @Override
   public void writeAtBatchEnd(Runnable writer) {
     delegate.writeAtBatchEnd(writer);
+  }
+
+  @Override
+  public void setDrainable(Drainable participant) {
+    delegate.setDrainable(participant);
   }
 
   @Override

@@ -176,6 +176,7 @@ final class Routes {
     add("PATCH", "/v1/cluster/settings", Routes::changeSetting);
     add("POST", "/v1/cluster/recover", Routes::recoverCluster);
     add("POST", "/v1/cluster/finalize", Routes::finalizeUpgrade);
+    add("POST", "/v1/shards/split", Routes::splitShards);
     add("GET", "/v1/locate", call -> respond(locate(call), StatusJson::encodeShard));
     add("GET", "/v1/inspection", call -> respond(call.openSession().inspect(), RecordJson::encode));
     add("GET", "/v1/expiry", ExpiryRoutes::getStatus);
@@ -350,6 +351,13 @@ final class Routes {
     return respond(
         call.openSession().changeCluster(new ClusterChange.Finalize(), call.findChangeToken()),
         StatusJson::encodeCluster);
+  }
+
+  private static CompletableFuture<Response> splitShards(HttpCall call) {
+    return respond(
+        call.openSession()
+            .changeCluster(StatusJson.readSplit(call.parseBody()), call.findChangeToken()),
+        StatusJson::encodeSplits);
   }
 
   private static CompletableFuture<Response> createTable(HttpCall call) {

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.Role;
+import io.twofold.model.ShardId;
+import io.twofold.model.SplitStatus;
 import io.twofold.model.UpgradeStatus;
 import java.io.IOException;
 import java.util.List;
@@ -25,6 +27,7 @@ public final class StatusJson {
             json.writeStringField("upgrade", upgrade.describeNextStep());
           }
           writeRecoveryFields(json, status.recovery());
+          writeSplitFields(json, status.splits());
           json.writeObjectFieldStart("settings");
           for (Map.Entry<String, String> setting : status.settings().entrySet()) {
             json.writeStringField(setting.getKey(), setting.getValue());
@@ -57,6 +60,27 @@ public final class StatusJson {
     JsonOutput.writeStringsField(json, "expelled_nodes", recovery.expelledNodes());
     json.writeBooleanField("salvaged", recovery.isSalvaged());
     JsonOutput.writeStringsField(json, "losses", recovery.losses());
+  }
+
+  public static ClusterChange readSplit(JsonInput input) {
+    JsonFields fields = input.asObject();
+    if (fields.find("shard").isPresent()) {
+      return new ClusterChange.SplitShard(
+          ShardId.parse(fields.allowOnly("shard").get("shard").asString()));
+    }
+    fields.allowOnly("shard", "role", "to");
+    return new ClusterChange.SplitRole(
+        Role.parse(fields.get("role").asString()), fields.get("to").asNonNegativeInt());
+  }
+
+  public static JsonOutput encodeSplits(ClusterStatus status) {
+    return JsonOutput.ofObject(json -> writeSplitFields(json, status.splits()));
+  }
+
+  private static void writeSplitFields(JsonGenerator json, SplitStatus splits) throws IOException {
+    JsonOutput.writeStringsField(
+        json, "pending_splits", splits.pending().stream().map(ShardId::toString).toList());
+    json.writeStringField("split_failure", splits.failure());
   }
 
   public static JsonOutput encodeHealth(ClusterStatus status) {
@@ -96,6 +120,9 @@ public final class StatusJson {
           JsonOutput.writeStringsField(json, "replicas", status.replicas());
           JsonOutput.writeStringsField(json, "moving_to", status.movingTo());
           JsonOutput.writeStringsField(json, "warnings", status.warnings());
+          json.writeNumberField("size_bytes", status.load().sizeBytes());
+          json.writeNumberField("write_bytes_per_second", status.load().writeBytesPerSecond());
+          json.writeBooleanField("split_advised", status.load().isSplitAdvised());
           if (status.database() != null) {
             json.writeStringField("database", status.database().name());
             json.writeBooleanField("lacks_database", status.lacksDatabase());

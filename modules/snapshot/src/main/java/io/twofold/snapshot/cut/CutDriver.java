@@ -142,6 +142,7 @@ final class CutDriver {
                 new LogCut(
                     heldTimeMs,
                     catalog,
+                    foundingMap.getFoundingCounts(),
                     views.stream()
                         .map(
                             view ->

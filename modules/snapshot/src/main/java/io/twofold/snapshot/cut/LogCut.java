@@ -1,6 +1,7 @@
 package io.twofold.snapshot.cut;
 
 import io.twofold.model.Catalog;
+import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.raft.LogPosition;
 import java.util.List;
@@ -11,7 +12,8 @@ import java.util.List;
  *
  * @param timeMs a Unix time at which every coordinator shard was held
  */
-public record LogCut(long timeMs, Catalog catalog, List<ShardPosition> positions) {
+public record LogCut(
+    long timeMs, Catalog catalog, ShardCounts foundingCounts, List<ShardPosition> positions) {
   /** A committed position of a shard, and the node that led the shard. */
   public record ShardPosition(ShardId shard, int nodeId, LogPosition position) {}
 }

@@ -199,6 +199,11 @@ final class DiskTasks {
     writer.execute(task);
   }
 
+  /** Returns the thread that runs the store's writes in order. */
+  Executor getWriter() {
+    return writer;
+  }
+
   boolean isClosed() {
     return closed;
   }

@@ -26,6 +26,8 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +72,9 @@ public final class LocalStore {
   private SharedCheckpoint checkpoint;
   private ActiveTables tables;
   private @Nullable LeaderState leaderState;
+  private @Nullable MirrorWriter mirror;
+  private Supplier<Predicate<byte[]>> keyFilters = () -> RangeScan.ALL_KEYS;
+  private boolean isCheckpointRunning;
 
   /** Everything since {@link #checkpoint}: frozen memtables, if any, and the active one. */
   private MemtableChain memtables;
@@ -280,17 +285,39 @@ public final class LocalStore {
     filters.onAbsentRead(key.getKeyspace());
   }
 
-  /** Reads a page of a range, with at least everything that is applied now. Asynchronous. */
+  /**
+   * Reads a page of a range, with at least everything that is applied now and without the key
+   * filter. Asynchronous.
+   */
   public void scan(
       KeyRange range, ScanOrder order, int maxCount, int maxBytes, Consumer<Page> callback) {
-    scanIfNeeded(range, order, maxCount, maxBytes, () -> true, callback);
+    startScan(
+        () -> createScan(range, order, maxCount, maxBytes, RangeScan.ALL_KEYS),
+        maxBytes,
+        () -> true,
+        callback);
   }
 
-  /** Like {@link #scan}, but drops a scan that is not needed after its wait for memory. */
+  /**
+   * Like {@link #scan}, but applies the key filter, and drops a scan that is not needed after its
+   * wait for memory.
+   */
   public void scanIfNeeded(
       KeyRange range,
       ScanOrder order,
       int maxCount,
+      int maxBytes,
+      BooleanSupplier isNeeded,
+      Consumer<Page> callback) {
+    startScan(
+        () -> createScan(range, order, maxCount, maxBytes, keyFilters.get()),
+        maxBytes,
+        isNeeded,
+        callback);
+  }
+
+  private void startScan(
+      Supplier<RangeScan> scanFactory,
       int maxBytes,
       BooleanSupplier isNeeded,
       Consumer<Page> callback) {
@@ -303,13 +330,13 @@ public final class LocalStore {
     Runnable restart =
         () -> {
           if (isNeeded.getAsBoolean()) {
-            continueScan(createScan(range, order, maxCount, maxBytes), releaseAndDeliver, null);
+            continueScan(scanFactory.get(), releaseAndDeliver, null);
           } else {
             scanShare.releaseBytes(byteCount);
           }
         };
     continueScan(
-        createScan(range, order, maxCount, maxBytes),
+        scanFactory.get(),
         callback,
         scan -> {
           if (scanShare.tryReserve(byteCount)) {
@@ -321,8 +348,9 @@ public final class LocalStore {
         });
   }
 
-  private RangeScan createScan(KeyRange range, ScanOrder order, int maxCount, int maxBytes) {
-    RangeScan scan = new RangeScan(range, order, maxCount, maxBytes, loop::getLimit);
+  private RangeScan createScan(
+      KeyRange range, ScanOrder order, int maxCount, int maxBytes, Predicate<byte[]> keyFilter) {
+    RangeScan scan = new RangeScan(range, order, maxCount, maxBytes, keyFilter, loop::getLimit);
     TransientTable transients = tables.getTransients();
     if (!scan.getRemainingRange().isEmpty() && transients.overlaps(scan.getRemainingRange())) {
       transients.spillTo(active.getMemtable());
@@ -386,6 +414,7 @@ public final class LocalStore {
         loop,
         checkpoint.retain(),
         memtables.listFrozen(),
+        keyFilters.get(),
         diskTasks,
         stopHandlers,
         () -> appliedBytes - startBytes,
@@ -396,6 +425,7 @@ public final class LocalStore {
   public void writeCheckpoint(byte[] metadata, Runnable onDurable) {
     reclaimer.onCheckpointStarted();
     isCheckpointRequested = false;
+    isCheckpointRunning = true;
     freezeActiveMemtable();
     MemtableChain laterWrites = active;
     CheckpointTask task =
@@ -414,6 +444,7 @@ public final class LocalStore {
             diskTasks.writeWithRetry(
                 task,
                 written -> {
+                  isCheckpointRunning = false;
                   switchToCheckpoint(written, laterWrites);
                   checkpointCounter.increment();
                   reclaimer.onCheckpointWritten();
@@ -427,6 +458,9 @@ public final class LocalStore {
     if (memtable.getKeyCount() > 0 || !memtable.getDeletedRanges().isEmpty()) {
       active = active.extend(createMemtable());
       tables.replaceMemtable(active.getMemtable());
+      if (mirror != null && mirror.isOpen()) {
+        mirror.addMemtable(memtable, tables.getTransients().getKeyspaces());
+      }
     }
   }
 
@@ -456,9 +490,70 @@ public final class LocalStore {
     return new SnapshotInstaller(database, maxGrowthBytes, diskTasks, this::replaceState);
   }
 
+  /**
+   * Hides keys from each later view and {@link #scanIfNeeded}, which gets a thread-safe filter from
+   * {@code supplier}.
+   */
+  public void setKeyFilters(Supplier<Predicate<byte[]>> supplier) {
+    keyFilters = supplier;
+  }
+
+  /** Starts a mirror of this store in {@code target}, or returns null during a checkpoint. */
+  public @Nullable MirrorWriter tryStartMirror(long id, Database target) {
+    if (isCheckpointRunning || diskTasks.isClosed()) {
+      return null;
+    }
+    cancelMirror("a later mirror has started");
+    MirrorWriter started = new MirrorWriter(loop, resources);
+    // The next checkpoint runs on the same thread, so the files lack exactly the present memtables.
+    started.linkFiles(diskTasks.getWriter(), () -> target.createMirror(id, database));
+    memtables
+        .listFrozen()
+        .forEach(frozen -> started.addMemtable(frozen, tables.getTransients().getKeyspaces()));
+    mirror = started;
+    return started;
+  }
+
+  /**
+   * Returns the bytes that the mirror lacks. If it is idle and they exceed {@code maxLagBytes}, it
+   * writes them.
+   */
+  public long advanceMirror(long maxLagBytes) {
+    long backlogBytes = requireNonNull(mirror).getBacklogBytes();
+    long lagBytes = backlogBytes + tables.getUsedBytes();
+    if (backlogBytes <= 0 && lagBytes > maxLagBytes) {
+      freezeActiveMemtable();
+    }
+    return lagBytes;
+  }
+
+  /** Makes the state that is applied now the mirror's fork, unless the mirror has ended. */
+  public void forkMirror(byte[] metadata) {
+    if (mirror != null && mirror.isOpen()) {
+      freezeActiveMemtable();
+      mirror.finish(metadata, tables.getTransients().getKeyspaces());
+    }
+  }
+
+  public ForkInstaller createForkInstaller(long mirrorId) {
+    return new ForkInstaller(database, mirrorId, diskTasks, this::replaceState);
+  }
+
+  private void cancelMirror(String reason) {
+    if (mirror != null) {
+      mirror.cancel(reason);
+    }
+  }
+
+  /** Returns the size of the mutations that were applied since the store opened. */
+  public long getAppliedBytes() {
+    return appliedBytes;
+  }
+
   /** Releases the store's memory budget, and fails its views' scans. No other callback follows. */
   public void stop() {
     diskTasks.close();
+    cancelMirror("the replica has stopped");
     stopHandlers.forEach(loop::execute);
     scanShare.close();
     endLeadership();
@@ -472,6 +567,7 @@ public final class LocalStore {
 
   private void replaceState(SharedCheckpoint installed, List<byte[]> transientKeys) {
     Invariants.check(leaderState == null, "a leader installs no snapshot");
+    cancelMirror("the replica has installed a snapshot");
     tables.release();
     active = new MemtableChain(createMemtable());
     tables = createTables(transientKeys);

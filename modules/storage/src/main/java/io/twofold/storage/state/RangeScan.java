@@ -15,6 +15,7 @@ import io.twofold.storage.memory.Preloader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * loop never sorts, and does bounded work however many of the keys are deleted.
  */
 final class RangeScan {
+  static final Predicate<byte[]> ALL_KEYS = _ -> true;
+
   private static final int MIN_STEP_KEY_COUNT = 16;
   private static final InternalLimit MAX_STEP_KEY_COUNT =
       new InternalLimit("scan_step_key_count", 1024, 1);
@@ -48,6 +51,7 @@ final class RangeScan {
   private final int maxStepKeyCount;
   private final int maxStepBytes;
   private final ScanOrder order;
+  private final Predicate<byte[]> keyFilter;
   private final Page page;
   private final Preloader preloader = new Preloader(PRELOAD_COUNT);
   private KeyRange remaining;
@@ -62,7 +66,9 @@ final class RangeScan {
       ScanOrder order,
       int maxCount,
       int maxBytes,
+      Predicate<byte[]> keyFilter,
       ToIntFunction<InternalLimit> limits) {
+    this.keyFilter = keyFilter;
     this.maxStepKeyCount = limits.applyAsInt(MAX_STEP_KEY_COUNT);
     this.maxStepBytes = limits.applyAsInt(MAX_STEP_BYTES);
     this.order = order;
@@ -125,7 +131,7 @@ final class RangeScan {
       }
       lookup.complete(candidate.storedValue);
       byte[] value = lookup.getValue();
-      if (value != null) {
+      if (value != null && keyFilter.test(candidate.key.array())) {
         page.add(candidate.key.array(), value);
         byteCount += value.length;
       }

@@ -49,6 +49,7 @@ public final class StorageResources {
   private final List<Executor> writers = new ArrayList<>();
   private final AtomicInteger nextWriterIndex = new AtomicInteger();
   private final Executor compactor;
+  private final Executor mirrorWriter;
   private final Executor transferWorkers;
   private final MeterRegistry meters;
   private final SlabPool pool;
@@ -70,6 +71,7 @@ public final class StorageResources {
     transferWorkers = runtime.createWorker("storage-transfer", TRANSFER_THREAD_COUNT);
     // One thread, because the node reserves the workspace of one compaction.
     compactor = runtime.createWorker("storage-compactor", 1);
+    mirrorWriter = runtime.createWorker("storage-mirror", 1);
     pool = new SlabPool(runtime.createWorker("storage-allocator", 1));
     meters = runtime.meters();
     memory = runtime.getMemoryPlan(settings);
@@ -152,6 +154,11 @@ public final class StorageResources {
 
   Executor getTransferWorkers() {
     return transferWorkers;
+  }
+
+  /** Returns a thread that no checkpoint occupies, since a split pauses its shard for a write. */
+  Executor getMirrorWriter() {
+    return mirrorWriter;
   }
 
   Executor getCompactor() {

@@ -11,12 +11,14 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /** The applied state of a store at one moment. It is read on workers while writes go on. */
 public final class StoreView {
   private final EventLoop loop;
   private final SharedCheckpoint checkpoint;
   private final List<Memtable> frozenMemtables;
+  private final Predicate<byte[]> keyFilter;
   private final DiskTasks diskTasks;
 
   /** The {@code onStopped} of each scan in progress in any view of the store. */
@@ -34,6 +36,7 @@ public final class StoreView {
       EventLoop loop,
       SharedCheckpoint checkpoint,
       List<Memtable> frozenMemtables,
+      Predicate<byte[]> keyFilter,
       DiskTasks diskTasks,
       List<Runnable> stopHandlers,
       LongSupplier writtenBytes,
@@ -42,6 +45,7 @@ public final class StoreView {
     this.writtenBytes = writtenBytes;
     this.checkpoint = checkpoint;
     this.frozenMemtables = frozenMemtables;
+    this.keyFilter = keyFilter;
     this.diskTasks = diskTasks;
     this.stopHandlers = stopHandlers;
     this.onClosed = onClosed;
@@ -85,7 +89,8 @@ public final class StoreView {
         checkpoint,
         () -> {
           try {
-            return readPage(new RangeScan(range, order, maxCount, maxBytes, loop::getLimit));
+            return readPage(
+                new RangeScan(range, order, maxCount, maxBytes, keyFilter, loop::getLimit));
           } finally {
             releaseReference();
           }

@@ -43,7 +43,13 @@ class RangeScanTest {
       memtable.delete(Key.of(createKey(i)));
     }
     RangeScan scan =
-        new RangeScan(KeyRange.USER_KEYS, ScanOrder.ASCENDING, 1, 1, InternalLimit::defaultValue);
+        new RangeScan(
+            KeyRange.USER_KEYS,
+            ScanOrder.ASCENDING,
+            1,
+            1,
+            RangeScan.ALL_KEYS,
+            InternalLimit::defaultValue);
 
     assertThat(listStepSizes(scan)).hasSizeLessThan(60).allMatch(size -> size <= 1024);
     assertThat(scan.getPage().getLastKey()).isEqualTo(createKey(KEY_COUNT));
@@ -55,7 +61,12 @@ class RangeScanTest {
     newer.deleteRange(KeyRange.ofKeyspace(1));
     RangeScan scan =
         new RangeScan(
-            KeyRange.ofKeyspace(1), ScanOrder.DESCENDING, 1, 1, InternalLimit::defaultValue);
+            KeyRange.ofKeyspace(1),
+            ScanOrder.DESCENDING,
+            1,
+            1,
+            RangeScan.ALL_KEYS,
+            InternalLimit::defaultValue);
 
     assertThat(listStepSizes(scan, newer)).containsExactly(0);
   }

@@ -44,7 +44,13 @@ public record Heartbeat(
    * @param needsFullNode whether the replicas with space are too far behind to form a quorum
    */
   public record Leadership(
-      ShardId shard, long term, boolean hasProgressed, long stallMs, boolean needsFullNode) {}
+      ShardId shard,
+      long term,
+      boolean hasProgressed,
+      long stallMs,
+      boolean needsFullNode,
+      long sizeBytes,
+      long writeBytesPerSecond) {}
 
   public record Warning(ShardId shard, String text) {}
 
@@ -64,7 +70,9 @@ public record Heartbeat(
                     input.readVarint(),
                     input.readBoolean(),
                     input.readVarint(),
-                    input.readBoolean())),
+                    input.readBoolean(),
+                    input.readVarint(),
+                    input.readVarint())),
         reader.readList(input -> new Warning(decodeShard(input), input.readString())),
         reader.readList(ByteReader::readString),
         reader.readList(DatabaseReports.Report::decode),
@@ -94,7 +102,9 @@ public record Heartbeat(
                     .writeVarint(leadership.term)
                     .writeBoolean(leadership.hasProgressed)
                     .writeVarint(leadership.stallMs)
-                    .writeBoolean(leadership.needsFullNode))
+                    .writeBoolean(leadership.needsFullNode)
+                    .writeVarint(leadership.sizeBytes)
+                    .writeVarint(leadership.writeBytesPerSecond))
         .writeList(
             warnings,
             (warning, output) -> output.writeVarint(warning.shard.code()).writeString(warning.text))

@@ -4,6 +4,7 @@ import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -27,7 +28,10 @@ public final class LeaderDirectory implements ShardRouter {
 
   private record Leader(int nodeId, long term, Availability availability) {}
 
-  private final List<ShardId> shards;
+  /** The state of a shard that this node has not heard of yet. */
+  private static final Leader UNKNOWN = new Leader(NO_LEADER, 0, Availability.ELECTING);
+
+  private final List<ShardId> shards = new ArrayList<>();
   private final UnaryOperator<ShardId> participantHosts;
   private final AtomicReferenceArray<Leader> leaders;
   private final int[] silentIntervals;
@@ -40,19 +44,27 @@ public final class LeaderDirectory implements ShardRouter {
 
   /** {@code participantHosts} maps a store shard to the shard whose leader runs its participant. */
   public LeaderDirectory(ShardMap shardMap, UnaryOperator<ShardId> participantHosts) {
-    this.shards = shardMap.listAllShards();
+
     this.participantHosts = participantHosts;
-    int codeCount = shards.stream().mapToInt(ShardId::code).max().orElseThrow() + 1;
+    int codeCount = 1 << ShardId.CODE_BITS;
     leaders = new AtomicReferenceArray<>(codeCount);
     silentIntervals = new int[codeCount];
     stallsMs = new AtomicLongArray(codeCount);
-    shards.forEach(
-        shard -> leaders.set(shard.code(), new Leader(NO_LEADER, 0, Availability.ELECTING)));
+    shardMap.listAllShards().forEach(this::addShard);
+  }
+
+  /** Begins to count the silence of {@code shard}, unless it is known. */
+  public void addShard(ShardId shard) {
+    if (leaders.get(shard.code()) == null) {
+      leaders.set(shard.code(), UNKNOWN);
+      shards.add(shard);
+    }
   }
 
   public void onAnnouncement(int nodeId, Heartbeat.Leadership leadership) {
     ShardId shard = leadership.shard();
     long term = leadership.term();
+    addShard(shard);
     Leader known = leaders.get(shard.code());
     if (term >= known.term) {
       silentIntervals[shard.code()] = 0;
@@ -66,7 +78,7 @@ public final class LeaderDirectory implements ShardRouter {
   }
 
   public long getKnownTerm(ShardId shard) {
-    return leaders.get(shard.code()).term;
+    return getLeader(shard).term;
   }
 
   /** {@code isInMinority} says that this node reaches fewer than half of the active members. */
@@ -95,7 +107,7 @@ public final class LeaderDirectory implements ShardRouter {
 
   /** Returns the node that leads a shard and was heard from recently, or {@link #NO_LEADER}. */
   public int getLiveLeaderNodeId(ShardId shard) {
-    Leader leader = leaders.get(shard.code());
+    Leader leader = getLeader(shard);
     return leader.availability == Availability.AVAILABLE ? leader.nodeId : NO_LEADER;
   }
 
@@ -129,10 +141,9 @@ public final class LeaderDirectory implements ShardRouter {
     return getLeader(endpoint == Endpoint.PARTICIPANT ? participantHosts.apply(shard) : shard);
   }
 
-  /** A shard that the constructor's map lacks has no leader. */
   private Leader getLeader(ShardId shard) {
-    Leader leader = shard.code() < leaders.length() ? leaders.get(shard.code()) : null;
-    return leader == null ? new Leader(NO_LEADER, 0, Availability.UNAVAILABLE) : leader;
+    Leader leader = leaders.get(shard.code());
+    return leader == null ? UNKNOWN : leader;
   }
 
   public void setZoneRoundTripMs(long roundTripMs) {

@@ -171,7 +171,9 @@ public final class ReplicaBootstrap {
    * checkpoint has lost the backup's data.
    */
   public boolean mayFound(ShardId shard, boolean hasCheckpoint) {
-    return mayBeNew(shard) && (hasCheckpoint || !identity.getClusterIdentity().isRestored());
+    boolean isUndecidedChild = !cache.getMetadata().placement().containsKey(shard);
+    return mayBeNew(shard)
+        && (hasCheckpoint || isUndecidedChild || !identity.getClusterIdentity().isRestored());
   }
 
   /** Returns whether the founding and the creation of {@code shard} are recorded. */

@@ -1,11 +1,10 @@
 package io.twofold.topology.metadata;
 
-import static java.util.Objects.requireNonNull;
-
 import io.twofold.model.Catalog;
 import io.twofold.model.NodeState;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
@@ -16,6 +15,8 @@ import io.twofold.topology.placement.LeaderZones;
 import io.twofold.topology.placement.Placement;
 import io.twofold.topology.placement.ReplicaCount;
 import io.twofold.topology.placement.ShardPlacement;
+import io.twofold.topology.split.SplitAttempt;
+import io.twofold.topology.split.SplitQueue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -35,7 +36,7 @@ public record ClusterMetadata(
     ChangeLog changeLog,
     ClusterState state)
     implements Message {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   public ClusterMetadata {
     members = List.copyOf(members);
@@ -90,9 +91,31 @@ public record ClusterMetadata(
 
   /** Records a setting that the placement depends on, and plans the placement for it. */
   public ClusterMetadata withPlacementSetting(String key, String value) {
-    ClusterMetadata changed = withState(state.withSetting(key, value));
-    return changed.withPlacement(
-        Placement.plan(members, changed.getReplicaCount(), changed.getLeaderZones(), placement));
+    return withState(state.withSetting(key, value)).withPlannedPlacement();
+  }
+
+  public ClusterMetadata withPlannedPlacement() {
+    return withPlacement(Placement.plan(members, getReplicaCount(), getLeaderZones(), placement));
+  }
+
+  public ClusterMetadata withSplits(SplitQueue splits) {
+    return withState(state.withSplits(splits));
+  }
+
+  public ClusterMetadata withAddedShard(ShardId shard, List<Integer> replicas) {
+    return withPlacement(shard, _ -> ShardPlacement.of(replicas));
+  }
+
+  /** Gives version 0 a restored catalog, and places the shards that its splits have made. */
+  public ClusterMetadata withRestoredCatalog(Catalog restored) {
+    ShardMap shardMap = restored.changedShardMap();
+    if (shardMap == null) {
+      return withCatalog(restored);
+    }
+    NavigableMap<ShardId, ShardPlacement> extended =
+        Placement.createInitial(listNodes(), getReplicaCount(), shardMap);
+    extended.putAll(placement);
+    return withCatalog(restored).withPlacement(extended);
   }
 
   private ClusterMetadata withPlacement(NavigableMap<ShardId, ShardPlacement> newPlacement) {
@@ -144,8 +167,20 @@ public record ClusterMetadata(
         .collect(Collectors.toSet());
   }
 
+  /**
+   * The child of an undecided split is on that split's voters, and any other unknown shard nowhere.
+   */
   public ShardPlacement getPlacement(ShardId shard) {
-    return requireNonNull(placement.get(shard));
+    ShardPlacement known = placement.get(shard);
+    return known != null
+        ? known
+        : ShardPlacement.of(
+            state
+                .splits()
+                .findUndecided()
+                .filter(attempt -> attempt.child().equals(shard))
+                .map(SplitAttempt::voters)
+                .orElse(List.of()));
   }
 
   /** Returns whether a replica of {@code shard} on {@code nodeId} is obsolete. */
@@ -266,6 +301,6 @@ public record ClusterMetadata(
         formatVersion == 1 ? ChangeLog.EMPTY : ChangeLog.decode(reader),
         formatVersion == 1
             ? ClusterState.createLegacy(placement.keySet())
-            : ClusterState.decode(reader));
+            : ClusterState.decode(reader, formatVersion > 2));
   }
 }

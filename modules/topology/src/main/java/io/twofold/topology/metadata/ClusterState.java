@@ -7,6 +7,7 @@ import io.twofold.runtime.Setting;
 import io.twofold.runtime.Settings;
 import io.twofold.topology.ProductVersions;
 import io.twofold.topology.identity.ClusterIdentity;
+import io.twofold.topology.split.SplitQueue;
 import java.util.Collections;
 import java.util.Set;
 import java.util.TreeSet;
@@ -20,10 +21,18 @@ import java.util.TreeSet;
  * @param createdShards the shards that may have served, whose empty replicas are never new (R21)
  */
 public record ClusterState(
-    String foundingId, int clusterVersion, Settings settings, Set<ShardId> createdShards) {
+    String foundingId,
+    int clusterVersion,
+    Settings settings,
+    Set<ShardId> createdShards,
+    SplitQueue splits) {
   static final ClusterState INITIAL =
       new ClusterState(
-          ClusterIdentity.NONE, ProductVersions.NO_CLUSTER, Settings.DEFAULTS, Set.of());
+          ClusterIdentity.NONE,
+          ProductVersions.NO_CLUSTER,
+          Settings.DEFAULTS,
+          Set.of(),
+          SplitQueue.EMPTY);
 
   public ClusterState {
     createdShards = Collections.unmodifiableSet(new TreeSet<>(createdShards));
@@ -31,7 +40,11 @@ public record ClusterState(
 
   static ClusterState createLegacy(Set<ShardId> shards) {
     return new ClusterState(
-        ClusterIdentity.LEGACY, ProductVersions.LEGACY_CLUSTER, Settings.DEFAULTS, shards);
+        ClusterIdentity.LEGACY,
+        ProductVersions.LEGACY_CLUSTER,
+        Settings.DEFAULTS,
+        shards,
+        SplitQueue.EMPTY);
   }
 
   public boolean hasSetting(Setting<?> setting) {
@@ -43,17 +56,22 @@ public record ClusterState(
   }
 
   public ClusterState withFounding(String newFoundingId, int newClusterVersion) {
-    return new ClusterState(newFoundingId, newClusterVersion, settings, createdShards);
+    return new ClusterState(newFoundingId, newClusterVersion, settings, createdShards, splits);
   }
 
   public ClusterState withSetting(String key, String value) {
-    return new ClusterState(foundingId, clusterVersion, settings.with(key, value), createdShards);
+    return new ClusterState(
+        foundingId, clusterVersion, settings.with(key, value), createdShards, splits);
   }
 
   public ClusterState withCreatedShards(Set<ShardId> shards) {
     Set<ShardId> union = new TreeSet<>(createdShards);
     union.addAll(shards);
-    return new ClusterState(foundingId, clusterVersion, settings, union);
+    return new ClusterState(foundingId, clusterVersion, settings, union, splits);
+  }
+
+  ClusterState withSplits(SplitQueue newSplits) {
+    return new ClusterState(foundingId, clusterVersion, settings, createdShards, newSplits);
   }
 
   void encode(ByteWriter writer) {
@@ -62,13 +80,15 @@ public record ClusterState(
         .writeVarint(clusterVersion)
         .writeStringMap(settings.overrides())
         .writeList(createdShards, (shard, output) -> output.writeVarint(shard.code()));
+    splits.encode(writer);
   }
 
-  static ClusterState decode(ByteReader reader) {
+  static ClusterState decode(ByteReader reader, boolean hasSplits) {
     return new ClusterState(
         reader.readString(),
         reader.readVarintAsInt(),
         new Settings(reader.readStringMap()),
-        new TreeSet<>(reader.readList(input -> ShardId.fromCode(input.readVarintAsInt()))));
+        new TreeSet<>(reader.readList(input -> ShardId.fromCode(input.readVarintAsInt()))),
+        hasSplits ? SplitQueue.decode(reader) : SplitQueue.EMPTY);
   }
 }

@@ -9,6 +9,7 @@ import io.twofold.topology.health.PeerDirectory;
 import io.twofold.topology.identity.NodeIdentity;
 import io.twofold.topology.placement.MemberChanges;
 import io.twofold.topology.placement.Rebalancer;
+import io.twofold.topology.split.SplitTransitions;
 
 /**
  * The changes that the metadata shard's leader makes by itself: it records the cluster's identity
@@ -16,6 +17,7 @@ import io.twofold.topology.placement.Rebalancer;
  */
 public final class MetadataMaintenance {
   private final EventLoop loop;
+  private final PeerDirectory peers;
   private final LeaderDirectory leaders;
   private final MetadataClient client;
   private final NodeIdentity identity;
@@ -30,6 +32,7 @@ public final class MetadataMaintenance {
       MetadataClient client,
       NodeIdentity identity) {
     this.loop = loop;
+    this.peers = peers;
     this.leaders = leaders;
     this.client = client;
     this.identity = identity;
@@ -61,6 +64,7 @@ public final class MetadataMaintenance {
       // An upgrade completes only with a change that records a new term of every shard.
       next = next.withFounding(next.foundingId(), current.state().clusterVersion());
     }
-    return rebalancer.takeStep(current.withState(next));
+    return SplitTransitions.takeStep(
+        rebalancer.takeStep(current.withState(next)), peers::isReachable);
   }
 }

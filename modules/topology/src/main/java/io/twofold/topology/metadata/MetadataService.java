@@ -6,6 +6,7 @@ import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.RpcServer;
+import io.twofold.topology.split.SplitAttempt;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -81,7 +82,7 @@ public final class MetadataService {
                       catalog == null
                           ? initial
                           : initial
-                              .withCatalog(CatalogCodec.decode(new ByteReader(catalog)))
+                              .withRestoredCatalog(CatalogCodec.decode(new ByteReader(catalog)))
                               .withNextVersion()));
         });
   }
@@ -107,6 +108,15 @@ public final class MetadataService {
     // logged (R39).
     for (ShardId shard : metadata.placement().keySet()) {
       store.getDependencies().recordPosition(shard.code(), leaderTerms.applyAsLong(shard), 0);
+    }
+    SplitAttempt split = metadata.state().splits().attempt();
+    if (split != null && split.sealPosition() != null) {
+      for (ShardId shard : List.of(split.parent(), split.child())) {
+        store
+            .getDependencies()
+            .recordPosition(
+                shard.code(), split.sealPosition().term(), split.sealPosition().index());
+      }
     }
     store.put(new byte[] {KEY}, metadata.toBytes());
     store.whenDurable(() -> observer.accept(metadata));

@@ -3,6 +3,7 @@ package io.twofold.topology.placement;
 import io.twofold.model.NodeState;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
 import io.twofold.topology.metadata.Member;
@@ -17,12 +18,17 @@ public final class Placement {
   private Placement() {}
 
   public static NavigableMap<ShardId, ShardPlacement> createInitial(ClusterConfig config) {
+    return createInitial(
+        config.getFoundingNodes(), config.replicationFactor(), config.createFoundingMap());
+  }
+
+  public static NavigableMap<ShardId, ShardPlacement> createInitial(
+      List<NodeConfig> allNodes, int replicaCount, ShardMap shardMap) {
     NavigableMap<ShardId, ShardPlacement> placement = new TreeMap<>();
-    int replicaCount = config.replicationFactor();
+
     for (Role role : Role.values()) {
-      List<NodeConfig> nodes =
-          config.getFoundingNodes().stream().filter(node -> node.canHold(role)).toList();
-      List<ShardId> shards = config.createFoundingMap().listShards(role);
+      List<NodeConfig> nodes = allNodes.stream().filter(node -> node.canHold(role)).toList();
+      List<ShardId> shards = shardMap.listShards(role);
       List<List<Integer>> planned =
           new RolePlanner(
                   nodes,

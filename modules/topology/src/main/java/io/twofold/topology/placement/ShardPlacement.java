@@ -26,7 +26,7 @@ public record ShardPlacement(List<Integer> replicas, List<Integer> desired, @Nul
    */
   public record Move(long version, List<Integer> voters, List<Integer> holders) {}
 
-  static ShardPlacement of(List<Integer> replicas) {
+  public static ShardPlacement of(List<Integer> replicas) {
     return new ShardPlacement(replicas, replicas, null);
   }
 

@@ -1,7 +1,5 @@
 package io.twofold.topology.recovery;
 
-import static java.util.Objects.requireNonNull;
-
 import io.twofold.model.ShardId;
 import io.twofold.raft.Expulsion;
 import io.twofold.raft.LogPosition;
@@ -55,7 +53,8 @@ public record Epoch(
    * Returns whether the replica of {@code shard} on {@code nodeId} alone serves a salvaged shard.
    */
   public boolean isSalvageSource(ShardId shard, int nodeId) {
-    return isSalvaged() && requireNonNull(sources.get(shard)).nodeId == nodeId;
+    Source source = sources.get(shard);
+    return isSalvaged() && source != null && source.nodeId == nodeId;
   }
 
   /** Returns the end of the newest log of {@code shard} at the start of this epoch. */

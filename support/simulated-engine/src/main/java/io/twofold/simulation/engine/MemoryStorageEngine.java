@@ -11,6 +11,7 @@ import io.twofold.storage.DatabaseExport;
 import io.twofold.storage.DatabaseImport;
 import io.twofold.storage.DiskFullException;
 import io.twofold.storage.KeyRange;
+import io.twofold.storage.Mirror;
 import io.twofold.storage.Page;
 import io.twofold.storage.ReopenRequiredException;
 import io.twofold.storage.ScanOrder;
@@ -33,21 +34,29 @@ import org.jspecify.annotations.Nullable;
  * Single-threaded.
  */
 public final class MemoryStorageEngine implements StorageEngine {
+  private static final String MIRROR_SUFFIX = ".mirror";
+
   /** Each state is immutable once it is stored here. */
   private final Map<String, NavigableMap<byte[], byte[]>> states = new TreeMap<>();
 
   private final Map<String, DatabaseImport> imports = new TreeMap<>();
+
+  /** By database. A mirror is stored as a database whose name ends with {@link #MIRROR_SUFFIX}. */
+  private final Map<String, Long> mirrorIds = new TreeMap<>();
+
   private final Set<String> damagedNames = new HashSet<>();
   private final Set<String> quarantinedNames = new TreeSet<>();
   private boolean diskFull;
   private boolean openingLacksSpace;
   private boolean isQuotaExceeded;
   private boolean nextCommitFails;
+  private long reportedSizeBytes;
 
   /** Returns an independent engine with the committed data of this one, and no faults. */
   public MemoryStorageEngine copy() {
     MemoryStorageEngine copy = new MemoryStorageEngine();
     copy.states.putAll(states);
+    copy.mirrorIds.putAll(mirrorIds);
     return copy;
   }
 
@@ -66,6 +75,11 @@ public final class MemoryStorageEngine implements StorageEngine {
   /** Makes {@link #openDatabase} throw {@link DiskFullException}. */
   public void setOpeningLacksSpace(boolean openingLacksSpace) {
     this.openingLacksSpace = openingLacksSpace;
+  }
+
+  /** Sets the size in the {@link Database#getUsage} of each database. */
+  public void setReportedSizeBytes(long sizeBytes) {
+    reportedSizeBytes = sizeBytes;
   }
 
   /** Returns the size of the committed keys and values. */
@@ -110,6 +124,21 @@ public final class MemoryStorageEngine implements StorageEngine {
   public void deleteDatabase(String name) {
     states.remove(name);
     damagedNames.remove(name);
+    deleteMirror(name);
+  }
+
+  /** Deletes the mirror of the database {@code name}, if it has one. */
+  public void deleteMirror(String name) {
+    mirrorIds.remove(name);
+    states.remove(name + MIRROR_SUFFIX);
+    damagedNames.remove(name + MIRROR_SUFFIX);
+  }
+
+  private void copyDatabase(String sourceName, String targetName) {
+    states.put(targetName, states.getOrDefault(sourceName, createState()));
+    if (damagedNames.contains(sourceName)) {
+      damagedNames.add(targetName);
+    }
   }
 
   @Override
@@ -137,6 +166,7 @@ public final class MemoryStorageEngine implements StorageEngine {
 
   private final class MemoryDatabase implements Database {
     private final String name;
+
     private boolean needsReopening;
     private boolean closed;
 
@@ -175,12 +205,33 @@ public final class MemoryStorageEngine implements StorageEngine {
 
     @Override
     public Database.Usage getUsage() {
-      return new Database.Usage(0, 0);
+      return new Database.Usage(reportedSizeBytes, 0);
     }
 
     @Override
     public boolean compactDeletions() {
       return true;
+    }
+
+    @Override
+    public Mirror createMirror(long id, Database source) throws IOException {
+      MemoryDatabase sourceDatabase = (MemoryDatabase) source;
+      checkOpen();
+      sourceDatabase.checkOpen();
+      if (id <= mirrorIds.getOrDefault(name, 0L)) {
+        throw new IOException("mirror id is " + id + ", expected more than " + mirrorIds.get(name));
+      }
+      deleteMirror(name);
+      mirrorIds.put(name, id);
+      copyDatabase(sourceDatabase.name, name + MIRROR_SUFFIX);
+      return new MemoryMirror(this, id);
+    }
+
+    @Override
+    public @Nullable Mirror findMirror(long id) throws IOException {
+      checkOpen();
+      MemoryMirror mirror = new MemoryMirror(this, id);
+      return mirror.isOpen() ? mirror : null;
     }
 
     @Override
@@ -202,6 +253,50 @@ public final class MemoryStorageEngine implements StorageEngine {
       if (closed) {
         throw new IOException("database " + name + " is closed");
       }
+    }
+  }
+
+  private final class MemoryMirror implements Mirror {
+    private final MemoryDatabase owner;
+    private final long id;
+
+    MemoryMirror(MemoryDatabase owner, long id) {
+      this.owner = owner;
+      this.id = id;
+    }
+
+    @Override
+    public Checkpoint openCheckpoint() throws IOException {
+      return getDatabase().openCheckpoint();
+    }
+
+    @Override
+    public CheckpointWriter beginUpdate(List<KeyRange> deletedRanges) throws IOException {
+      return getDatabase().beginUpdate(deletedRanges, true);
+    }
+
+    @Override
+    public void promote() throws IOException {
+      copyDatabase(getDatabase().name, owner.name);
+      discard();
+    }
+
+    @Override
+    public void discard() {
+      if (isOpen()) {
+        deleteMirror(owner.name);
+      }
+    }
+
+    private boolean isOpen() {
+      return !owner.closed && mirrorIds.getOrDefault(owner.name, 0L) == id;
+    }
+
+    private MemoryDatabase getDatabase() throws IOException {
+      if (!isOpen()) {
+        throw new IOException("mirror " + id + " of database " + owner.name + " is closed");
+      }
+      return new MemoryDatabase(owner.name + MIRROR_SUFFIX);
     }
   }
 

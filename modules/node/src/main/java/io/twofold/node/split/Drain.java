@@ -1,0 +1,74 @@
+package io.twofold.node.split;
+
+import io.twofold.document.store.DocumentFormat;
+import io.twofold.model.Role;
+import io.twofold.replication.Drainable;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.rowstore.format.RowKeys;
+import io.twofold.runtime.Cancellable;
+import io.twofold.storage.KeyRange;
+
+/** Waits until a leader's shard has no attempt, and no record of one from any term (R62). */
+final class Drain {
+  /**
+   * Most prepared attempts end sooner by themselves. The others wait for a lock on another shard.
+   */
+  private static final int PREEMPTION_INTERVAL_MS = 20;
+
+  private final ReplicatedStore store;
+  private final Drainable participant;
+  private final Runnable onDrained;
+  private long preemptionTimeMs;
+  private boolean isCancelled;
+
+  private Drain(ReplicatedStore store, Drainable participant, Runnable onDrained) {
+    this.store = store;
+    this.participant = participant;
+    this.onDrained = onDrained;
+    this.preemptionTimeMs = store.loop().nowMs() + PREEMPTION_INTERVAL_MS;
+  }
+
+  /** Has {@code participant} refuse new work until the drain is cancelled. */
+  static Cancellable start(ReplicatedStore store, Drainable participant, Runnable onDrained) {
+    Drain drain = new Drain(store, participant, onDrained);
+    participant.setDraining(true);
+    drain.pollAttempts();
+    return () -> {
+      drain.isCancelled = true;
+      participant.setDraining(false);
+    };
+  }
+
+  private void pollAttempts() {
+    if (isCancelled) {
+      return;
+    }
+    if (participant.hasAttempts()) {
+      if (store.loop().nowMs() >= preemptionTimeMs) {
+        preemptionTimeMs = store.loop().nowMs() + PREEMPTION_INTERVAL_MS;
+        participant.preemptAttempts();
+      }
+      store.loop().schedule(1, this::pollAttempts);
+      return;
+    }
+    KeyRange records =
+        KeyRange.ofKeyspace(
+            store.shard().role() == Role.ROW
+                ? RowKeys.PREPARE_KEYSPACE
+                : DocumentFormat.ATTACHMENT_KEYSPACE);
+    store.scan(
+        records.from(),
+        records.to(),
+        1,
+        1,
+        entries -> store.loop().execute(() -> onScanned(entries.isEmpty())));
+  }
+
+  private void onScanned(boolean isEmpty) {
+    if (isEmpty && !isCancelled && !participant.hasAttempts()) {
+      onDrained.run();
+    } else {
+      store.loop().schedule(ShardSplitter.POLL_INTERVAL_MS, this::pollAttempts);
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.twofold.node.split;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.model.ShardId;
+import io.twofold.raft.LogPosition;
+import io.twofold.raft.RaftFormats;
+import io.twofold.replication.Endpoint;
+import io.twofold.replication.LocalReplica;
+import io.twofold.runtime.Cancellable;
+import io.twofold.runtime.RpcServer;
+import io.twofold.storage.state.MirrorWriter;
+import io.twofold.topology.Topology;
+import io.twofold.topology.health.Heartbeat;
+import io.twofold.topology.split.SplitAttempt;
+import io.twofold.topology.split.SplitQueue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the mirror of one replica during a split of its shard, and reports on it to the leader. */
+final class ParentReplica {
+  /** The mirror writes once it lacks this much, so the write during the pause is small. */
+  private static final long WRITE_BYTES = 1 << 20;
+
+  /** A mirror is ready while it lacks at most this many such writes. */
+  private static final int MAX_LAG_FACTOR = 3;
+
+  private final LocalReplica replica;
+  private final Topology topology;
+  private final Function<ShardId, @Nullable ChildReplica> children;
+  private @Nullable MirrorWriter mirror;
+  private long mirrorAttemptId;
+
+  ParentReplica(
+      LocalReplica replica, Topology topology, Function<ShardId, @Nullable ChildReplica> children) {
+    this.replica = replica;
+    this.topology = topology;
+    this.children = children;
+  }
+
+  void start() {
+    Cancellable registration =
+        RpcServer.register(
+            replica.getLoop(),
+            Endpoint.FORK.getAddress(replica.getShard()),
+            (request, responder) ->
+                responder.accept(advanceFork(request.readVarint(), request.readBoolean())));
+    replica.onStop(registration::cancel);
+  }
+
+  private ForkReport advanceFork(long attemptId, boolean isSealed) {
+    SplitQueue queue = topology.getMetadata().state().splits();
+    // After a decided attempt, the files may lack ranges that entries above its seal delete.
+    if (!topology.isMetadataCurrent() || !queue.isUndecided(attemptId)) {
+      return ForkReport.PREPARING;
+    }
+    if (mirror != null && mirrorAttemptId == attemptId) {
+      return describeMirror(mirror, isSealed);
+    }
+    return isSealed
+        ? new ForkReport(ForkReport.State.FAILED, LogPosition.ORIGIN, "the replica has restarted")
+        : startMirror(requireNonNull(queue.attempt()));
+  }
+
+  private ForkReport startMirror(SplitAttempt attempt) {
+    ChildReplica child = children.apply(attempt.child());
+    if (child == null || !child.isCreated()) {
+      return ForkReport.PREPARING;
+    }
+    // Compactions replace the shared files before the foreign keys are deleted (R28).
+    long sizeBytes = replica.getDatabase().getUsage().sizeBytes();
+    if (sizeBytes > child.getHeadroomBytes()) {
+      return new ForkReport(
+          ForkReport.State.REFUSED,
+          LogPosition.ORIGIN,
+          "the disk can spare %d bytes, and the shard has %d"
+              .formatted(child.getHeadroomBytes(), sizeBytes));
+    }
+    MirrorWriter started = replica.getForks().tryStartMirror(attempt.toSeal(), child.getDatabase());
+    if (started != null) {
+      mirror = started;
+      mirrorAttemptId = attempt.id();
+      cancelOnceEnded(started, attempt.id());
+    }
+    return ForkReport.PREPARING;
+  }
+
+  private ForkReport describeMirror(MirrorWriter writer, boolean isSealed) {
+    String failure = writer.getFailure();
+    if (failure != null) {
+      return new ForkReport(ForkReport.State.FAILED, LogPosition.ORIGIN, failure);
+    }
+    if (writer.getForkMetadata() != null) {
+      return new ForkReport(
+          ForkReport.State.FORKED,
+          RaftFormats.decodeCheckpointPosition(writer.getForkMetadata()),
+          "");
+    }
+
+    return !isSealed
+            && writer.isLinked()
+            && replica.getForks().advanceMirror(WRITE_BYTES) <= MAX_LAG_FACTOR * WRITE_BYTES
+        ? ForkReport.READY
+        : ForkReport.PREPARING;
+  }
+
+  /** A lagging replica may still fork after the commit, which saves it a snapshot. */
+  private void cancelOnceEnded(MirrorWriter writer, long attemptId) {
+    SplitAttempt attempt = topology.getMetadata().state().splits().attempt();
+    if (attempt != null && attempt.id() == attemptId) {
+      replica.getLoop().schedule(Heartbeat.INTERVAL_MS, () -> cancelOnceEnded(writer, attemptId));
+    } else {
+      writer.cancel("the attempt has ended");
+    }
+  }
+}

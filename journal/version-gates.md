@@ -35,3 +35,23 @@ Each value is seeded by its path and not by one random stream, so that a new fie
 
 That gives bytes for 186 methods. It fails for encoders of mutable state and for lambdas, about 100 classes, among them `Execute` and the prepare record. They get only the
 sequence of their `ByteWriter` calls, which shows an added field but not two swapped fields of one type. Recording the simulator's traffic would cover them, but any change of the code changes what a seed sends.
+
+## Trials
+
+A scratch build of `badd36f9` had cluster version 6, and a new encoding of the metadata behind its gate.
+
+| Check | Result |
+|---|---|
+| `verify --previous-release`, seed 307789241 | No violation in 200,601 transactions under 12 faults, one of them a recovery of the mixed cluster |
+| The samples of version 5, against a gated change of the metadata and an ungated one of the heartbeat | Only the heartbeat is reported |
+| No confirmations (R76) and no range check (R77), in one build | The scripted test of each fails |
+
+Nine nodes were upgraded in turn with SIGTERM and `cluster wait`. They shared four cores of a busy machine with the generator, so these are no benchmark figures. Each is one run, without the drain of running calls.
+
+| Check-ins a second | Restarts in the window | Committed | Failed | p99 | p99.9 | Maximum |
+|--:|--:|--:|--:|--:|--:|--:|
+| 1,000 | 9 | 165,128 | 0 | 237 ms | 823 ms | 1,188 ms |
+| 5,000, which saturates the cores | 5 | 750,549 | 0 | 2,753 ms | 4,456 ms | 6,881 ms |
+
+So 99.99% within 1 s is not shown. The stop was the suspect, but the three long stalls at 5,000/s came 15 to 25 s after a SIGTERM, toward the end of `cluster wait`.
+That suggests the return of leaderships to a cold JVM, which was not profiled.

@@ -1,5 +1,6 @@
 package io.twofold.mongodb;
 
+import io.twofold.mongodb.migration.MisplacedAppendMerger;
 import io.twofold.document.external.StoredDocument;
 import io.twofold.document.json.JsonPointers;
 import io.twofold.document.json.WriteTimes;

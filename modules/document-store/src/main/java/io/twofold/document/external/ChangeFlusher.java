@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * gets the version of the last change, which tells any leader exactly which changes it lacks.
  */
 final class ChangeFlusher {
-  private static final long FLUSH_INTERVAL_MS = 50;
 
   private final ExternalDocumentStore store;
   private final DatabaseSession session;
@@ -47,13 +46,10 @@ final class ChangeFlusher {
   }
 
   private void scheduleFlush(ByteKey key) {
-    if (dueKeys.isEmpty()) {
-      store.loop.schedule(FLUSH_INTERVAL_MS, this::flushDueKeys);
-    }
-    dueKeys.add(key);
+    dueKeys.add(key); store.writeBehind.requestFlush();
   }
 
-  private void flushDueKeys() {
+  void flushDueKeys() {
     Set<ByteKey> keys = dueKeys;
     dueKeys = new LinkedHashSet<>();
     for (ByteKey key : keys) {
@@ -92,7 +88,7 @@ final class ChangeFlusher {
     } else {
       StoredDocument document =
           state.outline().exists() ? (usesBody ? state.document() : null) : StoredDocument.MISSING;
-      store.runOnWorker(
+      store.planner.runOnWorker(
           Edit.estimateSize(edits),
           usesBody ? state.outline().size() : 0,
           () -> true,
@@ -140,7 +136,7 @@ final class ChangeFlusher {
 
   private void finish(ByteKey key, long version, Outcome outcome) {
     if (outcome == Outcome.REJECTED) {
-      session.rereadLater(key, false, () -> true, state -> flush(key, state, false));
+      session.reads.rereadLater(key, false, () -> true, state -> flush(key, state, false));
       return;
     }
     flushingKeys.remove(key);

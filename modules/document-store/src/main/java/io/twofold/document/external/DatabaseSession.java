@@ -1,5 +1,7 @@
 package io.twofold.document.external;
 
+import io.twofold.replication.external.DatabaseHealth;
+import io.twofold.replication.external.FenceRange;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.external.DocumentDatabase.ReadResult;
@@ -44,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 final class DatabaseSession {
-  private static final InternalLimit MAX_BATCH_COUNT =
+  static final InternalLimit MAX_BATCH_COUNT =
       new InternalLimit("document_database_batch_count", 250, 2);
   private static final int MAX_BATCH_BYTES = 4 << 20;
   private static final InternalLimit MAX_WORKER_BODY_BYTES =
@@ -68,9 +70,6 @@ final class DatabaseSession {
     REJECTED
   }
 
-  private record QueuedRead(
-      boolean needsBody, BooleanSupplier isNeeded, Consumer<RecordState> callback) {}
-
   private record QueuedWrite(Write write, RecordState result, Consumer<Outcome> callback) {
     int countBytes() {
       return write.patch() == null ? 0 : write.patch().requestSize();
@@ -82,11 +81,11 @@ final class DatabaseSession {
   private final CollectionDirectory collections;
   private final DatabaseHealth health;
   private final DataProblems problems;
-  private final Consumer<byte[]> attachmentValidator;
   private final Predicate<Integer> isDrained;
-  private final FencingToken fence;
+  private final DocumentFenceFormat fenceFormat;
+final FenceRange fence;
   private final RecordCache cache;
-  private final Map<ByteKey, List<QueuedRead>> reads = new LinkedHashMap<>();
+  final ReadQueue reads;
   private final Deque<QueuedWrite> writes = new ArrayDeque<>();
   private List<Consumer<Outcome>> confirmations = new ArrayList<>();
   private List<QueuedWrite> sentWrites = List.of();
@@ -126,19 +125,20 @@ final class DatabaseSession {
       Predicate<Integer> isDrained) {
     this.isDrained = isDrained;
     this.problems = problems;
-    this.attachmentValidator = attachmentValidator;
     this.loop = log.loop();
     this.database = database;
     this.collections = collections;
     this.health = health;
     this.maxWriteCount = loop.getLimit(MAX_BATCH_COUNT);
-    this.fence = new FencingToken(log);
+    this.fenceFormat = new DocumentFenceFormat(log);
+this.fence = fenceFormat.createRange();
     this.lastVersion = Versions.getFirstVersion(log.term());
     this.cache = new RecordCache(log.getCache(), lastVersion);
+this.reads = new ReadQueue(loop, collections, problems, cache, attachmentValidator, this::scheduleCalls);
   }
 
   void start() {
-    fence.recover(this::checkFence);
+    fenceFormat.recoverRange(fence, this::checkFence);
     loop.scheduleRepeating(CATALOG_POLL_INTERVAL_MS, this::scheduleCalls);
     loop.scheduleRepeating(
         HEARTBEAT_INTERVAL_MS,
@@ -156,44 +156,7 @@ final class DatabaseSession {
 
   /** Reads a record's state, which may be outdated, from the cache or else from the database. */
   void read(ByteKey key, boolean needsBody, Consumer<RecordState> callback) {
-    readIfNeeded(key, needsBody, () -> true, callback);
-  }
-
-  /** A {@link #read} that is dropped, without a callback, once it is not needed. */
-  void readIfNeeded(
-      ByteKey key, boolean needsBody, BooleanSupplier isNeeded, Consumer<RecordState> callback) {
-    if (canDropRead(key, isNeeded)) {
-      return;
-    }
-    RecordState state = needsBody ? cache.findWithBody(key) : cache.find(key);
-    if (problems.hasForeignWrite(key)) {
-      rereadLater(key, needsBody, isNeeded, callback);
-    } else if (state != null) {
-      callback.accept(state);
-    } else if (DocumentKeys.getCollectionId(key) >= collections.getCatalog().nextId()) {
-      loop.schedule(RETRY_DELAY_MS, () -> readIfNeeded(key, needsBody, isNeeded, callback));
-    } else {
-      reads
-          .computeIfAbsent(key, _ -> new ArrayList<>(1))
-          .add(new QueuedRead(needsBody, isNeeded, callback));
-      scheduleCalls();
-    }
-  }
-
-  /** A failed read stops its collection until it succeeds, so it must outlive its request. */
-  private boolean canDropRead(ByteKey key, BooleanSupplier isNeeded) {
-    return !isNeeded.getAsBoolean() && !problems.hasReadFailure(key);
-  }
-
-  /** Reads a record from the database again, after a delay in which it may be repaired. */
-  void rereadLater(
-      ByteKey key, boolean needsBody, BooleanSupplier isNeeded, Consumer<RecordState> callback) {
-    loop.schedule(
-        DataProblems.RETRY_DELAY_MS,
-        () -> {
-          cache.invalidate(key);
-          readIfNeeded(key, needsBody, isNeeded, callback);
-        });
+    reads.readIfNeeded(key, needsBody, () -> true, callback);
   }
 
   /** Sends a write, after which the record has the state {@code result}. */
@@ -219,7 +182,7 @@ final class DatabaseSession {
   }
 
   boolean hasReadBacklog() {
-    return reads.size() > loop.getLimit(MAX_BATCH_COUNT);
+    return reads.getKeyCount() > loop.getLimit(MAX_BATCH_COUNT);
   }
 
   boolean hasRaisedFence() {
@@ -271,7 +234,7 @@ final class DatabaseSession {
   }
 
   private boolean canSendReads() {
-    return !reads.isEmpty() && workerBodyBytes <= loop.getLimit(MAX_WORKER_BODY_BYTES);
+    return reads.getKeyCount() > 0 && workerBodyBytes <= loop.getLimit(MAX_WORKER_BODY_BYTES);
   }
 
   private boolean hasNewCatalog() {
@@ -297,8 +260,8 @@ final class DatabaseSession {
       return;
     }
     lastRoundMs = loop.nowMs();
-    hasConcurrentCallers = reads.size() + writes.size() + confirmations.size() > 1;
-    List<ByteKey> keys = selectReadKeys();
+    hasConcurrentCallers = reads.getKeyCount() + writes.size() + confirmations.size() > 1;
+    List<ByteKey> keys = reads.selectKeys(loop.getLimit(MAX_BATCH_COUNT));
     if (!canSendReads() || hasNewCatalog()) {
       sendWrites();
     } else {
@@ -307,22 +270,6 @@ final class DatabaseSession {
           read -> onRead(keys, read),
           problem -> keys.forEach(key -> problems.recordReadFailure(key, problem)));
     }
-  }
-
-  /** Also drops the reads that it passes and that no request needs. */
-  private List<ByteKey> selectReadKeys() {
-    List<ByteKey> keys = new ArrayList<>();
-    var entries = reads.entrySet().iterator();
-    while (entries.hasNext() && keys.size() < loop.getLimit(MAX_BATCH_COUNT)) {
-      Map.Entry<ByteKey, List<QueuedRead>> entry = entries.next();
-      entry.getValue().removeIf(read -> canDropRead(entry.getKey(), read.isNeeded));
-      if (entry.getValue().isEmpty()) {
-        entries.remove();
-      } else {
-        keys.add(entry.getKey());
-      }
-    }
-    return keys;
   }
 
   private void onRead(List<ByteKey> keys, ReadResult result) {
@@ -334,44 +281,8 @@ final class DatabaseSession {
     if (problems.updateForeignWrites(result.foreignWrites())) {
       cache.invalidateAll();
     }
-    for (ByteKey key : keys) {
-      StoredDocument document = result.documents().get(key);
-      String validationError =
-          document == null ? result.validationErrors().get(key) : findValidationError(document);
-      if (validationError != null) {
-        problems.recordReadFailure(key, validationError);
-      }
-      if (validationError != null || problems.hasForeignWrite(key)) {
-        requireNonNull(reads.remove(key))
-            .forEach(read -> rereadLater(key, read.needsBody, read.isNeeded, read.callback));
-      } else if (document != null) {
-        problems.recordReadSuccess(key);
-        List<QueuedRead> waiting = requireNonNull(reads.remove(key));
-        RecordState state = RecordState.of(document);
-        cache.put(key, state, false);
-        for (QueuedRead read : waiting) {
-          if (read.needsBody) {
-            cache.putBody(key, document);
-          }
-          read.callback.accept(state);
-        }
-      }
-    }
-    sendWrites();
-  }
-
-  /** Returns why no leader can have written {@code document}, or null. */
-  private @Nullable String findValidationError(StoredDocument document) {
-    try {
-      if (document.attachment().length > 0) {
-        attachmentValidator.accept(document.attachment());
-      }
-    } catch (RuntimeException e) {
-      return "its intent is invalid: " + e.getMessage();
-    }
-    return document.version() > lastVersion
-        ? "its version is %d, expected at most %d".formatted(document.version(), lastVersion)
-        : null;
+    reads.completeReads(keys, result, lastVersion);
+sendWrites();
   }
 
   private void sendWrites() {
@@ -467,7 +378,7 @@ final class DatabaseSession {
     isBusy = false;
     health.recordSuccess();
     scheduleCalls();
-    fence.advance(
+    fence.advanceMin(
         newFence,
         () -> {
           batch.forEach(queued -> queued.callback.accept(Outcome.DURABLE));

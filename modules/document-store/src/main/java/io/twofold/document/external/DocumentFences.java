@@ -7,17 +7,17 @@ import io.twofold.replication.external.FenceAccess;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** The {@link FencingToken}s of the document databases and of the shards' logs. */
+/** The fences of the document databases and of the shards' logs. */
 public record DocumentFences(DocumentDatabases databases, Supplier<Catalog> catalog)
     implements FenceAccess {
   @Override
   public byte[] getLogKey() {
-    return FencingToken.KEY;
+    return DocumentFenceFormat.KEY;
   }
 
   @Override
   public long decodeMaxFence(byte[] logged) {
-    return logged.length == 0 ? 0 : FencingToken.Range.decode(logged).max();
+    return logged.length == 0 ? 0 : DocumentFenceFormat.Range.decode(logged).max();
   }
 
   @Override
@@ -28,6 +28,6 @@ public record DocumentFences(DocumentDatabases databases, Supplier<Catalog> cata
   /** A flush skips the changes that a document's version shows to be applied, so they can stay. */
   @Override
   public void adoptFence(ReplicatedStore store, long fence) {
-    store.put(FencingToken.KEY, new FencingToken.Range(fence, fence).toBytes());
+    store.put(DocumentFenceFormat.KEY, new DocumentFenceFormat.Range(fence, fence).toBytes());
   }
 }

@@ -1,5 +1,8 @@
 package io.twofold.document.external;
 
+import io.twofold.document.external.PatchPlanner.PlanPurpose;
+import io.twofold.replication.external.DatabaseHealth;
+import io.twofold.replication.external.WriteBehind;
 import static io.twofold.document.external.DocumentDatabase.NO_RECORD;
 import static java.util.Objects.requireNonNull;
 
@@ -51,25 +54,17 @@ import org.jspecify.annotations.Nullable;
  * versions. A record has an attachment only if release 0.2.0 wrote it, until its next flush.
  */
 public final class ExternalDocumentStore
-    implements DocumentStore, WriteTimeStore, PatchValidator, ValueMapping.Provider {
+implements DocumentStore, WriteTimeStore, PatchValidator, ValueMapping.Provider, WriteBehind.Adapter {
   private static final RecordState UNREAD = RecordState.of(StoredDocument.MISSING);
-  private static final long REPORT_INTERVAL_MS = 250;
+  private static final long FLUSH_DELAY_MS = 50;
+private static final long REPORT_INTERVAL_MS = 250;
   private static final long FENCE_POLL_INTERVAL_MS = 10;
-
-  /** About how many copies of its input a {@link PatchPlan} makes. */
-  private static final int PLAN_COPY_COUNT = 6;
-
-  private enum PlanPurpose {
-    COMMIT,
-    VOTE,
-    GROUP_VOTE
-  }
 
   final ReplicatedStore log;
   final EventLoop loop;
   final DocumentDatabase database;
-  private final BodyWorker worker;
-  private final ByteWindow.Share planWindow;
+  final WriteBehind writeBehind;
+final PatchPlanner planner;
 
   /** Counts committed patches until they are flushed, so that they keep new large attempts out. */
   private final ByteBudget.Account account;
@@ -82,11 +77,9 @@ public final class ExternalDocumentStore
   private final UnflushedChanges changes;
   private final ChangeFlusher flusher;
   private final ProjectionQueue projections;
-  LongSupplier writeClock = () -> WriteTimes.NONE;
-  private boolean mayHaveStoredAttachments = true;
-  private boolean hasRestoredRecords;
+private final KeyScanner scanner;
+LongSupplier writeClock = () -> WriteTimes.NONE;
   private @Nullable String restoreFailure;
-  private boolean isReady;
 
   /** {@code attachmentValidator} throws unless an attachment in the database is well-formed. */
   public ExternalDocumentStore(
@@ -100,10 +93,7 @@ public final class ExternalDocumentStore
     this.log = log;
     this.loop = log.loop();
     this.database = database;
-    this.worker = worker;
-    this.planWindow = windows.largeRewrites().openShare(loop, Long.MAX_VALUE);
     this.account = memory.participants().openAccount();
-    log.onClose(planWindow::close);
     log.onClose(account::close);
     this.collections = new CollectionDirectory(catalog);
     this.health = new DatabaseHealth(loop, log.shard(), database.getName());
@@ -115,40 +105,21 @@ public final class ExternalDocumentStore
     this.changes = new UnflushedChanges(log, memory, account);
     this.flusher = new ChangeFlusher(this, changes);
     this.projections = new ProjectionQueue(worker, session);
+this.planner = new PatchPlanner(this, worker, windows);
+this.scanner = new KeyScanner(this, changes, collections);
+WriteBehind.Options options = new WriteBehind.Options(FLUSH_DELAY_MS, REPORT_INTERVAL_MS, loop.getLimit(DatabaseSession.MAX_BATCH_COUNT), DatabaseMonitor.LOADING_DOCUMENTS);
+this.writeBehind = new WriteBehind(log, options, this, changes, session.fence, health);
   }
 
   /** Runs {@code onReady} once any restored documents are in the database. */
   public void start(DatabaseMonitor monitor, Runnable onReady) {
     session.start();
-    FlushCheck.registerHandler(log, session::getFence, this::findFlushProblem);
-    Runnable reportState = () -> monitor.report(log.shard(), getState());
-    reportState.run();
-    loop.scheduleRepeating(
-        REPORT_INTERVAL_MS,
-        () -> {
-          changes.storeOldestTime();
-          reportState.run();
-        });
-    session.confirmReads(_ -> reportState.run());
-    log.onClose(() -> monitor.report(log.shard(), null));
-    Runnable onRecordsFound =
-        () -> {
-          hasRestoredRecords = true;
-          reportState.run();
-        };
-    Runnable onLoaded =
-        () -> {
-          isReady = true;
-          reportState.run();
-          onReady.run();
-        };
-    changes.recover(
+    writeBehind.start(monitor);
+session.confirmReads(_ -> writeBehind.reportState());
+changes.recover(
         () -> {
           changes.copy().values().forEach(recovered -> recovered.forEach(flusher::onDurable));
-          new RestoreLoader(
-                  log, this, onRecordsFound, onLoaded, failure -> restoreFailure = failure)
-              .start();
-        });
+          writeBehind.loadRestoredRecords(new RestoredDocuments(log, this, failure -> restoreFailure = failure).createLoader(), onReady);});
   }
 
   @Override
@@ -213,7 +184,7 @@ public final class ExternalDocumentStore
       compareAndLog.accept(null);
       return;
     }
-    planPatch(
+    planner.planPatch(
         key,
         expectedVersion,
         patch,
@@ -228,7 +199,7 @@ public final class ExternalDocumentStore
             // The patch was validated before the vote (R9), so another program has changed the
             // record.
             problems.recordWriteFailure(key, String.valueOf(cause.getMessage()));
-            session.rereadLater(
+            session.reads.rereadLater(
                 key,
                 false,
                 () -> true,
@@ -247,7 +218,7 @@ public final class ExternalDocumentStore
       Patch patch,
       BooleanSupplier isNeeded,
       Consumer<@Nullable Violation> callback) {
-    findViolation(key, version, patch, PlanPurpose.VOTE, isNeeded, callback);
+    planner.findViolation(key, version, patch, PlanPurpose.VOTE, isNeeded, callback);
   }
 
   @Override
@@ -258,34 +229,12 @@ public final class ExternalDocumentStore
       BooleanSupplier isNeeded,
       Consumer<@Nullable Violation> callback) {
     PlanPurpose purpose = patch.editCount() > 1 ? PlanPurpose.GROUP_VOTE : PlanPurpose.VOTE;
-    findViolation(key, version, patch, purpose, isNeeded, callback);
-  }
-
-  private void findViolation(
-      ByteKey key,
-      long version,
-      Patch patch,
-      PlanPurpose purpose,
-      BooleanSupplier isNeeded,
-      Consumer<@Nullable Violation> callback) {
-    planPatch(
-        key,
-        version,
-        patch,
-        purpose,
-        false,
-        isNeeded,
-        (_, plan) ->
-            callback.accept(
-                plan instanceof PatchPlan.Invalid(var cause, int validCount)
-                    ? new Violation(cause, Math.min(validCount, patch.editCount() - 1))
-                    : null),
-        () -> callback.accept(null));
+    planner.findViolation(key, version, patch, purpose, isNeeded, callback);
   }
 
   /** Runs {@code task} once this leader's start has succeeded, failed or begun a restore. */
   public void whenConnectedOrFailed(Runnable task) {
-    if (getStartDelay() == Delay.LEADER_START && health.findProblem() == null) {
+    if (writeBehind.getStartDelay() == Delay.LEADER_START && health.findProblem() == null) {
       loop.schedule(FENCE_POLL_INTERVAL_MS, () -> whenConnectedOrFailed(task));
     } else {
       task.run();
@@ -305,7 +254,7 @@ public final class ExternalDocumentStore
         database,
         collections.getCatalog(),
         session.getFence(),
-        isReady ? session.getSnapshotTime() : DatabaseView.NOT_READY,
+        writeBehind.isReady() ? session.getSnapshotTime() : DatabaseView.NOT_READY,
         unflushed);
   }
 
@@ -338,7 +287,7 @@ public final class ExternalDocumentStore
             } catch (EditException _) {
               // Another program has changed the record, which the flush of these edits reports.
               return () ->
-                  session.rereadLater(
+                  session.reads.rereadLater(
                       key,
                       true,
                       isNeeded,
@@ -348,133 +297,10 @@ public final class ExternalDocumentStore
     }
   }
 
-  private void readVersion(
-      ByteKey key,
-      long version,
-      boolean needsBody,
-      Consumer<RecordState> onFound,
-      Runnable onConflict) {
-    session.read(
-        key,
-        needsBody,
-        state -> {
-          if (describe(key, state).version() == version && !isDropped(key)) {
-            onFound.accept(state);
-          } else {
-            onConflict.run();
-          }
-        });
-  }
-
-  /** Passes a plan that is ready or invalid to {@code onPlanned}. */
-  private void planPatch(
-      ByteKey key,
-      long version,
-      Patch patch,
-      PlanPurpose purpose,
-      boolean usesBody,
-      BooleanSupplier isNeeded,
-      BiConsumer<RecordState, PatchPlan> onPlanned,
-      Runnable onConflict) {
-    Consumer<RecordState> onFound =
-        state -> {
-          List<Edit> unflushed = listEdits(key, state);
-          StoredDocument document = usesBody ? state.document() : null;
-          runOnWorker(
-              Edit.estimateSize(unflushed) + patch.size(),
-              usesBody ? state.outline().size() : 0,
-              isNeeded,
-              () -> {
-                boolean isVote = purpose != PlanPurpose.COMMIT;
-                IntermediateBodyCheck check =
-                    purpose == PlanPurpose.GROUP_VOTE ? new IntermediateBodyCheck(database) : null;
-                PatchPlan plan =
-                    PatchPlan.compute(
-                        database,
-                        state,
-                        document,
-                        unflushed,
-                        patch.decodeEdits(),
-                        isVote,
-                        check != null ? check::tryApply : Draft::tryApply);
-                int collectionId = DocumentKeys.getCollectionId(key);
-                plan = isVote ? plan.checkIndexes(database, collectionId) : plan;
-                return check != null ? check.checkPlan(plan, collectionId) : plan;
-              },
-              plan -> {
-                if (plan instanceof PatchPlan.NeedsBody) {
-                  planPatch(key, version, patch, purpose, true, isNeeded, onPlanned, onConflict);
-                } else {
-                  onPlanned.accept(state, plan);
-                }
-              });
-        };
-    readVersion(key, version, usesBody, onFound, onConflict);
-  }
-
   @Override
   public void scanKeys(
       ByteKey fromKey, KeyFilter filter, int limit, Consumer<List<ByteKey>> callback) {
-    NavigableMap<ByteKey, List<Change>> unflushed = changes.copy().tailMap(fromKey, true);
-    Consumer<List<ByteKey>> merge =
-        stored -> {
-          NavigableSet<ByteKey> keys = new TreeSet<>(stored);
-          unflushed.forEach(
-              (key, keyChanges) -> {
-                Document latest = keyChanges.getLast().result();
-                if (filter == KeyFilter.WITH_BODY
-                    ? latest.outline().exists()
-                    : latest.hasAttachment()) {
-                  keys.add(key);
-                } else {
-                  keys.remove(key);
-                }
-              });
-          callback.accept(keys.stream().limit(limit).toList());
-        };
-    if (filter == KeyFilter.WITH_BODY) {
-      scanStoredKeys(fromKey, filter, limit + unflushed.size(), merge);
-      return;
-    }
-    // No get shows an attachment in a dropped collection, so no caller would remove it.
-    unflushed.keySet().stream().filter(this::isDropped).forEach(this::discardAttachment);
-    if (!mayHaveStoredAttachments) {
-      merge.accept(List.of());
-      return;
-    }
-    scanStoredKeys(
-        fromKey,
-        filter,
-        limit + unflushed.size(),
-        stored -> {
-          mayHaveStoredAttachments = !stored.isEmpty() || !fromKey.equals(DocumentKeys.MIN_KEY);
-          merge.accept(stored);
-        });
-  }
-
-  private void scanStoredKeys(
-      ByteKey fromKey, KeyFilter filter, int limit, Consumer<List<ByteKey>> callback) {
-    Runnable retryLater =
-        () ->
-            loop.schedule(
-                DatabaseSession.RETRY_DELAY_MS,
-                () -> scanStoredKeys(fromKey, filter, limit, callback));
-    if (!session.hasRaisedFence()) {
-      retryLater.run();
-      return;
-    }
-    DatabaseCalls.await(
-        loop,
-        database.scanKeys(
-            collections.getCatalog(),
-            fromKey,
-            null,
-            filter,
-            limit,
-            DocumentDatabase.LATEST,
-            () -> false),
-        callback,
-        _ -> retryLater.run());
+    scanner.scanKeys(fromKey, filter, limit, callback);
   }
 
   @Override
@@ -503,7 +329,7 @@ public final class ExternalDocumentStore
 
   @Override
   public boolean isCongested() {
-    return changes.isFull() || session.hasReadBacklog() || log.isCongested();
+    return writeBehind.isCongested() || session.hasReadBacklog();
   }
 
   @Override
@@ -528,50 +354,13 @@ public final class ExternalDocumentStore
     return problems.getInvalidationCount(key);
   }
 
-  /**
-   * Is {@link BodyWorker#run} for a task that applies edits to a body from the database. A large
-   * one waits for the node's window, and is dropped unless {@code isNeeded} at its turn (R31).
-   */
-  <T> void runOnWorker(
-      long editBytes,
-      int bodyBytes,
-      BooleanSupplier isNeeded,
-      Supplier<T> task,
-      Consumer<T> callback) {
-    long inputBytes = editBytes + bodyBytes;
-    if (worker.isInline(inputBytes)) {
-      callback.accept(task.get());
-      return;
-    }
-    Runnable releaser =
-        () -> {
-          session.releaseBody(bodyBytes);
-          planWindow.releaseBytes(PLAN_COPY_COUNT * inputBytes);
-        };
-    session.retainBody(bodyBytes);
-    planWindow.reserveBytes(
-        PLAN_COPY_COUNT * inputBytes,
-        () -> {
-          if (!isNeeded.getAsBoolean()) {
-            releaser.run();
-            return;
-          }
-          worker.run(
-              inputBytes,
-              task,
-              result -> {
-                releaser.run();
-                callback.accept(result);
-              });
-        });
-  }
-
   boolean isDropped(ByteKey key) {
     return collections.isDropped(DocumentKeys.getCollectionId(key));
   }
 
-  private @Nullable String findFlushProblem(FlushCheck check) {
-    if (!isReady || !session.hasRaisedFence() || mayHaveStoredAttachments) {
+  @Override
+public @Nullable String findFlushProblem(FlushCheck check) {
+    if (!writeBehind.isReady() || !session.hasRaisedFence() || scanner.mayHaveStoredAttachments()) {
       return "its leader is starting";
     }
     return changes.hasChange(check.storeId())
@@ -582,44 +371,28 @@ public final class ExternalDocumentStore
   }
 
   private boolean isDrained(int collectionId) {
-    return isReady && !changes.hasAttachment(collectionId);
+    return writeBehind.isReady() && !changes.hasAttachment(collectionId);
   }
 
-  private ClusterStatus.DatabaseState getState() {
-    String problem = restoreFailure != null ? restoreFailure : health.findProblem();
+  @Override
+public void startFlush() {flusher.flushDueKeys();}
+
+@Override
+public void pollDatabase() {changes.storeOldestTime();}
+
+@Override
+public boolean isVerified() {return session.hasRaisedFence();}
+
+@Override
+public WriteBehind.@Nullable Problem findProblem() {
+String problem = restoreFailure != null ? restoreFailure : health.findProblem();
     problem = problem != null ? problem : problems.findAny();
     Delay delay = restoreFailure == null && health.isCallSlow() ? Delay.SLOW_CALL : Delay.NONE;
-    if (problem == null) {
-      problem = findStartProblem();
-      delay = getStartDelay();
-    }
-    LongSummaryStatistics queueTimes = changes.summarizeTimes();
-    return new ClusterStatus.DatabaseState(
-        database.getName(),
-        problem,
-        problem == null,
-        queueTimes.getCount(),
-        queueTimes.getCount() == 0 ? 0 : loop.nowMs() - queueTimes.getMin(),
-        delay);
-  }
+    return problem == null ? null : new WriteBehind.Problem(problem, false, delay);
+}
 
-  private @Nullable String findStartProblem() {
-    return switch (getStartDelay()) {
-      case RESTORE -> DatabaseMonitor.LOADING_DOCUMENTS;
-      case LEADER_START -> DatabaseMonitor.STARTING;
-      case NONE, REPLAY, SLOW_CALL -> null;
-    };
-  }
-
-  private Delay getStartDelay() {
-    if (!isReady && hasRestoredRecords) {
-      return Delay.RESTORE;
-    }
-    return isReady && session.hasRaisedFence() ? Delay.NONE : Delay.LEADER_START;
-  }
-
-  /** Returns a record's state without a value. */
-  private Document describe(ByteKey key, RecordState state) {
+/** Returns a record's state without a value. */
+  Document describe(ByteKey key, RecordState state) {
     List<Change> unflushed = changes.get(key);
     if (!unflushed.isEmpty()) {
       return unflushed.getLast().result();
@@ -629,7 +402,7 @@ public final class ExternalDocumentStore
   }
 
   /** Returns the edits that turn a record's body into its document's. */
-  private List<Edit> listEdits(ByteKey key, RecordState state) {
+  List<Edit> listEdits(ByteKey key, RecordState state) {
     return Change.listEditsAfter(state.version(), changes.get(key));
   }
 
@@ -637,7 +410,7 @@ public final class ExternalDocumentStore
   private void read(
       ByteKey key, boolean needsBody, BooleanSupplier isNeeded, Consumer<RecordState> callback) {
     if (needsBody || changes.get(key).isEmpty()) {
-      session.readIfNeeded(key, needsBody, isNeeded, callback);
+      session.reads.readIfNeeded(key, needsBody, isNeeded, callback);
     } else if (!session.hasRaisedFence() && health.findProblem() == null) {
       // The log may be older than the database, which findOutage does not report yet (R33).
       loop.schedule(FENCE_POLL_INTERVAL_MS, () -> read(key, false, isNeeded, callback));
@@ -646,7 +419,7 @@ public final class ExternalDocumentStore
     }
   }
 
-  private void discardAttachment(ByteKey key) {
+  void discardAttachment(ByteKey key) {
     Document latest = describe(key, UNREAD);
     if (latest.hasAttachment()) {
       compareAndSet(key, latest.version(), List.of(), NO_ATTACHMENT, _ -> {});

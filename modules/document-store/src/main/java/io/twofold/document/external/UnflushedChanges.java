@@ -1,5 +1,6 @@
 package io.twofold.document.external;
 
+import io.twofold.replication.external.WriteBuffer;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.json.Edit;
@@ -26,7 +27,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** Each document's changes that its database may lack, in memory and in the shard's log. */
-final class UnflushedChanges {
+final class UnflushedChanges implements WriteBuffer {
   private static final InternalLimit MAX_CHANGE_COUNT =
       new InternalLimit("unflushed_change_count", 4_000, 16);
   private static final long MAX_BYTES = 32 << 20;
@@ -122,7 +123,14 @@ final class UnflushedChanges {
         .anyMatch(key -> DocumentKeys.getCollectionId(key) == collectionId);
   }
 
-  boolean isFull() {
+  @Override
+public Backlog measureBacklog() {
+LongSummaryStatistics times = summarizeTimes();
+return new Backlog(times.getCount(), times.getCount() == 0 ? 0 : loop.nowMs() - times.getMin());
+}
+
+@Override
+public boolean isFull() {
     return entriesByVersion.size() > loop.getLimit(MAX_CHANGE_COUNT) || patchBytes > MAX_BYTES;
   }
 
@@ -133,7 +141,7 @@ final class UnflushedChanges {
   }
 
   /** Returns when each change to a body was added. */
-  LongSummaryStatistics summarizeTimes() {
+  private LongSummaryStatistics summarizeTimes() {
     return entriesByVersion.values().stream()
         .filter(Entry::hasPatch)
         .mapToLong(Entry::addedAtMs)

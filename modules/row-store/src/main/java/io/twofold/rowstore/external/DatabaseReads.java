@@ -1,5 +1,7 @@
 package io.twofold.rowstore.external;
 
+import io.twofold.replication.external.DatabaseMonitor;
+import io.twofold.replication.external.DatabaseHealth;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.Catalog;
@@ -36,11 +38,8 @@ final class DatabaseReads {
   private static final int MAX_BATCH_KEY_COUNT = 64;
 
   private static final int PROBE_INTERVAL_MS = 500;
-  private static final int ANSWER_TIMEOUT_MS = 2_000;
-  private static final int RETRY_DELAY_MS = 50;
+  static final int RETRY_DELAY_MS = 50;
 
-  private final ReplicatedStore store;
-  private final ByteWindow.Share scanShare;
   private final DatabaseLink link;
   private final EventLoop loop;
   private final Flusher flusher;
@@ -48,19 +47,17 @@ final class DatabaseReads {
   private final DirtySet dirtySet;
   private final RowCache cache;
   private final PendingTables pendingTables;
-  private final long startTimeMs;
+  private final DatabaseHealth health;
+private final DatabaseScans scans;
+private final long startTimeMs;
   private final Map<ByteKey, PendingRead> pendingReads = new LinkedHashMap<>();
-  private int pendingScanCount;
   private @Nullable ReadFailureHandler failureHandler;
-  private @Nullable String problem;
   private boolean hasAnswered;
   private boolean isReading;
-  private long readStartMs;
   private long nextInspectionMs = Long.MIN_VALUE;
   private Map<Integer, RowDatabase.TableProblem> tableProblems = Map.of();
   private SchemaState schemaState = new SchemaState(0, 0, Set.of(), Set.of());
   private boolean isInspectionScheduled;
-  private volatile boolean areScansCancelled;
 
   /** Whether a call has met a schema change. No key is read until an inspection has followed. */
   private boolean isCatalogSuspect;
@@ -98,10 +95,8 @@ final class DatabaseReads {
       BatchReplayer replayer,
       DirtySet dirtySet,
       RowCache cache,
-      PendingTables pendingTables) {
-    this.store = store;
-    this.scanShare = link.workers().scanWindow().openShare(link.loop());
-    store.onClose(scanShare::close);
+      PendingTables pendingTables, DatabaseHealth health) {this.health = health;
+this.scans = new DatabaseScans(store, link, flusher, dirtySet, pendingTables, this::onFailure);
     this.link = link;
     this.loop = link.loop();
     this.flusher = flusher;
@@ -114,15 +109,16 @@ final class DatabaseReads {
 
   /** Returns whether the latest read found the database intact. */
   boolean isAvailable() {
-    return hasAnswered && problem == null;
+    return hasAnswered && getProblem() == null;
   }
 
   @Nullable String getProblem() {
-    return problem;
+    return health.getLastFailure();
   }
 
   @Nullable TransactionError findOutage() {
-    return problem == null ? null : link.createError(problem);
+    String problem = getProblem();
+return problem == null ? null : link.createError(problem);
   }
 
   /** Returns the problems by table id, as of the latest inspection. */
@@ -136,7 +132,7 @@ final class DatabaseReads {
   }
 
   int getPendingCount() {
-    return pendingReads.size() + pendingScanCount;
+    return pendingReads.size() + scans.getPendingCount();
   }
 
   void setFailureHandler(ReadFailureHandler handler) {
@@ -145,9 +141,8 @@ final class DatabaseReads {
 
   /** Notices a read that hangs, and probes the database even while no row is read. */
   void checkAvailability() {
-    long elapsedMs = loop.nowMs() - readStartMs;
-    if (isReading && elapsedMs >= ANSWER_TIMEOUT_MS && problem == null) {
-      failReads("it has not answered for " + ANSWER_TIMEOUT_MS + " ms");
+    if (health.isCallSlow()) {
+      failReads("it has not answered for " + DatabaseMonitor.SLOW_CALL_MS + " ms");
     } else {
       inspectIfDue();
     }
@@ -175,96 +170,9 @@ final class DatabaseReads {
     }
   }
 
-  /** Ends the queued and running scans, at the end of the leadership. */
-  void cancelScans() {
-    areScansCancelled = true;
-  }
+  DatabaseScans getScans() {return scans;}
 
-  /** Reads a page once the node has memory for it, unless it is no longer needed by then. */
-  void scan(ShardView.Query query, BooleanSupplier isNeeded, Consumer<List<Entry>> callback) {
-    long reservedBytes =
-        (long) Math.min(query.maxBytes(), ScanPage.MAX_BYTES) + Limits.MAX_ROW_BYTES;
-    Runnable release = () -> scanShare.releaseBytes(reservedBytes);
-    Runnable retry = () -> scan(query, isNeeded, callback);
-    Consumer<List<Entry>> onPage =
-        rows -> {
-          // The callback may keep the page until the shard's earlier writes are durable.
-          long keptBytes =
-              Math.min(
-                  reservedBytes,
-                  rows.stream().mapToLong(row -> row.key().length + row.value().length).sum());
-          scanShare.releaseBytes(reservedBytes - keptBytes);
-          store.whenDurable(() -> scanShare.releaseBytes(keptBytes));
-          callback.accept(rows);
-        };
-    pendingScanCount++;
-    scanShare.reserveBytes(
-        reservedBytes,
-        () -> {
-          pendingScanCount--;
-          if (isNeeded.getAsBoolean()) {
-            sendScan(query, isNeeded, onPage, release, retry);
-          } else {
-            release.run();
-          }
-        });
-  }
-
-  /** Runs either {@code callback} or {@code onUnread}, which {@code retry} may follow. */
-  private void sendScan(
-      ShardView.Query query,
-      BooleanSupplier isNeeded,
-      Consumer<List<Entry>> callback,
-      Runnable onUnread,
-      Runnable retry) {
-    RowRange range = new RowRange(query.fromKey(), query.toKey(), query.isReversed());
-    RowDatabase.Caller caller = link.createCaller();
-    List<Catalog.Table> tables = range.listTables(caller.catalog());
-    if (tables.isEmpty()) {
-      loop.execute(() -> callback.accept(List.of()));
-      return;
-    }
-
-    if (tables.stream().anyMatch(table -> pendingTables.isPending(table.id()))) {
-      onUnread.run();
-      loop.schedule(RETRY_DELAY_MS, retry);
-      return;
-    }
-    List<Entry> dirtyRows = dirtySet.listRows(range);
-    RowDatabase.FenceCheck fenceCheck = flusher.createFenceCheck();
-    ReadCancellation cancellation = new ReadCancellation(loop, isNeeded);
-    BooleanSupplier isCancelled = () -> areScansCancelled || cancellation.isCancelled();
-    pendingScanCount++;
-    link.submit(
-        link.workers().scanners(),
-        () -> {
-          if (isCancelled.getAsBoolean()) {
-            return new ShardView.Page(List.of(), true);
-          }
-          try (RowDatabase.Snapshot snapshot = link.getDatabase().openSnapshot(caller, tables)) {
-            fenceCheck.requireIntact(snapshot.getFence());
-            return new MergedScan(range, query.maxCount(), query.maxBytes(), isCancelled)
-                .readPage(link, snapshot, tables, dirtyRows);
-          }
-        },
-        page -> {
-          pendingScanCount--;
-          cancellation.stopPolling();
-          if (isCancelled.getAsBoolean()) {
-            onUnread.run();
-          } else {
-            callback.accept(page.entries());
-          }
-        },
-        failure -> {
-          pendingScanCount--;
-          cancellation.stopPolling();
-          onUnread.run();
-          onFailure(failure, fenceCheck, retry);
-        });
-  }
-
-  private boolean isInspectionDue() {
+private boolean isInspectionDue() {
     return loop.nowMs() >= nextInspectionMs
         || !isAvailable()
         || isCatalogSuspect
@@ -274,7 +182,7 @@ final class DatabaseReads {
   private void scheduleBatch() {
     if (!isReading) {
       isReading = true;
-      readStartMs = loop.nowMs();
+      health.recordCallStart();
       loop.runAtIterationEnd(this::sendBatch);
     }
   }
@@ -313,7 +221,7 @@ final class DatabaseReads {
               isInspectionDue ? link.workers().inspections().inspectTables(caller, nowMs) : null);
         },
         answer -> {
-          isReading = false;
+          isReading = false; health.recordCallEnd();
           if (answer.inspection() != null) {
             nextInspectionMs = nowMs + PROBE_INTERVAL_MS;
             onInspection(caller.catalog(), answer.inspection());
@@ -328,7 +236,7 @@ final class DatabaseReads {
           }
         },
         failure -> {
-          isReading = false;
+          isReading = false; health.recordCallEnd();
           onFailure(failure, fenceCheck, this::scheduleBatch);
         });
   }
@@ -391,8 +299,7 @@ final class DatabaseReads {
 
   private void completeBatch(
       Map<ByteKey, PendingRead> batch, List<Entry> rows, int invalidationCount) {
-    hasAnswered = true;
-    problem = null;
+    hasAnswered = true; health.recordSuccess();
     Map<ByteKey, byte[]> storedValues = HashMap.newHashMap(rows.size());
     rows.forEach(row -> storedValues.put(new ByteKey(row.key()), row.value()));
     batch.forEach(
@@ -450,17 +357,17 @@ final class DatabaseReads {
   private void onCatalogMismatch(String message) {
     isCatalogSuspect = true;
     requestCatalogApplication();
-    if (!isAvailable() && loop.nowMs() - startTimeMs >= ANSWER_TIMEOUT_MS) {
+    if (!isAvailable() && loop.nowMs() - startTimeMs >= DatabaseMonitor.SLOW_CALL_MS) {
       failReads(Objects.requireNonNullElse(link.workers().applier().getCallFailure(), message));
     }
   }
 
   boolean isAwaitingReplay() {
-    return problem != null && replayer.isProgressing();
+    return getProblem() != null && replayer.isProgressing();
   }
 
   private void failReads(String cause) {
-    problem = cause;
+    health.recordFailure(cause);
     refusePendingReads(null, cause);
   }
 

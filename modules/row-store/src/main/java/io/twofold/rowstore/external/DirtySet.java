@@ -1,5 +1,6 @@
 package io.twofold.rowstore.external;
 
+import io.twofold.replication.external.WriteBuffer;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.replication.external.OldestWriteTime;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The committed rows that the database may lack. Each is a transient record of the replicated
  * store, and the leader also holds them in memory, in the order in which they are due.
  */
-final class DirtySet {
+final class DirtySet implements WriteBuffer {
   /** The value of a deleted or absent row. A stored row is never empty. */
   static final byte[] ABSENT = {};
 
@@ -30,9 +31,10 @@ final class DirtySet {
 
   static final byte[] OLDEST_WRITE_KEY = {RowKeys.EXTERNAL_STATE_KEYSPACE, 2};
 
-  private static final int MAX_BATCH_ROW_COUNT = 2_000;
+  static final int MAX_BATCH_ROW_COUNT = 2_000;
   private static final int MAX_BATCH_BYTES = 4 << 20;
-  private static final int OVERHEAD_BYTES_PER_ROW = 160;
+  private static final long MAX_BYTES = 8 << 20;
+private static final int OVERHEAD_BYTES_PER_ROW = 160;
 
   private final ReplicatedStore store;
   private final OldestWriteTime oldestWrite;
@@ -123,12 +125,13 @@ final class DirtySet {
     return rows.size() >= MAX_BATCH_ROW_COUNT || byteCount >= MAX_BATCH_BYTES;
   }
 
-  /** Returns for how long the row that is due first has waited. */
-  long getLagMs() {
-    return rows.isEmpty() ? 0 : store.loop().nowMs() - getOldestTimeMs();
-  }
+  @Override
+public Backlog measureBacklog() {return new Backlog(rows.size(), rows.isEmpty() ? 0 : store.loop().nowMs() - getOldestTimeMs());}
 
-  private long getOldestTimeMs() {
+@Override
+public boolean isFull() {return byteCount > MAX_BYTES;}
+
+private long getOldestTimeMs() {
     Row first = batch.isEmpty() ? queue.peekFirst() : batch.getFirst();
     return first == null ? OldestWriteTime.NONE : first.dirtySinceMs;
   }

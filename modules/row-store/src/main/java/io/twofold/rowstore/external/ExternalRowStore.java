@@ -1,5 +1,7 @@
 package io.twofold.rowstore.external;
 
+import io.twofold.replication.external.DatabaseHealth;
+import io.twofold.replication.external.WriteBehind;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.ClusterStatus.DatabaseState.Delay;
 import io.twofold.model.ErrorCode;
@@ -30,11 +32,9 @@ import org.slf4j.LoggerFactory;
  * A row shard's store for one term, with the row keyspace moved to an external database. A read
  * tries the cache, which every write updates, then the dirty set, and last the database.
  */
-final class ExternalRowStore extends ForwardingStore implements StoreRestrictions {
-  private static final Logger LOG = LoggerFactory.getLogger(ExternalRowStore.class);
-  private static final int FLUSH_INTERVAL_MS = 100;
-  private static final long MAX_DIRTY_BYTES = 8 << 20;
-  private static final int MAX_PENDING_READ_COUNT = 8192;
+final class ExternalRowStore extends ForwardingStore implements StoreRestrictions, WriteBehind.Adapter {
+  private static final WriteBehind.Options OPTIONS = new WriteBehind.Options(/* flushDelayMs= */ 100, /* pollIntervalMs= */ 100, DirtySet.MAX_BATCH_ROW_COUNT, DatabaseMonitor.LOADING_ROWS);
+private static final int MAX_PENDING_READ_COUNT = 8192;
 
   private final DatabaseLink link;
   private final EventLoop replicaLoop;
@@ -46,15 +46,10 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   private final RetainedBatches retainedBatches;
   private final Flusher flusher;
   private final DatabaseReads reads;
+private final WriteBehind writeBehind;
   private BooleanSupplier outdatedAddCheck = () -> false;
   private IntPredicate preparedWriteCheck = _ -> true;
 
-  /** Why the store is not ready yet, or null once it is. */
-  private @Nullable String startProblem = DatabaseMonitor.STARTING;
-
-  private Delay startDelay = Delay.LEADER_START;
-
-  private @Nullable String loggedProblem;
   private @Nullable ServerTimeline loggedTimeline;
 
   ExternalRowStore(
@@ -76,15 +71,16 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
     this.pinnedRows = new PinnedRows(store);
     this.retainedBatches = retainedBatches;
     this.flusher = new Flusher(store, link, dirtySet, retainedBatches, pendingTables, state);
-    this.reads =
+    DatabaseHealth health = new DatabaseHealth(store.loop(), store.shard(), link.getDatabase().getName());
+this.reads =
         new DatabaseReads(
             store,
             link,
             flusher,
             new BatchReplayer(store, link, flusher, retainedBatches),
             dirtySet,
-            cache,
-            pendingTables);
+            cache, pendingTables, health);
+this.writeBehind = new WriteBehind(store, OPTIONS, this, dirtySet, flusher.getFence(), health);
   }
 
   /** Starts to flush, and runs {@code onReady} once the store may be used. */
@@ -101,25 +97,12 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   }
 
   private void startFlushing(Runnable onReady) {
-    onClose(() -> monitor.report(shard(), null));
-    onClose(reads::cancelScans);
-    FlushCheck.registerHandler(delegate, flusher::getMinFence, this::findFlushProblem);
     retainedBatches.startExpiry(flusher::getMinFence, reads::isAvailable);
-    loop().scheduleRepeating(FLUSH_INTERVAL_MS, this::onFlushInterval);
-    onFlushInterval();
-    RestoredRowLoader loader =
-        new RestoredRowLoader(
-            delegate,
-            this,
-            () -> {
-              startProblem = null;
-              startDelay = Delay.NONE;
-              onReady.run();
-            });
-    pinnedRows.recover(dirtySet, loader::start);
-  }
+writeBehind.start(monitor);
+pinnedRows.recover(dirtySet, () -> RestoredRows.createLoader(delegate, this, loader -> writeBehind.loadRestoredRecords(loader, onReady)));
+}
 
-  @Override
+@Override
   public void put(byte[] key, byte[] value) {
     if (RowKeys.isRowKey(key)) {
       writeRow(key, value);
@@ -184,10 +167,10 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
     if (!RowKeys.isRowKey(query.fromKey())) {
       delegate.scanIfNeeded(query, isNeeded, callback);
     } else if (query.isReversed()) {
-      reads.scan(query, isNeeded, callback);
+      reads.getScans().scan(query, isNeeded, callback);
     } else {
       // Once a scan has checked narrower bounds, no successor may find an earlier add prepared.
-      reads.scan(query, isNeeded, rows -> whenDurable(() -> callback.accept(rows)));
+      reads.getScans().scan(query, isNeeded, rows -> whenDurable(() -> callback.accept(rows)));
     }
   }
 
@@ -209,9 +192,9 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
 
   @Override
   public boolean isCongested() {
-    return dirtySet.getByteCount() > MAX_DIRTY_BYTES
+    return writeBehind.isCongested()
         || reads.getPendingCount() > MAX_PENDING_READ_COUNT
-        || delegate.isCongested();
+        ;
   }
 
   @Override
@@ -299,12 +282,6 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
     return null;
   }
 
-  void putRestoredRow(Entry row) {
-    startProblem = DatabaseMonitor.LOADING_ROWS;
-    startDelay = Delay.RESTORE;
-    put(row.key(), row.value());
-  }
-
   long getDirtyBytes() {
     return dirtySet.getByteCount();
   }
@@ -315,35 +292,36 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
 
   private void writeRow(byte[] key, byte[] value) {
     flusher.logCatalogVersion();
-    dirtySet.put(key, value);
+    dirtySet.put(key, value); writeBehind.requestFlush();
     cache.put(key, value);
     pinnedRows.onRowWritten(new ByteKey(key), value);
     reads.onRowWritten(key, value);
   }
 
-  private void onFlushInterval() {
-    reads.checkAvailability();
-    pendingTables.resumeExpiredWaiters();
-    // Issuing batches to a database that is ahead would in the end make its fence look right.
-    if (reads.isAvailable()) {
-      logTimeline();
-      flusher.startFlush();
-    }
-    String problem = reads.isAvailable() ? findWriteProblem() : reads.getProblem();
-    logProblemChange(problem);
-    boolean isHealthy = problem == null && reads.isAvailable();
-    monitor.report(
-        shard(),
-        new ClusterStatus.DatabaseState(
-            link.getDatabase().getName(),
-            isHealthy ? startProblem : problem,
-            reads.isAvailable() && startProblem == null,
-            dirtySet.getRowCount(),
-            dirtySet.getLagMs(),
-            isHealthy ? startDelay : reads.isAwaitingReplay() ? Delay.REPLAY : Delay.NONE));
-  }
+  @Override
+public void pollDatabase() {
+reads.checkAvailability();
+pendingTables.resumeExpiredWaiters();
+if (reads.isAvailable()) {logTimeline();}
+if (flusher.isFenceAdvanceDue()) {writeBehind.flushNow();} else if (hasDirtyRows()) {writeBehind.requestFlush();}
+}
 
-  private @Nullable String findWriteProblem() {
+@Override
+public void startFlush() {
+// Issuing batches to a database that is ahead would in the end make its fence look right.
+if (reads.isAvailable()) {logTimeline(); flusher.startFlush();}
+}
+
+@Override
+public boolean isVerified() {return reads.isAvailable();}
+
+@Override
+public WriteBehind.@Nullable Problem findProblem() {
+String message = reads.isAvailable() ? findWriteProblem() : reads.getProblem();
+return message == null ? null : new WriteBehind.Problem(message, reads.isAvailable() && writeBehind.isReady(), reads.isAwaitingReplay() ? Delay.REPLAY : Delay.NONE);
+}
+
+private @Nullable String findWriteProblem() {
     return reads.getTableProblems().values().stream()
         .map(RowDatabase.TableProblem::message)
         .findFirst()
@@ -351,7 +329,8 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
         .orElse(flusher.getProblem());
   }
 
-  private @Nullable String findFlushProblem(FlushCheck check) {
+  @Override
+public @Nullable String findFlushProblem(FlushCheck check) {
     int tableId = check.storeId();
     if (!reads.isAvailable() || reads.getStoredCatalogVersion() < check.catalogVersion()) {
       return Objects.requireNonNullElse(
@@ -376,12 +355,4 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
     }
   }
 
-  private void logProblemChange(@Nullable String problem) {
-    if (problem != null && !problem.equals(loggedProblem)) {
-      LOG.warn("{}", link.describeProblem(problem));
-    } else if (problem == null && loggedProblem != null) {
-      LOG.info("shard {} can use {} again", shard(), link.getDatabase().getName());
-    }
-    loggedProblem = problem;
   }
-}

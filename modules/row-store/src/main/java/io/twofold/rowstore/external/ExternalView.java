@@ -1,5 +1,7 @@
 package io.twofold.rowstore.external;
 
+import java.util.function.LongFunction;
+import io.twofold.replication.external.FenceRange;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.Catalog;
@@ -61,7 +63,10 @@ final class ExternalView implements ShardView {
   void open(Flusher flusher, PendingTables pendingTables) {
     flusher.pause();
     pausedFlusher = flusher;
-    openSnapshot(pendingTables, flusher.getMinFence(), flusher.getMaxFence());
+    FenceRange fence = flusher.getFence();
+long minFence = fence.getMin();
+long maxFence = fence.getMax();
+openSnapshot(pendingTables, found -> fence.findMismatch(found, minFence, maxFence));
   }
 
   private void resumeFlusher() {
@@ -72,10 +77,10 @@ final class ExternalView implements ShardView {
     }
   }
 
-  private void openSnapshot(PendingTables pendingTables, long minFence, long maxFence) {
+  private void openSnapshot(PendingTables pendingTables, LongFunction<@Nullable String> fenceCheck) {
     boolean isCatalogCurrent = link.getCatalog().version() == caller.catalog().version();
     if (isCatalogCurrent && pendingTables.hasUnexpiredWait()) {
-      link.loop().schedule(POLL_INTERVAL_MS, () -> openSnapshot(pendingTables, minFence, maxFence));
+      link.loop().schedule(POLL_INTERVAL_MS, () -> openSnapshot(pendingTables, fenceCheck));
       return;
     }
     List<Catalog.Table> tables = new ArrayList<>();
@@ -102,7 +107,7 @@ final class ExternalView implements ShardView {
           String validationError =
               isClosed
                   ? CLOSED_CAUSE
-                  : FlushState.findFenceValidationError(opened.getFence(), minFence, maxFence);
+                  : fenceCheck.apply(opened.getFence());
           if (validationError == null) {
             localView.scan(
                 DirtySet.FIRST_KEY,

@@ -8,10 +8,7 @@ import io.twofold.runtime.Message;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a shard's log knows of its database.
- *
- * <p>A batch number is logged before its batch is sent, so no two batches share one, whoever leads.
- * A database is therefore intact exactly if its fence lies between the two numbers here.
+ * The stored form of a row shard's fence range. A fence is a batch number.
  *
  * @param clearedNumber the last batch whose rows have left the dirty set
  * @param issuedNumber the last batch that may have been sent
@@ -43,15 +40,4 @@ record FlushState(long clearedNumber, long issuedNumber, long catalogVersion) im
         .writeVarint(catalogVersion);
   }
 
-  /** Returns why what was read at {@code fence} must not be served, or null. */
-  static @Nullable String findFenceValidationError(long fence, long minFence, long maxFence) {
-    if (fence < minFence) {
-      return "it has lost committed rows: it is at batch %d, but had confirmed batch %d"
-          .formatted(fence, minFence);
-    }
-    return fence <= maxFence
-        ? null
-        : "it is at batch %d, which another leader or a newer copy of this cluster wrote"
-            .formatted(fence);
   }
-}

@@ -1,5 +1,6 @@
 package io.twofold.rowstore.external;
 
+import io.twofold.replication.external.FenceRange;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.rowstore.format.RowKeys;
@@ -8,7 +9,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the dirty set to the database, one batch at a time, and owns the {@link FlushState}. */
-final class Flusher {
+final class Flusher implements FenceRange.Format {
   private static final int SLOW_FLUSH_MS = 5_000;
 
   private final ReplicatedStore store;
@@ -16,12 +17,10 @@ final class Flusher {
   private final DirtySet dirtySet;
   private final RetainedBatches retainedBatches;
   private final PendingTables pendingTables;
-  private FlushState state;
+  private final FenceRange fence;
+private long loggedCatalogVersion;
 
-  /** The last issued number that is durable. A higher one may also be given out by a successor. */
-  private volatile long durableNumber;
-
-  /** Whether the next flush is due even without rows. */
+/** Whether the next flush is due even without rows. */
   private boolean isFenceAdvanceDue;
 
   private boolean isFlushing;
@@ -49,32 +48,34 @@ final class Flusher {
     this.dirtySet = dirtySet;
     this.retainedBatches = retainedBatches;
     this.pendingTables = pendingTables;
-    this.state = state;
-    this.durableNumber = state.issuedNumber();
+    this.loggedCatalogVersion = state.catalogVersion();
+this.fence = new FenceRange(store, this, 0);
+fence.restoreRange(state.clearedNumber(), state.issuedNumber(), 0);
   }
 
-  /** Returns the lowest fence of an intact database, from now on. */
-  long getMinFence() {
-    return state.clearedNumber();
-  }
+  @Override
+public void logRange(long min, long max) {store.put(FlushState.KEY, new FlushState(min, max, loggedCatalogVersion).toBytes());}
 
-  /** Returns the highest fence that this leader and its predecessors can have written so far. */
-  long getMaxFence() {
-    return durableNumber;
-  }
+@Override
+public String describeLoss(long found, long min) {
+return "it has lost committed rows: it is at batch %d, but had confirmed batch %d".formatted(found, min);
+}
 
-  /** Returns the check for a fence that is read after this call. */
+FenceRange getFence() {return fence;}
+
+/** Returns the lowest fence of an intact database, from now on. */
+long getMinFence() {return fence.getMin();}
+
+/** Returns the check for a fence that is read after this call. */
   RowDatabase.FenceCheck createFenceCheck() {
     return createFenceCheck(getMinFence());
   }
 
   RowDatabase.FenceCheck createFenceCheck(long minFence) {
-    return fence -> {
-      String mismatch = FlushState.findFenceValidationError(fence, minFence, durableNumber);
-      if (mismatch != null) {
-        throw fence < minFence
-            ? DatabaseException.ofLostBatches(mismatch, fence)
-            : new DatabaseException(mismatch, null);
+    return found -> {
+String mismatch = fence.findMismatch(found, minFence, fence.getMax());
+if (mismatch != null) {
+throw found < minFence ? DatabaseException.ofLostBatches(mismatch, found) : new DatabaseException(mismatch, null);
       }
     };
   }
@@ -84,7 +85,9 @@ final class Flusher {
     isFenceAdvanceDue = true;
   }
 
-  /** Returns why the last flush failed or has not ended, or null. */
+  boolean isFenceAdvanceDue() {return isFenceAdvanceDue;}
+
+/** Returns why the last flush failed or has not ended, or null. */
   @Nullable String getProblem() {
     return sendTimeMs <= link.loop().nowMs() - SLOW_FLUSH_MS
         ? "it has not answered a flush for " + SLOW_FLUSH_MS + " ms"
@@ -103,9 +106,7 @@ final class Flusher {
   /** Keeps a successor with an older catalog from flushing a row without its newest columns. */
   void logCatalogVersion() {
     long version = link.getCatalog().version();
-    if (version > state.catalogVersion()) {
-      logState(new FlushState(state.clearedNumber(), state.issuedNumber(), version));
-    }
+    if (version > loggedCatalogVersion) {loggedCatalogVersion = version; fence.logRange();}
   }
 
   /** Sends no further batch until a matching {@link #resume}. */
@@ -129,14 +130,9 @@ final class Flusher {
     }
     isFenceAdvanceDue = false;
     isFlushing = true;
-    RowDatabase.Batch batch =
-        new RowDatabase.Batch(state.issuedNumber() + 1, state.clearedNumber(), rows);
-    logState(new FlushState(state.clearedNumber(), batch.number(), state.catalogVersion()));
-    store.whenDurable(
-        () -> {
-          durableNumber = batch.number();
-          unsentBatch = batch;
-          sendUnlessPaused();
+    fence.issueNext(number -> {
+unsentBatch = new RowDatabase.Batch(number, fence.getMin(), rows);
+sendUnlessPaused();
         });
   }
 
@@ -160,17 +156,17 @@ final class Flusher {
           link.getDatabase().write(caller, batch);
           return batch;
         },
-        _ -> onFlushed(),
+        _ -> onFlushed(batch.number()),
         this::onFailure);
   }
 
-  private void onFlushed() {
+  private void onFlushed(long batchNumber) {
     isFlushing = false;
     sendTimeMs = Long.MAX_VALUE;
     problem = null;
-    retainedBatches.addBatch(state.issuedNumber(), dirtySet.clearBatch());
-    logState(new FlushState(state.issuedNumber(), state.issuedNumber(), state.catalogVersion()));
-    if (dirtySet.hasFullBatch()) {
+    retainedBatches.addBatch(batchNumber, dirtySet.clearBatch());
+fence.advanceMin(batchNumber, () -> {});
+if (dirtySet.hasFullBatch()) {
       startFlush();
     }
   }
@@ -184,8 +180,4 @@ final class Flusher {
     dirtySet.requeueBatch();
   }
 
-  private void logState(FlushState newState) {
-    state = newState;
-    store.put(FlushState.KEY, newState.toBytes());
   }
-}

@@ -1,5 +1,6 @@
 package io.twofold.document.external;
 
+import io.twofold.replication.external.RestoreLoader;
 import static io.twofold.document.store.DocumentFormat.BODY_KEYSPACE;
 import static io.twofold.document.store.DocumentFormat.HEAD_KEYSPACE;
 
@@ -22,62 +23,46 @@ import org.slf4j.LoggerFactory;
  * Moves the documents that a restore has put in a shard's own storage to its database. The shard
  * serves nothing until they are deleted there, so a new leader can simply begin again.
  */
-final class RestoreLoader {
-  private static final Logger LOG = LoggerFactory.getLogger(RestoreLoader.class);
-  private static final int PAGE_RECORDS = 1000;
-  private static final int PAGE_BYTES = 4 << 20;
+final class RestoredDocuments implements RestoreLoader.Target {
+  private static final Logger LOG = LoggerFactory.getLogger(RestoredDocuments.class);
   private static final byte[] END_KEY = {BODY_KEYSPACE + 1};
 
   private final ReplicatedStore log;
   private final ExternalDocumentStore store;
-  private final Runnable onRecordsFound;
-  private final Runnable onLoaded;
   private final Consumer<String> onFailure;
   private int pendingCount;
   private boolean hasLoadedAny;
 
-  RestoreLoader(
+  RestoredDocuments(
       ReplicatedStore log,
       ExternalDocumentStore store,
-      Runnable onRecordsFound,
-      Runnable onLoaded,
       Consumer<String> onFailure) {
     this.log = log;
     this.store = store;
-    this.onRecordsFound = onRecordsFound;
-    this.onLoaded = onLoaded;
     this.onFailure = onFailure;
   }
 
-  void start() {
-    loadPage(DocumentKeys.MIN_KEY);
-  }
+  RestoreLoader createLoader() {
+return new RestoreLoader(log, DocumentFormat.toRecordKey(BODY_KEYSPACE, DocumentKeys.MIN_KEY), END_KEY, this);
+}
 
-  private void loadPage(ByteKey fromKey) {
-    if (hasLoadedAny && store.isCongested()) {
-      log.loop().schedule(DatabaseSession.RETRY_DELAY_MS, () -> loadPage(fromKey));
-      return;
-    }
-    byte[] recordKey = DocumentFormat.toRecordKey(BODY_KEYSPACE, fromKey);
-    log.scan(recordKey, END_KEY, PAGE_RECORDS, PAGE_BYTES, this::onPage);
-  }
+@Override
+public boolean isCongested() {return store.isCongested();}
 
-  private void onPage(List<ReplicatedStore.Entry> page) {
-    if (page.isEmpty()) {
-      if (hasLoadedAny) {
-        log.deleteRange(new byte[] {HEAD_KEYSPACE}, END_KEY);
-      }
-      log.whenDurable(onLoaded);
-      return;
-    }
-    hasLoadedAny = true;
-    onRecordsFound.run();
-    pendingCount = page.size();
-    ByteKey nextKey = DocumentKeys.getSuccessor(DocumentFormat.toDocumentKey(page.getLast().key()));
-    Runnable onWritten =
+@Override
+public void finishLoad(Runnable onLoaded) {
+if (hasLoadedAny) {log.deleteRange(new byte[] {HEAD_KEYSPACE}, END_KEY);}
+log.whenDurable(onLoaded);
+}
+
+@Override
+public void writePage(List<ReplicatedStore.Entry> page, byte[] nextKey, Runnable onPageWritten) {
+hasLoadedAny = true;
+pendingCount = page.size();
+Runnable onWritten =
         () -> {
           if (--pendingCount == 0) {
-            loadPage(nextKey);
+            onPageWritten.run();
           }
         };
     for (ReplicatedStore.Entry entry : page) {

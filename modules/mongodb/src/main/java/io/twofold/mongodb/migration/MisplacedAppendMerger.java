@@ -1,4 +1,4 @@
-package io.twofold.mongodb;
+package io.twofold.mongodb.migration;
 
 import io.twofold.mongodb.bson.BinaryBsonSource;
 import io.twofold.mongodb.bson.BsonSink;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Release 0.2.0 pushed an append below a top-level array to a new field beside {@code
  * _twofold_value}, named by the index. Adds such elements to the body that it passes on.
  */
-final class MisplacedAppendMerger implements BsonSink {
+public final class MisplacedAppendMerger implements BsonSink {
   /** An open object or array of the body, and what was pushed to it or below it. */
   private static final class Container {
     private final boolean isArray;
@@ -37,7 +37,7 @@ final class MisplacedAppendMerger implements BsonSink {
   private final Deque<Container> containers = new ArrayDeque<>();
   private String name = "";
 
-  MisplacedAppendMerger(RawBsonDocument record, BsonSink target) {
+  public MisplacedAppendMerger(RawBsonDocument record, BsonSink target) {
     this.record = record;
     this.target = target;
   }

@@ -1,0 +1,193 @@
+package io.twofold.document.external;
+
+import io.twofold.document.store.PatchValidator.Violation;
+import static io.twofold.document.external.DocumentDatabase.NO_RECORD;
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.document.json.Draft;
+import io.twofold.document.json.Edit;
+import io.twofold.document.json.EditException;
+import io.twofold.document.json.Outline;
+import io.twofold.document.json.Patch;
+import io.twofold.document.json.ValueMapping;
+import io.twofold.document.store.AbsentVersions;
+import io.twofold.document.store.BodyWindows;
+import io.twofold.document.store.BodyWorker;
+import io.twofold.document.store.CollectionDirectory;
+import io.twofold.document.store.Document;
+import io.twofold.document.store.DocumentKeys;
+import io.twofold.document.store.DocumentStore;
+import io.twofold.document.store.PatchValidator;
+import io.twofold.model.Catalog;
+import io.twofold.model.ClusterStatus;
+import io.twofold.model.ClusterStatus.DatabaseState.Delay;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.ShardView;
+import io.twofold.replication.external.DatabaseMonitor;
+import io.twofold.replication.external.FlushCheck;
+import io.twofold.runtime.ByteBudget;
+import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteWindow;
+import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.MemoryPlan;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the {@link PatchPlan}s of one leadership, on a worker if they are large. */
+final class PatchPlanner {
+/** About how many copies of its input a {@link PatchPlan} makes. */
+  private static final int PLAN_COPY_COUNT = 6;
+
+  enum PlanPurpose {
+    COMMIT,
+    VOTE,
+    GROUP_VOTE
+  }
+
+  private final ExternalDocumentStore store;
+private final DocumentDatabase database;
+private final DatabaseSession session;
+private final BodyWorker worker;
+private final ByteWindow.Share planWindow;
+
+PatchPlanner(ExternalDocumentStore store, BodyWorker worker, BodyWindows windows) {
+this.store = store; this.database = store.database; this.session = store.session; this.worker = worker;
+this.planWindow = windows.largeRewrites().openShare(store.loop, Long.MAX_VALUE);
+store.log.onClose(planWindow::close);
+}
+
+void findViolation(
+      ByteKey key,
+      long version,
+      Patch patch,
+      PlanPurpose purpose,
+      BooleanSupplier isNeeded,
+      Consumer<@Nullable Violation> callback) {
+    planPatch(
+        key,
+        version,
+        patch,
+        purpose,
+        false,
+        isNeeded,
+        (_, plan) ->
+            callback.accept(
+                plan instanceof PatchPlan.Invalid(var cause, int validCount)
+                    ? new Violation(cause, Math.min(validCount, patch.editCount() - 1))
+                    : null),
+        () -> callback.accept(null));
+  }
+
+  private void readVersion(
+      ByteKey key,
+      long version,
+      boolean needsBody,
+      Consumer<RecordState> onFound,
+      Runnable onConflict) {
+    session.read(
+        key,
+        needsBody,
+        state -> {
+          if (store.describe(key, state).version() == version && !store.isDropped(key)) {
+            onFound.accept(state);
+          } else {
+            onConflict.run();
+          }
+        });
+  }
+
+  /** Passes a plan that is ready or invalid to {@code onPlanned}. */
+  void planPatch(
+      ByteKey key,
+      long version,
+      Patch patch,
+      PlanPurpose purpose,
+      boolean usesBody,
+      BooleanSupplier isNeeded,
+      BiConsumer<RecordState, PatchPlan> onPlanned,
+      Runnable onConflict) {
+    Consumer<RecordState> onFound =
+        state -> {
+          List<Edit> unflushed = store.listEdits(key, state);
+          StoredDocument document = usesBody ? state.document() : null;
+          runOnWorker(
+              Edit.estimateSize(unflushed) + patch.size(),
+              usesBody ? state.outline().size() : 0,
+              isNeeded,
+              () -> {
+                boolean isVote = purpose != PlanPurpose.COMMIT;
+                IntermediateBodyCheck check =
+                    purpose == PlanPurpose.GROUP_VOTE ? new IntermediateBodyCheck(database) : null;
+                PatchPlan plan =
+                    PatchPlan.compute(
+                        database,
+                        state,
+                        document,
+                        unflushed,
+                        patch.decodeEdits(),
+                        isVote,
+                        check != null ? check::tryApply : Draft::tryApply);
+                int collectionId = DocumentKeys.getCollectionId(key);
+                plan = isVote ? plan.checkIndexes(database, collectionId) : plan;
+                return check != null ? check.checkPlan(plan, collectionId) : plan;
+              },
+              plan -> {
+                if (plan instanceof PatchPlan.NeedsBody) {
+                  planPatch(key, version, patch, purpose, true, isNeeded, onPlanned, onConflict);
+                } else {
+                  onPlanned.accept(state, plan);
+                }
+              });
+        };
+    readVersion(key, version, usesBody, onFound, onConflict);
+  }
+
+  /**
+   * Is {@link BodyWorker#run} for a task that applies edits to a body from the database. A large
+   * one waits for the node's window, and is dropped unless {@code isNeeded} at its turn (R31).
+   */
+  <T> void runOnWorker(
+      long editBytes,
+      int bodyBytes,
+      BooleanSupplier isNeeded,
+      Supplier<T> task,
+      Consumer<T> callback) {
+    long inputBytes = editBytes + bodyBytes;
+    if (worker.isInline(inputBytes)) {
+      callback.accept(task.get());
+      return;
+    }
+    Runnable releaser =
+        () -> {
+          session.releaseBody(bodyBytes);
+          planWindow.releaseBytes(PLAN_COPY_COUNT * inputBytes);
+        };
+    session.retainBody(bodyBytes);
+    planWindow.reserveBytes(
+        PLAN_COPY_COUNT * inputBytes,
+        () -> {
+          if (!isNeeded.getAsBoolean()) {
+            releaser.run();
+            return;
+          }
+          worker.run(
+              inputBytes,
+              task,
+              result -> {
+                releaser.run();
+                callback.accept(result);
+              });
+        });
+  }
+
+  }

@@ -1,0 +1,170 @@
+package io.twofold.replication.external;
+
+import io.twofold.model.ClusterStatus.DatabaseState;
+import io.twofold.model.ClusterStatus.DatabaseState.Delay;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.runtime.Cancellable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One leader's write-behind to an external database: its start, the time of each flush, the
+ * backpressure and the reported state. An {@link Adapter} has the formats and makes the calls.
+ */
+public final class WriteBehind {
+  /** A database that works, but is this far behind, gets no further writes. */
+  private static final long MAX_FLUSH_LAG_MS = 3_000;
+
+  /** The part that is specific to rows or to documents. */
+  public interface Adapter {
+    /** Starts to write what is due. Calls {@link #requestFlush} for what must wait. */
+    void startFlush();
+
+    /** Runs periodic work, just before the state is reported. */
+    void pollDatabase();
+
+    /** Returns whether this leader has found the database's fence intact. */
+    boolean isVerified();
+
+    @Nullable Problem findProblem();
+
+    /** Returns null if the database has every commit that {@code check} asks about. */
+    @Nullable String findFlushProblem(FlushCheck check);
+  }
+
+  /** {@code delay} is {@link Delay#NONE} unless the problem ends by itself. */
+  public record Problem(String message, boolean isServing, Delay delay) {}
+
+  /**
+   * The parameters of a store.
+   *
+   * @param flushDelayMs for how long a write waits for others to share its batch
+   * @param batchWriteCount how many writes one call takes
+   * @param restoreMessage the problem to report while restored records are loaded
+   */
+  public record Options(
+      long flushDelayMs, long pollIntervalMs, int batchWriteCount, String restoreMessage) {}
+
+  private enum Phase {
+    STARTING,
+    RESTORING,
+    READY
+  }
+
+  private final ReplicatedStore log;
+  private final Options options;
+  private final Adapter adapter;
+  private final WriteBuffer buffer;
+  private final FenceRange fence;
+  private final DatabaseHealth health;
+
+  private DatabaseMonitor monitor = (_, _) -> {};
+  private Phase phase = Phase.STARTING;
+  private @Nullable Cancellable flushTimer;
+  private boolean isLagging;
+
+  public WriteBehind(
+      ReplicatedStore log,
+      Options options,
+      Adapter adapter,
+      WriteBuffer buffer,
+      FenceRange fence,
+      DatabaseHealth health) {
+    this.log = log;
+    this.options = options;
+    this.adapter = adapter;
+    this.buffer = buffer;
+    this.fence = fence;
+    this.health = health;
+  }
+
+  /** Starts to poll the adapter and to report, until the leadership ends. */
+  public void start(DatabaseMonitor stateMonitor) {
+    monitor = stateMonitor;
+    log.onClose(() -> monitor.report(log.shard(), null));
+    FlushCheck.registerHandler(log, fence::getMin, adapter::findFlushProblem);
+    log.loop().scheduleRepeating(options.pollIntervalMs(), this::pollAdapter);
+    pollAdapter();
+  }
+
+  /** Moves any restored records to the database, and then runs {@code onReady}. */
+  public void loadRestoredRecords(RestoreLoader loader, Runnable onReady) {
+    loader.start(
+        () -> setPhase(Phase.RESTORING),
+        () -> {
+          setPhase(Phase.READY);
+          onReady.run();
+        });
+  }
+
+  public boolean isReady() {
+    return phase == Phase.READY;
+  }
+
+  /** Makes sure that a flush starts within the flush delay. */
+  public void requestFlush() {
+    if (flushTimer == null) {
+      flushTimer = log.loop().schedule(options.flushDelayMs(), this::flushNow);
+    }
+  }
+
+  public void flushNow() {
+    if (flushTimer != null) {
+      flushTimer.cancel();
+      flushTimer = null;
+    }
+    adapter.startFlush();
+  }
+
+  /** Returns, in constant time, whether the shard should prepare no further write for now. */
+  public boolean isCongested() {
+    return isLagging || buffer.isFull() || log.isCongested();
+  }
+
+  /** Returns why the shard does not serve yet, apart from any problem. */
+  public Delay getStartDelay() {
+    return switch (phase) {
+      case STARTING -> Delay.LEADER_START;
+      case RESTORING -> Delay.RESTORE;
+      case READY -> adapter.isVerified() ? Delay.NONE : Delay.LEADER_START;
+    };
+  }
+
+  public void reportState() {
+    WriteBuffer.Backlog backlog = buffer.measureBacklog();
+    Problem problem = adapter.findProblem();
+    health.logProblem(problem == null ? null : problem.message());
+    // The writes of one blocked table age without limit, and must not stop those of the others.
+    isLagging =
+        problem == null
+            && backlog.lagMs() > MAX_FLUSH_LAG_MS
+            && backlog.writeCount() > options.batchWriteCount();
+    problem = problem != null ? problem : findStartProblem();
+    monitor.report(
+        log.shard(),
+        new DatabaseState(
+            health.getDatabaseName(),
+            problem == null ? null : problem.message(),
+            problem == null || problem.isServing(),
+            backlog.writeCount(),
+            backlog.lagMs(),
+            problem == null ? Delay.NONE : problem.delay()));
+  }
+
+  private @Nullable Problem findStartProblem() {
+    Delay delay = getStartDelay();
+    String message = delay == Delay.RESTORE ? options.restoreMessage() : DatabaseMonitor.STARTING;
+    return delay == Delay.NONE ? null : new Problem(message, false, delay);
+  }
+
+  private void pollAdapter() {
+    adapter.pollDatabase();
+    reportState();
+  }
+
+  private void setPhase(Phase newPhase) {
+    if (phase != newPhase) {
+      phase = newPhase;
+      reportState();
+    }
+  }
+}

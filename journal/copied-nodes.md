@@ -41,12 +41,16 @@ restarting won as soon as its original was down for 3 s.
 | A lease that a holder must have renewed within the timeout | A slow database would stop the flushes that relieve it. It would not keep a copy out, only end a displaced original a second earlier. |
 | One lease for the cluster, joined through a peer (chosen) | Any one running node keeps all copies out. A rebooted node no longer waits 3 s, unless all have rebooted. |
 
-Three details each answer a failure of a simpler version:
+Four details each answer a failure of a simpler version. The simulator found the last:
 
 - Only a call to the database starts a generation. If the renewal timer could, the copy of a single node would take the lease during a full restart, and halt its original.
 - A generation starts by a compare-and-set on one record. With one for each node, a copy and a rebooted original could each take some.
 - A known copy writes a marker, since otherwise it waits for the next full stop. It needs three renewals as proof: one can be a dead process's last write, and one a database that returns to a newer state.
 
 A lease is stored only in a database that records the cluster. Otherwise a renewal would create `twofold_internal` in a database that is about to be restored. A foreign key removes a trial's leases with its cluster.
+- The records of expelled nodes do not count. One that was cut off from its peers, but not from the database, kept the rebooted survivors out for ever.
+
+On real processes, with the copy in a network namespace that reached only the two databases, a copy of all nine nodes moved no fence in 25 s while the six original store nodes were down.
+Two earlier trials isolated it with `--blocked-peers-file`, which takes effect only after a node's first heartbeats. Those copies ran at their originals' addresses, so the coordinators rightly took them for the nodes.
 
 Every simulated node with external stores now holds leases. `IsolatedCopyTest` runs two whole clusters on the same databases, and `NodeLeaseTest` has the single steps.

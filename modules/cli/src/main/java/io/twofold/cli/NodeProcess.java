@@ -110,7 +110,7 @@ record NodeProcess(
             security.archiveStores(),
             config,
             load);
-    leases.startRenewal(node::findFoundingId);
+    leases.startRenewal(node);
     ApiServer server =
         ApiServer.start(
             new ServerOptions(

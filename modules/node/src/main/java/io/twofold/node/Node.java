@@ -328,11 +328,13 @@ public final class Node implements AutoCloseable {
   }
 
   /** Is empty until the cluster is founded. Thread-safe. */
-  public Optional<String> findFoundingId() {
+  Optional<String> findFoundingId() {
     return Optional.of(topology.getFoundingId()).filter(id -> !id.equals(ClusterIdentity.NONE));
   }
 
-  public ClusterService cluster() {
+  boolean isFormerMember(int nodeId) {return topology.getEpoch().expelledIds().contains(nodeId) || topology.getMetadata().listRemovedNodeIds().contains(nodeId);}
+
+public ClusterService cluster() {
     return clusterService;
   }
 

@@ -1,5 +1,6 @@
 package io.twofold.node;
 
+import java.util.function.IntPredicate;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.external.DatabaseLease;
 import io.twofold.replication.external.NodeLease;
@@ -33,6 +34,7 @@ public final class NodeLeases implements NodeLease.Registry {
   private final LongSupplier nanoClock;
   private final ChecksummedFile copyMarker;
   private final List<NodeLease> leases = new CopyOnWriteArrayList<>();
+private volatile IntPredicate formerMemberCheck = _ -> false;
 
   /** Only a process at a member's stored address can send a message (R42). */
   private final Map<Integer, String> peerHolders = new ConcurrentHashMap<>();
@@ -61,17 +63,17 @@ public final class NodeLeases implements NodeLease.Registry {
         new NodeLease(
             databaseName,
             store,
-            new NodeLease.Claimant(runtime.nodeId(), holder, this::isPeer, this::haltAsCopy),
+            new NodeLease.Claimant(runtime.nodeId(), holder, this::isPeer, nodeId -> formerMemberCheck.test(nodeId), this::haltAsCopy),
             nanoClock);
     leases.add(lease);
     return lease;
   }
 
   /**
-   * Polls each database while {@code foundingId} is present. A node that stops leaves its records,
+   * Polls each database once the cluster is founded. A node that stops leaves its records,
    * so that its restart has precedence over a copy.
    */
-  public void startRenewal(Supplier<Optional<String>> foundingId) {
+  public void startRenewal(Node node) {formerMemberCheck = node::isFormerMember;
     if (leases.isEmpty()) {
       return;
     }
@@ -85,7 +87,7 @@ public final class NodeLeases implements NodeLease.Registry {
           loop.register(
               HOLDER_RESPONSE_ADDRESS,
               (nodeId, response) -> peerHolders.put(nodeId, response.readString()));
-          leases.forEach(lease -> pollRepeatedly(worker, lease, foundingId));
+          leases.forEach(lease -> pollRepeatedly(worker, lease, node::findFoundingId));
         });
   }
 

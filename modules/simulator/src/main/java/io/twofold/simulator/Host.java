@@ -189,7 +189,7 @@ public final class Host implements MachineLoad {
           new NodeLeases(runtime, world.getNode(id()).getBootId(), () -> 1_000 * world.nowUs());
       ExternalDatabases leased = new LeasedDatabases(leases).wrapDatabases(databases);
       node = Node.start(runtime, engine, leased, _ -> objectStore, clusterConfig, this);
-      leases.startRenewal(node::findFoundingId);
+      leases.startRenewal(node);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,5 +1,7 @@
 package io.twofold.replication.external;
 
+import java.util.function.IntPredicate;
+import java.util.TreeMap;
 import io.twofold.model.TwofoldException;
 import java.time.Duration;
 import java.util.Map;
@@ -56,13 +58,13 @@ public final class NodeLease {
    * The process that needs the lease.
    *
    * @param peerCheck whether the node with an id has answered this process as a holder
+   * @param formerMemberCheck whether the cluster has expelled or removed the node with an id
    * @param copyHandler receives the reason, once another process is known to run as this node
    */
   public record Claimant(
       int nodeId,
       String holder,
-      BiPredicate<Integer, String> peerCheck,
-      Consumer<String> copyHandler) {}
+      BiPredicate<Integer, String> peerCheck, IntPredicate formerMemberCheck, Consumer<String> copyHandler) {}
 
   private final String databaseName;
   private final Store store;
@@ -131,7 +133,7 @@ public final class NodeLease {
         }
       } else if (hasOwnOrPeerRecord(states, generation)) {
         writeRecords(foundingId, states, generation);
-      } else if (!states.equals(observedStates)) {
+      } else if (!omitFormerMembers(states).equals(observedStates)) {
         observeForeignHolders(states, generation);
       } else if (mayTakeOver && startNanos - observedNanos >= timeout.toNanos()) {
         writeRecords(foundingId, states, generation + 1);
@@ -145,7 +147,14 @@ public final class NodeLease {
     }
   }
 
-  private boolean hasOwnOrPeerRecord(Map<Integer, State> states, long generation) {
+  /** A node that was expelled while it was unreachable may renew its record for ever. */
+private Map<Integer, State> omitFormerMembers(Map<Integer, State> states) {
+Map<Integer, State> remaining = new TreeMap<>(states);
+remaining.keySet().removeIf(claimant.formerMemberCheck()::test);
+return remaining;
+}
+
+private boolean hasOwnOrPeerRecord(Map<Integer, State> states, long generation) {
     return states.entrySet().stream()
         .filter(entry -> entry.getValue().generation() == generation)
         .anyMatch(
@@ -178,7 +187,7 @@ public final class NodeLease {
 
   private void observeForeignHolders(Map<Integer, State> states, long generation) {
     heldGeneration = NO_GENERATION;
-    observedStates = states;
+    observedStates = omitFormerMembers(states);
     observedNanos = nanoClock.getAsLong();
     State example =
         states.values().stream()

@@ -168,7 +168,7 @@ class NodeLeaseTest {
             nodeId,
             holder,
             (_, peerHolder) -> List.of(peerHolders).contains(peerHolder),
-            haltCauses::add);
+            _ -> false, haltCauses::add);
     return new NodeLease("db", store, claimant, () -> nowNanos);
   }
 

@@ -335,7 +335,7 @@ public final class PostgresDatabase implements RowDatabase {
   private <T> T runOnNewSession(SchemaCall<T> call, Predicate<T> ownsSession)
       throws DatabaseException {
     try {
-      SqlSession session = SqlSession.open(url);
+      SqlSession session = pool.openDedicatedSession();
       boolean isOwnedByCall = false;
       try {
         T result = call.run(session);

@@ -53,7 +53,8 @@ final class PostgresUrl {
   private final List<String> hosts;
   private final String databaseName;
   private final KnownTimelines timelines = new KnownTimelines();
-  private volatile int primaryIndex;
+  private final PoolerCheck poolerCheck = new PoolerCheck();
+private volatile int primaryIndex;
 
   /** Takes ownership of a connection, and throws if its server is unusable. */
   interface ConnectionSetup<T> {
@@ -95,7 +96,9 @@ final class PostgresUrl {
     return name;
   }
 
-  KnownTimelines getTimelines() {
+  PoolerCheck getPoolerCheck() {return poolerCheck;}
+
+KnownTimelines getTimelines() {
     return timelines;
   }
 

@@ -23,7 +23,9 @@ final class SessionPool {
   private static final long MAX_UNCHECKED_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long CONNECT_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private final PostgresUrl url;
+  private static final long MAX_SURPLUS_IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+private final PostgresUrl url;
   private final BlockingDeque<IdleSession> idleSessions = new LinkedBlockingDeque<>();
 
   /**
@@ -75,8 +77,19 @@ final class SessionPool {
     return idle;
   }
 
-  /** Takes back a session that has no open transaction. */
-  void release(SqlSession session) {
+  /** Returns a session whose state the caller may change, and that it must close. */
+SqlSession openDedicatedSession() throws SQLException {
+try {return SqlSession.open(url);} catch (SQLException e) {
+SqlSession idle = SqlFailures.isConnectionLimit(e) && countSharedSessions() > 0 ? pollIdleSession(WAIT_TIMEOUT_SECONDS) : null;
+if (idle == null) {throw e;}
+sharedSessions.remove(idle);
+return idle;
+}
+}
+
+/** Takes back a session that has no open transaction. */
+void release(SqlSession session) {
+closeSurplusSession();
     if (idleSessions.size() < MAX_IDLE_COUNT && session.isReusable()) {
       sharedSessions.add(session);
       idleSessions.addFirst(new IdleSession(session, System.nanoTime()));
@@ -101,7 +114,15 @@ final class SessionPool {
     }
   }
 
-  private int countSharedSessions() {
+  /** Returns the connections of a past burst to the server, where other nodes may lack them. */
+private void closeSurplusSession() {
+IdleSession oldest = idleSessions.peekLast();
+if (oldest != null && System.nanoTime() - oldest.releaseNanos() > MAX_SURPLUS_IDLE_NANOS && idleSessions.removeLastOccurrence(oldest)) {
+oldest.session().close();
+}
+}
+
+private int countSharedSessions() {
     sharedSessions.removeIf(session -> !session.isReusable());
     return sharedSessions.size();
   }

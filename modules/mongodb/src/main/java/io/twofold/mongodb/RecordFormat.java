@@ -1,6 +1,5 @@
 package io.twofold.mongodb;
 
-import io.twofold.mongodb.migration.MisplacedAppendMerger;
 import io.twofold.document.external.StoredDocument;
 import io.twofold.document.json.JsonPointers;
 import io.twofold.document.json.WriteTimes;
@@ -14,6 +13,7 @@ import io.twofold.mongodb.bson.BsonToJson;
 import io.twofold.mongodb.bson.DecodingLossDetector;
 import io.twofold.mongodb.bson.PlainBson;
 import io.twofold.mongodb.bson.ValueVisitor;
+import io.twofold.mongodb.migration.MisplacedAppendMerger;
 import io.twofold.runtime.ByteKey;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

@@ -332,9 +332,12 @@ public final class Node implements AutoCloseable {
     return Optional.of(topology.getFoundingId()).filter(id -> !id.equals(ClusterIdentity.NONE));
   }
 
-  boolean isFormerMember(int nodeId) {return topology.getEpoch().expelledIds().contains(nodeId) || topology.getMetadata().listRemovedNodeIds().contains(nodeId);}
+  boolean isFormerMember(int nodeId) {
+    return topology.getEpoch().expelledIds().contains(nodeId)
+        || topology.getMetadata().listRemovedNodeIds().contains(nodeId);
+  }
 
-public ClusterService cluster() {
+  public ClusterService cluster() {
     return clusterService;
   }
 

@@ -1,6 +1,5 @@
 package io.twofold.node;
 
-import java.util.function.IntPredicate;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.external.DatabaseLease;
 import io.twofold.replication.external.NodeLease;
@@ -16,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -34,7 +34,7 @@ public final class NodeLeases implements NodeLease.Registry {
   private final LongSupplier nanoClock;
   private final ChecksummedFile copyMarker;
   private final List<NodeLease> leases = new CopyOnWriteArrayList<>();
-private volatile IntPredicate formerMemberCheck = _ -> false;
+  private volatile IntPredicate formerMemberCheck = _ -> false;
 
   /** Only a process at a member's stored address can send a message (R42). */
   private final Map<Integer, String> peerHolders = new ConcurrentHashMap<>();
@@ -63,17 +63,23 @@ private volatile IntPredicate formerMemberCheck = _ -> false;
         new NodeLease(
             databaseName,
             store,
-            new NodeLease.Claimant(runtime.nodeId(), holder, this::isPeer, nodeId -> formerMemberCheck.test(nodeId), this::haltAsCopy),
+            new NodeLease.Claimant(
+                runtime.nodeId(),
+                holder,
+                this::isPeer,
+                nodeId -> formerMemberCheck.test(nodeId),
+                this::haltAsCopy),
             nanoClock);
     leases.add(lease);
     return lease;
   }
 
   /**
-   * Polls each database once the cluster is founded. A node that stops leaves its records,
-   * so that its restart has precedence over a copy.
+   * Polls each database once the cluster is founded. A node that stops leaves its records, so that
+   * its restart has precedence over a copy.
    */
-  public void startRenewal(Node node) {formerMemberCheck = node::isFormerMember;
+  public void startRenewal(Node node) {
+    formerMemberCheck = node::isFormerMember;
     if (leases.isEmpty()) {
       return;
     }

@@ -34,13 +34,14 @@ final class PoolerCheck {
 
   /** A second client's open transaction takes the session {@code pid}, if the pooler shares it. */
   private boolean isSessionShared(PostgresUrl url, Connection connection, int pid) {
-    try (Connection probe = url.openConnection(); Statement statement = probe.createStatement()) {
+    try (Connection probe = url.openConnection();
+        Statement statement = probe.createStatement()) {
       probe.setNetworkTimeout(Runnable::run, PROBE_TIMEOUT_MS);
-      
+
       for (int round = 0; round < ROUND_COUNT; round++) {
         // The driver would prepare its own ROLLBACK under a name, which a shared session rejects.
-statement.execute("BEGIN");
-boolean isShared = queryBackendPid(probe) == pid || queryBackendPid(connection) != pid;
+        statement.execute("BEGIN");
+        boolean isShared = queryBackendPid(probe) == pid || queryBackendPid(connection) != pid;
         statement.execute("ROLLBACK");
         if (isShared) {
           return true;

@@ -54,7 +54,7 @@ final class PostgresUrl {
   private final String databaseName;
   private final KnownTimelines timelines = new KnownTimelines();
   private final PoolerCheck poolerCheck = new PoolerCheck();
-private volatile int primaryIndex;
+  private volatile int primaryIndex;
 
   /** Takes ownership of a connection, and throws if its server is unusable. */
   interface ConnectionSetup<T> {
@@ -96,9 +96,11 @@ private volatile int primaryIndex;
     return name;
   }
 
-  PoolerCheck getPoolerCheck() {return poolerCheck;}
+  PoolerCheck getPoolerCheck() {
+    return poolerCheck;
+  }
 
-KnownTimelines getTimelines() {
+  KnownTimelines getTimelines() {
     return timelines;
   }
 

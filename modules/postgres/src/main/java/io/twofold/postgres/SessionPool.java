@@ -25,7 +25,7 @@ final class SessionPool {
 
   private static final long MAX_SURPLUS_IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-private final PostgresUrl url;
+  private final PostgresUrl url;
   private final BlockingDeque<IdleSession> idleSessions = new LinkedBlockingDeque<>();
 
   /**
@@ -78,18 +78,25 @@ private final PostgresUrl url;
   }
 
   /** Returns a session whose state the caller may change, and that it must close. */
-SqlSession openDedicatedSession() throws SQLException {
-try {return SqlSession.open(url);} catch (SQLException e) {
-SqlSession idle = SqlFailures.isConnectionLimit(e) && countSharedSessions() > 0 ? pollIdleSession(WAIT_TIMEOUT_SECONDS) : null;
-if (idle == null) {throw e;}
-sharedSessions.remove(idle);
-return idle;
-}
-}
+  SqlSession openDedicatedSession() throws SQLException {
+    try {
+      return SqlSession.open(url);
+    } catch (SQLException e) {
+      SqlSession idle =
+          SqlFailures.isConnectionLimit(e) && countSharedSessions() > 0
+              ? pollIdleSession(WAIT_TIMEOUT_SECONDS)
+              : null;
+      if (idle == null) {
+        throw e;
+      }
+      sharedSessions.remove(idle);
+      return idle;
+    }
+  }
 
-/** Takes back a session that has no open transaction. */
-void release(SqlSession session) {
-closeSurplusSession();
+  /** Takes back a session that has no open transaction. */
+  void release(SqlSession session) {
+    closeSurplusSession();
     if (idleSessions.size() < MAX_IDLE_COUNT && session.isReusable()) {
       sharedSessions.add(session);
       idleSessions.addFirst(new IdleSession(session, System.nanoTime()));
@@ -115,14 +122,16 @@ closeSurplusSession();
   }
 
   /** Returns the connections of a past burst to the server, where other nodes may lack them. */
-private void closeSurplusSession() {
-IdleSession oldest = idleSessions.peekLast();
-if (oldest != null && System.nanoTime() - oldest.releaseNanos() > MAX_SURPLUS_IDLE_NANOS && idleSessions.removeLastOccurrence(oldest)) {
-oldest.session().close();
-}
-}
+  private void closeSurplusSession() {
+    IdleSession oldest = idleSessions.peekLast();
+    if (oldest != null
+        && System.nanoTime() - oldest.releaseNanos() > MAX_SURPLUS_IDLE_NANOS
+        && idleSessions.removeLastOccurrence(oldest)) {
+      oldest.session().close();
+    }
+  }
 
-private int countSharedSessions() {
+  private int countSharedSessions() {
     sharedSessions.removeIf(session -> !session.isReusable());
     return sharedSessions.size();
   }

@@ -69,7 +69,7 @@ public final class SqlSession implements AutoCloseable {
     SqlSession session = new SqlSession(url, connection);
     try {
       url.getPoolerCheck().requireOwnSession(url, connection);
-session.requireSetting("server_version_num", "::int >= 150000", "version 15 or later");
+      session.requireSetting("server_version_num", "::int >= 150000", "version 15 or later");
       session.requireSetting("server_encoding", " = 'UTF8'", "a database with the encoding UTF8");
       session.requireSetting("fsync", " = 'on'", "fsync = on");
       session.roleSearchPath = session.queryStrings("SHOW search_path").getFirst();

@@ -410,18 +410,19 @@ class PostgresDatabaseTest extends TestServer {
   }
 
   @Test
-void schemaChangeUsesAnIdleSessionAtTheConnectionLimit() throws DatabaseException {
-String url = createDatabase();
-try (PostgresDatabase database = new PostgresDatabase(createRole(url, "exhausted"), "test")) {
-applyCatalog(database, "founding", Catalog.EMPTY);
-runSql(url, "ALTER ROLE exhausted CONNECTION LIMIT 0");
+  void schemaChangeUsesAnIdleSessionAtTheConnectionLimit() throws DatabaseException {
+    String url = createDatabase();
+    try (PostgresDatabase database = new PostgresDatabase(createRole(url, "exhausted"), "test")) {
+      applyCatalog(database, "founding", Catalog.EMPTY);
+      runSql(url, "ALTER ROLE exhausted CONNECTION LIMIT 0");
 
-assertThatCode(() -> database.checkCatalog("founding", Catalog.EMPTY, CATALOG).run()).doesNotThrowAnyException();
-}
-}
+      assertThatCode(() -> database.checkCatalog("founding", Catalog.EMPTY, CATALOG).run())
+          .doesNotThrowAnyException();
+    }
+  }
 
-@Test
-void viewOpensAfterTheServerHasEndedIdleSessions() throws DatabaseException {
+  @Test
+  void viewOpensAfterTheServerHasEndedIdleSessions() throws DatabaseException {
     String url = createDatabase();
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
       applyCatalog(database, "founding", CATALOG);

@@ -46,7 +46,8 @@ final class ChangeFlusher {
   }
 
   private void scheduleFlush(ByteKey key) {
-    dueKeys.add(key); store.writeBehind.requestFlush();
+    dueKeys.add(key);
+    store.writeBehind.requestFlush();
   }
 
   void flushDueKeys() {

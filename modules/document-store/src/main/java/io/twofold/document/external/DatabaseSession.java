@@ -1,34 +1,27 @@
 package io.twofold.document.external;
 
-import io.twofold.replication.external.DatabaseHealth;
-import io.twofold.replication.external.FenceRange;
-import static java.util.Objects.requireNonNull;
-
 import io.twofold.document.external.DocumentDatabase.ReadResult;
 import io.twofold.document.external.DocumentDatabase.Write;
 import io.twofold.document.external.DocumentDatabase.WriteResult;
 import io.twofold.document.store.CollectionDirectory;
-import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.Versions;
 import io.twofold.model.Catalog;
 import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.external.DatabaseHealth;
+import io.twofold.replication.external.FenceRange;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One leader's calls to its database: a batch of reads and a batch of writes in turn, never two at
@@ -83,7 +76,7 @@ final class DatabaseSession {
   private final DataProblems problems;
   private final Predicate<Integer> isDrained;
   private final DocumentFenceFormat fenceFormat;
-final FenceRange fence;
+  final FenceRange fence;
   private final RecordCache cache;
   final ReadQueue reads;
   private final Deque<QueuedWrite> writes = new ArrayDeque<>();
@@ -131,10 +124,11 @@ final FenceRange fence;
     this.health = health;
     this.maxWriteCount = loop.getLimit(MAX_BATCH_COUNT);
     this.fenceFormat = new DocumentFenceFormat(log);
-this.fence = fenceFormat.createRange();
+    this.fence = fenceFormat.createRange();
     this.lastVersion = Versions.getFirstVersion(log.term());
     this.cache = new RecordCache(log.getCache(), lastVersion);
-this.reads = new ReadQueue(loop, collections, problems, cache, attachmentValidator, this::scheduleCalls);
+    this.reads =
+        new ReadQueue(loop, collections, problems, cache, attachmentValidator, this::scheduleCalls);
   }
 
   void start() {
@@ -282,7 +276,7 @@ this.reads = new ReadQueue(loop, collections, problems, cache, attachmentValidat
       cache.invalidateAll();
     }
     reads.completeReads(keys, result, lastVersion);
-sendWrites();
+    sendWrites();
   }
 
   private void sendWrites() {

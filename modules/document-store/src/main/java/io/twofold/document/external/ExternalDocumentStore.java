@@ -1,12 +1,9 @@
 package io.twofold.document.external;
 
-import io.twofold.document.external.PatchPlanner.PlanPurpose;
-import io.twofold.replication.external.DatabaseHealth;
-import io.twofold.replication.external.WriteBehind;
 import static io.twofold.document.external.DocumentDatabase.NO_RECORD;
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.document.json.Draft;
+import io.twofold.document.external.PatchPlanner.PlanPurpose;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.Outline;
@@ -23,24 +20,20 @@ import io.twofold.document.store.DocumentStore;
 import io.twofold.document.store.PatchValidator;
 import io.twofold.document.store.WriteTimeStore;
 import io.twofold.model.Catalog;
-import io.twofold.model.ClusterStatus;
 import io.twofold.model.ClusterStatus.DatabaseState.Delay;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
+import io.twofold.replication.external.DatabaseHealth;
 import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.replication.external.FlushCheck;
+import io.twofold.replication.external.WriteBehind;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteKey;
-import io.twofold.runtime.ByteWindow;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.MemoryPlan;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -54,17 +47,21 @@ import org.jspecify.annotations.Nullable;
  * versions. A record has an attachment only if release 0.2.0 wrote it, until its next flush.
  */
 public final class ExternalDocumentStore
-implements DocumentStore, WriteTimeStore, PatchValidator, ValueMapping.Provider, WriteBehind.Adapter {
+    implements DocumentStore,
+        WriteTimeStore,
+        PatchValidator,
+        ValueMapping.Provider,
+        WriteBehind.Adapter {
   private static final RecordState UNREAD = RecordState.of(StoredDocument.MISSING);
   private static final long FLUSH_DELAY_MS = 50;
-private static final long REPORT_INTERVAL_MS = 250;
+  private static final long REPORT_INTERVAL_MS = 250;
   private static final long FENCE_POLL_INTERVAL_MS = 10;
 
   final ReplicatedStore log;
   final EventLoop loop;
   final DocumentDatabase database;
   final WriteBehind writeBehind;
-final PatchPlanner planner;
+  final PatchPlanner planner;
 
   /** Counts committed patches until they are flushed, so that they keep new large attempts out. */
   private final ByteBudget.Account account;
@@ -77,8 +74,8 @@ final PatchPlanner planner;
   private final UnflushedChanges changes;
   private final ChangeFlusher flusher;
   private final ProjectionQueue projections;
-private final KeyScanner scanner;
-LongSupplier writeClock = () -> WriteTimes.NONE;
+  private final KeyScanner scanner;
+  LongSupplier writeClock = () -> WriteTimes.NONE;
   private @Nullable String restoreFailure;
 
   /** {@code attachmentValidator} throws unless an attachment in the database is well-formed. */
@@ -105,21 +102,29 @@ LongSupplier writeClock = () -> WriteTimes.NONE;
     this.changes = new UnflushedChanges(log, memory, account);
     this.flusher = new ChangeFlusher(this, changes);
     this.projections = new ProjectionQueue(worker, session);
-this.planner = new PatchPlanner(this, worker, windows);
-this.scanner = new KeyScanner(this, changes, collections);
-WriteBehind.Options options = new WriteBehind.Options(FLUSH_DELAY_MS, REPORT_INTERVAL_MS, loop.getLimit(DatabaseSession.MAX_BATCH_COUNT), DatabaseMonitor.LOADING_DOCUMENTS);
-this.writeBehind = new WriteBehind(log, options, this, changes, session.fence, health);
+    this.planner = new PatchPlanner(this, worker, windows);
+    this.scanner = new KeyScanner(this, changes, collections);
+    WriteBehind.Options options =
+        new WriteBehind.Options(
+            FLUSH_DELAY_MS,
+            REPORT_INTERVAL_MS,
+            loop.getLimit(DatabaseSession.MAX_BATCH_COUNT),
+            DatabaseMonitor.LOADING_DOCUMENTS);
+    this.writeBehind = new WriteBehind(log, options, this, changes, session.fence, health);
   }
 
   /** Runs {@code onReady} once any restored documents are in the database. */
   public void start(DatabaseMonitor monitor, Runnable onReady) {
     session.start();
     writeBehind.start(monitor);
-session.confirmReads(_ -> writeBehind.reportState());
-changes.recover(
+    session.confirmReads(_ -> writeBehind.reportState());
+    changes.recover(
         () -> {
           changes.copy().values().forEach(recovered -> recovered.forEach(flusher::onDurable));
-          writeBehind.loadRestoredRecords(new RestoredDocuments(log, this, failure -> restoreFailure = failure).createLoader(), onReady);});
+          writeBehind.loadRestoredRecords(
+              new RestoredDocuments(log, this, failure -> restoreFailure = failure).createLoader(),
+              onReady);
+        });
   }
 
   @Override
@@ -359,7 +364,7 @@ changes.recover(
   }
 
   @Override
-public @Nullable String findFlushProblem(FlushCheck check) {
+  public @Nullable String findFlushProblem(FlushCheck check) {
     if (!writeBehind.isReady() || !session.hasRaisedFence() || scanner.mayHaveStoredAttachments()) {
       return "its leader is starting";
     }
@@ -375,23 +380,29 @@ public @Nullable String findFlushProblem(FlushCheck check) {
   }
 
   @Override
-public void startFlush() {flusher.flushDueKeys();}
+  public void startFlush() {
+    flusher.flushDueKeys();
+  }
 
-@Override
-public void pollDatabase() {changes.storeOldestTime();}
+  @Override
+  public void pollDatabase() {
+    changes.storeOldestTime();
+  }
 
-@Override
-public boolean isVerified() {return session.hasRaisedFence();}
+  @Override
+  public boolean isVerified() {
+    return session.hasRaisedFence();
+  }
 
-@Override
-public WriteBehind.@Nullable Problem findProblem() {
-String problem = restoreFailure != null ? restoreFailure : health.findProblem();
+  @Override
+  public WriteBehind.@Nullable Problem findProblem() {
+    String problem = restoreFailure != null ? restoreFailure : health.findProblem();
     problem = problem != null ? problem : problems.findAny();
     Delay delay = restoreFailure == null && health.isCallSlow() ? Delay.SLOW_CALL : Delay.NONE;
     return problem == null ? null : new WriteBehind.Problem(problem, false, delay);
-}
+  }
 
-/** Returns a record's state without a value. */
+  /** Returns a record's state without a value. */
   Document describe(ByteKey key, RecordState state) {
     List<Change> unflushed = changes.get(key);
     if (!unflushed.isEmpty()) {

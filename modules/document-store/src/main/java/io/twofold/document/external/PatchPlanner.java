@@ -1,51 +1,24 @@
 package io.twofold.document.external;
 
-import io.twofold.document.store.PatchValidator.Violation;
-import static io.twofold.document.external.DocumentDatabase.NO_RECORD;
-import static java.util.Objects.requireNonNull;
-
 import io.twofold.document.json.Draft;
 import io.twofold.document.json.Edit;
-import io.twofold.document.json.EditException;
-import io.twofold.document.json.Outline;
 import io.twofold.document.json.Patch;
-import io.twofold.document.json.ValueMapping;
-import io.twofold.document.store.AbsentVersions;
 import io.twofold.document.store.BodyWindows;
 import io.twofold.document.store.BodyWorker;
-import io.twofold.document.store.CollectionDirectory;
-import io.twofold.document.store.Document;
 import io.twofold.document.store.DocumentKeys;
-import io.twofold.document.store.DocumentStore;
-import io.twofold.document.store.PatchValidator;
-import io.twofold.model.Catalog;
-import io.twofold.model.ClusterStatus;
-import io.twofold.model.ClusterStatus.DatabaseState.Delay;
-import io.twofold.replication.ReplicatedStore;
-import io.twofold.replication.ShardView;
-import io.twofold.replication.external.DatabaseMonitor;
-import io.twofold.replication.external.FlushCheck;
-import io.twofold.runtime.ByteBudget;
+import io.twofold.document.store.PatchValidator.Violation;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteWindow;
-import io.twofold.runtime.EventLoop;
-import io.twofold.runtime.MemoryPlan;
 import java.util.List;
-import java.util.LongSummaryStatistics;
-import java.util.NavigableMap;
-import java.util.NavigableSet;
-import java.util.Objects;
-import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the {@link PatchPlan}s of one leadership, on a worker if they are large. */
 final class PatchPlanner {
-/** About how many copies of its input a {@link PatchPlan} makes. */
+  /** About how many copies of its input a {@link PatchPlan} makes. */
   private static final int PLAN_COPY_COUNT = 6;
 
   enum PlanPurpose {
@@ -55,18 +28,21 @@ final class PatchPlanner {
   }
 
   private final ExternalDocumentStore store;
-private final DocumentDatabase database;
-private final DatabaseSession session;
-private final BodyWorker worker;
-private final ByteWindow.Share planWindow;
+  private final DocumentDatabase database;
+  private final DatabaseSession session;
+  private final BodyWorker worker;
+  private final ByteWindow.Share planWindow;
 
-PatchPlanner(ExternalDocumentStore store, BodyWorker worker, BodyWindows windows) {
-this.store = store; this.database = store.database; this.session = store.session; this.worker = worker;
-this.planWindow = windows.largeRewrites().openShare(store.loop, Long.MAX_VALUE);
-store.log.onClose(planWindow::close);
-}
+  PatchPlanner(ExternalDocumentStore store, BodyWorker worker, BodyWindows windows) {
+    this.store = store;
+    this.database = store.database;
+    this.session = store.session;
+    this.worker = worker;
+    this.planWindow = windows.largeRewrites().openShare(store.loop, Long.MAX_VALUE);
+    store.log.onClose(planWindow::close);
+  }
 
-void findViolation(
+  void findViolation(
       ByteKey key,
       long version,
       Patch patch,
@@ -189,5 +165,4 @@ void findViolation(
               });
         });
   }
-
-  }
+}

@@ -1,55 +1,53 @@
 package io.twofold.document.external;
 
-import io.twofold.replication.external.DatabaseHealth;
-import io.twofold.replication.external.FenceRange;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.external.DocumentDatabase.ReadResult;
-import io.twofold.document.external.DocumentDatabase.Write;
-import io.twofold.document.external.DocumentDatabase.WriteResult;
 import io.twofold.document.store.CollectionDirectory;
 import io.twofold.document.store.DocumentKeys;
-import io.twofold.document.store.Versions;
-import io.twofold.model.Catalog;
-import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
-import io.twofold.runtime.InternalLimit;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The reads of records that wait for the next batch of a {@link DatabaseSession}. */
 final class ReadQueue {
-private record QueuedRead(
+  private record QueuedRead(
       boolean needsBody, BooleanSupplier isNeeded, Consumer<RecordState> callback) {}
 
   private final EventLoop loop;
-private final CollectionDirectory collections;
-private final DataProblems problems;
-private final RecordCache cache;
-private final Consumer<byte[]> attachmentValidator;
-private final Runnable onQueued;
-private final Map<ByteKey, List<QueuedRead>> reads = new LinkedHashMap<>();
+  private final CollectionDirectory collections;
+  private final DataProblems problems;
+  private final RecordCache cache;
+  private final Consumer<byte[]> attachmentValidator;
+  private final Runnable onQueued;
+  private final Map<ByteKey, List<QueuedRead>> reads = new LinkedHashMap<>();
 
-ReadQueue(EventLoop loop, CollectionDirectory collections, DataProblems problems, RecordCache cache, Consumer<byte[]> attachmentValidator, Runnable onQueued) {
-this.loop = loop; this.collections = collections; this.problems = problems; this.cache = cache; this.attachmentValidator = attachmentValidator; this.onQueued = onQueued;
-}
+  ReadQueue(
+      EventLoop loop,
+      CollectionDirectory collections,
+      DataProblems problems,
+      RecordCache cache,
+      Consumer<byte[]> attachmentValidator,
+      Runnable onQueued) {
+    this.loop = loop;
+    this.collections = collections;
+    this.problems = problems;
+    this.cache = cache;
+    this.attachmentValidator = attachmentValidator;
+    this.onQueued = onQueued;
+  }
 
-int getKeyCount() {return reads.size();}
+  int getKeyCount() {
+    return reads.size();
+  }
 
-/** A {@link DatabaseSession#read} that is dropped, without a callback, once it is not needed. */
+  /** A {@link DatabaseSession#read} that is dropped, without a callback, once it is not needed. */
   void readIfNeeded(
       ByteKey key, boolean needsBody, BooleanSupplier isNeeded, Consumer<RecordState> callback) {
     if (canDropRead(key, isNeeded)) {
@@ -61,7 +59,8 @@ int getKeyCount() {return reads.size();}
     } else if (state != null) {
       callback.accept(state);
     } else if (DocumentKeys.getCollectionId(key) >= collections.getCatalog().nextId()) {
-      loop.schedule(DatabaseSession.RETRY_DELAY_MS, () -> readIfNeeded(key, needsBody, isNeeded, callback));
+      loop.schedule(
+          DatabaseSession.RETRY_DELAY_MS, () -> readIfNeeded(key, needsBody, isNeeded, callback));
     } else {
       reads
           .computeIfAbsent(key, _ -> new ArrayList<>(1))
@@ -103,11 +102,13 @@ int getKeyCount() {return reads.size();}
   }
 
   /** Answers the reads of {@code keys}. No record may be newer than {@code lastVersion}. */
-void completeReads(List<ByteKey> keys, ReadResult result, long lastVersion) {
-for (ByteKey key : keys) {
+  void completeReads(List<ByteKey> keys, ReadResult result, long lastVersion) {
+    for (ByteKey key : keys) {
       StoredDocument document = result.documents().get(key);
       String validationError =
-          document == null ? result.validationErrors().get(key) : findValidationError(document, lastVersion);
+          document == null
+              ? result.validationErrors().get(key)
+              : findValidationError(document, lastVersion);
       if (validationError != null) {
         problems.recordReadFailure(key, validationError);
       }
@@ -127,9 +128,9 @@ for (ByteKey key : keys) {
         }
       }
     }
-    }
+  }
 
-/** Returns why no leader can have written {@code document}, or null. */
+  /** Returns why no leader can have written {@code document}, or null. */
   private @Nullable String findValidationError(StoredDocument document, long lastVersion) {
     try {
       if (document.attachment().length > 0) {
@@ -142,5 +143,4 @@ for (ByteKey key : keys) {
         ? "its version is %d, expected at most %d".formatted(document.version(), lastVersion)
         : null;
   }
-
-  }
+}

@@ -1,6 +1,5 @@
 package io.twofold.document.external;
 
-import io.twofold.replication.external.RestoreLoader;
 import static io.twofold.document.store.DocumentFormat.BODY_KEYSPACE;
 import static io.twofold.document.store.DocumentFormat.HEAD_KEYSPACE;
 
@@ -11,6 +10,7 @@ import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.external.RestoreLoader;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import java.util.List;
@@ -33,33 +33,35 @@ final class RestoredDocuments implements RestoreLoader.Target {
   private int pendingCount;
   private boolean hasLoadedAny;
 
-  RestoredDocuments(
-      ReplicatedStore log,
-      ExternalDocumentStore store,
-      Consumer<String> onFailure) {
+  RestoredDocuments(ReplicatedStore log, ExternalDocumentStore store, Consumer<String> onFailure) {
     this.log = log;
     this.store = store;
     this.onFailure = onFailure;
   }
 
   RestoreLoader createLoader() {
-return new RestoreLoader(log, DocumentFormat.toRecordKey(BODY_KEYSPACE, DocumentKeys.MIN_KEY), END_KEY, this);
-}
+    return new RestoreLoader(
+        log, DocumentFormat.toRecordKey(BODY_KEYSPACE, DocumentKeys.MIN_KEY), END_KEY, this);
+  }
 
-@Override
-public boolean isCongested() {return store.isCongested();}
+  @Override
+  public boolean isCongested() {
+    return store.isCongested();
+  }
 
-@Override
-public void finishLoad(Runnable onLoaded) {
-if (hasLoadedAny) {log.deleteRange(new byte[] {HEAD_KEYSPACE}, END_KEY);}
-log.whenDurable(onLoaded);
-}
+  @Override
+  public void finishLoad(Runnable onLoaded) {
+    if (hasLoadedAny) {
+      log.deleteRange(new byte[] {HEAD_KEYSPACE}, END_KEY);
+    }
+    log.whenDurable(onLoaded);
+  }
 
-@Override
-public void writePage(List<ReplicatedStore.Entry> page, byte[] nextKey, Runnable onPageWritten) {
-hasLoadedAny = true;
-pendingCount = page.size();
-Runnable onWritten =
+  @Override
+  public void writePage(List<ReplicatedStore.Entry> page, byte[] nextKey, Runnable onPageWritten) {
+    hasLoadedAny = true;
+    pendingCount = page.size();
+    Runnable onWritten =
         () -> {
           if (--pendingCount == 0) {
             onPageWritten.run();

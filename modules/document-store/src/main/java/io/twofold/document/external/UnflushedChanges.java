@@ -1,6 +1,5 @@
 package io.twofold.document.external;
 
-import io.twofold.replication.external.WriteBuffer;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.json.Edit;
@@ -11,6 +10,7 @@ import io.twofold.replication.InheritedMemory;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.TransientLog;
 import io.twofold.replication.external.OldestWriteTime;
+import io.twofold.replication.external.WriteBuffer;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
@@ -124,13 +124,13 @@ final class UnflushedChanges implements WriteBuffer {
   }
 
   @Override
-public Backlog measureBacklog() {
-LongSummaryStatistics times = summarizeTimes();
-return new Backlog(times.getCount(), times.getCount() == 0 ? 0 : loop.nowMs() - times.getMin());
-}
+  public Backlog measureBacklog() {
+    LongSummaryStatistics times = summarizeTimes();
+    return new Backlog(times.getCount(), times.getCount() == 0 ? 0 : loop.nowMs() - times.getMin());
+  }
 
-@Override
-public boolean isFull() {
+  @Override
+  public boolean isFull() {
     return entriesByVersion.size() > loop.getLimit(MAX_CHANGE_COUNT) || patchBytes > MAX_BYTES;
   }
 

@@ -1,7 +1,6 @@
 package io.twofold.replication.external;
 
 import io.twofold.model.ShardId;
-
 import io.twofold.runtime.EventLoop;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,7 +17,7 @@ public final class DatabaseHealth {
   private final String databaseName;
   private @Nullable String lastFailure;
   private @Nullable String loggedProblem;
-private long callStartMs = NO_CALL;
+  private long callStartMs = NO_CALL;
 
   public DatabaseHealth(EventLoop loop, ShardId shard, String databaseName) {
     this.loop = loop;
@@ -32,9 +31,11 @@ private long callStartMs = NO_CALL;
   }
 
   /** Returns the problem of the latest call that has ended, or null. */
-public @Nullable String getLastFailure() {return lastFailure;}
+  public @Nullable String getLastFailure() {
+    return lastFailure;
+  }
 
-public boolean isCallSlow() {
+  public boolean isCallSlow() {
     return lastFailure == null && callStartMs < loop.nowMs() - DatabaseMonitor.SLOW_CALL_MS;
   }
 
@@ -46,19 +47,26 @@ public boolean isCallSlow() {
     callStartMs = NO_CALL;
   }
 
-  public void recordSuccess() {lastFailure = null;}
+  public void recordSuccess() {
+    lastFailure = null;
+  }
 
-public void recordFailure(String problem) {lastFailure = problem; logProblem(problem);}
+  public void recordFailure(String problem) {
+    lastFailure = problem;
+    logProblem(problem);
+  }
 
-String getDatabaseName() {return databaseName;}
+  String getDatabaseName() {
+    return databaseName;
+  }
 
-/** Logs the shard's present problem, or its end, unless it is unchanged. */
-void logProblem(@Nullable String problem) {
-if (problem != null && !problem.equals(loggedProblem)) {
-LOG.warn("shard {} cannot use {}: {}", shard, databaseName, problem);
-} else if (problem == null && loggedProblem != null) {
-LOG.info("shard {} can use {} again", shard, databaseName);
-}
-loggedProblem = problem;
-}
+  /** Logs the shard's present problem, or its end, unless it is unchanged. */
+  void logProblem(@Nullable String problem) {
+    if (problem != null && !problem.equals(loggedProblem)) {
+      LOG.warn("shard {} cannot use {}: {}", shard, databaseName, problem);
+    } else if (problem == null && loggedProblem != null) {
+      LOG.info("shard {} can use {} again", shard, databaseName);
+    }
+    loggedProblem = problem;
+  }
 }

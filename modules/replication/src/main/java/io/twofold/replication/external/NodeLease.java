@@ -1,12 +1,12 @@
 package io.twofold.replication.external;
 
-import java.util.function.IntPredicate;
-import java.util.TreeMap;
 import io.twofold.model.TwofoldException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +64,9 @@ public final class NodeLease {
   public record Claimant(
       int nodeId,
       String holder,
-      BiPredicate<Integer, String> peerCheck, IntPredicate formerMemberCheck, Consumer<String> copyHandler) {}
+      BiPredicate<Integer, String> peerCheck,
+      IntPredicate formerMemberCheck,
+      Consumer<String> copyHandler) {}
 
   private final String databaseName;
   private final Store store;
@@ -148,13 +150,13 @@ public final class NodeLease {
   }
 
   /** A node that was expelled while it was unreachable may renew its record for ever. */
-private Map<Integer, State> omitFormerMembers(Map<Integer, State> states) {
-Map<Integer, State> remaining = new TreeMap<>(states);
-remaining.keySet().removeIf(claimant.formerMemberCheck()::test);
-return remaining;
-}
+  private Map<Integer, State> omitFormerMembers(Map<Integer, State> states) {
+    Map<Integer, State> remaining = new TreeMap<>(states);
+    remaining.keySet().removeIf(claimant.formerMemberCheck()::test);
+    return remaining;
+  }
 
-private boolean hasOwnOrPeerRecord(Map<Integer, State> states, long generation) {
+  private boolean hasOwnOrPeerRecord(Map<Integer, State> states, long generation) {
     return states.entrySet().stream()
         .filter(entry -> entry.getValue().generation() == generation)
         .anyMatch(

@@ -21,7 +21,9 @@ public record RestoreLoader(ReplicatedStore log, byte[] firstKey, byte[] endKey,
     /** {@code nextKey} is the first key of the following page. */
     void writePage(List<Entry> page, byte[] nextKey, Runnable onWritten);
 
-    /** Deletes the records, if there were any, and runs {@code onLoaded} when the shard may serve. */
+    /**
+     * Deletes the records, if there were any, and runs {@code onLoaded} when the shard may serve.
+     */
     void finishLoad(Runnable onLoaded);
   }
 

@@ -168,7 +168,8 @@ class NodeLeaseTest {
             nodeId,
             holder,
             (_, peerHolder) -> List.of(peerHolders).contains(peerHolder),
-            _ -> false, haltCauses::add);
+            _ -> false,
+            haltCauses::add);
     return new NodeLease("db", store, claimant, () -> nowNanos);
   }
 

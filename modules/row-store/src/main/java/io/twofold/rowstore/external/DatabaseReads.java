@@ -1,22 +1,17 @@
 package io.twofold.rowstore.external;
 
-import io.twofold.replication.external.DatabaseMonitor;
-import io.twofold.replication.external.DatabaseHealth;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.Catalog;
-import io.twofold.model.Limits;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ReplicatedStore.Entry;
-import io.twofold.replication.ShardView;
-import io.twofold.replication.external.ReadCancellation;
+import io.twofold.replication.external.DatabaseHealth;
+import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.rowstore.StoreRestrictions.ReadFailureHandler;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.ByteKey;
-import io.twofold.runtime.ByteWindow;
 import io.twofold.runtime.EventLoop;
-import io.twofold.transaction.ScanPage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -48,8 +43,8 @@ final class DatabaseReads {
   private final RowCache cache;
   private final PendingTables pendingTables;
   private final DatabaseHealth health;
-private final DatabaseScans scans;
-private final long startTimeMs;
+  private final DatabaseScans scans;
+  private final long startTimeMs;
   private final Map<ByteKey, PendingRead> pendingReads = new LinkedHashMap<>();
   private @Nullable ReadFailureHandler failureHandler;
   private boolean hasAnswered;
@@ -95,8 +90,10 @@ private final long startTimeMs;
       BatchReplayer replayer,
       DirtySet dirtySet,
       RowCache cache,
-      PendingTables pendingTables, DatabaseHealth health) {this.health = health;
-this.scans = new DatabaseScans(store, link, flusher, dirtySet, pendingTables, this::onFailure);
+      PendingTables pendingTables,
+      DatabaseHealth health) {
+    this.health = health;
+    this.scans = new DatabaseScans(store, link, flusher, dirtySet, pendingTables, this::onFailure);
     this.link = link;
     this.loop = link.loop();
     this.flusher = flusher;
@@ -118,7 +115,7 @@ this.scans = new DatabaseScans(store, link, flusher, dirtySet, pendingTables, th
 
   @Nullable TransactionError findOutage() {
     String problem = getProblem();
-return problem == null ? null : link.createError(problem);
+    return problem == null ? null : link.createError(problem);
   }
 
   /** Returns the problems by table id, as of the latest inspection. */
@@ -170,9 +167,11 @@ return problem == null ? null : link.createError(problem);
     }
   }
 
-  DatabaseScans getScans() {return scans;}
+  DatabaseScans getScans() {
+    return scans;
+  }
 
-private boolean isInspectionDue() {
+  private boolean isInspectionDue() {
     return loop.nowMs() >= nextInspectionMs
         || !isAvailable()
         || isCatalogSuspect
@@ -221,7 +220,8 @@ private boolean isInspectionDue() {
               isInspectionDue ? link.workers().inspections().inspectTables(caller, nowMs) : null);
         },
         answer -> {
-          isReading = false; health.recordCallEnd();
+          isReading = false;
+          health.recordCallEnd();
           if (answer.inspection() != null) {
             nextInspectionMs = nowMs + PROBE_INTERVAL_MS;
             onInspection(caller.catalog(), answer.inspection());
@@ -236,7 +236,8 @@ private boolean isInspectionDue() {
           }
         },
         failure -> {
-          isReading = false; health.recordCallEnd();
+          isReading = false;
+          health.recordCallEnd();
           onFailure(failure, fenceCheck, this::scheduleBatch);
         });
   }
@@ -299,7 +300,8 @@ private boolean isInspectionDue() {
 
   private void completeBatch(
       Map<ByteKey, PendingRead> batch, List<Entry> rows, int invalidationCount) {
-    hasAnswered = true; health.recordSuccess();
+    hasAnswered = true;
+    health.recordSuccess();
     Map<ByteKey, byte[]> storedValues = HashMap.newHashMap(rows.size());
     rows.forEach(row -> storedValues.put(new ByteKey(row.key()), row.value()));
     batch.forEach(

@@ -1,60 +1,60 @@
 package io.twofold.rowstore.external;
 
-import io.twofold.replication.external.DatabaseMonitor;
-import io.twofold.replication.external.DatabaseHealth;
-import static java.util.Objects.requireNonNull;
-
 import io.twofold.model.Catalog;
 import io.twofold.model.Limits;
-import io.twofold.model.TransactionError;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.external.ReadCancellation;
-import io.twofold.rowstore.StoreRestrictions.ReadFailureHandler;
-import io.twofold.rowstore.format.RowKeys;
-import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteWindow;
 import io.twofold.runtime.EventLoop;
 import io.twofold.transaction.ScanPage;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** The scans that one leadership sends to the database, merged with its dirty rows. */
 final class DatabaseScans {
-/** Decides whether and when a failed call is repeated. */
-interface FailureHandler {void onFailure(DatabaseException failure, RowDatabase.FenceCheck fenceCheck, Runnable retry);}
+  /** Decides whether and when a failed call is repeated. */
+  interface FailureHandler {
+    void onFailure(DatabaseException failure, RowDatabase.FenceCheck fenceCheck, Runnable retry);
+  }
 
-private final ReplicatedStore store;
-private final ByteWindow.Share scanShare;
-private final DatabaseLink link;
-private final EventLoop loop;
-private final Flusher flusher;
-private final DirtySet dirtySet;
-private final PendingTables pendingTables;
-private final FailureHandler failureHandler;
-private int pendingScanCount;
-private volatile boolean areScansCancelled;
+  private final ReplicatedStore store;
+  private final ByteWindow.Share scanShare;
+  private final DatabaseLink link;
+  private final EventLoop loop;
+  private final Flusher flusher;
+  private final DirtySet dirtySet;
+  private final PendingTables pendingTables;
+  private final FailureHandler failureHandler;
+  private int pendingScanCount;
+  private volatile boolean areScansCancelled;
 
-DatabaseScans(ReplicatedStore store, DatabaseLink link, Flusher flusher, DirtySet dirtySet, PendingTables pendingTables, FailureHandler failureHandler) {
-this.store = store; this.link = link; this.loop = link.loop(); this.flusher = flusher; this.dirtySet = dirtySet; this.pendingTables = pendingTables; this.failureHandler = failureHandler;
-this.scanShare = link.workers().scanWindow().openShare(loop);
-store.onClose(scanShare::close);
-store.onClose(() -> areScansCancelled = true);
-}
+  DatabaseScans(
+      ReplicatedStore store,
+      DatabaseLink link,
+      Flusher flusher,
+      DirtySet dirtySet,
+      PendingTables pendingTables,
+      FailureHandler failureHandler) {
+    this.store = store;
+    this.link = link;
+    this.loop = link.loop();
+    this.flusher = flusher;
+    this.dirtySet = dirtySet;
+    this.pendingTables = pendingTables;
+    this.failureHandler = failureHandler;
+    this.scanShare = link.workers().scanWindow().openShare(loop);
+    store.onClose(scanShare::close);
+    store.onClose(() -> areScansCancelled = true);
+  }
 
-int getPendingCount() {return pendingScanCount;}
+  int getPendingCount() {
+    return pendingScanCount;
+  }
 
-/** Reads a page once the node has memory for it, unless it is no longer needed by then. */
+  /** Reads a page once the node has memory for it, unless it is no longer needed by then. */
   void scan(ShardView.Query query, BooleanSupplier isNeeded, Consumer<List<Entry>> callback) {
     long reservedBytes =
         (long) Math.min(query.maxBytes(), ScanPage.MAX_BYTES) + Limits.MAX_ROW_BYTES;
@@ -137,5 +137,4 @@ int getPendingCount() {return pendingScanCount;}
           failureHandler.onFailure(failure, fenceCheck, retry);
         });
   }
-
-  }
+}

@@ -1,9 +1,9 @@
 package io.twofold.rowstore.external;
 
-import io.twofold.replication.external.WriteBuffer;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.replication.external.OldestWriteTime;
+import io.twofold.replication.external.WriteBuffer;
 import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.ByteBudget;
@@ -34,7 +34,7 @@ final class DirtySet implements WriteBuffer {
   static final int MAX_BATCH_ROW_COUNT = 2_000;
   private static final int MAX_BATCH_BYTES = 4 << 20;
   private static final long MAX_BYTES = 8 << 20;
-private static final int OVERHEAD_BYTES_PER_ROW = 160;
+  private static final int OVERHEAD_BYTES_PER_ROW = 160;
 
   private final ReplicatedStore store;
   private final OldestWriteTime oldestWrite;
@@ -126,12 +126,16 @@ private static final int OVERHEAD_BYTES_PER_ROW = 160;
   }
 
   @Override
-public Backlog measureBacklog() {return new Backlog(rows.size(), rows.isEmpty() ? 0 : store.loop().nowMs() - getOldestTimeMs());}
+  public Backlog measureBacklog() {
+    return new Backlog(rows.size(), rows.isEmpty() ? 0 : store.loop().nowMs() - getOldestTimeMs());
+  }
 
-@Override
-public boolean isFull() {return byteCount > MAX_BYTES;}
+  @Override
+  public boolean isFull() {
+    return byteCount > MAX_BYTES;
+  }
 
-private long getOldestTimeMs() {
+  private long getOldestTimeMs() {
     Row first = batch.isEmpty() ? queue.peekFirst() : batch.getFirst();
     return first == null ? OldestWriteTime.NONE : first.dirtySinceMs;
   }

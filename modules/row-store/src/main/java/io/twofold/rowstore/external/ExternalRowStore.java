@@ -1,18 +1,17 @@
 package io.twofold.rowstore.external;
 
-import io.twofold.replication.external.DatabaseHealth;
-import io.twofold.replication.external.WriteBehind;
-import io.twofold.model.ClusterStatus;
 import io.twofold.model.ClusterStatus.DatabaseState.Delay;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
 import io.twofold.model.Value;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
+import io.twofold.replication.external.DatabaseHealth;
 import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.replication.external.FlushCheck;
 import io.twofold.replication.external.ForwardingStore;
 import io.twofold.replication.external.OldestWriteTime;
+import io.twofold.replication.external.WriteBehind;
 import io.twofold.rowstore.StoreRestrictions;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
@@ -25,16 +24,20 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A row shard's store for one term, with the row keyspace moved to an external database. A read
  * tries the cache, which every write updates, then the dirty set, and last the database.
  */
-final class ExternalRowStore extends ForwardingStore implements StoreRestrictions, WriteBehind.Adapter {
-  private static final WriteBehind.Options OPTIONS = new WriteBehind.Options(/* flushDelayMs= */ 100, /* pollIntervalMs= */ 100, DirtySet.MAX_BATCH_ROW_COUNT, DatabaseMonitor.LOADING_ROWS);
-private static final int MAX_PENDING_READ_COUNT = 8192;
+final class ExternalRowStore extends ForwardingStore
+    implements StoreRestrictions, WriteBehind.Adapter {
+  private static final WriteBehind.Options OPTIONS =
+      new WriteBehind.Options(
+          /* flushDelayMs= */ 100,
+          /* pollIntervalMs= */ 100,
+          DirtySet.MAX_BATCH_ROW_COUNT,
+          DatabaseMonitor.LOADING_ROWS);
+  private static final int MAX_PENDING_READ_COUNT = 8192;
 
   private final DatabaseLink link;
   private final EventLoop replicaLoop;
@@ -46,7 +49,7 @@ private static final int MAX_PENDING_READ_COUNT = 8192;
   private final RetainedBatches retainedBatches;
   private final Flusher flusher;
   private final DatabaseReads reads;
-private final WriteBehind writeBehind;
+  private final WriteBehind writeBehind;
   private BooleanSupplier outdatedAddCheck = () -> false;
   private IntPredicate preparedWriteCheck = _ -> true;
 
@@ -71,16 +74,19 @@ private final WriteBehind writeBehind;
     this.pinnedRows = new PinnedRows(store);
     this.retainedBatches = retainedBatches;
     this.flusher = new Flusher(store, link, dirtySet, retainedBatches, pendingTables, state);
-    DatabaseHealth health = new DatabaseHealth(store.loop(), store.shard(), link.getDatabase().getName());
-this.reads =
+    DatabaseHealth health =
+        new DatabaseHealth(store.loop(), store.shard(), link.getDatabase().getName());
+    this.reads =
         new DatabaseReads(
             store,
             link,
             flusher,
             new BatchReplayer(store, link, flusher, retainedBatches),
             dirtySet,
-            cache, pendingTables, health);
-this.writeBehind = new WriteBehind(store, OPTIONS, this, dirtySet, flusher.getFence(), health);
+            cache,
+            pendingTables,
+            health);
+    this.writeBehind = new WriteBehind(store, OPTIONS, this, dirtySet, flusher.getFence(), health);
   }
 
   /** Starts to flush, and runs {@code onReady} once the store may be used. */
@@ -98,11 +104,15 @@ this.writeBehind = new WriteBehind(store, OPTIONS, this, dirtySet, flusher.getFe
 
   private void startFlushing(Runnable onReady) {
     retainedBatches.startExpiry(flusher::getMinFence, reads::isAvailable);
-writeBehind.start(monitor);
-pinnedRows.recover(dirtySet, () -> RestoredRows.createLoader(delegate, this, loader -> writeBehind.loadRestoredRecords(loader, onReady)));
-}
+    writeBehind.start(monitor);
+    pinnedRows.recover(
+        dirtySet,
+        () ->
+            RestoredRows.createLoader(
+                delegate, this, loader -> writeBehind.loadRestoredRecords(loader, onReady)));
+  }
 
-@Override
+  @Override
   public void put(byte[] key, byte[] value) {
     if (RowKeys.isRowKey(key)) {
       writeRow(key, value);
@@ -192,9 +202,7 @@ pinnedRows.recover(dirtySet, () -> RestoredRows.createLoader(delegate, this, loa
 
   @Override
   public boolean isCongested() {
-    return writeBehind.isCongested()
-        || reads.getPendingCount() > MAX_PENDING_READ_COUNT
-        ;
+    return writeBehind.isCongested() || reads.getPendingCount() > MAX_PENDING_READ_COUNT;
   }
 
   @Override
@@ -292,36 +300,53 @@ pinnedRows.recover(dirtySet, () -> RestoredRows.createLoader(delegate, this, loa
 
   private void writeRow(byte[] key, byte[] value) {
     flusher.logCatalogVersion();
-    dirtySet.put(key, value); writeBehind.requestFlush();
+    dirtySet.put(key, value);
+    writeBehind.requestFlush();
     cache.put(key, value);
     pinnedRows.onRowWritten(new ByteKey(key), value);
     reads.onRowWritten(key, value);
   }
 
   @Override
-public void pollDatabase() {
-reads.checkAvailability();
-pendingTables.resumeExpiredWaiters();
-if (reads.isAvailable()) {logTimeline();}
-if (flusher.isFenceAdvanceDue()) {writeBehind.flushNow();} else if (hasDirtyRows()) {writeBehind.requestFlush();}
-}
+  public void pollDatabase() {
+    reads.checkAvailability();
+    pendingTables.resumeExpiredWaiters();
+    if (reads.isAvailable()) {
+      logTimeline();
+    }
+    if (flusher.isFenceAdvanceDue()) {
+      writeBehind.flushNow();
+    } else if (hasDirtyRows()) {
+      writeBehind.requestFlush();
+    }
+  }
 
-@Override
-public void startFlush() {
-// Issuing batches to a database that is ahead would in the end make its fence look right.
-if (reads.isAvailable()) {logTimeline(); flusher.startFlush();}
-}
+  @Override
+  public void startFlush() {
+    // Issuing batches to a database that is ahead would in the end make its fence look right.
+    if (reads.isAvailable()) {
+      logTimeline();
+      flusher.startFlush();
+    }
+  }
 
-@Override
-public boolean isVerified() {return reads.isAvailable();}
+  @Override
+  public boolean isVerified() {
+    return reads.isAvailable();
+  }
 
-@Override
-public WriteBehind.@Nullable Problem findProblem() {
-String message = reads.isAvailable() ? findWriteProblem() : reads.getProblem();
-return message == null ? null : new WriteBehind.Problem(message, reads.isAvailable() && writeBehind.isReady(), reads.isAwaitingReplay() ? Delay.REPLAY : Delay.NONE);
-}
+  @Override
+  public WriteBehind.@Nullable Problem findProblem() {
+    String message = reads.isAvailable() ? findWriteProblem() : reads.getProblem();
+    return message == null
+        ? null
+        : new WriteBehind.Problem(
+            message,
+            reads.isAvailable() && writeBehind.isReady(),
+            reads.isAwaitingReplay() ? Delay.REPLAY : Delay.NONE);
+  }
 
-private @Nullable String findWriteProblem() {
+  private @Nullable String findWriteProblem() {
     return reads.getTableProblems().values().stream()
         .map(RowDatabase.TableProblem::message)
         .findFirst()
@@ -330,7 +355,7 @@ private @Nullable String findWriteProblem() {
   }
 
   @Override
-public @Nullable String findFlushProblem(FlushCheck check) {
+  public @Nullable String findFlushProblem(FlushCheck check) {
     int tableId = check.storeId();
     if (!reads.isAvailable() || reads.getStoredCatalogVersion() < check.catalogVersion()) {
       return Objects.requireNonNullElse(
@@ -354,5 +379,4 @@ public @Nullable String findFlushProblem(FlushCheck check) {
       delegate.put(ServerTimeline.KEY, timeline.toBytes());
     }
   }
-
-  }
+}

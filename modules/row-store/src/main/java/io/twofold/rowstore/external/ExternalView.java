@@ -1,7 +1,5 @@
 package io.twofold.rowstore.external;
 
-import java.util.function.LongFunction;
-import io.twofold.replication.external.FenceRange;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.Catalog;
@@ -11,6 +9,7 @@ import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.replication.ShardView;
+import io.twofold.replication.external.FenceRange;
 import io.twofold.replication.external.ReadCancellation;
 import io.twofold.rowstore.format.RowKeys;
 import java.util.ArrayDeque;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,9 +64,9 @@ final class ExternalView implements ShardView {
     flusher.pause();
     pausedFlusher = flusher;
     FenceRange fence = flusher.getFence();
-long minFence = fence.getMin();
-long maxFence = fence.getMax();
-openSnapshot(pendingTables, found -> fence.findMismatch(found, minFence, maxFence));
+    long minFence = fence.getMin();
+    long maxFence = fence.getMax();
+    openSnapshot(pendingTables, found -> fence.findMismatch(found, minFence, maxFence));
   }
 
   private void resumeFlusher() {
@@ -77,7 +77,8 @@ openSnapshot(pendingTables, found -> fence.findMismatch(found, minFence, maxFenc
     }
   }
 
-  private void openSnapshot(PendingTables pendingTables, LongFunction<@Nullable String> fenceCheck) {
+  private void openSnapshot(
+      PendingTables pendingTables, LongFunction<@Nullable String> fenceCheck) {
     boolean isCatalogCurrent = link.getCatalog().version() == caller.catalog().version();
     if (isCatalogCurrent && pendingTables.hasUnexpiredWait()) {
       link.loop().schedule(POLL_INTERVAL_MS, () -> openSnapshot(pendingTables, fenceCheck));
@@ -104,10 +105,7 @@ openSnapshot(pendingTables, found -> fence.findMismatch(found, minFence, maxFenc
           resumeFlusher();
           snapshot = opened;
           catalogConfirmation.complete(true);
-          String validationError =
-              isClosed
-                  ? CLOSED_CAUSE
-                  : fenceCheck.apply(opened.getFence());
+          String validationError = isClosed ? CLOSED_CAUSE : fenceCheck.apply(opened.getFence());
           if (validationError == null) {
             localView.scan(
                 DirtySet.FIRST_KEY,

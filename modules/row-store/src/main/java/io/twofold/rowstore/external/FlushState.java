@@ -39,5 +39,4 @@ record FlushState(long clearedNumber, long issuedNumber, long catalogVersion) im
         .writeVarint(issuedNumber)
         .writeVarint(catalogVersion);
   }
-
-  }
+}

@@ -1,8 +1,8 @@
 package io.twofold.rowstore.external;
 
-import io.twofold.replication.external.FenceRange;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.replication.external.FenceRange;
 import io.twofold.rowstore.format.RowKeys;
 import java.util.List;
 import java.util.Set;
@@ -18,9 +18,9 @@ final class Flusher implements FenceRange.Format {
   private final RetainedBatches retainedBatches;
   private final PendingTables pendingTables;
   private final FenceRange fence;
-private long loggedCatalogVersion;
+  private long loggedCatalogVersion;
 
-/** Whether the next flush is due even without rows. */
+  /** Whether the next flush is due even without rows. */
   private boolean isFenceAdvanceDue;
 
   private boolean isFlushing;
@@ -49,33 +49,42 @@ private long loggedCatalogVersion;
     this.retainedBatches = retainedBatches;
     this.pendingTables = pendingTables;
     this.loggedCatalogVersion = state.catalogVersion();
-this.fence = new FenceRange(store, this, 0);
-fence.restoreRange(state.clearedNumber(), state.issuedNumber(), 0);
+    this.fence = new FenceRange(store, this, 0);
+    fence.restoreRange(state.clearedNumber(), state.issuedNumber(), 0);
   }
 
   @Override
-public void logRange(long min, long max) {store.put(FlushState.KEY, new FlushState(min, max, loggedCatalogVersion).toBytes());}
+  public void logRange(long min, long max) {
+    store.put(FlushState.KEY, new FlushState(min, max, loggedCatalogVersion).toBytes());
+  }
 
-@Override
-public String describeLoss(long found, long min) {
-return "it has lost committed rows: it is at batch %d, but had confirmed batch %d".formatted(found, min);
-}
+  @Override
+  public String describeLoss(long found, long min) {
+    return "it has lost committed rows: it is at batch %d, but had confirmed batch %d"
+        .formatted(found, min);
+  }
 
-FenceRange getFence() {return fence;}
+  FenceRange getFence() {
+    return fence;
+  }
 
-/** Returns the lowest fence of an intact database, from now on. */
-long getMinFence() {return fence.getMin();}
+  /** Returns the lowest fence of an intact database, from now on. */
+  long getMinFence() {
+    return fence.getMin();
+  }
 
-/** Returns the check for a fence that is read after this call. */
+  /** Returns the check for a fence that is read after this call. */
   RowDatabase.FenceCheck createFenceCheck() {
     return createFenceCheck(getMinFence());
   }
 
   RowDatabase.FenceCheck createFenceCheck(long minFence) {
     return found -> {
-String mismatch = fence.findMismatch(found, minFence, fence.getMax());
-if (mismatch != null) {
-throw found < minFence ? DatabaseException.ofLostBatches(mismatch, found) : new DatabaseException(mismatch, null);
+      String mismatch = fence.findMismatch(found, minFence, fence.getMax());
+      if (mismatch != null) {
+        throw found < minFence
+            ? DatabaseException.ofLostBatches(mismatch, found)
+            : new DatabaseException(mismatch, null);
       }
     };
   }
@@ -85,9 +94,11 @@ throw found < minFence ? DatabaseException.ofLostBatches(mismatch, found) : new 
     isFenceAdvanceDue = true;
   }
 
-  boolean isFenceAdvanceDue() {return isFenceAdvanceDue;}
+  boolean isFenceAdvanceDue() {
+    return isFenceAdvanceDue;
+  }
 
-/** Returns why the last flush failed or has not ended, or null. */
+  /** Returns why the last flush failed or has not ended, or null. */
   @Nullable String getProblem() {
     return sendTimeMs <= link.loop().nowMs() - SLOW_FLUSH_MS
         ? "it has not answered a flush for " + SLOW_FLUSH_MS + " ms"
@@ -106,7 +117,10 @@ throw found < minFence ? DatabaseException.ofLostBatches(mismatch, found) : new 
   /** Keeps a successor with an older catalog from flushing a row without its newest columns. */
   void logCatalogVersion() {
     long version = link.getCatalog().version();
-    if (version > loggedCatalogVersion) {loggedCatalogVersion = version; fence.logRange();}
+    if (version > loggedCatalogVersion) {
+      loggedCatalogVersion = version;
+      fence.logRange();
+    }
   }
 
   /** Sends no further batch until a matching {@link #resume}. */
@@ -130,9 +144,10 @@ throw found < minFence ? DatabaseException.ofLostBatches(mismatch, found) : new 
     }
     isFenceAdvanceDue = false;
     isFlushing = true;
-    fence.issueNext(number -> {
-unsentBatch = new RowDatabase.Batch(number, fence.getMin(), rows);
-sendUnlessPaused();
+    fence.issueNext(
+        number -> {
+          unsentBatch = new RowDatabase.Batch(number, fence.getMin(), rows);
+          sendUnlessPaused();
         });
   }
 
@@ -165,8 +180,8 @@ sendUnlessPaused();
     sendTimeMs = Long.MAX_VALUE;
     problem = null;
     retainedBatches.addBatch(batchNumber, dirtySet.clearBatch());
-fence.advanceMin(batchNumber, () -> {});
-if (dirtySet.hasFullBatch()) {
+    fence.advanceMin(batchNumber, () -> {});
+    if (dirtySet.hasFullBatch()) {
       startFlush();
     }
   }
@@ -179,5 +194,4 @@ if (dirtySet.hasFullBatch()) {
     isRejected = failure.isRejection();
     dirtySet.requeueBatch();
   }
-
-  }
+}

@@ -52,22 +52,24 @@ final class ClusterRecoveryTest extends RecoverableCluster {
   }
 
   @Test
-void expelledNodeThatStillRenewsTheDatabaseLeaseDoesNotKeepIt() {
-startCluster(StoreKind.ROWS, "row_store_servers=1");
-commit(first.increment(), second.increment());
-world.runFor(2_000);
-network.hold(envelope -> (envelope.senderNodeId() == 5) != (envelope.receiverNodeId() == 5));
-cluster.hosts().stream().filter(host -> host.id() != 5).forEach(host -> host.machine().restart(CrashMode.POWER_LOSS));
-world.runFor(3_000);
+  void expelledNodeThatStillRenewsTheDatabaseLeaseDoesNotKeepIt() {
+    startCluster(StoreKind.ROWS, "row_store_servers=1");
+    commit(first.increment(), second.increment());
+    world.runFor(2_000);
+    network.hold(envelope -> (envelope.senderNodeId() == 5) != (envelope.receiverNodeId() == 5));
+    cluster.hosts().stream()
+        .filter(host -> host.id() != 5)
+        .forEach(host -> host.machine().restart(CrashMode.POWER_LOSS));
+    world.runFor(3_000);
 
-recoverWithout(getHost(5));
-world.runFor(2_000);
+    recoverWithout(getHost(5));
+    world.runFor(2_000);
 
-assertThat(readCounts(first, second)).containsExactly(1L, 1L);
-}
+    assertThat(readCounts(first, second)).containsExactly(1L, 1L);
+  }
 
-@Test
-void fiveReplicasResumeFromTheOnlySurvivorWithACommit() {
+  @Test
+  void fiveReplicasResumeFromTheOnlySurvivorWithACommit() {
     nodeRoles = Collections.nCopies(5, ALL_ROLES);
     replicationFactor = 5;
     startCluster(StoreKind.ROWS);

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param vehicleCount the vehicles of all generators
  * @param startAt when the warm-up begins, which aligns generators; null for as soon as possible
  * @param fault the fault of the failover workload
- * @param faultNode the node that suffers it, or null for the first coordinator node
+ * @param faultNode the node or zone that suffers it, or null for the first coordinator node
  * @param featurePattern selects the features of the interfaces workload by a part of their name
  */
 public record BenchmarkOptions(

@@ -110,6 +110,22 @@ public final class BenchmarkRun {
     return nodes.stream().filter(node -> node.roles().contains(Role.COORDINATOR)).toList();
   }
 
+  /** Returns the name of the node {@code name}, or else those of the nodes in that zone. */
+  public List<String> resolveNodeNames(String name) {
+    if (nodes.stream().anyMatch(node -> node.name().equals(name))) {
+      return List.of(name);
+    }
+    List<String> nodeNames =
+        nodes.stream()
+            .filter(node -> node.zone().equals(name))
+            .map(ClusterStatus.NodeStatus::name)
+            .toList();
+    if (nodeNames.isEmpty()) {
+      throw new IllegalArgumentException("no node is named " + name + ", and no zone");
+    }
+    return nodeNames;
+  }
+
   /** Returns the names of the nodes whose roles differ from those of {@code nodeName}. */
   public List<String> listNodesOfOtherRoles(String nodeName) {
     List<Role> roles =

@@ -95,9 +95,10 @@ final class BenchCommand implements Callable<Integer> {
   private BenchmarkOptions.Fault fault = BenchmarkOptions.Fault.PAUSE;
 
   @Option(
-      names = "--fault-node",
+      names = {"--fault-node", "--fault-zone"},
       paramLabel = "NAME",
-      description = "For failover. Default: the first coordinator node.")
+      description =
+          "For failover: a node, or a zone for all its nodes. Default: the first coordinator node.")
   private @Nullable String faultNode;
 
   @Option(
@@ -108,6 +109,7 @@ final class BenchCommand implements Callable<Integer> {
 
   @Mixin private OutputOption output;
   @Mixin private LayoutOptions layout;
+  @Mixin private SitesOption sites;
 
   static final class WorkloadNames implements Iterable<String> {
     @Override
@@ -121,11 +123,15 @@ final class BenchCommand implements Callable<Integer> {
     BenchmarkOptions options = createOptions();
     Map<String, Object> report;
     if (clusterOption.isGiven()) {
+      if (sites.isGiven()) {
+        throw new IllegalArgumentException(
+            "--sites needs a temporary cluster; omit --dir and --connect");
+      }
       try (TwofoldClient client = clusterOption.connect()) {
         report = runBenchmark(options, client, clusterOption.findLocalCluster().orElse(null));
       }
     } else {
-      report = runOnTemporaryCluster(options, layout);
+      report = runOnTemporaryCluster(options, layout, sites);
     }
     if (!output.isJson()) {
       report.remove(Reports.HISTOGRAM);
@@ -159,7 +165,9 @@ final class BenchCommand implements Callable<Integer> {
   }
 
   /** Runs a benchmark on a new cluster, which is deleted unless the run fails. */
-  static Map<String, Object> runOnTemporaryCluster(BenchmarkOptions options, LayoutOptions layout) {
+  static Map<String, Object> runOnTemporaryCluster(
+      BenchmarkOptions options, LayoutOptions layout, SitesOption sites) {
+    sites.configureLayout(layout);
     boolean isSoak = options.workload().equals(SoakWorkload.NAME);
     int periodSeconds = SoakWorkload.getPeriodSeconds(options);
     String archivePeriod = 2 * periodSeconds + "s";
@@ -173,6 +181,7 @@ final class BenchCommand implements Callable<Integer> {
                 layout.getDatabases().getUrls());
         TwofoldClient client = temporary.getCluster().connect()) {
       temporary.setKeepsLogs(true);
+      sites.moveLeaders(client);
       if (isSoak
           && !ClusterArchive.hasExternalDatabases(temporary.getCluster().getConfig().settings())) {
         // Only this directory is deleted after a failed run too.

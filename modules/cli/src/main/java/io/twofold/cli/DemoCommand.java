@@ -43,7 +43,8 @@ final class DemoCommand implements Callable<Integer> {
                 WARM_UP_SECONDS,
                 rate * VEHICLES_PER_CHECK_IN_PER_SECOND,
                 System.nanoTime()),
-            layout);
+            layout,
+            new SitesOption());
     boolean passed = Reports.hasPassedAudit(report);
     if (output.isJson() || !passed) {
       output.print(report);

@@ -86,6 +86,10 @@ public final class LayoutOptions {
     settings.putIfAbsent(setting.key(), value);
   }
 
+  void setDefaultZones(List<String> defaultZones) {
+    zones = Objects.requireNonNullElse(zones, defaultZones);
+  }
+
   /** Replaces the defaults of the shard counts that the user did not give. */
   public void setDefaultShardCounts(ShardCounts counts) {
     coordinatorShards = Objects.requireNonNullElse(coordinatorShards, counts.coordinator());

@@ -25,6 +25,7 @@ import io.twofold.storage.RocksStorageEngine;
 import io.twofold.storage.StorageSettings;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
+import io.twofold.topology.TopologySettings;
 import io.twofold.topology.identity.ClusterIdentityFile;
 import java.io.IOException;
 import java.io.InputStream;
@@ -79,6 +80,11 @@ record NodeProcess(
     MemoryPlan memory =
         JvmMemory.planProcess(config.settings(), StorageSettings.sumNativeBytes(config.settings()));
     SystemRuntime runtime = SystemRuntime.start(options, memory);
+    runtime.setEmulatedRoundTripsMs(
+        config
+            .settings()
+            .get(TopologySettings.EMULATED_ROUND_TRIPS)
+            .computePeerRoundTripsMs(self, config.nodes()));
     NodeLeases leases =
         new NodeLeases(runtime, LeaseHolder.describeHolder(dataDirectory), System::nanoTime);
     MachineLoad load = MachineLoadSampler.start(options.isLoopback(), runtime::setCpuPercent);

@@ -42,6 +42,11 @@ final class ConfigValidator {
           "no founding node has the role " + role.getLabel());
     }
     config.settings().validate(Node.SETTINGS);
+    config
+        .settings()
+        .get(TopologySettings.EMULATED_ROUND_TRIPS)
+        .findValidationError(config.nodes())
+        .ifPresent(error -> require(false, error));
     int mongodbCount = config.settings().get(TopologySettings.DOCUMENT_STORE_SERVERS);
     requireRange("document_store_servers", mongodbCount, 0, config.shardCounts().document());
     require(

@@ -27,9 +27,20 @@ public final class TopologySettings {
           "document_store_servers",
           0,
           "MongoDB URLs in database-urls, or 0 for the built-in store. Fixed by --document-store.");
+  public static final Setting<ZoneRoundTrips> EMULATED_ROUND_TRIPS =
+      new Setting<>(
+          "emulated_round_trips",
+          ZoneRoundTrips.NONE_TEXT,
+          "Round trips that a cluster on loopback adds between its zones, such as a:b=2ms,a:c=60ms,b:c=60ms.",
+          ZoneRoundTrips::parse);
 
   public static final List<Setting<?>> ALL =
-      List.of(DEAD_NODE_TIMEOUT, MOVES_PER_NODE, ROW_STORE_SERVERS, DOCUMENT_STORE_SERVERS);
+      List.of(
+          DEAD_NODE_TIMEOUT,
+          MOVES_PER_NODE,
+          ROW_STORE_SERVERS,
+          DOCUMENT_STORE_SERVERS,
+          EMULATED_ROUND_TRIPS);
 
   private TopologySettings() {}
 }

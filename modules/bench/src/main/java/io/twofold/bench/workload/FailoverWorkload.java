@@ -9,10 +9,11 @@ import io.twofold.bench.load.Outcome;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.BiConsumer;
 
 /**
- * Check-ins while one node has a fault. The fault begins a sixth into the measured window and lasts
- * 20 s, or half of the window if that is shorter.
+ * Check-ins while one node or zone has a fault. The fault begins a sixth into the measured window
+ * and lasts 20 s, or half of the window if that is shorter.
  */
 public final class FailoverWorkload implements Workload {
   private static final int MAX_FAULT_SECONDS = 20;
@@ -48,6 +49,7 @@ public final class FailoverWorkload implements Workload {
               actions.begin().run();
             } else if (second == endSecond) {
               run.getProgress().println(">>> fault ends: " + nodeName + " returns");
+              impact.end(System.nanoTime());
               actions.end().run();
             }
           }
@@ -73,29 +75,33 @@ public final class FailoverWorkload implements Workload {
 
   private static FaultActions createActions(BenchmarkRun run, String name) {
     return switch (run.getOptions().fault()) {
-      case PAUSE -> {
-        NodeProcesses nodes = getLocalNodes(run);
-        yield new FaultActions(() -> nodes.pause(name), () -> nodes.resume(name));
-      }
-      case KILL -> {
-        NodeProcesses nodes = getLocalNodes(run);
-        yield new FaultActions(() -> nodes.kill(name), () -> nodes.start(name));
-      }
+      case PAUSE -> createNodeActions(run, name, NodeProcesses::pause, NodeProcesses::resume);
+      case KILL -> createNodeActions(run, name, NodeProcesses::kill, NodeProcesses::start);
+      case RESTART -> createNodeActions(run, name, NodeProcesses::stop, NodeProcesses::start);
       case ISOLATE -> {
         NodeProcesses nodes = getLocalNodes(run);
-        yield new FaultActions(() -> nodes.partition(List.of(name)), nodes::healNetwork);
+        List<String> nodeNames = run.resolveNodeNames(name);
+        yield new FaultActions(() -> nodes.partition(nodeNames), nodes::healNetwork);
       }
       case CUT -> {
         NodeProcesses nodes = getLocalNodes(run);
         List<String> peerNames = run.listNodesOfOtherRoles(name);
         yield new FaultActions(() -> nodes.cutLinks(name, peerNames), nodes::healNetwork);
       }
-      case RESTART -> {
-        NodeProcesses nodes = getLocalNodes(run);
-        yield new FaultActions(() -> nodes.stop(name), () -> nodes.start(name));
-      }
       case EXTERNAL -> new FaultActions(() -> {}, () -> {});
     };
+  }
+
+  private static FaultActions createNodeActions(
+      BenchmarkRun run,
+      String name,
+      BiConsumer<NodeProcesses, String> begin,
+      BiConsumer<NodeProcesses, String> end) {
+    NodeProcesses nodes = getLocalNodes(run);
+    List<String> nodeNames = run.resolveNodeNames(name);
+    return new FaultActions(
+        () -> nodeNames.parallelStream().forEach(nodeName -> begin.accept(nodes, nodeName)),
+        () -> nodeNames.parallelStream().forEach(nodeName -> end.accept(nodes, nodeName)));
   }
 
   private static NodeProcesses getLocalNodes(BenchmarkRun run) {

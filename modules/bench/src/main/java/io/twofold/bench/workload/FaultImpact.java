@@ -28,7 +28,11 @@ final class FaultImpact implements Measurement.CheckInListener {
   private final AtomicLongArray promptByDepot;
   private final AtomicLong inDoubtNanos = new AtomicLong();
   private final LatencyStatistics afterRecovery = new LatencyStatistics();
+  private final LatencyStatistics beforeFault = new LatencyStatistics();
+  private final LatencyStatistics duringFault = new LatencyStatistics();
+  private final LatencyStatistics afterFault = new LatencyStatistics();
   private volatile @Nullable Long beginNanos;
+  private volatile @Nullable Long endNanos;
 
   FaultImpact(int depotCount) {
     offeredByDepot = new AtomicLongArray(depotCount);
@@ -39,10 +43,15 @@ final class FaultImpact implements Measurement.CheckInListener {
     beginNanos = nowNanos;
   }
 
+  void end(long nowNanos) {
+    endNanos = nowNanos;
+  }
+
   @Override
   public void onCheckIn(int depot, long scheduledNanos, long latencyNanos, Outcome outcome) {
     Long begin = beginNanos;
     if (begin == null) {
+      beforeFault.record(outcome, latencyNanos);
       return;
     }
     long sinceBeginNanos = scheduledNanos - begin;
@@ -50,6 +59,9 @@ final class FaultImpact implements Measurement.CheckInListener {
       inDoubtNanos.accumulateAndGet(sinceBeginNanos + latencyNanos, Math::max);
     } else if (sinceBeginNanos >= RECOVERY_NANOS) {
       afterRecovery.record(outcome, latencyNanos);
+      Long end = endNanos;
+      (end == null || scheduledNanos < end ? duringFault : afterFault)
+          .record(outcome, latencyNanos);
       offeredByDepot.incrementAndGet(depot);
       if (outcome == Outcome.COMMITTED && latencyNanos <= PROMPT_NANOS) {
         promptByDepot.incrementAndGet(depot);
@@ -74,6 +86,9 @@ final class FaultImpact implements Measurement.CheckInListener {
     report.put("goodput_after_2s", (double) promptCount / Math.max(1, offeredCount));
     report.put("worst_depot_goodput_after_2s", worstGoodput);
     report.put("latency_after_2s", afterRecovery.summarize());
+    report.put("latency_before_fault", beforeFault.summarize());
+    report.put("latency_from_2s_to_return", duringFault.summarize());
+    report.put("latency_after_return", afterFault.summarize());
     return report;
   }
 }

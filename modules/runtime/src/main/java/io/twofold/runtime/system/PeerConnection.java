@@ -181,6 +181,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     peerLink.setVerifiedProcessId(handshake.processId());
     transport.getAdmission().recordIdentity(handshake, peerLink.isConnected());
     if (channel.isOpen() && transport.getAdmission().admits(handshake)) {
+      long roundTripMs = transport.getEmulatedRoundTripMs(handshake.senderNodeId());
+      if (roundTripMs > 0) {
+        channel.pipeline().addAfter(DECODER_NAME, null, new EmulatedDelay(roundTripMs));
+      }
       link = peerLink;
       peerLink.addConnection(this);
     } else {

@@ -69,6 +69,7 @@ final class PeerTransport {
   private final RejectionLog rejectionLog = new RejectionLog();
   private final byte[] scratch = new byte[1 << 20];
   private volatile Set<Integer> blockedNodeIds = Set.of();
+  private volatile Map<Integer, Long> emulatedRoundTripsMs = Map.of();
   private @Nullable LoopThread owner;
 
   PeerTransport(
@@ -164,6 +165,14 @@ final class PeerTransport {
 
   void setBlockedPeers(Set<Integer> nodeIds) {
     blockedNodeIds = Set.copyOf(nodeIds);
+  }
+
+  void setEmulatedRoundTripsMs(Map<Integer, Long> roundTripsMs) {
+    emulatedRoundTripsMs = Map.copyOf(roundTripsMs);
+  }
+
+  long getEmulatedRoundTripMs(int nodeId) {
+    return emulatedRoundTripsMs.getOrDefault(nodeId, 0L);
   }
 
   /** Queues runs, or returns false if the peer is unknown or too much awaits it. */

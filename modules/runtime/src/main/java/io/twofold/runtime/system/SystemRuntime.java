@@ -192,6 +192,11 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     transport.setBlockedPeers(nodeIds);
   }
 
+  /** Adds round trips, by peer id, to the connections that are admitted from now on. */
+  public void setEmulatedRoundTripsMs(Map<Integer, Long> roundTripsMs) {
+    transport.setEmulatedRoundTripsMs(roundTripsMs);
+  }
+
   public int getPeerPort() {
     return peerPort;
   }

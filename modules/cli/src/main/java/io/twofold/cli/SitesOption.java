@@ -1,0 +1,56 @@
+package io.twofold.cli;
+
+import io.twofold.client.TwofoldClient;
+import io.twofold.model.ClusterChange;
+import io.twofold.topology.TopologySettings;
+import io.twofold.topology.placement.LeaderZones;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Divides a temporary cluster into three emulated sites, with the clients in the first. */
+final class SitesOption {
+  private static final List<String> ZONES = List.of("a", "b", "c");
+  private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(2);
+
+  @Option(
+      names = "--sites",
+      split = ",",
+      paramLabel = "MS",
+      description =
+          "Emulate the zones a, b and c with these round trips for a-b, a-c and b-c, such as 2,60,60, and set leader_zones=a,b.")
+  private @Nullable List<Integer> roundTripsMs;
+
+  boolean isGiven() {
+    return roundTripsMs != null;
+  }
+
+  void configureLayout(LayoutOptions layout) {
+    if (roundTripsMs == null) {
+      return;
+    }
+    if (roundTripsMs.size() != ZONES.size()) {
+      throw new IllegalArgumentException("--sites needs three round trips, got " + roundTripsMs);
+    }
+    layout.setDefaultZones(ZONES);
+    layout.setDefaultSetting(
+        TopologySettings.EMULATED_ROUND_TRIPS,
+        "a:b=%sms,a:c=%sms,b:c=%sms".formatted(roundTripsMs.toArray()));
+  }
+
+  /** Returns once every leader is in the first site. */
+  void moveLeaders(TwofoldClient client) {
+    if (roundTripsMs == null) {
+      return;
+    }
+    client.await(client.changeCluster(new ClusterChange.SetSetting(LeaderZones.KEY, "a,b")));
+    ClusterWaiter.awaitSettled(
+        () -> client.await(client.getStatus()),
+        ClusterWaiter.requireServingShards(),
+        new PrintWriter(Writer.nullWriter()),
+        SETTLE_TIMEOUT);
+  }
+}

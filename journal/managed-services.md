@@ -13,3 +13,20 @@ Each fault was first reproduced on 0.4.0 with real processes.
 | DNS failed for `mongodb+srv` at a start. | The URL is checked without DNS, and the client is created at its first use. | |
 | `notablescan` | Every query names `_id` or hints its index. | |
 | Another validator on one collection stopped all, but only after an unrelated drop. | The change stream includes `collMod`, and only that collection refuses transactions. | |
+
+## A whole cluster on restricted servers
+
+Nine nodes ran audited check-ins on local PostgreSQL 15 and MongoDB, set up with restrictions like those of RDS, Cloud SQL and Atlas. The services themselves were not tried.
+
+| Restriction | Result |
+|---|---|
+| PostgreSQL: a role that owns no database and has no `TEMP`; only verified TLS, with SCRAM and channel binding; no control, WAL or signal functions | Works |
+| Role defaults: timeouts of 100 ms for a statement, 10 ms for a lock, 200 ms in a transaction and 1 s when idle; serializable; `synchronous_commit = off`; `temp_file_limit = 0` | Works. With `work_mem = 64kB` too, the start fails with the server's message. |
+| MongoDB: required TLS; SCRAM with `readWrite` and `dbAdmin`; no scripts; `notablescan`; 500 connections; transactions of 5 s, idle cursors of 2 s, and `defaultMaxTimeMS` of 200 | Works |
+| `default_transaction_read_only`; `setUserWriteBlockMode` | The status shows the database as unavailable, and as up again once the restriction ends. |
+| PgBouncer 1.18 in session mode | Works |
+| A limit of 14 connections | Every schema change failed: it opened a session of its own, while the pools kept all 14 for ever. It now takes a pooled one, and a pool closes a surplus session after 5 s. |
+| PgBouncer in transaction mode | Nodes ran each other's prepared statements, which have equal names. Two halted, one took its database for an older one, and other clients got `search_path = pg_catalog`. It is now refused before any of those settings. |
+
+To support transaction mode, every statement would need its settings again, and the change lock, the flush barrier and a trial's lease would need tables in place of advisory locks. A node has few connections, so it gains nothing from that mode.
+A pooler shows in a backend id that differs from the one announced at the login. Its mode shows when a second client's open transaction takes the first one's session.

@@ -30,3 +30,4 @@ Nine nodes ran audited check-ins on local PostgreSQL 15 and MongoDB, set up with
 
 To support transaction mode, every statement would need its settings again, and the change lock, the flush barrier and a trial's lease would need tables in place of advisory locks. A node has few connections, so it gains nothing from that mode.
 A pooler shows in a backend id that differs from the one announced at the login. Its mode shows when a second client's open transaction takes the first one's session.
+The first version accepted a connection whose probe had failed, and in its trial one node got through and tried to flush. A failed probe now fails the connection.

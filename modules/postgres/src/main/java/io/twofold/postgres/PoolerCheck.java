@@ -12,7 +12,7 @@ import org.postgresql.PGConnection;
  */
 final class PoolerCheck {
   private static final int ROUND_COUNT = 8;
-  private static final int PROBE_TIMEOUT_MS = 1_000;
+  private static final int PROBE_TIMEOUT_MS = 5_000;
 
   private volatile boolean hasPassed;
 
@@ -30,10 +30,12 @@ final class PoolerCheck {
       throw new SQLException(
           "the URL names a pooler in transaction mode; use the server's own port, or a pooler in session mode");
     }
+    hasPassed = true;
   }
 
   /** A second client's open transaction takes the session {@code pid}, if the pooler shares it. */
-  private boolean isSessionShared(PostgresUrl url, Connection connection, int pid) {
+  private boolean isSessionShared(PostgresUrl url, Connection connection, int pid)
+      throws SQLException {
     try (Connection probe = url.openConnection();
         Statement statement = probe.createStatement()) {
       probe.setNetworkTimeout(Runnable::run, PROBE_TIMEOUT_MS);
@@ -47,9 +49,6 @@ final class PoolerCheck {
           return true;
         }
       }
-      hasPassed = true;
-    } catch (SQLException _) {
-      // A session pooler may be at its limit. The next connection repeats the check.
     }
     return false;
   }

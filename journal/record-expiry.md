@@ -6,7 +6,7 @@ At 40,000 check-ins a second the fleet stores 34 TB in 35 days, and nothing was 
 
 The design had the participant compare a document's write time with the cutoff under the lock. That would have put the time into every `Document`,
 into the remote store's replies, and into the logged changes and the cache of a MongoDB shard. Versions never repeat (R7), so the transaction checks
-the scanned version instead. The check-in's path then only stores four bytes in the head, and MongoDB can stamp a document when it is flushed.
+the scanned version instead. The check-in's path then only stores four bytes in the head, and a MongoDB shard keeps the times of unflushed edits in memory. Stamping at the flush was simpler, but an outage of 20 s then delayed the deletion by as much.
 A row needs nothing new: its batch is a `row.check` with a `max`, and a `row.delete`.
 
 | After a batch fails | Result |
@@ -38,3 +38,23 @@ and skips the checks of absent reads for a register whose chain of values has su
 
 Universal compaction frees deleted data only once a shard has tripled, and an idle shard never does. A replica now counts the deletions that it applies, and forces a checkpoint
 and a full compaction. The delay is proportional to the shard's size, so short periods cannot make it rewrite without pause. The count is not stored: after a restart the next deletion starts the slower rule.
+
+On four shared cores, 200,000 documents of 1.5 KB on three shards were deleted within 8 s of `set-expiry`. The three document nodes' tables went from 1,131 MB to 0 within 46 s.
+
+## A sweep that stopped
+
+Random seeds found rows that were never deleted: 3 of 400, all on a row database. The first guess was that the workload's reads kept them locked. In fact that store drops a failed scan,
+because it refuses the transactions that wait for it, and the sweep is none of them. A sweep now repeats a scan after a timeout.
+
+## Cost
+
+On 32 cores, `bench checkin --rate 200000 --duration 15 --warm-up 22 --vehicles 1000000`, alternating, without a policy:
+
+| Commit | CPU for a commit, in µs | Of that on document nodes | p99, in ms |
+|---|---|---|---|
+| `fe8b5f23`, before write times | 90.2, 82.4, 78.6 | 28.7, 26.8, 26.3 | 45, 28, 31 |
+| `bdc542e0` | 85.3, 90.2, 74.4 | 27.5, 27.5, 25.3 | 40, 29, 26 |
+
+One run of `bench soak --rate 200000 --duration 240` at `ee00ceb9` passed its audit and deleted 3.7 million trips, but missed its targets.
+In the three thirds p99 was 733, 975 and 243 ms, and the tables took 3.2, 5.8 and 8.1 GB; 0.07% of check-ins failed. The cause is not known: that run also has the archive, and deletes seven times as many trips as a fleet with full ones.
+On four shared cores, at 15,000/s with one replica and 32 MiB of memtables, documents and outcomes were level after a minute, at 27 to 41 MB and 17 to 37 MB.

@@ -87,8 +87,11 @@ final class RegisterAnalysis extends KeyAnalysis {
     replacements.forEach(this::linkVersion);
     reads.stream().filter(read -> read.value != ABSENT).forEach(this::orderValueRead);
     if (replacements.stream().anyMatch(replacement -> replacement.oldValue == Access.UNKNOWN)) {
-      // The chains have a gap, so the key's lifetimes are unknown.
-      mismatches.stream().filter(mismatch -> mismatch.value != ABSENT).forEach(this::checkMismatch);
+      // The chains have a gap, so the key's lifetimes are unknown, and any value may have been
+      // replaced.
+      mismatches.stream()
+          .filter(mismatch -> hasKnownReplacer(mismatch.value))
+          .forEach(this::checkMismatch);
       return;
     }
     for (Replacement replacement : replacements) {
@@ -99,6 +102,11 @@ final class RegisterAnalysis extends KeyAnalysis {
     lifetimes.sort(Comparator.comparingLong(Lifetime::existedBy));
     reads.stream().filter(read -> read.value == ABSENT).forEach(this::orderAbsentRead);
     mismatches.forEach(this::checkMismatch);
+  }
+
+  private boolean hasKnownReplacer(long value) {
+    Version version = versions.get(value);
+    return version != null && version.replacer != null;
   }
 
   private void linkVersion(Replacement replacement) {

@@ -40,6 +40,6 @@ public interface ExpirySource {
    */
   record Page(int scannedCount, List<Candidate> candidates, @Nullable ByteKey nextKey) {}
 
-  /** Waits while an external database is unavailable. */
+  /** If a read of an external database fails, {@code callback} never runs. */
   void scanExpired(Query query, Consumer<Page> callback);
 }

@@ -57,6 +57,10 @@ final class ExpiryTrial {
     return Optional.of(trial);
   }
 
+  void stopWorkloads() {
+    workloads.forEach(ExpiryWorkload::stop);
+  }
+
   void checkDeletions() {
     for (CompletableFuture<ExpiryWorkload.Report> end :
         workloads.stream().map(ExpiryWorkload::finish).toList()) {

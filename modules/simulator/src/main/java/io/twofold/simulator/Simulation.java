@@ -145,6 +145,7 @@ public final class Simulation {
     }
 
     schemaWriter.stop();
+    expiry.ifPresent(ExpiryTrial::stopWorkloads);
     CompletableFuture<DetachmentWorkload.Report> detachmentReport = detachments.finish();
     archive.ifPresent(ArchiveTrial::endFaults);
     checkHistory(finishWorkload());

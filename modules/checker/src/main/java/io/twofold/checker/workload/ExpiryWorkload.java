@@ -77,6 +77,7 @@ public final class ExpiryWorkload {
   private int deletionCount;
   private int finishedKeyCount;
   private volatile boolean isStopped;
+  private final CompletableFuture<Boolean> finishSignal = new CompletableFuture<>();
 
   /** How many of the nodes have had a wrong clock at the same time. */
   public enum ClockFault {
@@ -116,14 +117,32 @@ public final class ExpiryWorkload {
     return this;
   }
 
+  /** Starts no further request until {@link #finish}. */
+  public void stop() {
+    isStopped = true;
+  }
+
   /** Stops the writes, and has every record expire. The cluster must be healed. */
   public CompletableFuture<Report> finish() {
-    isStopped = true;
+    stop();
+    finishSignal.complete(true);
     return report;
   }
 
-  private void scheduleChange() {
+  private void scheduleStep(long delayMs, Runnable task) {
     scheduler.schedule(
+        delayMs,
+        () -> {
+          if (isStopped) {
+            var _ = finishSignal.thenRun(() -> scheduler.schedule(0, task));
+          } else {
+            task.run();
+          }
+        });
+  }
+
+  private void scheduleChange() {
+    scheduleStep(
         RETRY_DELAY_MS,
         () -> {
           if (isStopped) {
@@ -177,7 +196,7 @@ public final class ExpiryWorkload {
   }
 
   private void scheduleAccess(int key, @Nullable Presence presence) {
-    scheduler.schedule(
+    scheduleStep(
         random.nextInt(MAX_ACCESS_INTERVAL_MS),
         () -> {
           if (isStopped && presence == null) {

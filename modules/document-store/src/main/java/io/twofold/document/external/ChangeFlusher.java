@@ -2,6 +2,7 @@ package io.twofold.document.external;
 
 import static io.twofold.document.external.DocumentDatabase.NO_RECORD;
 import static io.twofold.document.store.DocumentStore.NO_ATTACHMENT;
+import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.external.DatabaseSession.Outcome;
 import io.twofold.document.external.DocumentDatabase.EncodedPatch;
@@ -12,9 +13,11 @@ import io.twofold.document.json.Outline;
 import io.twofold.document.json.WriteTimes;
 import io.twofold.runtime.ByteKey;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,9 @@ final class ChangeFlusher {
   private Set<ByteKey> dueKeys = new LinkedHashSet<>();
   private long durableVersion;
 
+  /** When the last unflushed edit of each document became durable, or this leader recovered it. */
+  private final Map<ByteKey, Long> writeTimesByKey = new HashMap<>();
+
   ChangeFlusher(ExternalDocumentStore store, UnflushedChanges changes) {
     this.store = store;
     this.session = store.session;
@@ -40,6 +46,9 @@ final class ChangeFlusher {
   /** Schedules a change that is durable, as all with lower versions then are. */
   void onDurable(Change change) {
     durableVersion = Math.max(durableVersion, change.version());
+    if (!change.patch().isEmpty()) {
+      writeTimesByKey.put(change.key(), store.writeClock.getAsLong());
+    }
     if (change.needsFlush()) {
       scheduleFlush(change.key());
     }
@@ -103,7 +112,7 @@ final class ChangeFlusher {
                       version,
                       ready.patch(),
                       ready.outline(),
-                      getWriteTimeMs(edits.getLast()));
+                      edits.getLast().resolveWriteTimeMs(requireNonNull(writeTimesByKey.get(key))));
               case PatchPlan.NeedsBody _ -> session.read(key, true, read -> flush(key, read, true));
               case PatchPlan.Invalid(EditException cause, int _) -> {
                 store.problems.recordWriteFailure(key, String.valueOf(cause.getMessage()));
@@ -112,13 +121,6 @@ final class ChangeFlusher {
             }
           });
     }
-  }
-
-  /** The time of the flush serves, because it is no earlier than that of the commit (R82). */
-  private long getWriteTimeMs(Edit lastEdit) {
-    return lastEdit instanceof Edit.Replace(_, long timeMs) && timeMs != WriteTimes.NONE
-        ? timeMs
-        : store.writeClock.getAsLong();
   }
 
   private void write(
@@ -144,6 +146,9 @@ final class ChangeFlusher {
     if (outcome == Outcome.DURABLE) {
       store.problems.recordWriteSuccess(key);
       changes.removeFlushed(key, version);
+      if (changes.get(key).isEmpty()) {
+        writeTimesByKey.remove(key);
+      }
     } else {
       scheduleFlush(key);
     }

@@ -316,7 +316,7 @@ public final class ExternalDocumentStore
   @Override
   public void scanWriteTimes(
       ByteKey fromKey, int limit, Consumer<List<WriteTimeStore.Stamp>> callback) {
-    Runnable retry = () -> scanWriteTimes(fromKey, limit, callback);
+
     DatabaseCalls.await(
         loop,
         WriteTimeScan.readPage(database, collections.getCatalog(), fromKey, limit),
@@ -329,7 +329,7 @@ public final class ExternalDocumentStore
                                 ? stamp
                                 : WriteTimeScan.createPendingStamp(stamp.key()))
                     .toList()),
-        _ -> loop.schedule(DatabaseSession.RETRY_DELAY_MS, retry));
+        _ -> {});
   }
 
   @Override

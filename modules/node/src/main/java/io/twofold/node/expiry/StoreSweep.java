@@ -13,6 +13,7 @@ import io.twofold.replication.ExpirySource;
 import io.twofold.replication.SweepCursor;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.Countdown;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
@@ -39,6 +40,8 @@ final class StoreSweep {
   private static final long MIN_PAGE_DELAY_MS = 1;
 
   private static final long RETRY_DELAY_MS = 200;
+  private static final long FIRST_SCAN_TIMEOUT_MS = 1_000;
+  private static final long MAX_SCAN_TIMEOUT_MS = 60_000;
 
   final int storeId;
   private final ShardSweeper shard;
@@ -51,6 +54,7 @@ final class StoreSweep {
   private long deletedCount;
   private int pageSize;
   private boolean isBusy;
+  private long answeredScanCount;
 
   StoreSweep(ShardSweeper shard, int storeId) {
     this.shard = shard;
@@ -134,8 +138,10 @@ final class StoreSweep {
             timeMs - current.afterMs(),
             pageCursor.beginPage(timeMs),
             pageSize);
-    source.scanExpired(
+    scanUntilAnswered(
+        source,
         query,
+        FIRST_SCAN_TIMEOUT_MS,
         page -> {
           if (page.candidates().isEmpty()) {
             completePage(source, pageCursor, page);
@@ -155,6 +161,33 @@ final class StoreSweep {
                   continueAfter(RETRY_DELAY_MS, source);
                 }
               });
+        });
+  }
+
+  /** Repeats a scan after each timeout, and passes on the first page that any copy returns. */
+  private void scanUntilAnswered(
+      ExpirySource source,
+      ExpirySource.Query query,
+      long timeoutMs,
+      Consumer<ExpirySource.Page> onPage) {
+    long scanNumber = answeredScanCount;
+    long maxTimeoutMs = Math.min(MAX_SCAN_TIMEOUT_MS, query.policy().getMaxDelayMs() / 4);
+    Cancellable timeout =
+        loop.schedule(
+            timeoutMs,
+            () -> {
+              if (scanNumber == answeredScanCount) {
+                scanUntilAnswered(source, query, Math.min(2 * timeoutMs, maxTimeoutMs), onPage);
+              }
+            });
+    source.scanExpired(
+        query,
+        page -> {
+          timeout.cancel();
+          if (scanNumber == answeredScanCount) {
+            answeredScanCount++;
+            onPage.accept(page);
+          }
         });
   }
 

@@ -103,6 +103,21 @@ final class RecordExpiryTest extends RestorableCluster {
     assertThat(countRecords(40)).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"ROWS,row_store_servers=1", "DOCUMENTS,document_store_servers=1"})
+  void continuesAfterAnOutageOfItsDatabase(StoreKind kind, String setting) {
+    startWithPolicy(kind, setting);
+    commit(IntStream.range(0, 8).mapToObj(this::createPut).toArray(Operation[]::new));
+    Runnable repair =
+        kind == StoreKind.ROWS
+            ? cluster.listRowDatabases().getFirst().failCalls(100)
+            : cluster.getDocumentDatabase().failCalls(100);
+    world.runFor(PERIOD_MS);
+    repair.run();
+    world.runFor(MAX_DELAY_MS);
+    assertThat(countRecords(8)).isZero();
+  }
+
   @Test
   void clocksThatAllJumpAheadDeleteNothing() {
     startWithPolicy(StoreKind.ROWS);

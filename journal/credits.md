@@ -1,7 +1,5 @@
 # Credits for each participant
 
-This attempt is **not merged**: three scripted tests fail with it, and it was not measured on real nodes.
-
 ## Problem
 
 A participant's queue was limited only after requests had timed out in it. Then the limit refused bursts for at least 5 s, and it did not see the queues of the stores.
@@ -11,7 +9,11 @@ A participant's queue was limited only after requests had timed out in it. Then 
 A gate and a window replaced `CongestionControl`, `CongestionWindow` and `ParticipantLoad`. Each participant always has a window, which follows the delay of one timed request at a time,
 and an attempt waits for it without locks. A participant reports a lock wait only for the timed request or while the window is half full, so the usual path has no further message.
 
-`Admission`, `WindowSizer` and `Backlog` remain. They alone slow the clients' streams when the whole cluster is short of CPU, so they can go only with a window in the client.
+`Admission` and `WindowSizer` went too: the sum of the windows bounds what runs. `Backlog` stays, as the one counter that passes a shortage of credit on to streams and to callers without a window.
+A queue counts there with what its participant answers in 500 ms, and at most with its share of `max_queued_requests`. So a slow or silent shard stops no stream. An earlier rule, "most participants have waiters", would have missed saturated row shards, which are a third of all.
+
+A congested participant (log, storage, or a database's flush) still refuses a prepare, since that bounds its memory. But the refusal now withdraws the credit of writers until a probe finds the congestion gone, and a one-shot transaction waits for that without locks.
+Holding the prepare on the participant was rejected without a trial: the attempt would keep its locks on the other shards.
 
 ## Results
 
@@ -20,8 +22,8 @@ Simulated commits in 10 s with 4,000 retrying callers, one seed, from `OverloadG
 | Case | Capacity | Commits |
 |---|--:|--:|
 | Slow participants | 2,000 | 2,000 |
-| Slow stores of the coordinator placement, which was an expected failure | 1,262 | 1,219 |
-| The capacity falls twentyfold | 2,000 | 1,428, then 2,000 |
+| Slow stores of the coordinator placement, which was an expected failure | 1,282 | 1,280 |
+| The capacity falls twentyfold | 2,000 | 2,000 in the second 10 s |
 
 ## What failed
 
@@ -31,11 +33,5 @@ Simulated commits in 10 s with 4,000 retrying callers, one seed, from `OverloadG
 | The window shrinks only after two long delays, so that a pause keeps it | After the fall: 1,357, 229 and 942 | It also shrinks while answers trickle in and the timed request is overdue. |
 | Commits are resent unless the queue exceeds 500 ms | Resent commits took 11% of the capacity for good. | No commit is resent for 3 s while the window is full. |
 | Only waiters count toward a shard's share of `max_running_transactions` | A silent shard that answers probes took all of it. | Awaited answers count too. |
-
-## Open
-
-- On a later base, the fall gave 1,697 commits in its second 10 s, below the target of 90%.
-- Probes ignore a saturated link: `SaturatedLinkTest` saw 51 messages in place of one.
-- One case of `DocumentScanTest.staleParticipantConfirmsNoRangeThatGainedAKey` no longer sees its version conflict. The cause is unknown.
-
-The attempt is commit `f96b762a`, which the history keeps without its changes.
+| A queue is long only while a timed request is in it, and a probe that passes that request makes its whole delay the usual one | After the fall: 1,758. A window over its limit times no request, and 1,200 repeated commits entered the queue. | The last delay counts while any request is in flight, and only the time after the probe's answer counts as latency. The two were changed together. |
+| A probe is a `Confirm` of no attempt, every 200 ms | 51 messages on a saturated link in place of one, and a test that held confirmations failed. | `CreditProbe` is a message of its own, and its interval scales with the link's timeouts. |

@@ -114,7 +114,7 @@ that memory was not determined.
 
 - Sending a coordinator's messages for a store triple through one node, which would cut the fan-out to a third for one more hop.
 - Deriving the frame budget from the measured round trip.
-- A second connection for bulk data. An audit of long trips on 12 machines caused 127 election attempts on the document nodes. Their garbage
+- A second connection for bulk data ([tried later](bulk-connection.md)). An audit of long trips on 12 machines caused 127 election attempts on the document nodes. Their garbage
   collection pauses were short; heartbeats queued behind large replies are the likely cause, but that is unconfirmed.
 
 ## Release 0.1.0

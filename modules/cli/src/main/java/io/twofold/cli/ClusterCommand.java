@@ -65,7 +65,7 @@ final class ClusterCommand {
       @Parameters(
               arity = "1..*",
               paramLabel = "KEY=VALUE",
-              description = "Such as replicas=5, leader_zones=a,b or outcome_retention=7d.")
+              description = "Such as replicas=5, leader_zones=a+b or outcome_retention=7d.")
           Map<String, String> settings) {
     try (TwofoldClient client = cluster.connect()) {
       settings.forEach(

@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** Divides a temporary cluster into three emulated sites, with the clients in the first. */
+/** Divides a temporary cluster into three emulated sites, each of which the clients reach without delay. */
 final class SitesOption {
   private static final List<String> ZONES = List.of("a", "b", "c");
   private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(2);
@@ -21,8 +21,11 @@ final class SitesOption {
       split = ",",
       paramLabel = "MS",
       description =
-          "Emulate the zones a, b and c with these round trips for a-b, a-c and b-c, such as 2,60,60, and set leader_zones=a,b.")
+          "Emulate the zones a, b and c with these round trips for a-b, a-c and b-c, such as 2,60,60.")
   private @Nullable List<Integer> roundTripsMs;
+
+  @Option(names = "--leader-zones", paramLabel = "ZONES", description = "For --sites: leader_zones.")
+  private String leaderZones = "a+b";
 
   boolean isGiven() {
     return roundTripsMs != null;
@@ -41,12 +44,12 @@ final class SitesOption {
         "a:b=%sms,a:c=%sms,b:c=%sms".formatted(roundTripsMs.toArray()));
   }
 
-  /** Returns once every leader is in the first site. */
+  /** Returns once every leader is in its preferred zone. */
   void moveLeaders(TwofoldClient client) {
     if (roundTripsMs == null) {
       return;
     }
-    client.await(client.changeCluster(new ClusterChange.SetSetting(LeaderZones.KEY, "a,b")));
+    client.await(client.changeCluster(new ClusterChange.SetSetting(LeaderZones.KEY, leaderZones)));
     ClusterWaiter.awaitSettled(
         () -> client.await(client.getStatus()),
         ClusterWaiter.requireServingShards(),

@@ -5,12 +5,13 @@ package io.twofold.raft;
  *
  * @param isLastCandidate whether it lets the other voters campaign first, since it would lead badly
  * @param toleratedTimeouts further timeouts for which a known leader may be silent
+ * @param roundTripMs the further time that votes from the farthest zone need
  */
-public record CampaignDelay(boolean isLastCandidate, int toleratedTimeouts) {
-  static final CampaignDelay NONE = new CampaignDelay(false, 0);
+public record CampaignDelay(boolean isLastCandidate, int toleratedTimeouts, long roundTripMs) {
+  static final CampaignDelay NONE = new CampaignDelay(false, 0, 0);
 
   CampaignDelay asLastCandidate() {
-    return new CampaignDelay(true, toleratedTimeouts);
+    return new CampaignDelay(true, toleratedTimeouts, roundTripMs);
   }
 
   int countTimeouts(boolean isLeaderKnown) {

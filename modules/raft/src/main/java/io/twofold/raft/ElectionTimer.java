@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An election timeout. The followers of a silent leader time out in their order of preference, so
- * that they do not split the vote. Without a leader, the timeout is random. A replica whose
- * campaign is deferred times out after all others.
+ * that they do not split the vote. Without a leader, the timeout is random, and longer by the round
+ * trip between zones. A replica whose campaign is deferred times out after all others.
  */
 final class ElectionTimer {
   private final ReplicaState state;
@@ -59,7 +59,7 @@ final class ElectionTimer {
     List<Integer> successors = state.listSuccessors(leaderNodeId);
     int rank = successors.indexOf(state.nodeId);
     if (leaderNodeId == ReplicaState.NO_NODE || rank < 0) {
-      return state.loop.random().nextLong(rangeMs);
+      return state.getCampaignDelay().roundTripMs() + state.loop.random().nextLong(rangeMs);
     }
     // Replicas with different placements may take the same rank, so some jitter remains.
     long jitterMs = Math.ceilDiv(rangeMs, 8);

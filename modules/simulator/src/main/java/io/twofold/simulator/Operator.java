@@ -78,7 +78,7 @@ final class Operator {
         Stream.of(first, second)
             .map(host -> host.config().zone())
             .distinct()
-            .collect(Collectors.joining(","));
+            .collect(Collectors.joining(first.id() < second.id() ? "+" : ","));
     request(new ClusterChange.SetSetting(LeaderZones.KEY, zones));
   }
 

@@ -19,6 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LeaderZonesTest extends ScriptedCluster {
   private static final int DISTANT_ZONE = 2;
 
+  private int distantRoundTripMs = 80;
+
   LeaderZonesTest() {
     nodeLayout = NodeLayout.THREE_ZONES;
     network.setLinkDelaysMs((senderId, receiverId) -> getDelayMs(senderId % 3, receiverId % 3));
@@ -42,6 +44,25 @@ class LeaderZonesTest extends ScriptedCluster {
     listHosts(1).forEach(host -> host.machine().start());
     world.runFor(5_000);
     assertThat(listLeaderZones()).containsOnly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {60, 150, 250, 400})
+  void nearZonesShareTheLeadersAndReplaceEachOtherAtAnyDistanceFromTheThird(int roundTripMs) {
+    distantRoundTripMs = roundTripMs;
+    startWithLeaderZones("zone-0 + zone-1");
+    world.runFor(20_000);
+    assertThat(listLeaderZones()).containsOnly(0, 1);
+
+    listHosts(1).forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
+    long startMs = world.nowMs();
+    assertThat(waitFor(submit(ID, first.increment(), second.increment())).isCommitted()).isTrue();
+    assertThat(world.nowMs() - startMs).isLessThan(600 + 8 * roundTripMs);
+
+    double electionCount = world.getCounter("twofold.raft.elections");
+    world.runFor(10_000);
+    assertThat(listLeaderZones()).containsOnly(0);
+    assertThat((double) world.getCounter("twofold.raft.elections")).isEqualTo(electionCount);
   }
 
   @Test
@@ -75,7 +96,7 @@ class LeaderZonesTest extends ScriptedCluster {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"zone-3", "zone-0,zone-0", "zone-0;zone-1"})
+  @ValueSource(strings = {"zone-3", "zone-0,zone-0", "zone-0;zone-1", "zone-0+", "zone-0+zone-0"})
   void unknownOrRepeatedZoneIsRefused(String value) {
     startCluster(StoreKind.ROWS);
 
@@ -83,11 +104,11 @@ class LeaderZonesTest extends ScriptedCluster {
         .hasMessageContaining("[zone-0, zone-1, zone-2]");
   }
 
-  private static int getDelayMs(int senderZone, int receiverZone) {
+  private int getDelayMs(int senderZone, int receiverZone) {
     if (senderZone == receiverZone) {
       return 0;
     }
-    return senderZone == DISTANT_ZONE || receiverZone == DISTANT_ZONE ? 40 : 1;
+    return senderZone == DISTANT_ZONE || receiverZone == DISTANT_ZONE ? distantRoundTripMs / 2 : 1;
   }
 
   private void startWithLeaderZones(String value) {

@@ -6,14 +6,16 @@ import io.twofold.model.TwofoldException;
 import io.twofold.topology.metadata.ClusterMetadata;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * The zones in which the leaders should be (Z1).
  *
- * @param zones in order of preference, or empty to spread the leaders over all nodes
+ * @param tiers in order of preference, or empty to spread the leaders over all nodes. The zones of
+ *     one tier share the leaders, so each has compiled a leader's code before the other fails.
  */
-public record LeaderZones(List<String> zones) {
+public record LeaderZones(List<List<String>> tiers) {
   public static final String KEY = "leader_zones";
   public static final LeaderZones NONE = new LeaderZones(List.of());
 
@@ -22,12 +24,17 @@ public record LeaderZones(List<String> zones) {
   public static LeaderZones parse(String text) {
     return text.isBlank() || text.equals(NONE_TEXT)
         ? NONE
-        : new LeaderZones(Stream.of(text.split(",", -1)).map(String::strip).toList());
+        : new LeaderZones(Stream.of(text.split(",", -1)).map(LeaderZones::parseTier).toList());
+  }
+
+  private static List<String> parseTier(String text) {
+    return Stream.of(text.split("\\+", -1)).map(String::strip).toList();
   }
 
   /** Plans the leaders for {@code value}, or throws an INVALID {@link TwofoldException}. */
   public static ClusterMetadata applyChange(ClusterMetadata metadata, String value) {
-    List<String> zones = parse(value).zones;
+    LeaderZones leaderZones = parse(value);
+    List<String> zones = leaderZones.listZones();
     List<String> knownZones =
         metadata.members().stream()
             .filter(member -> member.state() != NodeState.REMOVED)
@@ -37,16 +44,27 @@ public record LeaderZones(List<String> zones) {
     if (!knownZones.containsAll(zones) || Set.copyOf(zones).size() < zones.size()) {
       throw TwofoldException.invalid(
           ErrorCode.MALFORMED,
-          "%s must be '%s' or distinct zones of %s, separated by commas; got '%.200s'"
+          "%s must be '%s' or distinct zones of %s, separated by ',' or '+'; got '%.200s'"
               .formatted(KEY, NONE_TEXT, knownZones, value));
     }
     return metadata.withPlacementSetting(
-        KEY, zones.isEmpty() ? NONE_TEXT : String.join(",", zones));
+        KEY, zones.isEmpty() ? NONE_TEXT : leaderZones.formatTiers());
+  }
+
+  List<String> listZones() {
+    return tiers.stream().flatMap(List::stream).toList();
   }
 
   /** Returns 0 for the most preferred zone. All unlisted zones share the last rank. */
   public int getRank(String zone) {
-    int index = zones.indexOf(zone);
-    return index < 0 ? zones.size() : index;
+    int rank = 0;
+    while (rank < tiers.size() && !tiers.get(rank).contains(zone)) {
+      rank++;
+    }
+    return rank;
+  }
+
+  private String formatTiers() {
+    return tiers.stream().map(tier -> String.join("+", tier)).collect(Collectors.joining(","));
   }
 }

@@ -258,9 +258,14 @@ final class RolePlanner {
 
   /** Weights the skew so that no leader zone is worth an uneven spread. */
   private int computeZoneCost(List<Integer> replicas) {
-    int lastRank = leaderZones.zones().size();
-    return (lastRank + 1) * zoneLimit.computeSkew(replicas)
-        - replicas.stream().mapToInt(nodeId -> lastRank - getZoneRank(nodeId)).distinct().sum();
+    int lastRank = leaderZones.tiers().size();
+    int leaderZoneScore =
+        replicas.stream()
+            .map(this::getActiveZone)
+            .distinct()
+            .mapToInt(zone -> lastRank - leaderZones.getRank(zone))
+            .sum();
+    return (lastRank + 1) * zoneLimit.computeSkew(replicas) - leaderZoneScore;
   }
 
   private boolean isAloneInZone(int nodeId, List<Integer> replicas) {
@@ -269,6 +274,10 @@ final class RolePlanner {
 
   /** An inactive node has the last rank. */
   private int getZoneRank(int nodeId) {
-    return leaderZones.getRank(zonesByNodeId.getOrDefault(nodeId, ""));
+    return leaderZones.getRank(getActiveZone(nodeId));
+  }
+
+  private String getActiveZone(int nodeId) {
+    return zonesByNodeId.getOrDefault(nodeId, "");
   }
 }

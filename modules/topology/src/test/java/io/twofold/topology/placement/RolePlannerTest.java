@@ -152,6 +152,22 @@ class RolePlannerTest {
         .allMatch(leaderCount -> Math.abs(leaderCount - 2L * zoneCount) <= 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3,3", "3,6", "5,3"})
+  void zonesOfOneTierShareTheLeadersAndEachHasAReplica(int count, int zoneCount) {
+    List<NodeConfig> nodes = createNodes(12, zoneCount);
+
+    List<List<Integer>> plan =
+        new RolePlanner(nodes, new ZoneLimit(nodes, count), LeaderZones.parse("z2+z0"), count, planNew(nodes, 24)).rebalance();
+
+    assertThat(plan)
+        .allMatch(replicas -> List.of(0, 2).contains(replicas.getFirst() % zoneCount))
+        .allSatisfy(replicas -> assertThat(replicas).map(id -> id % zoneCount).contains(0, 2));
+    assertThat(countByNode(plan.stream().map(List::getFirst)))
+        .hasSize(24 / zoneCount)
+        .allMatch(leaderCount -> Math.abs(leaderCount - zoneCount) <= 1);
+  }
+
   private static RolePlanner createPlanner(
       List<NodeConfig> nodes, int count, List<List<Integer>> current) {
     return new RolePlanner(nodes, new ZoneLimit(nodes, count), LeaderZones.NONE, count, current);

@@ -11,7 +11,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** Divides a temporary cluster into three emulated sites, each of which the clients reach without delay. */
+/**
+ * Divides a temporary cluster into three emulated sites, each of which the clients reach without
+ * delay.
+ */
 final class SitesOption {
   private static final List<String> ZONES = List.of("a", "b", "c");
   private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(2);
@@ -24,7 +27,10 @@ final class SitesOption {
           "Emulate the zones a, b and c with these round trips for a-b, a-c and b-c, such as 2,60,60.")
   private @Nullable List<Integer> roundTripsMs;
 
-  @Option(names = "--leader-zones", paramLabel = "ZONES", description = "For --sites: leader_zones.")
+  @Option(
+      names = "--leader-zones",
+      paramLabel = "ZONES",
+      description = "For --sites: leader_zones.")
   private String leaderZones = "a+b";
 
   boolean isGiven() {

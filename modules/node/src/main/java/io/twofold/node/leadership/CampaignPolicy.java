@@ -63,7 +63,9 @@ final class CampaignPolicy {
             ? MAX_TOLERATED_TIMEOUTS
             : links.getPeakRoundTripMs(lastLeaderNodeId) / ROUND_TRIP_MS_PER_TIMEOUT;
     return new CampaignDelay(
-        hasBetterCandidate, Math.clamp(timeoutCount, 0, MAX_TOLERATED_TIMEOUTS), links.getMaxBaselineMs());
+        hasBetterCandidate,
+        Math.clamp(timeoutCount, 0, MAX_TOLERATED_TIMEOUTS),
+        links.getMaxBaselineMs());
   }
 
   /**

@@ -158,7 +158,13 @@ class RolePlannerTest {
     List<NodeConfig> nodes = createNodes(12, zoneCount);
 
     List<List<Integer>> plan =
-        new RolePlanner(nodes, new ZoneLimit(nodes, count), LeaderZones.parse("z2+z0"), count, planNew(nodes, 24)).rebalance();
+        new RolePlanner(
+                nodes,
+                new ZoneLimit(nodes, count),
+                LeaderZones.parse("z2+z0"),
+                count,
+                planNew(nodes, 24))
+            .rebalance();
 
     assertThat(plan)
         .allMatch(replicas -> List.of(0, 2).contains(replicas.getFirst() % zoneCount))

@@ -58,3 +58,8 @@ On 32 cores, `bench checkin --rate 200000 --duration 15 --warm-up 22 --vehicles 
 One run of `bench soak --rate 200000 --duration 240` at `ee00ceb9` passed its audit and deleted 3.7 million trips, but missed its targets.
 In the three thirds p99 was 733, 975 and 243 ms, and the tables took 3.2, 5.8 and 8.1 GB; 0.07% of check-ins failed. The cause is not known: that run also has the archive, and deletes seven times as many trips as a fleet with full ones.
 On four shared cores, at 15,000/s with one replica and 32 MiB of memtables, documents and outcomes were level after a minute, at 27 to 41 MB and 17 to 37 MB.
+
+## Records that are often read
+
+In seed 230003487 at `541181cb` a document was never deleted, although each pass scanned it: the reader that watched it seems to have held its lock at each of those moments.
+A page with locked expired records is now scanned up to ten more times, 20 ms apart. Waiting in the lock's queue was not chosen, since a long reader would then block all later ones.

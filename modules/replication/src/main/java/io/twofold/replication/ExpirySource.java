@@ -37,8 +37,11 @@ public interface ExpirySource {
 
   /**
    * The candidates among {@code scannedCount} records. {@code nextKey} is null after the last page.
+   *
+   * @param lockedCount the expired records that are no candidates because they are locked
    */
-  record Page(int scannedCount, List<Candidate> candidates, @Nullable ByteKey nextKey) {}
+  record Page(
+      int scannedCount, int lockedCount, List<Candidate> candidates, @Nullable ByteKey nextKey) {}
 
   /** If a read of an external database fails, {@code callback} never runs. */
   void scanExpired(Query query, Consumer<Page> callback);

@@ -58,6 +58,7 @@ record RowExpirySource(ReplicatedStore store, TableLayouts layouts, LockTable lo
             : Value.of(cutoff);
     Value storedMaxValue = column.toStored(maxValue);
     List<ExpirySource.Candidate> candidates = new ArrayList<>();
+    int lockedCount = 0;
     for (ReplicatedStore.Entry row : rows) {
       Value value =
           requireNonNull(
@@ -66,13 +67,17 @@ record RowExpirySource(ReplicatedStore store, TableLayouts layouts, LockTable lo
                   .get(column.name()));
       if (!(value instanceof Value.Null)
           && KeyCodec.compareValues(column.toStored(value), storedMaxValue) <= 0
-          && layout.locateKey(row.key(), query.shardMap()).equals(store.shard())
-          && !lockTable.isLocked(row.key())) {
+          && layout.locateKey(row.key(), query.shardMap()).equals(store.shard())) {
+        if (lockTable.isLocked(row.key())) {
+          lockedCount++;
+          continue;
+        }
         candidates.add(createCandidate(layout, row.key(), column.name(), maxValue));
       }
     }
     return new ExpirySource.Page(
         rows.size(),
+        lockedCount,
         candidates,
         rows.isEmpty() ? null : new ByteKey(ScanPage.getResumeKey(rows.getLast().key(), false)));
   }

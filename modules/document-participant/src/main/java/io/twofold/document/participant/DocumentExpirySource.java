@@ -28,10 +28,14 @@ record DocumentExpirySource(ShardId shard, WriteTimeStore store, Predicate<byte[
       ExpirySource.Query query, List<WriteTimeStore.Stamp> stamps) {
     String collection = query.store().name();
     List<ExpirySource.Candidate> candidates = new ArrayList<>();
+    int lockedCount = 0;
     for (WriteTimeStore.Stamp stamp : stamps) {
       if (query.policy().resolveWriteTimeMs(stamp.writeTimeMs()) <= query.cutoffMs()
-          && DocumentKeys.locate(stamp.key(), query.shardMap()).equals(shard)
-          && !isLocked.test(stamp.key().bytes())) {
+          && DocumentKeys.locate(stamp.key(), query.shardMap()).equals(shard)) {
+        if (isLocked.test(stamp.key().bytes())) {
+          lockedCount++;
+          continue;
+        }
         String name = DocumentKeys.getName(stamp.key());
         candidates.add(
             new ExpirySource.Candidate(
@@ -42,6 +46,7 @@ record DocumentExpirySource(ShardId shard, WriteTimeStore store, Predicate<byte[
     }
     return new ExpirySource.Page(
         stamps.size(),
+        lockedCount,
         candidates,
         stamps.isEmpty() ? null : DocumentKeys.getSuccessor(stamps.getLast().key()));
   }

@@ -39,6 +39,12 @@ final class StoreSweep {
   /** Lets a busy loop do other work between the pages of a pass that is behind its schedule. */
   private static final long MIN_PAGE_DELAY_MS = 1;
 
+  /**
+   * A page with locked records is scanned again, since frequent readers could hide them for ever.
+   */
+  private static final int MAX_RESCAN_COUNT = 10;
+
+  private static final long RESCAN_DELAY_MS = 20;
   private static final long RETRY_DELAY_MS = 200;
   private static final long FIRST_SCAN_TIMEOUT_MS = 1_000;
   private static final long MAX_SCAN_TIMEOUT_MS = 60_000;
@@ -53,6 +59,7 @@ final class StoreSweep {
   private long changeTimeMs;
   private long deletedCount;
   private int pageSize;
+  private int rescanCount;
   private boolean isBusy;
   private long answeredScanCount;
 
@@ -231,6 +238,11 @@ final class StoreSweep {
 
   private void completePage(ExpirySource source, SweepCursor pageCursor, ExpirySource.Page page) {
     shard.service.scannedCounter.increment(page.scannedCount());
+    if (page.lockedCount() > 0 && rescanCount++ < MAX_RESCAN_COUNT) {
+      continueAfter(RESCAN_DELAY_MS, source);
+      return;
+    }
+    rescanCount = 0;
     pageCursor.completePage(page.scannedCount(), page.nextKey());
     pageSize = Math.min(2 * pageSize, loop.getLimit(PAGE_SIZE));
     continueAfter(MIN_PAGE_DELAY_MS, source);

@@ -91,6 +91,21 @@ final class RecordExpiryTest extends RestorableCluster {
 
   @ParameterizedTest
   @EnumSource
+  void recordThatIsLockedMostOfTheTimeExpiresInTime(StoreKind kind) {
+    startWithPolicy(kind);
+    commit(createPut(0));
+    long deadlineMs = getTimeMs() + PERIOD_MS + MAX_DELAY_MS;
+    while (getTimeMs() < deadlineMs) {
+      String handle = beginWith(createId(), createGet(0));
+      world.runFor(150);
+      call(createCommit(handle));
+      world.runFor(30);
+    }
+    assertThat(countRecords(1)).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void lockedRecordDelaysNoOther(StoreKind kind) {
     startWithPolicy(kind);
     commit(IntStream.range(0, 40).mapToObj(this::createPut).toArray(Operation[]::new));

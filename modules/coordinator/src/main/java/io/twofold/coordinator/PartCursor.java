@@ -54,7 +54,7 @@ public final class PartCursor {
     return shardCode;
   }
 
-  public boolean writes() {
+  boolean writes() {
     return writes;
   }
 

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * built once, since they are frequent exactly when time is short.
  */
 final class AdmissionCheck {
-  final TransactionError congestionError;
   private final ShardId shard;
   private final ClusterContext context;
   private final ShardRouter router;
@@ -22,6 +21,7 @@ final class AdmissionCheck {
   private final BranchTable<?> branches;
   private final int maxAttemptCount;
   private final TransactionError attemptLimitError;
+  private final TransactionError congestionError;
   private final TransactionError expiryError;
   private @Nullable TransactionError drainError;
 

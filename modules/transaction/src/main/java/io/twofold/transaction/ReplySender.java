@@ -45,32 +45,13 @@ final class ReplySender<A extends Branch> {
               nodeId,
               branch,
               branch.requestNumber,
-              requireNonNull(branch.getOrCreateContent().refusal),
-              false);
+              requireNonNull(branch.getOrCreateContent().refusal));
       default -> {}
     }
   }
 
-  void sendRefusal(
-      int nodeId,
-      AttemptRef attempt,
-      int requestNumber,
-      TransactionError error,
-      boolean isCongested) {
-    send(nodeId, new Refused(attempt.attempt(), shard, requestNumber, error, isCongested));
-  }
-
-  void answerProbe(int nodeId, ParticipantRequest.CreditProbe probe) {
-    send(
-        nodeId,
-        new ParticipantResponse.Credit(
-            probe.attempt(), shard, probe.sendSequence(), participant.isCongested()));
-  }
-
-  void sendWaiting(Branch branch) {
-    send(
-        branch.coordinatorNodeId,
-        new ParticipantResponse.Waiting(branch.attempt(), shard, branch.requestNumber));
+  void sendRefusal(int nodeId, AttemptRef attempt, int requestNumber, TransactionError error) {
+    send(nodeId, new Refused(attempt.attempt(), shard, requestNumber, error));
   }
 
   void sendPreempt(int nodeId, AttemptRef attempt, TransactionError error) {

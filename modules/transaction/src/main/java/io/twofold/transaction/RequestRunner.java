@@ -106,7 +106,6 @@ final class RequestRunner<A extends Branch> {
     branch.isPreemptible = request.isPreemptible();
     branch.isCommitting = request.isCommitting();
     branch.isGroup = request.isGroup();
-    branch.isWaitReported = request.isWaitReported;
     branch.catalogVersion = request.catalogVersion();
     branch.startTimeMs = request.startTimeMs();
     branch.stepStartTimeMs =
@@ -244,14 +243,9 @@ final class RequestRunner<A extends Branch> {
   }
 
   /** Refuses a request that was not admitted, and so changes no state. */
-  void refuse(
-      int nodeId,
-      AttemptRef attempt,
-      int requestNumber,
-      TransactionError error,
-      boolean isCongested) {
+  void refuse(int nodeId, AttemptRef attempt, int requestNumber, TransactionError error) {
     refusalCounter.increment();
-    replies.sendRefusal(nodeId, attempt, requestNumber, error, isCongested);
+    replies.sendRefusal(nodeId, attempt, requestNumber, error);
   }
 
   void refuse(Branch branch, TransactionError error) {

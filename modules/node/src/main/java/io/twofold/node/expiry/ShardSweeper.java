@@ -93,6 +93,7 @@ final class ShardSweeper implements ShardExpiry {
     boolean wasRemoved =
         sweepsByStoreId.keySet().removeIf(storeId -> catalog.findExpiryPolicy(storeId).isEmpty());
     long changeTimeMs = 0;
+    int changedCount = 0;
     for (Map.Entry<StoreName, ExpiryPolicy> entry : catalog.mapExpiryPolicies().entrySet()) {
       ExpiryPolicy policy = entry.getValue();
       if (entry.getKey().isTable() == (store.shard().role() == Role.ROW)) {
@@ -101,10 +102,12 @@ final class ShardSweeper implements ShardExpiry {
                 policy.storeId(), storeId -> new StoreSweep(this, storeId));
         if (sweep.setPolicy(entry.getKey(), policy)) {
           changeTimeMs = Math.max(changeTimeMs, policy.changeTimeMs());
+          changedCount++;
         }
       }
     }
-    if (changeTimeMs != 0) {
+    // The sweeps share the clock, so a change of one policy must not move it for another.
+    if (changedCount > 0 && changedCount == sweepsByStoreId.size()) {
       clock.setSlewedTimeMs(changeTimeMs);
     } else if (wasRemoved && sweepsByStoreId.isEmpty()) {
       clock.setSlewedTimeMs(0);

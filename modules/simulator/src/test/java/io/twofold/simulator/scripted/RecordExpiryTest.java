@@ -148,6 +148,22 @@ final class RecordExpiryTest extends RestorableCluster {
   }
 
   @Test
+  void policyOfAnotherCollectionSetWhileAllClocksAreAheadDeletesNothing() {
+    startWithPolicy(StoreKind.DOCUMENTS);
+    cluster.changeSchema(new SchemaChange.CreateCollection("other"));
+    setPeriod(YEAR_MS / 2);
+    commit(createPut(0));
+    world.runFor(500);
+    setAllClockOffsets(YEAR_MS);
+    world.runFor(500);
+    cluster.changeSchema(
+        new SchemaChange.SetExpiry(
+            StoreName.ofCollection("other"), null, Duration.ofMillis(PERIOD_MS), false));
+    world.runFor(MAX_DELAY_MS);
+    assertThat(countRecords(1)).isOne();
+  }
+
+  @Test
   void documentWrittenWhileAllClocksAreBehindIsKept() {
     startWithPolicy(StoreKind.DOCUMENTS);
     world.runFor(500);

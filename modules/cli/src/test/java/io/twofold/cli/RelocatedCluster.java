@@ -66,12 +66,13 @@ final class RelocatedCluster implements AutoCloseable {
     }
     for (int index = 0; index < runtimes.size(); index++) {
       NodeRuntime runtime = redirectPeerPorts(runtimes.get(index));
+      NodeLeases leases = new NodeLeases(runtime, "relocated node " + index, System::nanoTime);
       ExternalDatabases databases =
           NodeProcess.createDatabases(
               DatabaseUrls.readBeside(configFile, settings),
               config,
               MemoryPlan.createSimulated(Settings.DEFAULTS),
-              new NodeLeases(runtime, "relocated node " + index, System::nanoTime));
+              leases);
       nodes.add(
           Node.start(
               runtime,
@@ -80,6 +81,7 @@ final class RelocatedCluster implements AutoCloseable {
               DirectoryObjectStore.FACTORY,
               config,
               MachineLoad.NONE));
+      leases.startRenewal(nodes.getLast());
     }
   }
 

@@ -54,7 +54,7 @@ final class RocksDatabase implements Database {
       current = createGeneration();
       createMarker(current.getDirectory(), MARKER_FILE);
     } else {
-      nextGeneration = Long.parseLong(newest.getFileName().toString()) + 1;
+      nextGeneration = parseGeneration(mirror == null ? newest : mirror.generation) + 1;
       current = RocksInstance.openExisting(newest, options);
       instances.add(current);
     }
@@ -62,6 +62,10 @@ final class RocksDatabase implements Database {
 
   static Path getGenerationDirectory(Path directory, long generation) {
     return directory.resolve(String.format(Locale.ROOT, "%010d", generation));
+  }
+
+  private static long parseGeneration(Path generation) {
+    return Long.parseLong(String.valueOf(generation.getFileName()));
   }
 
   /** Renames first, so that a crash leaves no partial database under {@code directory}. */
@@ -260,6 +264,11 @@ final class RocksDatabase implements Database {
 
   private synchronized void replaceCurrent(RocksInstance replacement) throws IOException {
     checkOpen();
+    if (parseGeneration(replacement.getDirectory()) < parseGeneration(current.getDirectory())) {
+      // A restart would select the higher generation.
+      throw new IOException(
+          "generation " + replacement.getDirectory() + " is older than " + current.getDirectory());
+    }
     createMarker(replacement.getDirectory(), MARKER_FILE);
     current.retire();
     current = replacement;

@@ -54,3 +54,16 @@ On real processes, with the copy in a network namespace that reached only the tw
 Two earlier trials isolated it with `--blocked-peers-file`, which takes effect only after a node's first heartbeats. Those copies ran at their originals' addresses, so the coordinators rightly took them for the nodes.
 
 Every simulated node with external stores now holds leases. `IsolatedCopyTest` runs two whole clusters on the same databases, and `NodeLeaseTest` has the single steps.
+
+## The timeout after a database's failure
+
+Seeds 240000288, 240001284 and 240001588 at `d4be2ffe` had no final outcomes 5 s after their repair. In each, all nodes rebooted and the database then failed briefly, so the nodes waited the documented 15 s.
+The first guess, that the lease's wait began only after the contact wait, was wrong: the founding id is on the disk.
+
+| Option | Verdict |
+|---|---|
+| One timeout of 3 s | Meets the bound, but a copy that starts during a database's failover would usually displace its original. |
+| A timeout that grows with the observed outage | A process cannot know when the outage began. |
+| Renewals with a timeout of 1 s, on their own connections | Needs a second client for each database, and a starved process would stop renewing. |
+| Each renewal is logged on the node's disk, which proves a reboot | A sync every second, and replaced disks still wait. |
+| The simulator allows the 12 s, only if nobody has renewed since such a failure (chosen) | Safety is unchanged, and every other seed keeps its 5 s. |

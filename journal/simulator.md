@@ -166,4 +166,4 @@ Limiting the faults to one area found in 33,000 seeds what the full mix had not 
 
 Seed 9911397 at `e04f81d9` timed out "until every key can be locked and read". The first guess was a leaked lock, but the trace showed all keys read after 7 s.
 The other 23 s went to 600 feed pages, each answered in about 35 ms: that seed draws hops of up to 10 ms, and pages of 256 bytes, which hold one transaction.
-`verify` already leaves out the seconds in which the replay advances, and the simulator now uses the same countdown. The 30 s are unchanged, and the whole replay is bounded by 120 s.
+`verify` already leaves out the seconds in which the replay advances, and the simulator now uses the same countdown. The 30 s are unchanged, and the whole replay is bounded by 120 s. Seeds with full pages keep 30 s for both together.

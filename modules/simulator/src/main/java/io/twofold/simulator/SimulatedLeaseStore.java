@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedLeaseStore implements NodeLease.Store {
   private final Map<String, Map<Integer, State>> statesByFoundingId = new TreeMap<>();
   private final BooleanSupplier shouldFail;
+  private boolean hasFailedSinceLastRenewal;
 
   SimulatedLeaseStore(BooleanSupplier shouldFail) {
     this.shouldFail = shouldFail;
@@ -31,8 +32,14 @@ final class SimulatedLeaseStore implements NodeLease.Store {
       return false;
     }
     states.put(nodeId, next);
+    hasFailedSinceLastRenewal = false;
     failAtRandom();
     return true;
+  }
+
+  boolean hasFailedSinceLastRenewal() {
+    return hasFailedSinceLastRenewal
+        && !statesByFoundingId.values().stream().allMatch(Map::isEmpty);
   }
 
   private Map<Integer, State> beginCall(String foundingId) {
@@ -42,6 +49,7 @@ final class SimulatedLeaseStore implements NodeLease.Store {
 
   private void failAtRandom() {
     if (shouldFail.getAsBoolean()) {
+      hasFailedSinceLastRenewal = true;
       throw TwofoldException.unavailable("an injected failure");
     }
   }

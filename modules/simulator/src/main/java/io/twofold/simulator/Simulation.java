@@ -9,6 +9,7 @@ import io.twofold.checker.workload.DetachmentWorkload;
 import io.twofold.checker.workload.ImportObserver;
 import io.twofold.checker.workload.Workload;
 import io.twofold.coordinator.CoordinatorSettings;
+import io.twofold.coordinator.feed.FeedShards;
 import io.twofold.coordinator.outcome.OutcomeImport;
 import io.twofold.model.ClusterService;
 import io.twofold.model.Inspection;
@@ -16,6 +17,7 @@ import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.SchemaChange;
+import io.twofold.replication.external.NodeLease;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.SimulatedWorld;
@@ -28,9 +30,11 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +52,7 @@ public final class Simulation {
       long seed, @Nullable Throwable failure, long traceHash, Map<String, Long> counters) {}
 
   private static final int FINAL_READ_TIMEOUT_SECONDS = 30;
-  private static final int FEED_REPLAY_TIMEOUT_MS = 120_000;
+  private static final int SMALL_PAGE_REPLAY_TIMEOUT_MS = 120_000;
   private static final int FINAL_OUTCOME_TIMEOUT_MS = 5_000;
   private static final long CLEANUP_TIMEOUT_MS = 5_000;
   private static final long STATUS_PROPAGATION_MS = 300;
@@ -72,15 +76,12 @@ public final class Simulation {
     this.cluster = new SimulatedCluster(world, scenario.config(), scenario.loopCount());
     this.upgrades = new UpgradeInjector(cluster, timeline, seed);
     this.client = new SimulatedClient(cluster, timeline);
-    boolean isRetentionShort =
-        scenario.config().settings().get(CoordinatorSettings.OUTCOME_RETENTION)
-            < TimeUnit.HOURS.toMillis(1);
     this.workload =
         new Workload(
             client,
             client,
             world.random().nextLong(),
-            scenario.workload().withExpiringResults(isRetentionShort));
+            scenario.workload().withExpiringResults(this::mayResultsExpireAtAge));
     this.schemaWriter = new ChangingSchemaWriter(cluster, client, timeline);
     world.setHaltHandler(new Supervisor(cluster, timeline, upgrades::tryRepairHalt)::onHalt);
   }
@@ -101,6 +102,14 @@ public final class Simulation {
     counters.put("simulated.ms", world.nowMs());
     counters.put("simulated.messages", world.network().getDeliveredCount());
     return new Report(seed, failure, world.network().getTraceHash(), counters);
+  }
+
+  /** A wrong clock can shorten a retention that is no longer than the fault. */
+  private boolean mayResultsExpireAtAge(long ageMs) {
+    long retentionMs = scenario.config().settings().get(CoordinatorSettings.OUTCOME_RETENTION);
+    return ageMs >= retentionMs
+        || (retentionMs < TimeUnit.HOURS.toMillis(1)
+            && timeline.counts().containsKey("fault.clock_jump"));
   }
 
   private void runAndLogFinalState() {
@@ -200,18 +209,40 @@ public final class Simulation {
 
   private History finishWorkload() {
     CompletableFuture<History> history = workload.finish();
-    world.runUntil(
-        "every transaction has a final outcome",
-        FINAL_OUTCOME_TIMEOUT_MS,
-        () -> workload.getOpenTransactionCount() == 0 || history.isDone());
+    BooleanSupplier hasFinalOutcomes =
+        () -> workload.getOpenTransactionCount() == 0 || history.isDone();
+    if (!world.tryRunUntil(FINAL_OUTCOME_TIMEOUT_MS, hasFinalOutcomes)) {
+      world.runUntil(
+          "every transaction has a final outcome, beyond the first 5 s",
+          getRemainingLeaseDelayMs(),
+          hasFinalOutcomes);
+    }
     if (world.random().nextInt(4) == 0) {
       timeline.log("POWER LOSS on all nodes");
       timeline.count("fault.power_loss_before_final_reads");
       cluster.hosts().forEach(host -> host.machine().restart(CrashMode.POWER_LOSS));
     }
     workload.startFinishTimeout(FINAL_READ_TIMEOUT_SECONDS);
-    world.runUntil("the feed has been replayed", FEED_REPLAY_TIMEOUT_MS, history::isDone);
+    boolean hasSmallPages =
+        timeline.counts().containsKey("limit." + FeedShards.MAX_PAGE_BYTES.name());
+    world.runUntil(
+        "the feed has been replayed",
+        hasSmallPages ? SMALL_PAGE_REPLAY_TIMEOUT_MS : 1_000 * FINAL_READ_TIMEOUT_SECONDS,
+        history::isDone);
     return history.join();
+  }
+
+  /**
+   * Is 0 unless all holders of a database's lease have rebooted and that database has failed since.
+   * R56 then forbids its use for longer than {@link #FINAL_OUTCOME_TIMEOUT_MS}.
+   */
+  private long getRemainingLeaseDelayMs() {
+    return Stream.concat(
+                cluster.listRowDatabases().stream().map(SimulatedRowDatabase::getLeaseStore),
+                Stream.of(cluster.getDocumentDatabase().getLeaseStore()))
+            .anyMatch(SimulatedLeaseStore::hasFailedSinceLastRenewal)
+        ? NodeLease.TIMEOUT_AFTER_FAILURE.minus(NodeLease.TIMEOUT).toMillis()
+        : 0;
   }
 
   private void checkHistory(History history) {

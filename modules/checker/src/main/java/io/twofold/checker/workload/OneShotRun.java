@@ -95,7 +95,7 @@ final class OneShotRun {
 
   private boolean isSameError(@Nullable TransactionError error, @Nullable TransactionError first) {
     return Objects.equals(error, first)
-        || (session.mayResultsExpire()
+        || (recorder.mayResultsHaveExpired()
             && error != null
             && first != null
             && (error.equals(first.toExpired()) || first.equals(error.toExpired())));

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -42,15 +43,15 @@ final class Session {
   private int pendingCount;
   private boolean stopping;
   private @Nullable Runnable idleTask;
-  private final boolean mayResultsExpire;
+  private final LongPredicate resultExpiryCheck;
 
   Session(
       TransactionService service,
       Scheduler scheduler,
       RandomGenerator random,
       int timeoutMs,
-      boolean mayResultsExpire) {
-    this.mayResultsExpire = mayResultsExpire;
+      LongPredicate resultExpiryCheck) {
+    this.resultExpiryCheck = resultExpiryCheck;
     this.service = service;
     this.scheduler = scheduler;
     this.random = random;
@@ -251,7 +252,11 @@ final class Session {
     }
   }
 
-  boolean mayResultsExpire() {
-    return mayResultsExpire;
+  boolean mayResultsHaveExpired(long firstSendMs) {
+    return resultExpiryCheck.test(scheduler.wallClockMs() - firstSendMs);
+  }
+
+  long getWallClockMs() {
+    return scheduler.wallClockMs();
   }
 }

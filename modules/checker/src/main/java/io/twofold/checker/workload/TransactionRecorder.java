@@ -17,6 +17,7 @@ final class TransactionRecorder {
   private final Session session;
   private final @Nullable String id;
   private final long invokedAt;
+  private final long firstSendMs;
   private final List<Access> accesses = new ArrayList<>();
   private long lastObservedAt;
 
@@ -24,6 +25,7 @@ final class TransactionRecorder {
     this.session = session;
     this.id = id;
     this.invokedAt = session.advanceTime();
+    this.firstSendMs = session.getWallClockMs();
     this.lastObservedAt = invokedAt;
   }
 
@@ -51,7 +53,11 @@ final class TransactionRecorder {
   }
 
   private boolean hasExpiredResults(Reply reply) {
-    return reply.isCommitted() && reply.resultsOmitted() && session.mayResultsExpire();
+    return reply.isCommitted() && reply.resultsOmitted() && mayResultsHaveExpired();
+  }
+
+  boolean mayResultsHaveExpired() {
+    return session.mayResultsHaveExpired(firstSendMs);
   }
 
   private List<Access> interpretResults(List<Action> actions, Reply reply) {

@@ -69,7 +69,7 @@ public final class Workload {
             scheduler,
             random.split(),
             options.requestTimeoutMs(),
-            options.mayResultsExpire());
+            options.resultExpiryCheck());
     this.counters = new Counters(session);
     this.generator = new ActionGenerator(random.split(), options, counters);
   }

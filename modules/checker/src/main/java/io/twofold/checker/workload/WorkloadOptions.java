@@ -1,5 +1,7 @@
 package io.twofold.checker.workload;
 
+import java.util.function.LongPredicate;
+
 /**
  * The size and intensity of a workload.
  *
@@ -9,7 +11,7 @@ package io.twofold.checker.workload;
  * @param maxPaddingBytes bounds the filler in each written value
  * @param requestTimeoutMs the timeout of requests and the lease of interactive transactions
  * @param scansDocumentsUnderLocks false for a store that scans documents on snapshots only
- * @param mayResultsExpire whether outcome_retention is shorter than the run (R85)
+ * @param resultExpiryCheck whether results may have expired at an age in milliseconds (R85)
  */
 public record WorkloadOptions(
     int clientCount,
@@ -18,7 +20,7 @@ public record WorkloadOptions(
     int maxPaddingBytes,
     int requestTimeoutMs,
     boolean scansDocumentsUnderLocks,
-    boolean mayResultsExpire) {
+    LongPredicate resultExpiryCheck) {
   /** Enough contention for a cluster of real processes. */
   public static final WorkloadOptions DEFAULTS = new WorkloadOptions(64, 2, 32, 64, 2_000);
 
@@ -28,7 +30,8 @@ public record WorkloadOptions(
       int keyCount,
       int maxPaddingBytes,
       int requestTimeoutMs) {
-    this(clientCount, maxThinkTimeMs, keyCount, maxPaddingBytes, requestTimeoutMs, true, false);
+    this(
+        clientCount, maxThinkTimeMs, keyCount, maxPaddingBytes, requestTimeoutMs, true, _ -> false);
   }
 
   /** Returns these options for a cluster whose documents are external or not. */
@@ -40,10 +43,10 @@ public record WorkloadOptions(
         maxPaddingBytes,
         requestTimeoutMs,
         !areExternal,
-        mayResultsExpire);
+        resultExpiryCheck);
   }
 
-  public WorkloadOptions withExpiringResults(boolean mayExpire) {
+  public WorkloadOptions withExpiringResults(LongPredicate check) {
     return new WorkloadOptions(
         clientCount,
         maxThinkTimeMs,
@@ -51,6 +54,6 @@ public record WorkloadOptions(
         maxPaddingBytes,
         requestTimeoutMs,
         scansDocumentsUnderLocks,
-        mayExpire);
+        check);
   }
 }

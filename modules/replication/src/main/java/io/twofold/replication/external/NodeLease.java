@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeLease {
   /** For how long all records must stay unchanged before a new generation. */
-  static final Duration TIMEOUT = Duration.ofSeconds(3);
+  public static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   /** Applies after a failed call, since the holders may need several timeouts to reconnect. */
-  static final Duration TIMEOUT_AFTER_FAILURE = Duration.ofSeconds(15);
+  public static final Duration TIMEOUT_AFTER_FAILURE = Duration.ofSeconds(15);
 
   /** The node id of the record whose compare-and-set starts a generation. */
   public static final int GENERATION_RECORD_ID = -1;

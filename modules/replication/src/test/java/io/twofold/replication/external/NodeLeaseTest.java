@@ -108,6 +108,17 @@ class NodeLeaseTest {
   }
 
   @Test
+  void onlyOneOfTwoUnconnectedNodesAcquiresFirst() {
+    store.beforeWrite = () -> original.requireHeld(FOUNDING_ID);
+    NodeLease competitor = createLease(8, "competitor");
+
+    assertRefused(competitor);
+    assertRefused(competitor);
+    assertRefused(other);
+    assertThat(original.isHeld()).isTrue();
+  }
+
+  @Test
   void copyOfAStoppedNodeWaitsWhileAnotherNodeRenews() {
     original.requireHeld(FOUNDING_ID);
     NodeLease peer = createLease(8, "peer", "original");

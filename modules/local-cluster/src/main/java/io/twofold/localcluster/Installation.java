@@ -1,8 +1,10 @@
 package io.twofold.localcluster;
 
 import io.twofold.configuration.CommandException;
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /** A build with which a local node can start. */
 public record Installation(String classPath) {
@@ -17,5 +19,13 @@ public record Installation(String classPath) {
           directory + " is not an unpacked release archive: it has no lib/twofold-cli.jar");
     }
     return new Installation(library + "/*");
+  }
+
+  /** Returns the JVM option for the cache that {@code bin/train} writes beside the jars, if any. */
+  Optional<String> findCacheOption() {
+    String firstEntry = classPath.split(File.pathSeparator, 2)[0];
+    return Optional.of(Path.of(firstEntry).resolveSibling("node.aot"))
+        .filter(Files::exists)
+        .map(cache -> "-XX:AOTCache=" + cache);
   }
 }

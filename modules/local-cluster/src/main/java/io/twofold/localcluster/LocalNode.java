@@ -82,6 +82,7 @@ record LocalNode(Path configFile, NodeConfig config) {
     }
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    installation.findCacheOption().ifPresent(command::add);
     command.addAll(javaOptions);
     command.add("io.twofold.cli.Main");
     command.addAll(listIdentifyingArguments());

@@ -23,6 +23,17 @@ starts at the operator's command and runs at most twice as fast as monotonic tim
 The existing median counts an unreachable node as 0, which is safe for a cutoff and wrong for a write time: one slow clock and one stopped node of three would stamp
 documents in the past. Write times therefore use the upper median. In return, one fast clock and one stopped node stamp documents in the future, and those stay too long.
 
+The slewed time existed only under a policy, and each new policy set it. So nodes that booted a year behind stamped documents a year old, and a later policy deleted them at once.
+A policy that was set while the clocks were ahead did the same.
+
+| Option | Result |
+|---|---|
+| A durable floor under write times | A machine without a clock battery boots at its last known time, which passes the floor. The correction then ages its documents by the downtime. |
+| Keep the slewed time without a policy too | Catching up at twice the rate still ages documents by up to the duration of an error, and a shard founded in 1970 never catches up. |
+| Record the lowest write times by monotonic time, and cut off below those of the last period (chosen, R86) | No wall clock is trusted. A correction cannot be told from downtime, so downtime delays deletions. |
+
+A user's id under `twofold-expiry/` disturbs nothing: no code tests the prefix, and a batch's id has 64 random bits.
+
 ## Pace
 
 There is no `expiry_rate`. A pass spreads the previous pass's record count over 40% of the promised delay, and runs without pauses when it is behind or has no count yet.

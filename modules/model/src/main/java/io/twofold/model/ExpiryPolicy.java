@@ -31,6 +31,10 @@ public record ExpiryPolicy(
     return writeTimeMs == 0 ? startTimeMs : writeTimeMs;
   }
 
+  public ExpiryPolicy withStartTimeMs(long timeMs) {
+    return new ExpiryPolicy(storeId, column, afterMs, timeMs, changeTimeMs, isPaused);
+  }
+
   ExpiryPolicy withColumn(String newColumn) {
     return new ExpiryPolicy(storeId, newColumn, afterMs, startTimeMs, changeTimeMs, isPaused);
   }

@@ -6,6 +6,11 @@ public interface ShardExpiry {
   ShardExpiry DISABLED =
       new ShardExpiry() {
         @Override
+        public void loadState(Runnable onLoaded) {
+          onLoaded.run();
+        }
+
+        @Override
         public long getWriteTimeMs() {
           return 0;
         }
@@ -13,6 +18,9 @@ public interface ShardExpiry {
         @Override
         public void startSweeps(ExpirySource source) {}
       };
+
+  /** Must be called once. {@link #getWriteTimeMs} is valid from {@code onLoaded} on. */
+  void loadState(Runnable onLoaded);
 
   /** Returns the Unix time with which a document is stamped if it is written now (R82). */
   long getWriteTimeMs();

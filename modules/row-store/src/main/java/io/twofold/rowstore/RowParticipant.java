@@ -69,6 +69,7 @@ final class RowParticipant implements Participant<RowBranch> {
     this.restrictions = restrictions;
     this.catalog = context.catalog();
     this.expiry = context.expiryFactory().apply(store);
+    expiry.loadState(() -> {});
     this.writtenCatalogVersion = new WrittenCatalogVersion(store, catalog);
     this.server =
         new ParticipantServer<>(

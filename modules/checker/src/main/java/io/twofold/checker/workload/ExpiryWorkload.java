@@ -84,7 +84,7 @@ public final class ExpiryWorkload {
     NONE,
     /** A record may be deleted late. */
     MINORITY,
-    /** A record may also be deleted early, but still only under a running policy. */
+    /** A row may also be deleted early, but still only under a running policy. */
     MAJORITY
   }
 
@@ -253,7 +253,9 @@ public final class ExpiryWorkload {
   private void checkDeletion(int key, Presence presence) {
     deletionCount++;
     boolean isAgeUnknown =
-        worstClockFault.get() == ClockFault.MAJORITY && presence.timeMs != ExpiryAnalysis.NEVER;
+        worstClockFault.get() == ClockFault.MAJORITY
+            && store.isTable()
+            && presence.timeMs != ExpiryAnalysis.NEVER;
     long absentMs = scheduler.wallClockMs();
     if (!analysis.allowsDeletion(
         isAgeUnknown ? 0 : presence.timeMs, presence.presentMs, absentMs)) {

@@ -61,15 +61,17 @@ public final class DocumentServices {
   public LeaderService forDocumentShard(LeaderService views) {
     return host -> {
       ShardExpiry expiry = context.expiryFactory().apply(host);
-      ReplicatedDocumentStore.open(
-          host,
-          createWorker(host),
-          pacer,
-          windows,
-          store -> {
-            ((WriteTimeStore) store).setWriteClock(expiry::getWriteTimeMs);
-            serveStore(host, store, placement, expiry);
-          });
+      expiry.loadState(
+          () ->
+              ReplicatedDocumentStore.open(
+                  host,
+                  createWorker(host),
+                  pacer,
+                  windows,
+                  store -> {
+                    ((WriteTimeStore) store).setWriteClock(expiry::getWriteTimeMs);
+                    serveStore(host, store, placement, expiry);
+                  }));
       views.start(
           new ForwardingStore(host) {
             @Override
@@ -102,7 +104,6 @@ public final class DocumentServices {
               attachment -> Intent.decode(attachment).patch().decodeEdits());
       ShardExpiry expiry = context.expiryFactory().apply(host);
       store.setWriteClock(expiry::getWriteTimeMs);
-      store.start(monitor, () -> serveStore(host, store, ParticipantHost.STORE, expiry));
       ReplicatedStore viewSource =
           new ForwardingStore(host) {
             @Override
@@ -110,8 +111,12 @@ public final class DocumentServices {
               return store.openView(replicaLoop);
             }
           };
-      // An earlier view would be unreadable. During an outage, snapshots of the rows still open.
-      store.whenConnectedOrFailed(() -> views.start(viewSource));
+      expiry.loadState(
+          () -> {
+            store.start(monitor, () -> serveStore(host, store, ParticipantHost.STORE, expiry));
+            // An earlier view would be unreadable. During an outage, row snapshots still open.
+            store.whenConnectedOrFailed(() -> views.start(viewSource));
+          });
     };
   }
 

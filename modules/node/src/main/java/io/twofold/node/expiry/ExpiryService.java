@@ -56,9 +56,7 @@ public final class ExpiryService {
 
   public ShardExpiry openShard(ReplicatedStore store) {
     store.onClose(() -> reportsByShard.remove(store.shard()));
-    ShardSweeper sweeper = new ShardSweeper(this, store);
-    sweeper.loadState();
-    return sweeper;
+    return new ShardSweeper(this, store);
   }
 
   void setReport(ShardId shard, Report report) {

@@ -17,29 +17,37 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps one {@link StoreSweep} for each policy on a shard's leader, and replicates their state. */
 final class ShardSweeper implements ShardExpiry {
-  /** The only record of its keyspace, on row and document shards. It exists while a policy does. */
+  /** The only record of its keyspace, on row and document shards. */
   private static final byte[] STATE_KEY = {12};
 
   private static final int FORMAT_VERSION = 1;
   private static final long TICK_MS = 100;
   private static final long SAVE_INTERVAL_MS = 1_000;
 
+  /** Without policies and writes. A change of leader delays expiry by up to this long. */
+  private static final long IDLE_SAVE_INTERVAL_MS = 10_000;
+
   final ExpiryService service;
   final ReplicatedStore store;
   final ExpiryClock clock;
 
+  private final WriteTimeHistory history;
   private final Map<Integer, StoreSweep> sweepsByStoreId = new TreeMap<>();
   private @Nullable ExpirySource source;
   private long catalogVersion;
-  private long nextSaveMs = Long.MIN_VALUE;
+  private long savedAtMs;
+  private boolean hasIssuedWriteTime;
 
   ShardSweeper(ExpiryService service, ReplicatedStore store) {
     this.service = service;
     this.store = store;
     this.clock = new ExpiryClock(store.loop(), service.topology);
+    this.history = new WriteTimeHistory(store.loop());
+    this.savedAtMs = store.loop().nowMs();
   }
 
-  void loadState() {
+  @Override
+  public void loadState(Runnable onLoaded) {
     store.get(
         STATE_KEY,
         value -> {
@@ -47,12 +55,30 @@ final class ShardSweeper implements ShardExpiry {
             decodeState(new ByteReader(value));
           }
           store.loop().scheduleRepeating(TICK_MS, this::onTick);
+          onLoaded.run();
         });
   }
 
   @Override
   public long getWriteTimeMs() {
-    return clock.getWriteTimeMs();
+    long timeMs = clock.getWriteTimeMs();
+    if (history.isEmpty()) {
+      history.followClock(timeMs);
+      saveState();
+    }
+    hasIssuedWriteTime = true;
+    return Math.max(timeMs, history.getMinWriteTimeMs());
+  }
+
+  /** Returns the latest time of a record that is {@code periodMs} old at {@code timeMs}. */
+  long computeCutoffMs(long timeMs, long periodMs) {
+    return hasDocuments()
+        ? Math.min(timeMs - periodMs, history.computeCutoffMs(periodMs))
+        : timeMs - periodMs;
+  }
+
+  private boolean hasDocuments() {
+    return store.shard().role() != Role.ROW;
   }
 
   @Override
@@ -62,34 +88,43 @@ final class ShardSweeper implements ShardExpiry {
 
   private void onTick() {
     Catalog catalog = service.context.catalog().get();
-    if (sweepsByStoreId.isEmpty() && catalog.expiryPolicies().isEmpty()) {
-      return;
-    }
     // A new leader's catalog may be older than the stored state.
     if (catalog.version() > catalogVersion
         || (catalog.version() == catalogVersion
             && !sweepsByStoreId.values().stream().allMatch(StoreSweep::hasPolicy))) {
       followCatalog(catalog);
     }
-    if (sweepsByStoreId.isEmpty()) {
+    boolean hasPolicy = !sweepsByStoreId.isEmpty();
+    if (hasPolicy) {
+      clock.slewTime();
+      for (StoreSweep sweep : sweepsByStoreId.values()) {
+        if (source != null) {
+          sweep.continueIfDue(source);
+        }
+      }
+      reportProgress();
+    } else if (history.isEmpty()) {
       return;
     }
-    clock.slewTime();
-    for (StoreSweep sweep : sweepsByStoreId.values()) {
-      if (source != null) {
-        sweep.continueIfDue(source);
-      }
+    // While the medians are unknown the clock is the local one, which may be in a wrong minority.
+    boolean hasNewSegment =
+        !history.isEmpty()
+            && service.topology.getLatestClusterTimeMs() != 0
+            && history.followClock(clock.getWriteTimeMs());
+    long intervalMs = hasPolicy || hasIssuedWriteTime ? SAVE_INTERVAL_MS : IDLE_SAVE_INTERVAL_MS;
+    if (hasNewSegment || store.loop().nowMs() - savedAtMs >= intervalMs) {
+      saveState();
     }
-    reportProgress();
-    if (store.loop().nowMs() >= nextSaveMs) {
-      nextSaveMs = store.loop().nowMs() + SAVE_INTERVAL_MS;
-      store.put(STATE_KEY, encodeState());
-    }
+  }
+
+  private void saveState() {
+    savedAtMs = store.loop().nowMs();
+    hasIssuedWriteTime = false;
+    store.put(STATE_KEY, encodeState());
   }
 
   private void followCatalog(Catalog catalog) {
     catalogVersion = catalog.version();
-    nextSaveMs = Long.MIN_VALUE;
     boolean wasRemoved =
         sweepsByStoreId.keySet().removeIf(storeId -> catalog.findExpiryPolicy(storeId).isEmpty());
     long changeTimeMs = 0;
@@ -99,7 +134,8 @@ final class ShardSweeper implements ShardExpiry {
       if (entry.getKey().isTable() == (store.shard().role() == Role.ROW)) {
         StoreSweep sweep =
             sweepsByStoreId.computeIfAbsent(
-                policy.storeId(), storeId -> new StoreSweep(this, storeId));
+                policy.storeId(),
+                storeId -> new StoreSweep(this, storeId, hasDocuments() ? getWriteTimeMs() : 0));
         if (sweep.setPolicy(entry.getKey(), policy)) {
           changeTimeMs = Math.max(changeTimeMs, policy.changeTimeMs());
           changedCount++;
@@ -111,8 +147,10 @@ final class ShardSweeper implements ShardExpiry {
       clock.setSlewedTimeMs(changeTimeMs);
     } else if (wasRemoved && sweepsByStoreId.isEmpty()) {
       clock.setSlewedTimeMs(0);
-      store.delete(STATE_KEY);
       reportProgress();
+    }
+    if (wasRemoved || changedCount > 0) {
+      saveState();
     }
   }
 
@@ -125,8 +163,9 @@ final class ShardSweeper implements ShardExpiry {
   }
 
   private byte[] encodeState() {
-    return new ByteWriter()
-        .writeByte(FORMAT_VERSION)
+    ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION);
+    history.encode(writer);
+    return writer
         .writeVarint(catalogVersion)
         .writeLong(clock.getSlewedTimeMs())
         .writeList(List.copyOf(sweepsByStoreId.values()), StoreSweep::encode)
@@ -139,6 +178,7 @@ final class ShardSweeper implements ShardExpiry {
       throw new DecodingException(
           "expiry state has format version " + formatVersion + ", expected " + FORMAT_VERSION);
     }
+    history.load(reader);
     catalogVersion = reader.readVarint();
     clock.setSlewedTimeMs(reader.readLong());
     reader

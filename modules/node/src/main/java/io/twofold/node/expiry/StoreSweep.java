@@ -53,17 +53,25 @@ final class StoreSweep {
   private final ShardSweeper shard;
   private final EventLoop loop;
 
+  /** The shard's write time when it learned of the policy, or 0 on a row shard. */
+  private final long firstWriteTimeMs;
+
   private @Nullable StoreName store;
   private @Nullable ExpiryPolicy policy;
   private SweepCursor cursor = new SweepCursor();
   private long changeTimeMs;
   private long deletedCount;
+
+  /** By how much R86 held back the last cutoff. */
+  private long cutoffLagMs;
+
   private int pageSize;
   private int rescanCount;
   private boolean isBusy;
   private long answeredScanCount;
 
-  StoreSweep(ShardSweeper shard, int storeId) {
+  StoreSweep(ShardSweeper shard, int storeId, long firstWriteTimeMs) {
+    this.firstWriteTimeMs = firstWriteTimeMs;
     this.shard = shard;
     this.storeId = storeId;
     this.loop = shard.store.loop();
@@ -71,7 +79,7 @@ final class StoreSweep {
   }
 
   static StoreSweep decode(ShardSweeper shard, ByteReader reader) {
-    StoreSweep sweep = new StoreSweep(shard, reader.readVarintAsInt());
+    StoreSweep sweep = new StoreSweep(shard, reader.readVarintAsInt(), reader.readLong());
     sweep.changeTimeMs = reader.readLong();
     sweep.deletedCount = reader.readVarint();
     sweep.cursor = SweepCursor.decode(reader);
@@ -79,7 +87,8 @@ final class StoreSweep {
   }
 
   void encode(ByteWriter writer) {
-    cursor.encode(writer.writeVarint(storeId).writeLong(changeTimeMs).writeVarint(deletedCount));
+    writer.writeVarint(storeId).writeLong(firstWriteTimeMs);
+    cursor.encode(writer.writeLong(changeTimeMs).writeVarint(deletedCount));
   }
 
   boolean hasPolicy() {
@@ -100,14 +109,18 @@ final class StoreSweep {
 
   ExpiryProgress getProgress() {
     return new ExpiryProgress(
-        storeId, 1, cursor.getScannedCount(), deletedCount, cursor.getCompletedPassStartMs());
+        storeId, 1, cursor.getScannedCount(), deletedCount, getSweptUntilMs());
+  }
+
+  private long getSweptUntilMs() {
+    return Math.max(0, cursor.getCompletedPassStartMs() - cutoffLagMs);
   }
 
   long getOverdueMs() {
     if (policy == null || policy.isPaused()) {
       return 0;
     }
-    long sweptUntilMs = Math.max(changeTimeMs, cursor.getCompletedPassStartMs());
+    long sweptUntilMs = Math.max(changeTimeMs, cursor.getCompletedPassStartMs()) - cutoffLagMs;
     return Math.max(0, shard.clock.getWriteTimeMs() - sweptUntilMs - policy.getMaxDelayMs());
   }
 
@@ -134,6 +147,8 @@ final class StoreSweep {
       return;
     }
     isBusy = true;
+    long cutoffMs = shard.computeCutoffMs(timeMs, current.afterMs());
+    cutoffLagMs = timeMs - current.afterMs() - cutoffMs;
     // A change of the policy replaces the field while the page is in progress.
     SweepCursor pageCursor = cursor;
     ExpirySource.Query query =
@@ -141,8 +156,8 @@ final class StoreSweep {
             catalog,
             catalog.getShardMap(context.foundingMap()),
             requireNonNull(store),
-            current,
-            timeMs - current.afterMs(),
+            current.withStartTimeMs(Math.max(current.startTimeMs(), firstWriteTimeMs)),
+            cutoffMs,
             pageCursor.beginPage(timeMs),
             pageSize);
     scanUntilAnswered(

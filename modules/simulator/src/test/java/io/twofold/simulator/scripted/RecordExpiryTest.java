@@ -38,7 +38,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Rows and documents are deleted on time, and never early (R80 to R85). */
+/** Rows and documents are deleted on time, and never early (R80 to R86). */
 final class RecordExpiryTest extends RestorableCluster {
   private static final String NAME = "shifts";
   private static final String COLUMN = "ended_at";
@@ -173,6 +173,42 @@ final class RecordExpiryTest extends RestorableCluster {
     setAllClockOffsets(0);
     world.runFor(PERIOD_MS - 2_000);
     assertThat(countRecords(1)).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"document_store_servers=0", "document_store_servers=1"})
+  void documentWrittenAfterARestartWithSlowClocksGetsTheWholePeriodOfALaterPolicy(String setting) {
+    startCluster(StoreKind.DOCUMENTS, setting);
+    createStores();
+    commit(createPut(0));
+    setAllClockOffsets(-YEAR_MS);
+    restartNodes(Role.DOCUMENT);
+    commit(createPut(1));
+    world.runFor(1_000);
+    setAllClockOffsets(0);
+    restartNodes(Role.DOCUMENT);
+    world.runFor(1_000);
+    setPeriod(PERIOD_MS);
+    world.runFor(PERIOD_MS / 2);
+    assertThat(countRecords(2)).isEqualTo(2);
+
+    world.runFor(PERIOD_MS / 2 + MAX_DELAY_MS);
+    assertThat(countRecords(2)).isZero();
+  }
+
+  @Test
+  void policySetWhileAllClocksAreAheadDeletesNoDocumentEarly() {
+    startCluster(StoreKind.DOCUMENTS);
+    createStores();
+    commit(createPut(0));
+    setAllClockOffsets(YEAR_MS);
+    world.runFor(1_000);
+    setPeriod(PERIOD_MS);
+    world.runFor(PERIOD_MS - 3_000);
+    assertThat(countRecords(1)).isOne();
+
+    world.runFor(MAX_DELAY_MS);
+    assertThat(countRecords(1)).isZero();
   }
 
   @Test

@@ -106,6 +106,13 @@ public final class Operations {
     return new Operation.RowScan(table, partitionKey, Map.of(), Map.of(), limit, cursor, true);
   }
 
+  /** Reads a page of the table's rows that have {@code expectedValues}. It may be empty. */
+  public static Operation filterRows(
+      String table, Map<String, Value> expectedValues, int limit, @Nullable String cursor) {
+    return new Operation.RowScan(table, Map.of(), Map.of(), Map.of(), limit, cursor)
+        .withFilter(new Operation.RowFilter(expectedValues, Map.of(), Map.of()));
+  }
+
   public static Operation insertRow(
       String table, Map<String, Value> key, Map<String, Value> values) {
     return new Operation.RowInsert(table, key, values);
@@ -153,6 +160,13 @@ public final class Operations {
   public static Operation scanDocuments(
       String collection, String prefix, int limit, @Nullable String cursor) {
     return new Operation.DocumentScan(collection, prefix, "", "", "", limit, cursor);
+  }
+
+  /** Reads a page of the documents with {@code expectedJson} at {@code path}. It may be empty. */
+  public static Operation filterDocuments(
+      String collection, String path, String expectedJson, int limit, @Nullable String cursor) {
+    return new Operation.DocumentScan(collection, "", "", "", "", limit, cursor)
+        .withFilter(new Operation.DocumentFilter(path, null, expectedJson, null));
   }
 
   public static Operation insertDocument(String collection, String key, String json) {

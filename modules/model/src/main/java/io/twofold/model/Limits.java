@@ -14,6 +14,10 @@ public final class Limits {
   public static final int MAX_NESTING_DEPTH = 100;
   public static final int MAX_STORED_RESULT_BYTES = 64 << 10;
   public static final int MAX_SCAN_ROWS = 10_000;
+
+  /** Every shard receives the filter of a scan, and compares it with each record of a page. */
+  public static final int MAX_FILTER_BYTES = 16 << 10;
+
   public static final int MAX_FEED_PAGE_TRANSACTIONS = 10_000;
   public static final int MAX_FEED_TRANSACTION_BYTES = 24 << 20;
   public static final int DEFAULT_TIMEOUT_MS = 5_000;

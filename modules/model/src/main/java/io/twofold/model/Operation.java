@@ -52,6 +52,7 @@ public sealed interface Operation {
    * @param limit the most rows in the page, or 0 for the default
    * @param cursor the cursor of the previous page
    * @param reverse whether to read one partition from the end of the same range
+   * @param filter what the returned rows satisfy, or null for all rows
    */
   record RowScan(
       String table,
@@ -60,8 +61,20 @@ public sealed interface Operation {
       Map<String, Value> to,
       int limit,
       @Nullable String cursor,
-      boolean reverse)
+      boolean reverse,
+      @Nullable RowFilter filter)
       implements RowOperation {
+    public RowScan(
+        String table,
+        Map<String, Value> key,
+        Map<String, Value> from,
+        Map<String, Value> to,
+        int limit,
+        @Nullable String cursor,
+        boolean reverse) {
+      this(table, key, from, to, limit, cursor, reverse, null);
+    }
+
     public RowScan(
         String table,
         Map<String, Value> key,
@@ -70,6 +83,25 @@ public sealed interface Operation {
         int limit,
         @Nullable String cursor) {
       this(table, key, from, to, limit, cursor, false);
+    }
+
+    public RowScan withFilter(@Nullable RowFilter newFilter) {
+      return new RowScan(table, key, from, to, limit, cursor, reverse, newFilter);
+    }
+
+    public RowScan withCursor(@Nullable String newCursor) {
+      return new RowScan(table, key, from, to, limit, newCursor, reverse, filter);
+    }
+  }
+
+  /** Selects the rows that would pass a {@link RowCheck}. It may also name key columns. */
+  record RowFilter(
+      @Nullable Boolean exists,
+      Map<String, Value> values,
+      Map<String, Value> min,
+      Map<String, Value> max) {
+    public RowFilter(Map<String, Value> values, Map<String, Value> min, Map<String, Value> max) {
+      this(null, values, min, max);
     }
   }
 
@@ -123,6 +155,7 @@ public sealed interface Operation {
    * @param to the exclusive upper bound; empty for none
    * @param limit the most documents in the page, or 0 for the default
    * @param cursor the cursor of the previous page
+   * @param filter what the returned documents satisfy, or null for all documents
    */
   record DocumentScan(
       String collection,
@@ -131,13 +164,37 @@ public sealed interface Operation {
       String to,
       String path,
       int limit,
-      @Nullable String cursor)
+      @Nullable String cursor,
+      @Nullable DocumentFilter filter)
       implements DocumentOperation {
+    public DocumentScan(
+        String collection,
+        String prefix,
+        String from,
+        String to,
+        String path,
+        int limit,
+        @Nullable String cursor) {
+      this(collection, prefix, from, to, path, limit, cursor, null);
+    }
+
     @Override
     public String key() {
       return prefix;
     }
+
+    public DocumentScan withFilter(@Nullable DocumentFilter newFilter) {
+      return new DocumentScan(collection, prefix, from, to, path, limit, cursor, newFilter);
+    }
+
+    public DocumentScan withCursor(@Nullable String newCursor) {
+      return new DocumentScan(collection, prefix, from, to, path, limit, newCursor, filter);
+    }
   }
+
+  /** Selects the documents that would pass a {@link DocumentCheck}. */
+  record DocumentFilter(
+      String path, @Nullable Boolean exists, @Nullable String json, @Nullable Integer length) {}
 
   /** Writes a whole document, which must be absent. */
   record DocumentInsert(String collection, String key, String json) implements DocumentOperation {}

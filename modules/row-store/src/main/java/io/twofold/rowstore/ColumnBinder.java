@@ -106,6 +106,15 @@ final class ColumnBinder {
     return entries;
   }
 
+  /** Returns the stored form of a value of any column. A null also needs a nullable column. */
+  static Value bindValue(TableLayout layout, FieldView field, boolean allowsNull) {
+    String name = field.name().toString();
+    requireKnownColumn(layout, name);
+    Column column = layout.getStoredColumn(layout.findStoredIndex(name));
+    convertValue(layout, column, field, allowsNull && column.nullable());
+    return getStoredValue(column, field);
+  }
+
   static int getValueIndex(long entry) {
     return (int) (entry >>> Integer.SIZE);
   }

@@ -3,12 +3,14 @@ package io.twofold.rowstore;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.rowstore.format.EncodedValues;
 import io.twofold.rowstore.format.RowKeys;
+import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.transaction.CommandResults;
 import io.twofold.transaction.ScanPage;
 import io.twofold.transaction.lock.LockMode;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +56,8 @@ final class RowCommand {
       int maxRowCount,
       int maxBytes,
       int columnCount,
-      boolean reverse) {
+      boolean reverse,
+      @Nullable RowFilter filter) {
     /**
      * The pages of all shards fit the limit on results if none exceeds its share by this factor.
      */
@@ -65,7 +68,7 @@ final class RowCommand {
      * row at {@code fromKey}, which only one shard has, is exempt, so that the next page returns
      * it.
      */
-    ScanPage cutBeforeLargeRow(ScanPage page) {
+    private ScanPage cutBeforeLargeRow(ScanPage page) {
       if (!Arrays.equals(key, RowKeys.encodeTablePrefix(RowKeys.decodeTableId(key)))) {
         return page;
       }
@@ -80,8 +83,36 @@ final class RowCommand {
       return page;
     }
 
+    /** Returns how many rows to read. One more than a page tells whether that is the last. */
+    int getExaminedRowCount() {
+      return Math.max(maxRowCount + 1, filter == null ? 0 : RowFilter.EXAMINED_ROW_COUNT);
+    }
+
+    /**
+     * Returns this shard's page of the examined {@code rows}. It applies the limits again, since
+     * own writes add to the stored rows, and a filter examines more rows than it may return.
+     */
+    ScanPage createPage(
+        TableLayout layout, List<ReplicatedStore.Entry> rows, byte @Nullable [] resumeKey) {
+      List<ReplicatedStore.Entry> selectedRows = new ArrayList<>();
+      long byteCount = 0;
+      for (ReplicatedStore.Entry row : rows) {
+        if (filter != null && !filter.matchesRow(layout, row)) {
+          continue;
+        }
+        if (selectedRows.size() > maxRowCount || byteCount > maxBytes) {
+          return cutBeforeLargeRow(
+              new ScanPage(
+                  selectedRows, ScanPage.getResumeKey(selectedRows.getLast().key(), reverse)));
+        }
+        selectedRows.add(row);
+        byteCount += row.key().length + row.value().length;
+      }
+      return cutBeforeLargeRow(new ScanPage(selectedRows, resumeKey));
+    }
+
     Scan withToKey(byte[] newToKey) {
-      return new Scan(key, fromKey, newToKey, maxRowCount, maxBytes, columnCount, reverse);
+      return new Scan(key, fromKey, newToKey, maxRowCount, maxBytes, columnCount, reverse, filter);
     }
 
     void encode(ByteWriter writer) {
@@ -93,6 +124,10 @@ final class RowCommand {
           .writeVarint(maxRowCount)
           .writeVarint(maxBytes)
           .writeVarint(columnCount);
+      // A scan without a filter keeps the fingerprint of earlier releases.
+      if (filter != null) {
+        filter.encode(writer);
+      }
     }
   }
 
@@ -202,7 +237,8 @@ final class RowCommand {
         reader.readVarintAsInt(),
         reader.readVarintAsInt(),
         reader.readVarintAsInt(),
-        getType() == Type.REVERSE_SCAN);
+        getType() == Type.REVERSE_SCAN,
+        reader.hasRemaining() ? RowFilter.decode(reader) : null);
   }
 
   /** Returns a reader of what follows the key, which is valid until the next call of this view. */

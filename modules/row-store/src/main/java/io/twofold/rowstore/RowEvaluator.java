@@ -10,13 +10,11 @@ import io.twofold.model.Value;
 import io.twofold.replication.ValueCodec;
 import io.twofold.rowstore.RowCommand.WriteKind;
 import io.twofold.rowstore.format.EncodedValues;
-import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.RowEditor;
 import io.twofold.rowstore.format.RowLimits;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteReader;
 import java.util.List;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,9 +104,9 @@ final class RowEvaluator {
       throw new Rejection(ErrorCode.CHECK_FAILED, describeRow(layout, check) + " exists");
     } else {
       EncodedValues columns = openRow(layout, row);
-      checkColumns(layout, check, columns, arguments, "", order -> order == 0);
-      checkColumns(layout, check, columns, arguments, "at least ", order -> order >= 0);
-      checkColumns(layout, check, columns, arguments, "at most ", order -> order <= 0);
+      checkColumns(layout, check, columns, arguments, Relation.EQUAL);
+      checkColumns(layout, check, columns, arguments, Relation.AT_LEAST);
+      checkColumns(layout, check, columns, arguments, Relation.AT_MOST);
     }
   }
 
@@ -171,26 +169,21 @@ final class RowEvaluator {
       RowCommand check,
       EncodedValues columns,
       ByteReader arguments,
-      String relation,
-      IntPredicate acceptsOrder)
+      Relation relation)
       throws Rejection {
     conditions.readList(arguments);
     for (int position = 0; position < conditions.count(); position++) {
       int index = conditions.getColumnIndex(position);
       Value actual = columns.decodeValue(index);
       Value expected = conditions.decodeValue(position);
-      boolean isSatisfied =
-          (actual instanceof Value.Null || expected instanceof Value.Null)
-              ? actual.equals(expected)
-              : acceptsOrder.test(KeyCodec.compareValues(actual, expected));
-      if (!isSatisfied) {
+      if (!relation.isSatisfied(actual, expected)) {
         throw new Rejection(
             ErrorCode.CHECK_FAILED,
             "%s is %s, expected %s%s"
                 .formatted(
                     describeColumn(layout, check, index),
                     describeValue(layout, index, actual),
-                    relation,
+                    relation.getMessagePrefix(),
                     describeValue(layout, index, expected)));
       }
     }

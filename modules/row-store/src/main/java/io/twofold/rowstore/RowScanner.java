@@ -4,13 +4,13 @@ import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.replication.ShardView;
 import io.twofold.rowstore.format.RowEditor;
+import io.twofold.rowstore.format.TableLayout;
 import io.twofold.transaction.ScanPage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Reads one shard's page of a scan, with the attempt's own writes. */
 final class RowScanner {
@@ -18,7 +18,11 @@ final class RowScanner {
 
   /** Reads the first rows of a range. {@code onRead} is always asynchronous. */
   static void readPage(
-      ReplicatedStore store, RowBranch branch, RowCommand.Scan scan, Consumer<ScanPage> onRead) {
+      ReplicatedStore store,
+      RowBranch branch,
+      TableLayout layout,
+      RowCommand.Scan scan,
+      Consumer<ScanPage> onRead) {
     NavigableMap<byte[], RowHold> ownWrites = new TreeMap<>(Arrays::compareUnsigned);
     for (RowHold hold = null;
         (hold = (RowHold) branch.findNextHoldIn(scan.fromKey(), scan.toKey(), hold)) != null; ) {
@@ -26,8 +30,8 @@ final class RowScanner {
         ownWrites.put(hold.getLock().getKey(), hold);
       }
     }
-    // One more row tells whether the page is the last, and each own write may delete a row.
-    int maxCount = scan.maxRowCount() + 1 + ownWrites.size();
+    // Each own write may delete a row.
+    int maxCount = scan.getExaminedRowCount() + ownWrites.size();
     Consumer<List<Entry>> onEntries =
         entries -> {
           if (branch.isActive()) {
@@ -38,8 +42,8 @@ final class RowScanner {
                 .keySet()
                 .removeIf(key -> !ScanPage.isExamined(key, resumeKey, scan.reverse()));
             onRead.accept(
-                scan.cutBeforeLargeRow(
-                    cutPage(applyOwnWrites(entries, ownWrites, scan.reverse()), resumeKey, scan)));
+                scan.createPage(
+                    layout, applyOwnWrites(entries, ownWrites, scan.reverse()), resumeKey));
           }
         };
     store.scanIfNeeded(
@@ -47,22 +51,6 @@ final class RowScanner {
             scan.fromKey(), scan.toKey(), scan.reverse(), maxCount, scan.maxBytes()),
         branch::isActive,
         onEntries);
-  }
-
-  /** Applies the limits of {@code scan} again, since own writes add to the stored rows. */
-  private static ScanPage cutPage(
-      List<Entry> rows, byte @Nullable [] resumeKey, RowCommand.Scan scan) {
-    int count = 0;
-    for (long byteCount = 0;
-        count < rows.size() && count <= scan.maxRowCount() && byteCount <= scan.maxBytes();
-        count++) {
-      byteCount += rows.get(count).key().length + rows.get(count).value().length;
-    }
-    return count == rows.size()
-        ? new ScanPage(rows, resumeKey)
-        : new ScanPage(
-            rows.subList(0, count),
-            ScanPage.getResumeKey(rows.get(count - 1).key(), scan.reverse()));
   }
 
   private static List<Entry> applyOwnWrites(

@@ -6,7 +6,6 @@ import io.twofold.model.TwofoldException;
 import io.twofold.replication.ShardView;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.transaction.CommandResults;
-import io.twofold.transaction.ScanPage;
 import io.twofold.transaction.SnapshotRead;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -22,20 +21,21 @@ public final class RowSnapshotReads {
     return switch (view.getType()) {
       case GET -> SnapshotRead.ofKey(key, row -> view.encodeResult(row, 0));
       case CHECK -> SnapshotRead.ofKey(key, row -> checkRow(layouts.apply(key), view, row));
-      case SCAN, REVERSE_SCAN -> createScan(view.decodeScan());
+      case SCAN, REVERSE_SCAN -> createScan(layouts.apply(key), view.decodeScan());
       case WRITE, ADD, DELETE -> throw new IllegalArgumentException("a snapshot is read-only");
     };
   }
 
-  private static SnapshotRead createScan(RowCommand.Scan scan) {
+  private static SnapshotRead createScan(TableLayout layout, RowCommand.Scan scan) {
     return new SnapshotRead(
-        // One more row tells whether the page is the last.
         new ShardView.Query(
-            scan.fromKey(), scan.toKey(), scan.reverse(), scan.maxRowCount() + 1, scan.maxBytes()),
+            scan.fromKey(),
+            scan.toKey(),
+            scan.reverse(),
+            scan.getExaminedRowCount(),
+            scan.maxBytes()),
         (rows, resumeKey) ->
-            new RowResult(
-                    scan.columnCount(),
-                    scan.cutBeforeLargeRow(new ScanPage(rows, resumeKey)).toBytes())
+            new RowResult(scan.columnCount(), scan.createPage(layout, rows, resumeKey).toBytes())
                 .toBytes());
   }
 

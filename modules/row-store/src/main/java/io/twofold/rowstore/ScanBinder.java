@@ -61,6 +61,7 @@ final class ScanBinder {
         layout.isClustered()
             ? estimateClusteredShardRowCount(pageRowCount, shards.size())
             : ScanPage.estimateShardEntryCount(pageRowCount, shards.size());
+    RowFilter filter = RowFilter.bind(scan.filter(), layout);
     RowCommand.Scan command =
         new RowCommand.Scan(
             prefix,
@@ -69,9 +70,10 @@ final class ScanBinder {
             shardLimit,
             maxPageBytes / shards.size(),
             layout.getColumnCount(),
-            scan.reverse());
+            scan.reverse(),
+            filter);
     RowCommand.Scan fingerprintInput =
-        new RowCommand.Scan(prefix, fromKey, toKey, limit, 0, 0, scan.reverse());
+        new RowCommand.Scan(prefix, fromKey, toKey, limit, 0, 0, scan.reverse(), filter);
     shards.forEach(bound::addShard);
     command.encode(bound.commandWriter());
     fingerprintInput.encode(bound.fingerprintInputWriter());

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class ScanExecution {
   private final RowParticipant participant;
   private final RowBranch branch;
+  private final TableLayout layout;
   private final RowCommand.Scan scan;
 
   /** Null until a table scan has found the end of its page. */
@@ -36,6 +37,7 @@ final class ScanExecution {
       RowParticipant participant, RowBranch branch, TableLayout layout, RowCommand.Scan scan) {
     this.participant = participant;
     this.branch = branch;
+    this.layout = layout;
     this.scan = scan;
     this.endKey = scan.toKey();
     ByteKey prefix = new ByteKey(scan.key());
@@ -91,6 +93,7 @@ final class ScanExecution {
     RowScanner.readPage(
         participant.getStore(),
         branch,
+        layout,
         scan.withToKey(endKey),
         read -> {
           boolean endsEarly = read.resumeKey() == null && !Arrays.equals(endKey, scan.toKey());

@@ -36,6 +36,7 @@ public final class DocumentOperationView implements OperationView {
   private final TextView to;
   private int limit;
   private @Nullable String cursor;
+  private Operation.@Nullable DocumentFilter filter;
 
   DocumentOperationView(WireReader reader, Kind kind) {
     this.kind = kind;
@@ -118,7 +119,7 @@ public final class DocumentOperationView implements OperationView {
               collection(), name, pointer, exists, json.toOptionalString(), length);
       case SCAN ->
           new Operation.DocumentScan(
-              collection(), name, from.toString(), to.toString(), pointer, limit, cursor);
+              collection(), name, from.toString(), to.toString(), pointer, limit, cursor, filter);
     };
   }
 
@@ -137,6 +138,7 @@ public final class DocumentOperationView implements OperationView {
     to.clear();
     limit = 0;
     cursor = null;
+    filter = null;
     int fieldMask = 0;
     for (int field; (field = reader.nextField()) != 0; ) {
       fieldMask |= 1 << field;
@@ -160,6 +162,7 @@ public final class DocumentOperationView implements OperationView {
         case DocumentOperationWire.TO -> to.read();
         case DocumentOperationWire.LIMIT -> limit = reader.readInt();
         case DocumentOperationWire.CURSOR -> cursor = reader.readToken();
+        case DocumentOperationWire.FILTER -> filter = readFilter(reader);
         default -> throw reader.createUnknownFieldException("the document operation");
       }
     }
@@ -181,5 +184,26 @@ public final class DocumentOperationView implements OperationView {
     }
     reader.endMessage(outerLimit);
     return new Operation.ArraySlice(start, count);
+  }
+
+  private static Operation.DocumentFilter readFilter(WireReader reader) throws IOException {
+    int outerLimit = reader.beginMessage();
+    TextView path = new TextView(reader);
+    TextView json = new TextView(reader);
+    path.clear();
+    json.clear();
+    Boolean exists = null;
+    Integer length = null;
+    for (int field; (field = reader.nextField()) != 0; ) {
+      switch (field) {
+        case DocumentOperationWire.PATH -> path.read();
+        case DocumentOperationWire.JSON -> json.read();
+        case DocumentOperationWire.EXISTS -> exists = reader.readBoolean();
+        case DocumentOperationWire.LENGTH -> length = reader.readInt();
+        default -> throw reader.createUnknownFieldException("DocumentFilter");
+      }
+    }
+    reader.endMessage(outerLimit);
+    return new Operation.DocumentFilter(path.toString(), exists, json.toOptionalString(), length);
   }
 }

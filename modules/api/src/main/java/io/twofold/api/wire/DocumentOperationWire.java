@@ -28,6 +28,7 @@ final class DocumentOperationWire {
   static final int TO = 11;
   static final int LIMIT = 12;
   static final int CURSOR = 13;
+  static final int FILTER = 20;
   static final int SLICE_START = 1;
   static final int SLICE_COUNT = 2;
 
@@ -58,6 +59,14 @@ final class DocumentOperationWire {
       writer.writeString(TO, scan.to());
       writer.writeUnlessZero(LIMIT, scan.limit());
       writer.writeString(CURSOR, scan.cursor());
+      Operation.DocumentFilter filter = scan.filter();
+      if (filter != null) {
+        int filterStart = writer.beginMessage(FILTER);
+        writer.writeString(PATH, filter.path());
+        writer.writeString(JSON, filter.json());
+        writeConditions(writer, filter.exists(), filter.length());
+        writer.endMessage(filterStart);
+      }
     } else if (operation instanceof Operation.DocumentInsert insert) {
       start = begin(writer, DOCUMENT_INSERT_FIELD_NUMBER, insert, null, insert.json());
     } else if (operation instanceof Operation.DocumentPut put) {
@@ -69,12 +78,17 @@ final class DocumentOperationWire {
     } else {
       Operation.DocumentCheck check = (Operation.DocumentCheck) operation;
       start = begin(writer, DOCUMENT_CHECK_FIELD_NUMBER, check, check.path(), check.json());
-      writer.writeOptionalBoolean(EXISTS, check.exists());
-      if (check.length() != null) {
-        writer.writeVarint(LENGTH, check.length());
-      }
+      writeConditions(writer, check.exists(), check.length());
     }
     writer.endMessage(start);
+  }
+
+  private static void writeConditions(
+      WireWriter writer, @Nullable Boolean exists, @Nullable Integer length) {
+    writer.writeOptionalBoolean(EXISTS, exists);
+    if (length != null) {
+      writer.writeVarint(LENGTH, length);
+    }
   }
 
   private static int begin(

@@ -32,6 +32,7 @@ public final class RowOperationView implements OperationView {
   private int limit;
   private @Nullable String cursor;
   private boolean reverse;
+  private @Nullable RowFilterView filter;
 
   RowOperationView(Kind kind) {
     this.kind = kind;
@@ -87,6 +88,10 @@ public final class RowOperationView implements OperationView {
     return reverse;
   }
 
+  public @Nullable RowFilterView filter() {
+    return filter;
+  }
+
   @Override
   public boolean isWrite() {
     return kind != Kind.GET && kind != Kind.SCAN && kind != Kind.CHECK;
@@ -104,7 +109,14 @@ public final class RowOperationView implements OperationView {
       case GET -> new Operation.RowGet(name, key.toMap(), forUpdate);
       case SCAN ->
           new Operation.RowScan(
-              name, key.toMap(), lowerBound.toMap(), upperBound.toMap(), limit, cursor, reverse);
+              name,
+              key.toMap(),
+              lowerBound.toMap(),
+              upperBound.toMap(),
+              limit,
+              cursor,
+              reverse,
+              filter == null ? null : filter.toFilter());
       case INSERT -> new Operation.RowInsert(name, key.toMap(), values.toMap());
       case PUT -> new Operation.RowPut(name, key.toMap(), values.toMap());
       case UPDATE -> new Operation.RowUpdate(name, key.toMap(), values.toMap());
@@ -132,6 +144,7 @@ public final class RowOperationView implements OperationView {
     limit = 0;
     cursor = null;
     reverse = false;
+    filter = null;
     int fieldMask = 0;
     for (int field; (field = reader.nextField()) != 0; ) {
       fieldMask |= 1 << field;
@@ -149,6 +162,8 @@ public final class RowOperationView implements OperationView {
         case RowOperationWire.LIMIT -> limit = reader.readInt();
         case RowOperationWire.CURSOR -> cursor = reader.readToken();
         case RowOperationWire.REVERSE -> reverse = reader.readBoolean();
+        case RowOperationWire.FILTER ->
+            filter = (filter == null ? new RowFilterView() : filter).read(reader);
         default -> throw reader.createUnknownFieldException("the row operation");
       }
     }

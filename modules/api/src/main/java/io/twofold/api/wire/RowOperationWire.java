@@ -25,6 +25,7 @@ final class RowOperationWire {
   static final int LIMIT = 8;
   static final int CURSOR = 9;
   static final int REVERSE = 10;
+  static final int FILTER = 20;
 
   private RowOperationWire() {}
 
@@ -51,6 +52,10 @@ final class RowOperationWire {
       writer.writeUnlessZero(LIMIT, scan.limit());
       writer.writeString(CURSOR, scan.cursor());
       writer.writeFlag(REVERSE, scan.reverse());
+      Operation.RowFilter filter = scan.filter();
+      if (filter != null) {
+        RowFilterView.write(writer, filter);
+      }
     } else {
       Operation.RowCheck check = (Operation.RowCheck) operation;
       start = begin(writer, ROW_CHECK_FIELD_NUMBER, check, check.values());

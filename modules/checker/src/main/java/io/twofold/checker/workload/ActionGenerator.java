@@ -138,7 +138,9 @@ final class ActionGenerator {
 
   private Action drawScan(int partition) {
     if (random.nextInt(4 + keyCount) == 0) {
-      return registers.scanTable(random.nextInt(4));
+      return random.nextBoolean()
+          ? registers.scanTable(random.nextInt(4))
+          : registers.filterGroup(random.nextInt(RowRegister.GROUP_COUNT), random.nextInt(4));
     }
     int fromSlot = random.nextInt(2);
     int toSlot = RowRegister.SLOT_COUNT - random.nextInt(2);
@@ -149,6 +151,7 @@ final class ActionGenerator {
     return registers.scanDocuments(
         new DocumentRegister(payloads, index).key(),
         random.nextBoolean() ? "" : new DocumentRegister(payloads, index + random.nextInt(4)).key(),
+        random.nextBoolean() ? null : random.nextInt(2),
         random.nextInt(1, 6));
   }
 

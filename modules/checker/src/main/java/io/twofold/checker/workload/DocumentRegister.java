@@ -9,6 +9,13 @@ record DocumentRegister(Payloads payloads, int index) implements Register {
   static final String COLLECTION = "checker_registers";
   private static final String PATH = "/value";
 
+  /** Holds {@link #getGroup}. */
+  static final String GROUP_PATH = "/group";
+
+  int getGroup() {
+    return index % 2;
+  }
+
   @Override
   public String key() {
     return "document-" + index;
@@ -55,6 +62,6 @@ record DocumentRegister(Payloads payloads, int index) implements Register {
   }
 
   private String encodeDocument(long value) {
-    return "{\"value\":" + payloads.encodeJson(value) + "}";
+    return "{\"value\":" + payloads.encodeJson(value) + ",\"group\":" + getGroup() + "}";
   }
 }

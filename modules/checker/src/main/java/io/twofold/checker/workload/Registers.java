@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The actions on registers of either store. */
 final class Registers {
@@ -83,10 +84,27 @@ final class Registers {
         result -> toReads((Result.Rows) result, range));
   }
 
-  /** Scans the documents from {@code fromKey} up to {@code toKey}, which is exclusive or empty. */
-  Action scanDocuments(String fromKey, String toKey, int limit) {
+  /** Scans the table with a filter that selects one group. */
+  Action filterGroup(int group, int limit) {
+    List<RowRegister> range = listAllRows().filter(row -> row.getGroup() == group).toList();
+    Operation.RowFilter filter =
+        new Operation.RowFilter(
+            Map.of(RowRegister.GROUP, RowRegister.encodeGroup(group)), Map.of(), Map.of());
+    return Action.ofRead(
+        new Operation.RowScan(RowRegister.TABLE, Map.of(), Map.of(), Map.of(), limit, null)
+            .withFilter(filter),
+        result -> toReads((Result.Rows) result, range));
+  }
+
+  /**
+   * Scans the documents from {@code fromKey} up to {@code toKey}, which is exclusive or empty.
+   *
+   * @param group what a filter selects, or null for a scan without one
+   */
+  Action scanDocuments(String fromKey, String toKey, @Nullable Integer group, int limit) {
     List<DocumentRegister> range =
         listDocuments()
+            .filter(register -> group == null || register.getGroup() == group)
             .filter(
                 register ->
                     register.key().compareTo(fromKey) >= 0
@@ -95,7 +113,17 @@ final class Registers {
             .toList();
     return Action.ofRead(
         new Operation.DocumentScan(
-            DocumentRegister.COLLECTION, "", fromKey, toKey, "", limit, null),
+            DocumentRegister.COLLECTION,
+            "",
+            fromKey,
+            toKey,
+            "",
+            limit,
+            null,
+            group == null
+                ? null
+                : new Operation.DocumentFilter(
+                    DocumentRegister.GROUP_PATH, null, group.toString(), null)),
         result -> {
           Result.Documents page = (Result.Documents) result;
           return toReads(

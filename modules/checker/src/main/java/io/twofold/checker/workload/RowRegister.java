@@ -13,10 +13,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** A register in the row store, one of {@link #SLOT_COUNT} in its partition. */
+/**
+ * A register in the row store, one of {@link #SLOT_COUNT} in its partition. Its {@link #GROUP}
+ * never changes, so a scan that selects a group shows which of its registers are absent.
+ */
 record RowRegister(Payloads payloads, int partition, int slot) implements Register {
   static final int SLOT_COUNT = 3;
   static final String TABLE = "checker_registers";
+  static final String GROUP = "group_number";
+  static final int GROUP_COUNT = 4;
+
+  /** Changes with each write that gives its value. */
+  static final String SERIAL = "serial_number";
+
   static final TableSchema SCHEMA =
       new TableSchema(
           TABLE,
@@ -25,7 +34,9 @@ record RowRegister(Payloads payloads, int partition, int slot) implements Regist
           List.of(
               Column.of("partition", ColumnType.INT64),
               Column.of("slot", ColumnType.INT64),
-              Column.of("value", ColumnType.STRING)));
+              Column.of("value", ColumnType.STRING),
+              Column.of(GROUP, ColumnType.INT64).withNullable(),
+              Column.of(SERIAL, ColumnType.INT64)));
 
   /** Returns the register that a scanned row belongs to. */
   static RowRegister ofRow(Payloads payloads, Map<String, Value> row) {
@@ -33,6 +44,15 @@ record RowRegister(Payloads payloads, int partition, int slot) implements Regist
         payloads,
         Math.toIntExact(requireNonNull(row.get("partition")).asLong()),
         Math.toIntExact(requireNonNull(row.get("slot")).asLong()));
+  }
+
+  /** Returns the value of {@link #GROUP}, which is null for group 0. */
+  static Value encodeGroup(int group) {
+    return group == 0 ? Value.NULL : Value.of(group);
+  }
+
+  int getGroup() {
+    return (partition + slot) % GROUP_COUNT;
   }
 
   @Override
@@ -84,6 +104,13 @@ record RowRegister(Payloads payloads, int partition, int slot) implements Regist
   }
 
   private Map<String, Value> createValues(long value) {
-    return Map.of("value", Value.of(payloads.encode(value)));
+    return new TreeMap<>(
+        Map.of(
+            "value",
+            Value.of(payloads.encode(value)),
+            GROUP,
+            encodeGroup(getGroup()),
+            SERIAL,
+            Value.of(value)));
   }
 }

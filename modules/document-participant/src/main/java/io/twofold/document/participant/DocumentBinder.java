@@ -159,12 +159,7 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
   private static void bindCheck(DocumentOperationView check, ByteWriter key, BoundOperation bound) {
     validatePath(check);
     Integer length = check.length();
-    if (check.exists() == null && !check.json().isPresent() && length == null) {
-      throw createError("document.check needs at least one of exists, value and length");
-    }
-    if (length != null && length < 0) {
-      throw createError("length is " + length + ", expected at least 0");
-    }
+    ValueCondition.validate("document.check", check.exists(), check.json().isPresent(), length);
     ByteWriter command = bound.commandWriter().writeByte(DocumentCommand.CHECK).writeBytes(key);
     command
         .writeBytes(check.path().utf8())

@@ -1,6 +1,8 @@
 package io.twofold.document.participant;
 
-import io.twofold.document.json.JsonScanner;
+import static java.util.Objects.requireNonNullElse;
+
+import io.twofold.document.json.JsonTree;
 import io.twofold.document.json.ValueMapping;
 import io.twofold.model.Operation;
 import io.twofold.runtime.ByteKey;
@@ -8,6 +10,7 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
+import io.twofold.transaction.CommandResults;
 import org.jspecify.annotations.Nullable;
 
 /** A read as a participant receives it. A write is only viewed, by a {@link CommandView}. */
@@ -35,14 +38,7 @@ sealed interface DocumentCommand {
     }
   }
 
-  /** Requires each condition that is not null. {@code value} is compact text. */
-  record Check(
-      ByteKey key,
-      String path,
-      @Nullable Boolean exists,
-      byte @Nullable [] value,
-      @Nullable Integer length)
-      implements Read {
+  record Check(ByteKey key, String path, ValueCondition condition) implements Read {
     @Override
     public boolean isExclusive() {
       return false;
@@ -50,31 +46,10 @@ sealed interface DocumentCommand {
 
     /** Describes the first condition that {@code actual} violates, or returns null. */
     @Nullable String findViolation(byte @Nullable [] actual, ValueMapping mapping) {
-      String violation = compareValue(actual, mapping);
+      String violation = condition.findViolation(actual, mapping);
       return violation == null || path.isEmpty()
           ? violation
           : "at path '" + path + "' " + violation;
-    }
-
-    private @Nullable String compareValue(byte @Nullable [] actual, ValueMapping mapping) {
-      if (actual == null) {
-        boolean needsValue = value != null || length != null || Boolean.TRUE.equals(exists);
-        return needsValue ? "does not exist" : null;
-      }
-      if (Boolean.FALSE.equals(exists)) {
-        return "exists";
-      }
-      if (value != null && !mapping.areEqual(value, actual)) {
-        return "does not have the expected value";
-      }
-      if (length == null) {
-        return null;
-      }
-      int actualLength = JsonScanner.countChildren(actual);
-      if (actualLength < 0) {
-        return "is a scalar, expected an array or object of length " + length;
-      }
-      return actualLength == length ? null : "has length " + actualLength + ", expected " + length;
     }
   }
 
@@ -92,7 +67,13 @@ sealed interface DocumentCommand {
   }
 
   /** Reads one shard's first documents from {@code key} up to but excluding {@code toKey}. */
-  record Scan(ByteKey key, ByteKey toKey, String path, int maxCount, int maxBytes)
+  record Scan(
+      ByteKey key,
+      ByteKey toKey,
+      String path,
+      int maxCount,
+      int maxBytes,
+      @Nullable DocumentFilter filter)
       implements DocumentCommand {
     @Override
     public boolean isExclusive() {
@@ -107,6 +88,34 @@ sealed interface DocumentCommand {
       return pageBytes <= maxBytes || documentKey.equals(key);
     }
 
+    /** Returns how many documents the shard examines for one page. */
+    int getExaminedCount() {
+      return Math.max(maxCount, filter == null ? 0 : DocumentFilter.EXAMINED_DOCUMENT_COUNT);
+    }
+
+    /** Returns the longest path whose value contains both the result and the filter's value. */
+    String getReadPath() {
+      return filter == null ? path : filter.findCommonPath(path);
+    }
+
+    /**
+     * Returns the value of a document's entry, or null if the filter rejects the document.
+     *
+     * @param value the value at {@code valuePath}, which is a prefix of {@link #getReadPath}
+     */
+    byte @Nullable [] selectValue(byte @Nullable [] value, String valuePath, ValueMapping mapping) {
+      if (filter != null
+          && filter
+                  .condition()
+                  .findViolation(
+                      project(value, filter.path().substring(valuePath.length())), mapping)
+              != null) {
+        return null;
+      }
+      return requireNonNullElse(
+          project(value, path.substring(valuePath.length())), CommandResults.EMPTY);
+    }
+
     void encode(ByteWriter writer) {
       writer
           .writeByte(SCAN)
@@ -115,6 +124,10 @@ sealed interface DocumentCommand {
           .writeString(path)
           .writeVarint(maxCount)
           .writeVarint(maxBytes);
+      // A scan without a filter keeps the fingerprint of earlier releases.
+      if (filter != null) {
+        filter.encode(writer);
+      }
     }
   }
 
@@ -123,6 +136,11 @@ sealed interface DocumentCommand {
     NONE,
     PRESENT,
     ABSENT
+  }
+
+  /** Returns the value at {@code path} in {@code text}, or null if there is none. */
+  static byte @Nullable [] project(byte @Nullable [] text, String path) {
+    return text == null || path.isEmpty() ? text : new JsonTree(text).read(path);
   }
 
   static DocumentCommand decode(ByteSlice bytes) {
@@ -139,13 +157,7 @@ sealed interface DocumentCommand {
                   ? null
                   : new Operation.ArraySlice(
                       (int) reader.readSignedVarint(), reader.readVarintAsInt()));
-      case CHECK ->
-          new Check(
-              key,
-              reader.readString(),
-              reader.readOptional(ByteReader::readBoolean),
-              reader.readOptional(ByteReader::readBytes),
-              reader.readOptional(ByteReader::readVarintAsInt));
+      case CHECK -> new Check(key, reader.readString(), ValueCondition.decode(reader));
       case CHECK_VERSION -> new VersionCheck(key, reader.readLong());
       case SCAN ->
           new Scan(
@@ -153,7 +165,8 @@ sealed interface DocumentCommand {
               new ByteKey(reader.readBytes()),
               reader.readString(),
               reader.readVarintAsInt(),
-              reader.readVarintAsInt());
+              reader.readVarintAsInt(),
+              reader.hasRemaining() ? DocumentFilter.decode(reader) : null);
       default -> throw new DecodingException("unknown document read type " + type);
     };
   }

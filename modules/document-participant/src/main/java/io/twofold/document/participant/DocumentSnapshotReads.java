@@ -1,9 +1,6 @@
 package io.twofold.document.participant;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.twofold.document.json.JsonScanner;
-import io.twofold.document.json.JsonTree;
 import io.twofold.document.json.ValueMapping;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
@@ -37,7 +34,9 @@ public final class DocumentSnapshotReads {
       case DocumentCommand.Read read ->
           SnapshotRead.ofKey(
               toBodyKey(read.key()),
-              text -> evaluateRead(read, project(text, read.path()), collectionNames, mapping));
+              text ->
+                  evaluateRead(
+                      read, DocumentCommand.project(text, read.path()), collectionNames, mapping));
       case DocumentCommand.VersionCheck _ ->
           throw new DecodingException("a snapshot has no document versions");
       case DocumentCommand.Scan scan ->
@@ -47,9 +46,9 @@ public final class DocumentSnapshotReads {
                   toBodyKey(scan.key()),
                   toBodyKey(scan.toKey()),
                   false,
-                  scan.maxCount() + 1,
+                  scan.getExaminedCount() + 1,
                   scan.maxBytes()),
-              (documents, resumeKey) -> createPage(scan, documents, resumeKey).toBytes());
+              (documents, resumeKey) -> createPage(scan, documents, resumeKey, mapping).toBytes());
     };
   }
 
@@ -84,25 +83,26 @@ public final class DocumentSnapshotReads {
   }
 
   private static ScanPage createPage(
-      DocumentCommand.Scan scan, List<Entry> documents, byte @Nullable [] resumeKey) {
+      DocumentCommand.Scan scan,
+      List<Entry> documents,
+      byte @Nullable [] resumeKey,
+      ValueMapping mapping) {
     List<Entry> entries = new ArrayList<>(documents.size());
     long pageBytes = 0;
     for (Entry document : documents) {
       ByteKey key = DocumentFormat.toDocumentKey(document.key());
-      byte[] value =
-          requireNonNullElse(project(document.value(), scan.path()), CommandResults.EMPTY);
+      byte[] value = scan.selectValue(document.value(), "", mapping);
+      if (value == null) {
+        continue;
+      }
       pageBytes += key.bytes().length + value.length;
-      if (!scan.admits(key, pageBytes)) {
+      if (entries.size() > scan.maxCount() || !scan.admits(key, pageBytes)) {
         return new ScanPage(entries, key.bytes());
       }
       entries.add(new Entry(key.bytes(), value));
     }
     return new ScanPage(
         entries, resumeKey == null ? null : DocumentFormat.toDocumentKey(resumeKey).bytes());
-  }
-
-  private static byte @Nullable [] project(byte @Nullable [] text, String path) {
-    return path.isEmpty() ? text : new JsonTree(text).read(path);
   }
 
   private static byte[] toBodyKey(ByteKey key) {

@@ -45,9 +45,19 @@ final class ScanBinder {
     }
     int shardCount = bound.getShardCount();
     int shardLimit = ScanPage.estimateShardEntryCount(limit, shardCount);
-    new DocumentCommand.Scan(fromKey, toKey, scan.path(), shardLimit, maxPageBytes / shardCount)
+    ByteWriter canonicalForm = bound.takeScratch();
+    Operation.DocumentFilter unbound = scan.filter();
+    DocumentFilter filter = unbound == null ? null : DocumentFilter.bind(unbound, canonicalForm);
+    new DocumentCommand.Scan(
+            fromKey, toKey, scan.path(), shardLimit, maxPageBytes / shardCount, filter)
         .encode(bound.commandWriter());
-    new DocumentCommand.Scan(fromKey, toKey, scan.path(), limit, 0)
+    new DocumentCommand.Scan(
+            fromKey,
+            toKey,
+            scan.path(),
+            limit,
+            0,
+            filter == null ? null : filter.withValue(canonicalForm.toByteArray()))
         .encode(bound.fingerprintInputWriter());
   }
 

@@ -1,6 +1,9 @@
 package io.twofold.document.participant;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.twofold.document.json.Draft;
+import io.twofold.document.json.ValueMapping;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.RangeLister;
 import io.twofold.replication.ReplicatedStore.Entry;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Locks and reads one shard's page of a scan: it finds the page's end, locks the range, lists the
@@ -38,6 +42,9 @@ final class ScanExecution {
   private ByteKey endKey;
   private long listedVersion;
   private long pageBytes;
+
+  /** The size of the documents that the filter has rejected. */
+  private long rejectedBytes;
 
   /** The values of {@link #entries}, which count as data until the page is a result. */
   private long reservedBytes;
@@ -95,13 +102,15 @@ final class ScanExecution {
         .listRange(
             scan.key(),
             endKey,
-            scan.maxCount() + 1,
+            scan.getExaminedCount() + 1,
             RangeLister.NO_VERSION,
             listing -> {
               if (branch.isActive()) {
                 listedVersion = listing.version();
                 endKey =
-                    listing.keys().size() > scan.maxCount() ? listing.keys().getLast() : endKey;
+                    listing.keys().size() > scan.getExaminedCount()
+                        ? listing.keys().getLast()
+                        : endKey;
                 onListed.accept(listing.keys());
               }
             });
@@ -150,27 +159,59 @@ final class ScanExecution {
     new DocumentRead(
             branch,
             key,
-            scan.path(),
+            scan.getReadPath(),
             false,
-            (hold, value) ->
-                addDocument(key, hold.getDraft(), value != null ? value : CommandResults.EMPTY))
+            (hold, value) -> selectValue(key, hold.getDraft(), value))
         .run();
   }
 
-  private void addDocument(ByteKey key, Draft draft, byte[] value) {
+  private void selectValue(ByteKey key, Draft draft, byte @Nullable [] value) {
     budget.addExaminedBytes(8L * Branch.BYTES_PER_LOCK + draft.getSize());
-    if (draft.exists()) {
-      pageBytes += key.bytes().length + value.length;
-      if (scan.admits(key, pageBytes)) {
-        if (!branch.reserveData(value.length)) {
-          return;
-        }
-        reservedBytes += value.length;
-        entries.add(new Entry(key.bytes(), value));
-      } else {
-        endKey = key;
-        unreadKeys.clear();
+    if (!draft.exists()) {
+      resume();
+    } else if (scan.filter() == null) {
+      addDocument(key, requireNonNullElse(value, CommandResults.EMPTY));
+    } else {
+      participant
+          .access()
+          .<byte @Nullable []>examineValue(
+              branch,
+              value == null ? 0 : value.length,
+              () ->
+                  scan.selectValue(value, scan.getReadPath(), ValueMapping.of(participant.store())),
+              selected -> {
+                if (selected == null) {
+                  skipDocument(draft);
+                } else {
+                  addDocument(key, selected);
+                }
+              });
+    }
+  }
+
+  private void skipDocument(Draft draft) {
+    rejectedBytes += draft.getSize();
+    if (rejectedBytes > scan.maxBytes() && !unreadKeys.isEmpty()) {
+      endPageAt(unreadKeys.first());
+    }
+    resume();
+  }
+
+  private void endPageAt(ByteKey key) {
+    endKey = key;
+    unreadKeys.clear();
+  }
+
+  private void addDocument(ByteKey key, byte[] value) {
+    pageBytes += key.bytes().length + value.length;
+    if (entries.size() <= scan.maxCount() && scan.admits(key, pageBytes)) {
+      if (!branch.reserveData(value.length)) {
+        return;
       }
+      reservedBytes += value.length;
+      entries.add(new Entry(key.bytes(), value));
+    } else {
+      endPageAt(key);
     }
     resume();
   }

@@ -308,19 +308,27 @@ public final class TableLayout {
     if (storedIndex < 0 || storedIndex >= columnCount) {
       return null;
     }
+    return getStoredColumn(storedIndex).fromStored(decodeStoredValue(key, row, storedIndex));
+  }
+
+  public Value decodeStoredValue(byte[] key, byte[] row, int storedIndex) {
     int valueIndex = storedIndex - keyColumns.size();
     return valueIndex < 0
-        ? keyColumns.get(storedIndex).fromStored(decodeKey(key).get(storedIndex))
-        : valueColumns
-            .get(valueIndex)
-            .fromStored(RowCodec.decodeValue(row, valueIndex, defaults[valueIndex]));
+        ? decodeKey(key).get(storedIndex)
+        : RowCodec.decodeValue(row, valueIndex, defaults[valueIndex]);
+  }
+
+  public Column getStoredColumn(int storedIndex) {
+    int valueIndex = storedIndex - keyColumns.size();
+    return valueIndex < 0 ? keyColumns.get(storedIndex) : valueColumns.get(valueIndex);
   }
 
   int countVisibleColumns(int columnCount) {
     return (int) Arrays.stream(storedIndexes).filter(index -> index < columnCount).count();
   }
 
-  private int findStoredIndex(String columnName) {
+  /** Returns the index of a column in the key columns followed by the value columns, or -1. */
+  public int findStoredIndex(String columnName) {
     int valueIndex = findValueIndex(columnName);
     return valueIndex < 0 ? findKeyIndex(columnName) : keyColumns.size() + valueIndex;
   }

@@ -66,6 +66,10 @@ public final class JsonFields {
     return find(name).map(JsonInput::asString).orElse(null);
   }
 
+  public String getStringOrEmpty(String name) {
+    return find(name).map(JsonInput::asString).orElse("");
+  }
+
   public boolean getBooleanOrFalse(String name) {
     return find(name).map(JsonInput::asBoolean).orElse(false);
   }

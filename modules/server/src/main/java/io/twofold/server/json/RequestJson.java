@@ -97,26 +97,10 @@ public final class RequestJson {
     String op = input.asObject().getString("op");
     JsonFields fields = input.asObject().withName(op);
     if (op.equals("row.scan")) {
-      fields.allowOnly("op", "table", "key", "from", "to", "limit", "cursor", "reverse");
-      return new Operation.RowScan(
-          fields.getString("table"),
-          fields.getColumnsOrEmpty("key"),
-          fields.getColumnsOrEmpty("from"),
-          fields.getColumnsOrEmpty("to"),
-          fields.getIntOrZero("limit"),
-          fields.getStringOrNull("cursor"),
-          fields.getBooleanOrFalse("reverse"));
+      return ScanJson.readRowScan(fields);
     }
     if (op.equals("document.scan")) {
-      fields.allowOnly("op", "collection", "prefix", "from", "to", "path", "limit", "cursor");
-      return new Operation.DocumentScan(
-          fields.getString("collection"),
-          getStringOrEmpty(fields, "prefix"),
-          getStringOrEmpty(fields, "from"),
-          getStringOrEmpty(fields, "to"),
-          getStringOrEmpty(fields, "path"),
-          fields.getIntOrZero("limit"),
-          fields.getStringOrNull("cursor"));
+      return ScanJson.readDocumentScan(fields);
     }
     fields.allowOnly(listFieldNames(op));
     return op.startsWith("row.") ? readRowOperation(op, fields) : readDocumentOperation(op, fields);
@@ -167,7 +151,7 @@ public final class RequestJson {
   private static Operation readDocumentOperation(String op, JsonFields fields) {
     String collection = fields.getString("collection");
     String key = fields.getString("key");
-    String optionalPath = getStringOrEmpty(fields, "path");
+    String optionalPath = fields.getStringOrEmpty("path");
     boolean create = fields.getBooleanOrFalse("create");
     return switch (op) {
       case "document.get" ->
@@ -198,10 +182,6 @@ public final class RequestJson {
               fields.find("length").map(JsonInput::asNonNegativeInt).orElse(null));
       default -> throw createUnknownOpException(op);
     };
-  }
-
-  private static String getStringOrEmpty(JsonFields fields, String name) {
-    return fields.find(name).map(JsonInput::asString).orElse("");
   }
 
   private static String readDocument(JsonFields fields) {

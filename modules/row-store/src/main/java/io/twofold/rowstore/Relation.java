@@ -1,0 +1,35 @@
+package io.twofold.rowstore;
+
+import io.twofold.model.Value;
+import io.twofold.rowstore.format.KeyCodec;
+
+/** How a column must compare with the value of a check or filter. Ordinals are encoded. */
+enum Relation {
+  EQUAL(""),
+  AT_LEAST("at least "),
+  AT_MOST("at most ");
+
+  private final String messagePrefix;
+
+  Relation(String messagePrefix) {
+    this.messagePrefix = messagePrefix;
+  }
+
+  /** Returns the words before the expected value in an error message. */
+  String getMessagePrefix() {
+    return messagePrefix;
+  }
+
+  /** Compares stored values of one column. Null equals null and is within no bound. */
+  boolean isSatisfied(Value actual, Value expected) {
+    if (actual instanceof Value.Null || expected instanceof Value.Null) {
+      return actual.equals(expected);
+    }
+    int order = KeyCodec.compareValues(actual, expected);
+    return switch (this) {
+      case EQUAL -> order == 0;
+      case AT_LEAST -> order >= 0;
+      case AT_MOST -> order <= 0;
+    };
+  }
+}

@@ -1,0 +1,53 @@
+package io.twofold.server.json;
+
+import io.twofold.model.Operation;
+
+/** Reads scans and their filters. */
+final class ScanJson {
+  private ScanJson() {}
+
+  static Operation readRowScan(JsonFields fields) {
+    fields.allowOnly("op", "table", "key", "from", "to", "limit", "cursor", "reverse", "filter");
+    return new Operation.RowScan(
+        fields.getString("table"),
+        fields.getColumnsOrEmpty("key"),
+        fields.getColumnsOrEmpty("from"),
+        fields.getColumnsOrEmpty("to"),
+        fields.getIntOrZero("limit"),
+        fields.getStringOrNull("cursor"),
+        fields.getBooleanOrFalse("reverse"),
+        fields.find("filter").map(ScanJson::readRowFilter).orElse(null));
+  }
+
+  static Operation readDocumentScan(JsonFields fields) {
+    fields.allowOnly(
+        "op", "collection", "prefix", "from", "to", "path", "limit", "cursor", "filter");
+    return new Operation.DocumentScan(
+        fields.getString("collection"),
+        fields.getStringOrEmpty("prefix"),
+        fields.getStringOrEmpty("from"),
+        fields.getStringOrEmpty("to"),
+        fields.getStringOrEmpty("path"),
+        fields.getIntOrZero("limit"),
+        fields.getStringOrNull("cursor"),
+        fields.find("filter").map(ScanJson::readDocumentFilter).orElse(null));
+  }
+
+  private static Operation.RowFilter readRowFilter(JsonInput input) {
+    JsonFields fields = input.asObject().allowOnly("exists", "values", "min", "max");
+    return new Operation.RowFilter(
+        fields.find("exists").map(JsonInput::asBoolean).orElse(null),
+        fields.getColumnsOrEmpty("values"),
+        fields.getColumnsOrEmpty("min"),
+        fields.getColumnsOrEmpty("max"));
+  }
+
+  private static Operation.DocumentFilter readDocumentFilter(JsonInput input) {
+    JsonFields fields = input.asObject().allowOnly("path", "exists", "value", "length");
+    return new Operation.DocumentFilter(
+        fields.getStringOrEmpty("path"),
+        fields.find("exists").map(JsonInput::asBoolean).orElse(null),
+        fields.findAllowingNull("value").map(JsonInput::getSourceText).orElse(null),
+        fields.find("length").map(JsonInput::asNonNegativeInt).orElse(null));
+  }
+}

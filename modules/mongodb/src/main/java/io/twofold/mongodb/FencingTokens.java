@@ -7,6 +7,7 @@ import com.mongodb.client.model.PushOptions;
 import com.mongodb.client.model.UpdateOneModel;
 import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
+import io.twofold.replication.external.InheritedFence;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -106,6 +107,31 @@ record FencingTokens(Supplier<MongoCollection<BsonDocument>> collection) {
                         new UpdateOneModel<BsonDocument>(
                             createFilter(foundingId, index), update, upsert))
                 .toList());
+  }
+
+  /**
+   * Also copies the parent's minimum catalog version, again after the insertion, since a concurrent
+   * drop may have missed the new document.
+   */
+  void inheritFence(String foundingId, int shardIndex, InheritedFence inherited) {
+    for (int round = 0; round < 2; round++) {
+      BsonDocument parent =
+          collection
+              .get()
+              .withReadConcern(ReadConcern.LINEARIZABLE)
+              .find(createFilter(foundingId, inherited.parent().index()))
+              .first();
+      if (parent != null && decodeFence(parent) >= inherited.fence()) {
+        collection
+            .get()
+            .updateOne(
+                createFilter(foundingId, shardIndex),
+                Updates.combine(
+                    Updates.setOnInsert(FENCE, inherited.fence()),
+                    Updates.max(MIN_CATALOG_VERSION, parent.getNumber(MIN_CATALOG_VERSION))),
+                new UpdateOptions().upsert(true));
+      }
+    }
   }
 
   /** Stops every leader whose catalog is older than {@code version}, until it has the newer one. */

@@ -98,7 +98,7 @@ final class ForeignWriteLog {
   }
 
   private final Supplier<MongoCollection<BsonDocument>> metadata;
-  private final List<Integer> shardIndexes;
+  private final Supplier<List<Integer>> shardIndexes;
 
   /** A shard must learn of a finding even after its acceptance, to invalidate its cache. */
   private final Map<Integer, List<Finding>> reportedByShard = new ConcurrentHashMap<>();
@@ -108,7 +108,8 @@ final class ForeignWriteLog {
 
   private volatile List<Finding> latest = List.of();
 
-  ForeignWriteLog(Supplier<MongoCollection<BsonDocument>> metadata, List<Integer> shardIndexes) {
+  ForeignWriteLog(
+      Supplier<MongoCollection<BsonDocument>> metadata, Supplier<List<Integer>> shardIndexes) {
     this.shardIndexes = shardIndexes;
     this.metadata = metadata;
   }
@@ -156,7 +157,7 @@ final class ForeignWriteLog {
                 Updates.set("documentId", documentId == null ? BsonNull.VALUE : documentId),
                 Updates.set("accepted", false),
                 createHashAppend(hashes),
-                Updates.set(PENDING_SHARDS, shardIndexes)));
+                Updates.set(PENDING_SHARDS, shardIndexes.get())));
   }
 
   /**
@@ -185,7 +186,7 @@ final class ForeignWriteLog {
               Updates.combine(
                   Updates.set("time", time),
                   createHashAppend(insertedHashes),
-                  Updates.set(PENDING_SHARDS, shardIndexes)));
+                  Updates.set(PENDING_SHARDS, shardIndexes.get())));
     }
   }
 

@@ -23,6 +23,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonTimestamp;
@@ -56,7 +57,7 @@ final class ManagedDatabase {
   private final MongoConnection connection;
   private final MongoStore.Owner owner;
   private final int serverIndex;
-  private final List<Integer> shardIndexes;
+  private final Supplier<List<Integer>> shardIndexes;
 
   private final FencingTokens fences;
   private final AttachmentMarkers attachments;
@@ -78,7 +79,7 @@ final class ManagedDatabase {
       MongoConnection connection,
       MongoStore.Owner owner,
       int serverIndex,
-      List<Integer> shardIndexes,
+      Supplier<List<Integer>> shardIndexes,
       MemoryPlan memory) {
     this.replyPermits = ReadLimiter.createReplyPermits(memory);
     this.slowReplyPermits = ReadLimiter.createReplyPermits(memory);
@@ -190,7 +191,7 @@ final class ManagedDatabase {
 
   /** Only the database's first shard publishes, so that the feed has no entry for each node. */
   void publishAcceptances(int shardIndex) {
-    if (shardIndex == shardIndexes.getFirst()) {
+    if (shardIndex == shardIndexes.get().getFirst()) {
       foreignWriteLog.publishAcceptances(acceptancePublisher);
     }
   }
@@ -219,7 +220,7 @@ final class ManagedDatabase {
 
   /** Waits until a shard leader has applied {@code catalog}, or throws at a timeout. */
   void awaitCatalog(Catalog catalog) {
-    if (shardIndexes.isEmpty()) {
+    if (shardIndexes.get().isEmpty()) {
       // Such a database has no leader, and no documents that a change could destroy.
       applyCatalog(catalog);
     }
@@ -240,7 +241,7 @@ final class ManagedDatabase {
       if (current == null) {
         register(catalog);
       } else if (requireOwned(current).catalogVersion() == NO_CATALOG) {
-        fences.createIfMissing(getFoundingId(), shardIndexes);
+        fences.createIfMissing(getFoundingId(), shardIndexes.get());
         updateCollections(current, Catalog.EMPTY);
       } else {
         return current;

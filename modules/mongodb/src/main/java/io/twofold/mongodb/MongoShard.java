@@ -17,6 +17,7 @@ import io.twofold.model.ShardMap;
 import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.Registration.ManagedCollection;
 import io.twofold.mongodb.bson.BsonMapping;
+import io.twofold.replication.external.InheritedFence;
 import io.twofold.runtime.ByteKey;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -96,6 +97,15 @@ record MongoShard(
         () -> {
           database.readRegistration(catalog);
           return database.getFences().readLinearizably(getFenceFilter());
+        });
+  }
+
+  @Override
+  public CompletableFuture<?> inheritFence(InheritedFence inherited) {
+    return call(
+        () -> {
+          database.getFences().inheritFence(database.getFoundingId(), shard.index(), inherited);
+          return inherited;
         });
   }
 

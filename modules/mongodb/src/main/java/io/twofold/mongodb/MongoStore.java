@@ -37,7 +37,7 @@ public final class MongoStore implements DocumentDatabases {
    */
   public record Owner(String clusterId, Supplier<String> foundingId, ShardMap shardMap) {}
 
-  private final Owner owner;
+  private volatile Supplier<ShardMap> shardMapSource;
   private final List<ManagedDatabase> databases = new ArrayList<>();
 
   /** Each shard has only a few calls at a time, which bounds the number of threads. */
@@ -46,10 +46,11 @@ public final class MongoStore implements DocumentDatabases {
 
   /** Connects lazily. Throws {@link IllegalArgumentException} if a URL is invalid. */
   public MongoStore(List<String> urls, Owner owner, MemoryPlan memory) {
-    this.owner = owner;
+    this.shardMapSource = owner::shardMap;
     for (int serverIndex = 0; serverIndex < urls.size(); serverIndex++) {
-      List<Integer> shardIndexes =
-          owner.shardMap().listShardIndexesOnServer(Role.DOCUMENT, serverIndex, urls.size());
+      int index = serverIndex;
+      Supplier<List<Integer>> shardIndexes =
+          () -> shardMapSource.get().listShardIndexesOnServer(Role.DOCUMENT, index, urls.size());
       MongoConnection connection = MongoConnection.open(urls.get(serverIndex));
       databases.add(new ManagedDatabase(connection, owner, serverIndex, shardIndexes, memory));
     }
@@ -111,7 +112,7 @@ public final class MongoStore implements DocumentDatabases {
   }
 
   private ManagedDatabase getManagedDatabase(ShardId shard) {
-    return databases.get(owner.shardMap().getServerIndex(shard, databases.size()));
+    return databases.get(shardMapSource.get().getServerIndex(shard, databases.size()));
   }
 
   @Override
@@ -120,11 +121,16 @@ public final class MongoStore implements DocumentDatabases {
     return new MongoShard(
         database,
         shard,
-        owner.shardMap(),
+        shardMapSource.get(),
         database.createReadLimiter(),
         new AtomicReference<>(ForeignWriteLog.Report.EMPTY),
         executor,
         0);
+  }
+
+  @Override
+  public void setShardMapSource(Supplier<ShardMap> source) {
+    shardMapSource = source;
   }
 
   @Override

@@ -569,7 +569,7 @@ abstract class MongoStoreContract extends DocumentStoreContract {
               connection,
               createOwner(1),
               0,
-              List.of(0),
+              () -> List.of(0),
               MemoryPlan.createSimulated(Settings.DEFAULTS))
           .applyCatalog(recreated);
     }

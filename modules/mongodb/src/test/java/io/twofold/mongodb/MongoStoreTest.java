@@ -177,7 +177,7 @@ final class MongoStoreTest {
 
       new FlushSession(
               connection,
-              new ForeignWriteLog(() -> Registration.getCollection(connection), List.of(0)))
+              new ForeignWriteLog(() -> Registration.getCollection(connection), () -> List.of(0)))
           .write(
               Map.of(1, collection),
               List.of(new DocumentDatabase.Write(DocumentKeys.encode(1, "00"), 1, 2, null)),
@@ -435,7 +435,8 @@ final class MongoStoreTest {
   void findingThatNamesAnEarlierCollectionOfTheSameNameIsReplaced() {
     ForeignWriteLog foreignWriteLog =
         new ForeignWriteLog(
-            () -> database.getCollection(Registration.COLLECTION, BsonDocument.class), List.of(0));
+            () -> database.getCollection(Registration.COLLECTION, BsonDocument.class),
+            () -> List.of(0));
     for (int collectionId : new int[] {1, 2, 1}) {
       foreignWriteLog.recordWrite(
           new Registration.ManagedCollection(

@@ -7,6 +7,7 @@ import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardMap;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.LeaderService;
 import io.twofold.replication.external.ExternalStore;
@@ -121,10 +122,17 @@ record Detacher(SchemaChanger changer) {
     int storeId = detachment.storeId();
     CompletableFuture<Boolean> changeEnd = new CompletableFuture<>();
     UnaryOperator<Catalog> removal =
-        current ->
-            current.detachments().contains(detachment)
-                ? current.withDetached(storeId, minFences)
-                : current;
+        current -> {
+          if (!current.detachments().contains(detachment)) {
+            return current;
+          }
+          ShardMap shardMap = current.changedShardMap();
+          if (shardMap != null && shardMap.getShardCount(role) != minFences.size()) {
+            throw TwofoldException.unavailable(
+                "the detachment continues once the new shard of a split has flushed");
+          }
+          return current.withDetached(storeId, minFences);
+        };
     return changer
         .fetchCatalog()
         .thenCompose(

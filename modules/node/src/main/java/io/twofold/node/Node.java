@@ -182,6 +182,7 @@ public final class Node implements AutoCloseable {
     externalDocuments =
         databases.documents() == null ? null : databases.documents().apply(topology::getFoundingId);
     if (externalDocuments != null) {
+      externalDocuments.setShardMapSource(context::getShardMap);
       storesByRole.put(Role.DOCUMENT, externalDocuments);
       fencesByRole.put(Role.DOCUMENT, new DocumentFences(externalDocuments, context.catalog()));
     }
@@ -273,7 +274,7 @@ public final class Node implements AutoCloseable {
             documentBinder);
     documentServices = new DocumentServices(context, runtime.createWorker("document-parser", 2));
     replicaHost = ReplicaHost.open(runtime, engine, config.settings(), this::getRedundancy);
-    splitter = new ShardSplitter(topology, context);
+    splitter = new ShardSplitter(topology, context, fencesByRole);
     NodeUploader uploader =
         new NodeUploader(
             runtime,

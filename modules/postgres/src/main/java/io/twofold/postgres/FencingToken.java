@@ -1,5 +1,6 @@
 package io.twofold.postgres;
 
+import io.twofold.replication.external.InheritedFence;
 import io.twofold.rowstore.external.RowDatabase;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -107,6 +108,17 @@ record FencingToken(
                 .formatted(minimum.getKey(), fence, minimum.getValue()));
       }
     }
+  }
+
+  static void inheritFence(SqlSession session, RowDatabase.Caller caller, InheritedFence inherited)
+      throws SQLException {
+    session.update(
+        "INSERT INTO twofold_internal.fences SELECT founding_id, ?, ? FROM twofold_internal.fences WHERE founding_id = ? AND shard = ? AND batch_number >= ? ON CONFLICT DO NOTHING",
+        caller.shardIndex(),
+        inherited.fence(),
+        caller.foundingId(),
+        inherited.parent().index(),
+        inherited.fence());
   }
 
   /** Sets the fence to the batch's number, and so locks it until the open transaction ends. */

@@ -5,6 +5,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
+import io.twofold.replication.external.InheritedFence;
 import io.twofold.replication.external.NodeLease;
 import io.twofold.rowstore.external.DatabaseException;
 import io.twofold.rowstore.external.RowDatabase;
@@ -101,6 +102,12 @@ public final class PostgresDatabase implements RowDatabase {
   public void write(Caller caller, Batch batch) throws DatabaseException {
     requireLease(caller.foundingId());
     rows.write(caller, batch);
+  }
+
+  @Override
+  public void inheritFence(Caller caller, InheritedFence inherited) throws DatabaseException {
+    requireLease(caller.foundingId());
+    rows.inheritFence(caller, inherited);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.twofold.model.Catalog;
 import io.twofold.model.TwofoldException;
 import io.twofold.postgres.migration.IncompleteGuards;
 import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.replication.external.InheritedFence;
 import io.twofold.rowstore.external.DatabaseException;
 import io.twofold.rowstore.external.RowDatabase.Batch;
 import io.twofold.rowstore.external.RowDatabase.Caller;
@@ -148,6 +149,17 @@ final class RowCalls {
             snapshot.scheduleKeepalive(snapshotIdleTimeoutMs / 10);
           }
           return snapshot;
+        });
+  }
+
+  void inheritFence(Caller caller, InheritedFence inherited) throws DatabaseException {
+    callWithSession(
+        caller,
+        _ -> List.of(),
+        (session, _) -> {
+          FencingToken.inheritFence(session, caller, inherited);
+          pool.release(session);
+          return inherited;
         });
   }
 

@@ -59,6 +59,7 @@ final class LeaderStore implements ReplicatedStore {
   private long unappliedBytes;
   private BooleanSupplier handoverCheck = () -> true;
   private @Nullable Drainable drainable;
+  private BooleanSupplier drainFlusher = () -> true;
   private boolean closed;
 
   private record Waiter(long batchNumber, Runnable callback) {}
@@ -123,6 +124,15 @@ final class LeaderStore implements ReplicatedStore {
   @Override
   public void setDrainable(Drainable participant) {
     drainable = participant;
+  }
+
+  @Override
+  public void setDrainFlusher(BooleanSupplier flusher) {
+    drainFlusher = flusher;
+  }
+
+  boolean tryFlushDatabase() {
+    return drainFlusher.getAsBoolean();
   }
 
   @Nullable Drainable findDrainable() {

@@ -56,6 +56,11 @@ public final class ReplicaForks {
     stateMachine.logSeal(seal);
   }
 
+  /** See {@link ReplicatedStore#setDrainFlusher}. Called on a leader. */
+  public boolean tryFlushDatabase() {
+    return stateMachine.tryFlushDatabase();
+  }
+
   public void setInheritance(Inheritance inheritance) {
     stateMachine.setInheritance(inheritance);
   }

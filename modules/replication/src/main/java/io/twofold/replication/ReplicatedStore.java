@@ -55,6 +55,12 @@ public interface ReplicatedStore {
   /** Names the participant of this shard, once that has recovered. */
   default void setDrainable(Drainable participant) {}
 
+  /**
+   * Names what a drain polls. It hastens the writes to an external database, and returns whether
+   * that has confirmed all (R92).
+   */
+  default void setDrainFlusher(BooleanSupplier flusher) {}
+
   default ShardUsage getUsage() {
     return new ShardUsage(0, 0);
   }

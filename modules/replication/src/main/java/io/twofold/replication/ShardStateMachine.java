@@ -98,6 +98,10 @@ final class ShardStateMachine implements StateMachine {
     forkCommand = seal.encodeCommand();
   }
 
+  boolean tryFlushDatabase() {
+    return requireNonNull(leaderStore).tryFlushDatabase();
+  }
+
   @Nullable Drainable findDrainable() {
     return leaderStore == null ? null : leaderStore.findDrainable();
   }

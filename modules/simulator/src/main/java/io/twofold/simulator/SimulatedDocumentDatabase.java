@@ -13,11 +13,13 @@ import io.twofold.document.store.DocumentStore.KeyFilter;
 import io.twofold.document.store.WriteTimeStore;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.model.TwofoldException;
+import io.twofold.replication.external.InheritedFence;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.Invariants;
 import io.twofold.simulation.SimulatedWorld;
@@ -120,7 +122,7 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
 
   @Override
   public DocumentDatabase getDatabase(ShardId shard) {
-    return shards.computeIfAbsent(shard, _ -> new Shard());
+    return shards.computeIfAbsent(shard, Shard::new);
   }
 
   @Override
@@ -189,22 +191,29 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
               if (collection.id() > oldId) {
                 idsByName.put(name, collection.id());
                 if (catalog.isDetached(oldId)) {
+                  ShardMap shardMap = catalog.changedShardMap();
+                  if (shardMap != null) {
+                    shardMap.listShards(Role.DOCUMENT).forEach(this::getDatabase);
+                  }
                   shards.values().forEach(shard -> shard.addAttachedRecords(shard.newestState));
                   shards
                       .values()
-                      .forEach(shard -> moveDocuments(shard.newestState, oldId, collection.id()));
+                      .forEach(shard -> moveDocuments(catalog, shard, oldId, collection.id()));
                 }
               }
             });
   }
 
-  private void moveDocuments(State source, int oldId, int newId) {
-    ShardMap shardMap = ShardMap.createFounding(new ShardCounts(1, 1, shards.size()));
+  private void moveDocuments(Catalog catalog, Shard source, int oldId, int newId) {
+    ShardMap shardMap =
+        catalog.getShardMap(ShardMap.createFounding(new ShardCounts(1, 1, shards.size())));
     source
+        .newestState
         .records()
         .forEach(
             (oldKey, document) -> {
-              if (DocumentKeys.getCollectionId(oldKey) == oldId) {
+              if (DocumentKeys.getCollectionId(oldKey) == oldId
+                  && source.holdsLatestRecord(catalog, oldKey)) {
                 ByteKey key = DocumentKeys.encode(newId, DocumentKeys.getName(oldKey));
                 requireNonNull(shards.get(DocumentKeys.locate(key, shardMap)))
                     .attachedRecords
@@ -234,6 +243,43 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
 
     State newestState = history.getLast();
     final Map<Integer, Map<ByteKey, StoredDocument>> attachedRecords = new TreeMap<>();
+    final ShardId shardId;
+
+    Shard(ShardId shardId) {
+      this.shardId = shardId;
+    }
+
+    /** After a split, both shards have copies of the other's earlier records. */
+    boolean ownsKey(Catalog catalog, ByteKey key) {
+      ShardMap shardMap = catalog.changedShardMap();
+      return shardMap == null || DocumentKeys.locate(key, shardMap).equals(shardId);
+    }
+
+    /** A child's records are in its parent until it has inherited its fence. */
+    boolean holdsLatestRecord(Catalog catalog, ByteKey key) {
+      ShardMap shardMap = catalog.changedShardMap();
+      return shardMap == null
+          || ownsKey(catalog, key)
+          || (requireNonNull(shards.get(DocumentKeys.locate(key, shardMap))).newestState.fence()
+                  == 0
+              && shardMap.getRangeVersion(shardId)
+                  == shardMap.getRangeVersion(DocumentKeys.locate(key, shardMap)));
+    }
+
+    @Override
+    public CompletableFuture<?> inheritFence(InheritedFence inherited) {
+      return call(
+          () -> {
+            Shard parent = requireNonNull(shards.get(inherited.parent()));
+            State state = parent.addAttachedRecords(parent.history.getLast());
+            if (history.getLast().fence() == 0 && state.fence() >= inherited.fence()) {
+              NavigableMap<ByteKey, StoredDocument> records = new TreeMap<>(state.records());
+              attachedRecords.values().forEach(records::putAll);
+              addState(inherited.fence(), records);
+            }
+            return inherited;
+          });
+    }
 
     @Override
     public String getName() {
@@ -332,6 +378,7 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
                               ? entry.getValue().text() != null
                               : entry.getValue().attachment().length > 0)
                   .map(Map.Entry::getKey)
+                  .filter(key -> ownsKey(catalog, key))
                   .filter(key -> toKey == null || key.compareTo(toKey) < 0)
                   .filter(key -> !collections.isDropped(DocumentKeys.getCollectionId(key)))
                   .limit(limit)

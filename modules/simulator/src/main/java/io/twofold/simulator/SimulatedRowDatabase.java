@@ -8,6 +8,7 @@ import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.replication.external.InheritedFence;
 import io.twofold.rowstore.external.DatabaseException;
 import io.twofold.rowstore.external.RowDatabase;
 import io.twofold.rowstore.external.RowRange;
@@ -112,6 +113,16 @@ public final class SimulatedRowDatabase implements RowDatabase {
     parts.forEach(history -> history.revertTo(timeUs));
   }
 
+  /** Returns a task that puts the rows and fences of all shards back to their present state. */
+  public Runnable takeBackup() {
+    Map<Integer, State> states = new TreeMap<>();
+    histories.forEach((index, history) -> states.put(index, history.getValue()));
+    return () ->
+        histories.forEach(
+            (index, history) ->
+                history.setValue(states.getOrDefault(index, new State(0, new TreeMap<>()))));
+  }
+
   /** Runs {@code listener} after each write that takes effect. */
   public void setWriteListener(Runnable listener) {
     writeListener = listener;
@@ -192,6 +203,7 @@ public final class SimulatedRowDatabase implements RowDatabase {
           }
           byte[] key = row.getKey().bytes();
           if (range.contains(key)
+              && keyFilter.test(key)
               && !consumer.test(
                   new Entry(key, requireNonNull(convertRow(caller, key, row.getValue()))))) {
             return;
@@ -223,6 +235,18 @@ public final class SimulatedRowDatabase implements RowDatabase {
     }
     if (!tryWrite(caller, batch)) {
       throw new DatabaseException("the fence does not admit batch " + batch.number(), null);
+    }
+    failAtRandom(() -> {});
+  }
+
+  @Override
+  public void inheritFence(Caller caller, InheritedFence inherited) throws DatabaseException {
+    failAtRandom(() -> {});
+    StateHistory<State> parent = histories.get(inherited.parent().index());
+    if (parent != null
+        && parent.getValue().fence() >= inherited.fence()
+        && getHistory(caller).getValue().fence() == 0) {
+      getHistory(caller).setValue(new State(inherited.fence(), parent.getValue().rows()));
     }
     failAtRandom(() -> {});
   }

@@ -9,6 +9,7 @@ import io.twofold.model.Catalog;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.external.DatabaseHealth;
 import io.twofold.replication.external.FenceRange;
+import io.twofold.replication.external.InheritedFence;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
@@ -69,6 +70,7 @@ final class DatabaseSession {
     }
   }
 
+  private final ReplicatedStore log;
   private final EventLoop loop;
   private final DocumentDatabase database;
   private final CollectionDirectory collections;
@@ -118,6 +120,7 @@ final class DatabaseSession {
       Predicate<Integer> isDrained) {
     this.isDrained = isDrained;
     this.problems = problems;
+    this.log = log;
     this.loop = log.loop();
     this.database = database;
     this.collections = collections;
@@ -179,6 +182,11 @@ final class DatabaseSession {
     return reads.getKeyCount() > loop.getLimit(MAX_BATCH_COUNT);
   }
 
+  /** Returns whether no write is queued, running or in doubt. */
+  boolean areWritesConfirmed() {
+    return isVerified && writes.isEmpty() && sentWrites.isEmpty();
+  }
+
   boolean hasRaisedFence() {
     return snapshotTime != DatabaseView.NOT_READY;
   }
@@ -194,6 +202,18 @@ final class DatabaseSession {
 
   /** Precedes the first write, whose fence would hide that the database is ahead of the log. */
   private void checkFence() {
+    InheritedFence.loadFrom(
+        log,
+        inherited -> {
+          if (inherited != null && inherited.fence() == fence.getMin()) {
+            await(database.inheritFence(inherited), _ -> readFence());
+          } else {
+            readFence();
+          }
+        });
+  }
+
+  private void readFence() {
     await(
         database.readFence(collections.getCatalog()),
         found -> {

@@ -6,6 +6,7 @@ import io.twofold.document.json.WriteTimes;
 import io.twofold.document.store.DocumentStore.KeyFilter;
 import io.twofold.document.store.WriteTimeStore;
 import io.twofold.model.Catalog;
+import io.twofold.replication.external.InheritedFence;
 import io.twofold.runtime.ByteKey;
 import java.util.List;
 import java.util.Map;
@@ -143,6 +144,9 @@ public interface DocumentDatabase {
 
   /** Reads the fence linearizably. */
   CompletableFuture<Long> readFence(Catalog catalog);
+
+  /** Gives a shard without a fence the inherited one, if its parent has durably reached that. */
+  CompletableFuture<?> inheritFence(InheritedFence inherited);
 
   /** Reads durable, but possibly outdated, documents. */
   CompletableFuture<ReadResult> read(Catalog catalog, List<ByteKey> keys, long snapshotTime);

@@ -1,9 +1,11 @@
 package io.twofold.document.external;
 
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.replication.external.ExternalStore;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /** The external databases of all document shards. Thread-safe. */
 public interface DocumentDatabases extends ExternalStore {
@@ -16,4 +18,10 @@ public interface DocumentDatabases extends ExternalStore {
    * succeeded. The default suits databases that have no other writers.
    */
   default void setAcceptancePublisher(IntFunction<CompletableFuture<?>> publisher) {}
+
+  /**
+   * Names the source of the node's newest shard map. Each {@link #getDatabase} keeps the map of its
+   * call.
+   */
+  default void setShardMapSource(Supplier<ShardMap> source) {}
 }

@@ -30,4 +30,9 @@ public record DocumentFences(DocumentDatabases databases, Supplier<Catalog> cata
   public void adoptFence(ReplicatedStore store, long fence) {
     store.put(DocumentFenceFormat.KEY, new DocumentFenceFormat.Range(fence, fence).toBytes());
   }
+
+  @Override
+  public long decodeMinFence(byte[] logged) {
+    return DocumentFenceFormat.Range.decode(logged).min();
+  }
 }

@@ -390,6 +390,11 @@ public final class ExternalDocumentStore
   }
 
   @Override
+  public boolean isFlushed() {
+    return changes.isEmpty() && session.areWritesConfirmed();
+  }
+
+  @Override
   public boolean isVerified() {
     return session.hasRaisedFence();
   }

@@ -118,6 +118,10 @@ final class UnflushedChanges implements WriteBuffer {
                     && DocumentKeys.getCollectionId(last.key()) == collectionId);
   }
 
+  boolean isEmpty() {
+    return entriesByVersion.isEmpty();
+  }
+
   boolean hasChange(int collectionId) {
     return changesByKey.keySet().stream()
         .anyMatch(key -> DocumentKeys.getCollectionId(key) == collectionId);

@@ -7,8 +7,12 @@ import io.twofold.replication.ReplicatedStore;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.Cancellable;
 import io.twofold.storage.KeyRange;
+import java.util.function.BooleanSupplier;
 
-/** Waits until a leader's shard has no attempt, and no record of one from any term (R62). */
+/**
+ * Waits until a leader's shard has no attempt, no record of one from any term (R62), and nothing to
+ * flush (R92).
+ */
 final class Drain {
   /**
    * Most prepared attempts end sooner by themselves. The others wait for a lock on another shard.
@@ -17,20 +21,24 @@ final class Drain {
 
   private final ReplicatedStore store;
   private final Drainable participant;
+  private final BooleanSupplier flusher;
   private final Runnable onDrained;
   private long preemptionTimeMs;
   private boolean isCancelled;
 
-  private Drain(ReplicatedStore store, Drainable participant, Runnable onDrained) {
+  private Drain(
+      ReplicatedStore store, Drainable participant, BooleanSupplier flusher, Runnable onDrained) {
     this.store = store;
     this.participant = participant;
+    this.flusher = flusher;
     this.onDrained = onDrained;
     this.preemptionTimeMs = store.loop().nowMs() + PREEMPTION_INTERVAL_MS;
   }
 
   /** Has {@code participant} refuse new work until the drain is cancelled. */
-  static Cancellable start(ReplicatedStore store, Drainable participant, Runnable onDrained) {
-    Drain drain = new Drain(store, participant, onDrained);
+  static Cancellable start(
+      ReplicatedStore store, Drainable participant, BooleanSupplier flusher, Runnable onDrained) {
+    Drain drain = new Drain(store, participant, flusher, onDrained);
     participant.setDraining(true);
     drain.pollAttempts();
     return () -> {
@@ -43,7 +51,7 @@ final class Drain {
     if (isCancelled) {
       return;
     }
-    if (participant.hasAttempts()) {
+    if (!isIdle()) {
       if (store.loop().nowMs() >= preemptionTimeMs) {
         preemptionTimeMs = store.loop().nowMs() + PREEMPTION_INTERVAL_MS;
         participant.preemptAttempts();
@@ -65,10 +73,14 @@ final class Drain {
   }
 
   private void onScanned(boolean isEmpty) {
-    if (isEmpty && !isCancelled && !participant.hasAttempts()) {
+    if (isEmpty && !isCancelled && isIdle()) {
       onDrained.run();
     } else {
       store.loop().schedule(ShardSplitter.POLL_INTERVAL_MS, this::pollAttempts);
     }
+  }
+
+  private boolean isIdle() {
+    return flusher.getAsBoolean() && !participant.hasAttempts();
   }
 }

@@ -11,6 +11,8 @@ import io.twofold.replication.LeaderService;
 import io.twofold.replication.LocalReplica;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.Seal;
+import io.twofold.replication.external.FenceAccess;
+import io.twofold.replication.external.InheritedFence;
 import io.twofold.topology.Topology;
 import io.twofold.topology.health.Heartbeat;
 import io.twofold.topology.metadata.ClusterMetadata;
@@ -33,10 +35,13 @@ public final class ShardSplitter {
 
   private final Topology topology;
   private final ClusterContext context;
+  private final Map<Role, FenceAccess> fencesByRole;
   private final Map<ShardId, LocalReplica> replicas = new ConcurrentHashMap<>();
   private final Map<ShardId, ChildReplica> children = new ConcurrentHashMap<>();
 
-  public ShardSplitter(Topology topology, ClusterContext context) {
+  public ShardSplitter(
+      Topology topology, ClusterContext context, Map<Role, FenceAccess> fencesByRole) {
+    this.fencesByRole = fencesByRole;
     this.topology = topology;
     this.context = context;
   }
@@ -100,18 +105,23 @@ public final class ShardSplitter {
   }
 
   /** The seal is deleted last, so that the next leader repeats an interrupted call (R67). */
-  private static void adaptInheritedState(
-      ReplicatedStore store, ShardId parent, Runnable onDurable) {
+  private void adaptInheritedState(ReplicatedStore store, ShardId parent, Runnable onDurable) {
     Runnable onWritten =
         () -> {
           LOG.info("{} has the state of its parent {}", store.shard(), parent);
           store.delete(Seal.createKey());
           store.whenDurable(onDurable);
         };
+    FenceAccess fences = fencesByRole.get(parent.role());
     if (parent.role() == Role.COORDINATOR) {
       CoordinatorInheritance.deleteParentRecords(store, onWritten);
     } else {
-      ParticipantStamp.inheritStamp(store, parent, onWritten);
+      ParticipantStamp.inheritStamp(
+          store,
+          parent,
+          fences == null
+              ? onWritten
+              : () -> InheritedFence.logInChild(store, parent, fences, onWritten));
     }
   }
 

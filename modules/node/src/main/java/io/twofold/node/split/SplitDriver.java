@@ -99,6 +99,7 @@ final class SplitDriver {
     private final Map<Integer, ForkReport> reports = new TreeMap<>();
     private final Set<Integer> awaitedNodeIds = new TreeSet<>();
     private final long forkDeadlineMs = loop.nowMs() + addRoundTrips(FORK_TIMEOUT_MS);
+    private final long drainTimeoutMs;
     private long nextDrainMs;
     private long commitDeadlineMs = Long.MAX_VALUE;
     private int drainCount;
@@ -106,6 +107,8 @@ final class SplitDriver {
 
     Run(SplitAttempt attempt, int failureCount) {
       this.attempt = attempt;
+      // A slow disk or database may never allow the first timeout.
+      this.drainTimeoutMs = addRoundTrips(DRAIN_TIMEOUT_MS * (1 + failureCount));
       this.isSealed = attempt.toSeal().equals(storedSeal);
       this.nextDrainMs = loop.nowMs() + (failureCount == 0 ? 0 : RETRY_DELAY_MS);
     }
@@ -180,9 +183,10 @@ final class SplitDriver {
         LOG.info("{} drains for a split", store.shard());
         drainCount++;
         nextDrainMs = Long.MAX_VALUE;
-        Cancellable drain = Drain.start(store, participant, this::logSeal);
+        Cancellable drain =
+            Drain.start(store, participant, replica.getForks()::tryFlushDatabase, this::logSeal);
         loop.schedule(
-            addRoundTrips(DRAIN_TIMEOUT_MS),
+            drainTimeoutMs,
             () -> {
               drain.cancel();
               nextDrainMs = loop.nowMs() + RETRY_DELAY_MS;

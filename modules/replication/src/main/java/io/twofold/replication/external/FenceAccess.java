@@ -14,6 +14,9 @@ public interface FenceAccess {
   /** Returns the upper end of a logged range. {@code logged} is empty if the key is absent. */
   long decodeMaxFence(byte[] logged);
 
+  /** Returns the fence that the database had confirmed, given a value that is not empty. */
+  long decodeMinFence(byte[] logged);
+
   /** Reads a shard's fence from its database. Needs no leadership. */
   CompletableFuture<Long> readFence(ShardId shard);
 

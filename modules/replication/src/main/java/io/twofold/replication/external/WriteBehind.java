@@ -25,6 +25,9 @@ public final class WriteBehind {
     /** Returns whether this leader has found the database's fence intact. */
     boolean isVerified();
 
+    /** Returns whether nothing awaits a flush, and no earlier write can still take effect. */
+    boolean isFlushed();
+
     @Nullable Problem findProblem();
 
     /** Returns null if the database has every commit that {@code check} asks about. */
@@ -82,6 +85,14 @@ public final class WriteBehind {
     monitor = stateMonitor;
     log.onClose(() -> monitor.report(log.shard(), null));
     FlushCheck.registerHandler(log, fence::getMin, adapter::findFlushProblem);
+    log.setDrainFlusher(
+        () -> {
+          if (adapter.isFlushed()) {
+            return true;
+          }
+          flushNow();
+          return false;
+        });
     log.loop().scheduleRepeating(options.pollIntervalMs(), this::pollAdapter);
     pollAdapter();
   }

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.model.Catalog;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.external.DatabaseMonitor;
+import io.twofold.replication.external.InheritedFence;
 import io.twofold.rowstore.format.RowKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +23,14 @@ import org.jspecify.annotations.Nullable;
  * the replay's only progress record, and keeps reads and flushes out until the replay is complete.
  */
 final class BatchReplayer {
+  /** A leader starts after this time, so that it can report a database that does not answer. */
+  private static final int INHERITANCE_TIMEOUT_MS = 200;
+
   private final ReplicatedStore store;
   private final DatabaseLink link;
   private final Flusher flusher;
   private final RetainedBatches retainedBatches;
+  private @Nullable InheritedFence inherited;
   private boolean isRunning;
   private @Nullable String failure;
 
@@ -37,10 +43,60 @@ final class BatchReplayer {
   }
 
   /**
+   * Runs {@code onStarted} once a shard that a split has just made has its fence, or has failed to
+   * get it.
+   */
+  void start(Runnable onStarted) {
+    InheritedFence.loadFrom(
+        store,
+        loaded -> {
+          inherited = loaded;
+          if (loaded == null || loaded.fence() < flusher.getMinFence()) {
+            onStarted.run();
+            return;
+          }
+          AtomicBoolean hasStarted = new AtomicBoolean();
+          Runnable starter =
+              () -> {
+                if (!hasStarted.getAndSet(true)) {
+                  onStarted.run();
+                }
+              };
+          store.loop().schedule(INHERITANCE_TIMEOUT_MS, starter);
+          inheritFence(loaded, starter);
+        });
+  }
+
+  private void inheritFence(InheritedFence fence, Runnable onEnded) {
+    isRunning = true;
+    RowDatabase.Caller caller = link.createCaller();
+    Runnable finisher =
+        () -> {
+          isRunning = false;
+          onEnded.run();
+        };
+    link.submit(
+        link.workers().writers(),
+        () -> {
+          link.getDatabase().inheritFence(caller, fence);
+          return fence;
+        },
+        _ -> finisher.run(),
+        _ -> finisher.run());
+  }
+
+  /**
    * Starts a replay from the fence of {@code loss}, unless one runs. Returns the shard's problem.
    */
   String requestReplay(DatabaseException loss) {
     long fence = requireNonNull(loss.findFence());
+    if (inherited != null && fence < inherited.fence()) {
+      if (!isRunning) {
+        inheritFence(inherited, () -> {});
+      }
+      return "%s, and shard %s must first reach batch %d, at which it was split"
+          .formatted(loss.getMessage(), inherited.parent(), inherited.fence());
+    }
     if (fence < retainedBatches.getMinReplayableFence()) {
       return "%s, and database_replay_window covers only a database at batch %d or later"
           .formatted(loss.getMessage(), retainedBatches.getMinReplayableFence());

@@ -3,6 +3,7 @@ package io.twofold.rowstore.external;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ClusterContext;
 import io.twofold.rowstore.format.TableLayout;
@@ -11,11 +12,16 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** Carries one shard's calls to its database's workers, and their results back to a loop. */
+/**
+ * Carries one shard's calls to its database's workers, and their results back to a loop.
+ *
+ * @param shardMap that of the term's start, since a view outlasts a later split
+ */
 record DatabaseLink(
     DatabaseWorkers workers,
     String foundingId,
     ShardId shard,
+    ShardMap shardMap,
     ClusterContext context,
     EventLoop loop) {
   /** Runs on a worker. */
@@ -24,7 +30,7 @@ record DatabaseLink(
   }
 
   DatabaseLink withLoop(EventLoop otherLoop) {
-    return new DatabaseLink(workers, foundingId, shard, context, otherLoop);
+    return new DatabaseLink(workers, foundingId, shard, shardMap, context, otherLoop);
   }
 
   RowDatabase getDatabase() {
@@ -42,7 +48,7 @@ record DatabaseLink(
   /** Returns the test for this shard's keys in a table that other shards share. */
   Predicate<byte[]> createKeyFilter(Catalog.Table table) {
     TableLayout layout = new TableLayout(table);
-    return key -> layout.locateKey(key, context.getShardMap()).equals(shard);
+    return key -> layout.locateKey(key, shardMap).equals(shard);
   }
 
   String describeProblem(String problem) {

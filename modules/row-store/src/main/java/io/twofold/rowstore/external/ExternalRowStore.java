@@ -48,6 +48,7 @@ final class ExternalRowStore extends ForwardingStore
   private final PinnedRows pinnedRows;
   private final RetainedBatches retainedBatches;
   private final Flusher flusher;
+  private final BatchReplayer replayer;
   private final DatabaseReads reads;
   private final WriteBehind writeBehind;
   private BooleanSupplier outdatedAddCheck = () -> false;
@@ -76,16 +77,9 @@ final class ExternalRowStore extends ForwardingStore
     this.flusher = new Flusher(store, link, dirtySet, retainedBatches, pendingTables, state);
     DatabaseHealth health =
         new DatabaseHealth(store.loop(), store.shard(), link.getDatabase().getName());
+    this.replayer = new BatchReplayer(store, link, flusher, retainedBatches);
     this.reads =
-        new DatabaseReads(
-            store,
-            link,
-            flusher,
-            new BatchReplayer(store, link, flusher, retainedBatches),
-            dirtySet,
-            cache,
-            pendingTables,
-            health);
+        new DatabaseReads(store, link, flusher, replayer, dirtySet, cache, pendingTables, health);
     this.writeBehind = new WriteBehind(store, OPTIONS, this, dirtySet, flusher.getFence(), health);
   }
 
@@ -98,7 +92,7 @@ final class ExternalRowStore extends ForwardingStore
             loggedTimeline = ServerTimeline.decode(stored);
             link.getDatabase().raiseMinTimeline(loggedTimeline);
           }
-          startFlushing(onReady);
+          replayer.start(() -> startFlushing(onReady));
         });
   }
 
@@ -328,6 +322,11 @@ final class ExternalRowStore extends ForwardingStore
       logTimeline();
       flusher.startFlush();
     }
+  }
+
+  @Override
+  public boolean isFlushed() {
+    return isVerified() && !hasDirtyRows() && flusher.isLastBatchConfirmed();
   }
 
   @Override

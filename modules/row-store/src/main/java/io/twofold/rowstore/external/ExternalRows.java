@@ -322,7 +322,9 @@ public final class ExternalRows implements ExternalStore {
       RetainedBatches retainedBatches,
       OldestWriteTime oldestWrite) {
     DatabaseWorkers server = getServer(store.shard());
-    DatabaseLink link = new DatabaseLink(server, foundingId.get(), store.shard(), context, loop);
+    DatabaseLink link =
+        new DatabaseLink(
+            server, foundingId.get(), store.shard(), context.getShardMap(), context, loop);
     InheritedMemory inherited = new InheritedMemory(store, context.budgets());
     inherited.scanRecords(
         DirtySet.FIRST_KEY,

@@ -64,6 +64,10 @@ final class Flusher implements FenceRange.Format {
         .formatted(found, min);
   }
 
+  boolean isLastBatchConfirmed() {
+    return !isFlushing && fence.getMin() == fence.getMax();
+  }
+
   FenceRange getFence() {
     return fence;
   }
@@ -139,7 +143,7 @@ final class Flusher implements FenceRange.Format {
       return;
     }
     List<Entry> rows = dirtySet.takeBatch(this::isFlushable);
-    if (rows.isEmpty() && !isFenceAdvanceDue) {
+    if (rows.isEmpty() && !isFenceAdvanceDue && isLastBatchConfirmed()) {
       return;
     }
     isFenceAdvanceDue = false;

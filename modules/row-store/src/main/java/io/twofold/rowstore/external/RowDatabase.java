@@ -4,6 +4,7 @@ import io.twofold.model.Catalog;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.replication.external.InheritedFence;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -166,6 +167,9 @@ public interface RowDatabase extends AutoCloseable {
    * at least {@code minFence} and below that number.
    */
   void write(Caller caller, Batch batch) throws DatabaseException;
+
+  /** Atomically gives a shard without a fence the inherited one, if its parent has reached that. */
+  void inheritFence(Caller caller, InheritedFence inherited) throws DatabaseException;
 
   /**
    * See {@link io.twofold.replication.external.ExternalStore#prepareChange}. The caller runs the

@@ -29,4 +29,9 @@ record RowFences(Function<ShardId, CompletableFuture<Long>> fenceReader) impleme
     store.deleteRange(DirtySet.FIRST_KEY, DirtySet.END_KEY);
     store.put(FlushState.KEY, new FlushState(fence, fence, 0).toBytes());
   }
+
+  @Override
+  public long decodeMinFence(byte[] logged) {
+    return FlushState.decode(logged).clearedNumber();
+  }
 }

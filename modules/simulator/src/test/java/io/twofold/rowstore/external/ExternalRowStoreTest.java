@@ -82,7 +82,8 @@ class ExternalRowStoreTest {
     store =
         new ExternalRowStore(
             addEmptyViews(replicated),
-            new DatabaseLink(workers, "founding", SHARD, context, node.loop()),
+            new DatabaseLink(
+                workers, "founding", SHARD, context.getShardMap(), context, node.loop()),
             (_, _) -> {},
             FlushState.decode(null),
             new RetainedBatches(replicated, 60_000, null, 0),

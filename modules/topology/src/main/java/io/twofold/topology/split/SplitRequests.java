@@ -6,7 +6,6 @@ import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.model.TwofoldException;
 import io.twofold.topology.ClusterConfig;
-import io.twofold.topology.TopologySettings;
 import io.twofold.topology.metadata.ClusterMetadata;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -62,13 +61,6 @@ public record SplitRequests(ClusterConfig config, boolean hasRemoteParticipants)
       throw createRefusal(
           role.getLabel()
               + " shards cannot be split while document_participant_placement is coordinator");
-    }
-    if ((role == Role.ROW && config.settings().get(TopologySettings.ROW_STORE_SERVERS) > 0)
-        || (role == Role.DOCUMENT
-            && config.settings().get(TopologySettings.DOCUMENT_STORE_SERVERS) > 0)) {
-      throw createRefusal(
-          role.getLabel()
-              + " shards cannot be split, because an external database holds their data");
     }
   }
 

@@ -22,3 +22,7 @@ The copy keeps the parent's checkpoint position, so the child's log continues th
 
 - **Closing only the leader's store at the seal.** Raft still completed the reads that were pending, and a coordinator answered a call twice: 5 of 200 seeds. `proposeLast` now ends the service inside Raft, as a handover does.
 - **A drain that only waits.** The guess was that prepared attempts end within a few round trips. An attempt that is prepared here may wait for a lock on another shard until its timeout, and under contention there always is one: in one of 800 seeds, 21 drains timed out and the shard never split. The drain now preempts such attempts. Timeouts fell from 101 for 703 seals to 31 for 990, under faults.
+
+## PostgreSQL and MongoDB
+
+The design had the parent's last flush write the child's fence. A replay from the archive or a promoted standby would then have needed to repeat that write. Instead the child's first leader derives its fence from the parent's, so a replay crosses a split without a special case.

@@ -26,3 +26,14 @@ The copy keeps the parent's checkpoint position, so the child's log continues th
 ## PostgreSQL and MongoDB
 
 The design had the parent's last flush write the child's fence. A replay from the archive or a promoted standby would then have needed to repeat that write. Instead the child's first leader derives its fence from the parent's, so a replay crosses a split without a special case.
+
+## The pause on real processes
+
+Nine nodes on 4 shared cores, so these are no benchmarks. One client sent transactions in sequence to nearly empty shards. Its longest wait in each of four rounds of splits:
+
+| Stores | Longest wait |
+|---|---|
+| Built-in | 185, 685, 220 and 179 ms |
+| PostgreSQL and MongoDB | 748, 825, 616 and 612 ms |
+
+**The target of 250 ms is not met.** With the databases, each child had its state 86 to 181 ms after the drain began. The rest matches the 500 ms of `ResendTimer`, but that cause is unconfirmed. Large shards were not measured.

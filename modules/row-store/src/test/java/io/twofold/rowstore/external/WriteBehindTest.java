@@ -21,6 +21,11 @@ class WriteBehindTest {
   private record FixedAdapter(Backlog backlog, boolean hasBlockedTable)
       implements WriteBehind.Adapter, WriteBuffer {
     @Override
+    public boolean isFlushed() {
+      return false;
+    }
+
+    @Override
     public void startFlush() {}
 
     @Override

@@ -40,7 +40,11 @@ final class SplitDriver {
   private static final int PREPARATION_POLL_INTERVAL_MS = 20;
   private static final int REPORT_TIMEOUT_MS = 200;
   private static final int DRAIN_TIMEOUT_MS = 150;
-  private static final int MAX_DRAIN_COUNT = 5;
+  
+/** Added after each drain that timed out. Large transactions or a slow database need longer. */
+private static final int DRAIN_TIMEOUT_STEP_MS = 50;
+
+private static final int MAX_DRAIN_COUNT = 5;
   private static final int FORK_TIMEOUT_MS = 1_000;
   private static final int RETRY_DELAY_MS = 1_000;
 
@@ -99,7 +103,7 @@ final class SplitDriver {
     private final Map<Integer, ForkReport> reports = new TreeMap<>();
     private final Set<Integer> awaitedNodeIds = new TreeSet<>();
     private final long forkDeadlineMs = loop.nowMs() + addRoundTrips(FORK_TIMEOUT_MS);
-    private final long drainTimeoutMs;
+    private final int earlierDrainCount;
     private long nextDrainMs;
     private long commitDeadlineMs = Long.MAX_VALUE;
     private int drainCount;
@@ -107,8 +111,7 @@ final class SplitDriver {
 
     Run(SplitAttempt attempt, int failureCount) {
       this.attempt = attempt;
-      // A slow disk or database may never allow the first timeout.
-      this.drainTimeoutMs = addRoundTrips(DRAIN_TIMEOUT_MS * (1 + failureCount));
+      this.earlierDrainCount = failureCount * MAX_DRAIN_COUNT;
       this.isSealed = attempt.toSeal().equals(storedSeal);
       this.nextDrainMs = loop.nowMs() + (failureCount == 0 ? 0 : RETRY_DELAY_MS);
     }
@@ -181,7 +184,8 @@ final class SplitDriver {
         abandonAttempt("its prepared transactions did not end in time", false);
       } else if (participant != null) {
         LOG.info("{} drains for a split", store.shard());
-        drainCount++;
+        long drainTimeoutMs = addRoundTrips(DRAIN_TIMEOUT_MS + DRAIN_TIMEOUT_STEP_MS * (earlierDrainCount + drainCount));
+drainCount++;
         nextDrainMs = Long.MAX_VALUE;
         Cancellable drain =
             Drain.start(store, participant, replica.getForks()::tryFlushDatabase, this::logSeal);

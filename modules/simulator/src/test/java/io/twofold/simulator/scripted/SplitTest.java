@@ -1,5 +1,6 @@
 package io.twofold.simulator.scripted;
 
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -299,5 +300,25 @@ final class SplitTest extends SplittableCluster {
 
   private static @Nullable String getCursor(Result page) {
     return page instanceof Result.Rows rows ? rows.cursor() : ((Result.Documents) page).cursor();
+  }
+
+
+  /** R62. Each commit reaches the parent after 250 ms, and a new attempt starts every 50 ms. */
+  @Test
+  void shardWhoseAttemptsOutlastTheFirstDrainTimeoutIsSplit() {
+    startWithParent(StoreKind.ROWS);
+    Interceptor commits =
+        network.hold(Messages.matchRequests(ParticipantRequest.Commit.class, parent));
+    requestSplit(parent);
+    List<Integer> heldCounts = new ArrayList<>(Collections.nCopies(6, 0));
+    for (int step = 0; step < 120 && countSeals() == 0; step++) {
+      var _ = submit(createId(), findAbsentTally(parent).insert());
+      world.runFor(50);
+      heldCounts.add(commits.messages().size());
+      commits.messages().subList(heldCounts.get(step), heldCounts.get(step + 1)).forEach(network::deliver);
+    }
+
+    assertThat(world.getCounter("twofold.split.drain.timeouts")).isPositive();
+    assertThat(countSeals()).isEqualTo(1);
   }
 }

@@ -40,11 +40,11 @@ final class SplitDriver {
   private static final int PREPARATION_POLL_INTERVAL_MS = 20;
   private static final int REPORT_TIMEOUT_MS = 200;
   private static final int DRAIN_TIMEOUT_MS = 150;
-  
-/** Added after each drain that timed out. Large transactions or a slow database need longer. */
-private static final int DRAIN_TIMEOUT_STEP_MS = 50;
 
-private static final int MAX_DRAIN_COUNT = 5;
+  /** Added after each drain that timed out. Large transactions or a slow database need longer. */
+  private static final int DRAIN_TIMEOUT_STEP_MS = 50;
+
+  private static final int MAX_DRAIN_COUNT = 5;
   private static final int FORK_TIMEOUT_MS = 1_000;
   private static final int RETRY_DELAY_MS = 1_000;
 
@@ -184,8 +184,10 @@ private static final int MAX_DRAIN_COUNT = 5;
         abandonAttempt("its prepared transactions did not end in time", false);
       } else if (participant != null) {
         LOG.info("{} drains for a split", store.shard());
-        long drainTimeoutMs = addRoundTrips(DRAIN_TIMEOUT_MS + DRAIN_TIMEOUT_STEP_MS * (earlierDrainCount + drainCount));
-drainCount++;
+        long drainTimeoutMs =
+            addRoundTrips(
+                DRAIN_TIMEOUT_MS + DRAIN_TIMEOUT_STEP_MS * (earlierDrainCount + drainCount));
+        drainCount++;
         nextDrainMs = Long.MAX_VALUE;
         Cancellable drain =
             Drain.start(store, participant, replica.getForks()::tryFlushDatabase, this::logSeal);

@@ -1,6 +1,5 @@
 package io.twofold.simulator.scripted;
 
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +20,7 @@ import io.twofold.simulator.Host;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.PreparedAttemptGauge;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -302,7 +302,6 @@ final class SplitTest extends SplittableCluster {
     return page instanceof Result.Rows rows ? rows.cursor() : ((Result.Documents) page).cursor();
   }
 
-
   /** R62. Each commit reaches the parent after 250 ms, and a new attempt starts every 50 ms. */
   @Test
   void shardWhoseAttemptsOutlastTheFirstDrainTimeoutIsSplit() {
@@ -315,7 +314,10 @@ final class SplitTest extends SplittableCluster {
       var _ = submit(createId(), findAbsentTally(parent).insert());
       world.runFor(50);
       heldCounts.add(commits.messages().size());
-      commits.messages().subList(heldCounts.get(step), heldCounts.get(step + 1)).forEach(network::deliver);
+      commits
+          .messages()
+          .subList(heldCounts.get(step), heldCounts.get(step + 1))
+          .forEach(network::deliver);
     }
 
     assertThat(world.getCounter("twofold.split.drain.timeouts")).isPositive();

@@ -1,7 +1,5 @@
 # Credits for each participant
 
-This design is **not merged**; the last section says why.
-
 ## Problem
 
 A participant's queue was limited only after requests had timed out in it. Then the limit refused bursts for at least 5 s, and it did not see the queues of the stores.
@@ -37,7 +35,3 @@ Simulated commits in 10 s with 4,000 retrying callers, one seed, from `OverloadG
 | Only waiters count toward a shard's share of `max_running_transactions` | A silent shard that answers probes took all of it. | Awaited answers count too. |
 | A queue is long only while a timed request is in it, and a probe that passes that request makes its whole delay the usual one | After the fall: 1,758. A window over its limit times no request, and 1,200 repeated commits entered the queue. | The last delay counts while any request is in flight, and only the time after the probe's answer counts as latency. The two were changed together. |
 | A probe is a `Confirm` of no attempt, every 200 ms | 51 messages on a saturated link in place of one, and a test that held confirmations failed. | `CreditProbe` is a message of its own, and its interval scales with the link's timeouts. |
-
-## Withdrawn again
-
-The second attempt, `d37bd7aa`, was reverted. Two backlog cases of `PartialFailureTest` failed with it, and after the twentyfold fall it gave 1,741 commits where over 1,800 are required.

@@ -9,7 +9,8 @@ import static io.twofold.coordinator.Enlistments.WITHHOLDING;
 import static io.twofold.coordinator.Enlistments.WRITTEN;
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.coordinator.admission.CongestionWindow;
+import io.twofold.coordinator.admission.CreditGate;
+import io.twofold.coordinator.admission.CreditWindow;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Role;
@@ -35,13 +36,15 @@ import org.jspecify.annotations.Nullable;
  * Once all have answered, every participant that the attempt has read from confirms its locks (R12,
  * R13), and only then does the step end. Each of these two exchanges is a round.
  */
-public final class Attempt implements AttemptRef {
+public final class Attempt implements AttemptRef, CreditGate.Waiter {
   private static final byte[] NO_COMMANDS = {0};
 
   private enum Phase {
     IDLE,
     /** The step takes no lock until each shard that it needs has a leader. */
     AWAITING_LEADERS,
+    /** The first step takes no lock until each of those shards has credit. */
+    AWAITING_CREDIT,
     EXECUTING,
     CONFIRMING,
     /** The step has run, and its result awaits the confirmation of the coordinator's term. */
@@ -58,10 +61,15 @@ public final class Attempt implements AttemptRef {
   private Phase phase = Phase.IDLE;
   private Work work = Work.NONE;
   private long deadlineMs;
+  private long originTimeMs;
   private long catalogVersion;
   private long participantStamp;
   private int requestNumber;
   private int awaitedCount;
+
+  /** The shard whose credit the attempt awaits, or has last awaited. */
+  private int creditShardCode = CreditGate.ADMITTED;
+
   private int endedHoldCountAtConfirm;
   private boolean isLastStep;
   private boolean isStepConfirmed;
@@ -76,7 +84,7 @@ public final class Attempt implements AttemptRef {
   /** The loop's time by which a replaced attempt was ordered in lock queues. */
   private long inheritedQueueTimeMs = Long.MAX_VALUE;
 
-  /** When the attempt was created, or its latest round or its decision began. */
+  /** When its wait for credit, its latest round or its decision began. */
   private long stageStartMs;
 
   private @Nullable RoundMonitor roundMonitor;
@@ -116,7 +124,30 @@ public final class Attempt implements AttemptRef {
     this.deadlineMs = deadlineMs;
     this.catalogVersion = Math.max(catalogVersion, work.catalogVersion());
     phase = Phase.AWAITING_LEADERS;
-    executeIfLeadersAreKnown();
+    stageStartMs = coordinator.loop.nowMs();
+    executeIfReady();
+  }
+
+  @Override
+  public long getOriginTimeMs() {
+    return originTimeMs;
+  }
+
+  @Override
+  public void onCreditAvailable() {
+    if (!refuseIfTooLateToStart()) {
+      phase = Phase.AWAITING_LEADERS;
+      executeIfReady();
+    }
+  }
+
+  /** With a tenth of its time left, a step would take a credit and probably time out. */
+  private boolean refuseIfTooLateToStart() {
+    if (coordinator.loop.nowMs() < deadlineMs - (deadlineMs - stageStartMs) / 10) {
+      return false;
+    }
+    transaction.onRefused(coordinator.credits.createTimeoutError(creditShardCode));
+    return true;
   }
 
   /**
@@ -152,7 +183,22 @@ public final class Attempt implements AttemptRef {
       }
       case ParticipantResponse.Refused refused -> {
         if (markAnswered(refused.participant().code(), refused.requestNumber()) != NOT_FOUND) {
-          transaction.onRefusedBy(refused.participant(), refused.error());
+          if (refused.isCongested()) {
+            coordinator
+                .credits
+                .getWindow(refused.participant().code())
+                .recordCongestion(coordinator.loop.nowMs());
+            transaction.onCongested(refused.error());
+          } else {
+            transaction.onRefusedBy(refused.participant(), refused.error());
+          }
+        }
+      }
+      case ParticipantResponse.Waiting waiting -> {
+        int index = participants.findIndex(waiting.participant().code());
+        if (waiting.requestNumber() == requestNumber && index != NOT_FOUND) {
+          getWindow(index)
+              .recordLockWait(participants.getSendSequence(index), coordinator.loop.nowMs());
         }
       }
       case ParticipantResponse.Preempt preempt -> {
@@ -162,13 +208,19 @@ public final class Attempt implements AttemptRef {
         }
       }
       // The inquirer asks again until the attempt has ended.
-      case ParticipantResponse.Inquire _, ParticipantResponse.Committed _ -> {}
+      case ParticipantResponse.Inquire _,
+          ParticipantResponse.Committed _,
+          ParticipantResponse.Credit _ -> {}
     }
   }
 
   void onTick() {
     if (phase == Phase.AWAITING_LEADERS) {
-      executeIfLeadersAreKnown();
+      executeIfReady();
+    } else if (phase == Phase.AWAITING_CREDIT) {
+      if (checkLeaders()) {
+        refuseIfTooLateToStart();
+      }
     } else if (awaitedCount > 0) {
       checkRound();
     }
@@ -218,6 +270,9 @@ public final class Attempt implements AttemptRef {
 
   /** Ends the attempt without effect, unless it has ended already. */
   void abort() {
+    if (phase == Phase.AWAITING_CREDIT) {
+      coordinator.credits.removeWaiter(this, creditShardCode);
+    }
     if (phase != Phase.ENDED) {
       phase = Phase.ENDED;
       for (int index = 0; index < participants.count(); index++) {
@@ -237,8 +292,8 @@ public final class Attempt implements AttemptRef {
     return awaitedCount == 1 ? transaction.preloadDecision() + work.groupKey() : 0;
   }
 
-  boolean isAwaitingLeaders() {
-    return phase == Phase.AWAITING_LEADERS;
+  boolean isAwaitingParticipants() {
+    return phase == Phase.AWAITING_LEADERS || phase == Phase.AWAITING_CREDIT;
   }
 
   /** Returns whether a step is sent and unanswered. In no other phase can it wait for a lock. */
@@ -285,27 +340,50 @@ public final class Attempt implements AttemptRef {
     }
   }
 
-  private void executeIfLeadersAreKnown() {
+  /** Returns whether each shard of the step has a leader, and refuses the step if one cannot. */
+  private boolean checkLeaders() {
     boolean areAllAvailable = true;
-    int partCount = 0;
-    for (PartCursor part = new PartCursor(work); part.advance(); partCount++) {
+    for (PartCursor part = new PartCursor(work); part.advance(); ) {
       Availability availability = coordinator.links.getAvailability(part.shardCode());
       if (availability != Availability.AVAILABLE) {
         if (availability == Availability.UNAVAILABLE
             || coordinator.loop.nowMs() >= getShardDeadlineMs(part.shardCode())) {
           transaction.onRefused(RoundMonitor.describeMissingLeader(part.shardCode()));
-          return;
+          return false;
         }
         areAllAvailable = false;
       }
     }
-    if (areAllAvailable) {
+    return areAllAvailable;
+  }
+
+  private void executeIfReady() {
+    boolean areAllReady = true;
+    int partCount = 0;
+    for (PartCursor part = new PartCursor(work); part.advance(); partCount++) {
+      areAllReady &=
+          coordinator.links.getAvailability(part.shardCode()) == Availability.AVAILABLE
+              && coordinator.credits.getWindow(part.shardCode()).hasCredit(part.writes());
+    }
+    if (!areAllReady && !checkLeaders()) {
+      return;
+    }
+    if (!areAllReady && requestNumber == 0 && enqueueUnlessAdmitted()) {
+      phase = Phase.AWAITING_CREDIT;
+    } else {
       enlistParticipants(partCount);
       isStepConfirmed = false;
       stepStartTimeMs = coordinator.getWallClockMs();
       stepStartLoopTimeMs = coordinator.loop.nowMs();
       startRound(Phase.EXECUTING);
     }
+  }
+
+  /** Returns whether the attempt has joined the queue of a participant that has no credit. */
+  private boolean enqueueUnlessAdmitted() {
+    originTimeMs = transaction.computeOriginTimeMs();
+    creditShardCode = coordinator.credits.admitOrEnqueue(this, work);
+    return creditShardCode != CreditGate.ADMITTED;
   }
 
   private void enlistParticipants(int partCount) {
@@ -354,8 +432,7 @@ public final class Attempt implements AttemptRef {
   private void sendRequest(int index) {
     participants.setFlag(index, AWAITED, true);
     awaitedCount++;
-    coordinator.participantLoad.addAwaited(participants.getShardCode(index));
-    participants.setSendSequence(index, getWindow(index).recordRequest());
+    participants.setSendSequence(index, getWindow(index).recordRequest(coordinator.loop.nowMs()));
     send(index, createRequest(index));
   }
 
@@ -394,6 +471,7 @@ public final class Attempt implements AttemptRef {
                 : PartCursor.wrapCommands(work, partOffset, view))
         .setSendTime(coordinator.loop.nowMs())
         .setEarlierWaitMs((int) (stepStartLoopTimeMs - getQueueTimeMs()))
+        .setWaitReported(getWindow(index).needsWaitReport(participants.getSendSequence(index)))
         .setGroup(transaction.isGroupRunning());
   }
 
@@ -508,7 +586,6 @@ public final class Attempt implements AttemptRef {
         () -> {
           if (phase == Phase.CONFIRMING_TERM) {
             reportStep();
-            coordinator.admission.startQueuedCalls();
           }
         });
   }
@@ -535,30 +612,18 @@ public final class Attempt implements AttemptRef {
     }
     TransactionError failure = roundMonitor.findFailure(this::getShardDeadlineMs);
     if (failure != null) {
-      recordTimeouts();
       transaction.onRefused(failure);
     } else {
-      roundMonitor.resendIfDue(this::createRequest, this::isDelayedByCongestion);
+      roundMonitor.resendIfDue(this::createRequest, this::isQueued);
     }
   }
 
-  private boolean isDelayedByCongestion(int index) {
-    return getWindow(index)
-        .isDelayedByCongestion(participants.getSendSequence(index), coordinator.loop.nowMs());
+  private boolean isQueued(int index) {
+    return getWindow(index).isQueued(participants.getSendSequence(index));
   }
 
-  private void recordTimeouts() {
-    long nowMs = coordinator.loop.nowMs();
-    for (int index = 0; index < participants.count(); index++) {
-      if (participants.hasFlag(index, AWAITED)
-          && nowMs >= getShardDeadlineMs(participants.getShardCode(index))) {
-        getWindow(index).recordTimeout(participants.getSendSequence(index), nowMs - stageStartMs);
-      }
-    }
-  }
-
-  private CongestionWindow getWindow(int index) {
-    return coordinator.congestion.getWindow(participants.getShardCode(index));
+  private CreditWindow getWindow(int index) {
+    return coordinator.credits.getWindow(participants.getShardCode(index));
   }
 
   /** Returns the index of a participant whose answer was awaited, or else {@code NOT_FOUND}. */
@@ -568,7 +633,7 @@ public final class Attempt implements AttemptRef {
     if (index == NOT_FOUND || !stopAwaiting(index)) {
       return NOT_FOUND;
     }
-    getWindow(index).recordAnswer(participants.getSendSequence(index));
+    getWindow(index).recordReply(participants.getSendSequence(index), coordinator.loop.nowMs());
     return index;
   }
 
@@ -579,7 +644,7 @@ public final class Attempt implements AttemptRef {
     }
     participants.setFlag(index, AWAITED, false);
     awaitedCount--;
-    coordinator.participantLoad.removeAwaited(participants.getShardCode(index));
+    getWindow(index).stopAwaiting();
     return true;
   }
 

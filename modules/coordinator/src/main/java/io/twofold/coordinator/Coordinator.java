@@ -3,9 +3,7 @@ package io.twofold.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
-import io.twofold.coordinator.admission.Admission;
-import io.twofold.coordinator.admission.CongestionControl;
-import io.twofold.coordinator.admission.ParticipantLoad;
+import io.twofold.coordinator.admission.CreditGate;
 import io.twofold.coordinator.commit.CommitDelivery;
 import io.twofold.coordinator.commit.DecisionGate;
 import io.twofold.coordinator.commit.DecisionLog;
@@ -33,6 +31,7 @@ import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse;
 import io.twofold.transaction.PreparedAttemptGauge;
 import io.twofold.transaction.TransactionSettings;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -74,14 +73,12 @@ public final class Coordinator {
   final TransactionTable table;
   final DecisionLog decisionLog;
   final ParticipantLinks links;
-  final ParticipantLoad participantLoad;
-  final CongestionControl congestion;
+  final CreditGate credits;
   final CommitDelivery commitDelivery;
   final DurabilityQueue<Transaction> committing;
   final DecisionGate decisionGate = new DecisionGate();
   final HandoverDrain handoverDrain;
   final RunningReads reads = new RunningReads();
-  final Admission admission;
   final WriteGroups writeGroups;
   final DeadlockHistory deadlockHistory;
   final ByteBudget.Account resultMemory;
@@ -109,6 +106,12 @@ public final class Coordinator {
   private final Counter inheritedCommitCounter;
   private final Counter presumedAbortCounter;
   private final boolean isChild;
+  private IntConsumer backlogListener = _ -> {};
+  private int reportedBacklogCount;
+
+  /** The new transactions that await the lookup of their id's outcome. */
+  private int lookupCount;
+
   private boolean isClosed;
   private @Nullable TransactionError clientRefusal;
   private long wallClockMs;
@@ -143,11 +146,14 @@ public final class Coordinator {
     committing = new DurabilityQueue<>(store, preloader::handleCommitted);
     handoverDrain = new HandoverDrain(store, decisionGate);
     store.setHandoverCheck(handoverDrain::prepareHandover);
-    int minWindow = Math.max(1, context.settings().get(CoordinatorSettings.ADMISSION_WINDOW));
-    admission = new Admission(minWindow, call -> handle(call, true));
-    participantLoad =
-        new ParticipantLoad(context.getShardMap(), links.getShardCodeCount(), minWindow);
-    congestion = new CongestionControl(links, shardIndex, term);
+    credits =
+        new CreditGate(
+            links,
+            this::getWallClockMs,
+            shardIndex,
+            term,
+            context.settings().get(CoordinatorSettings.ADMISSION_WINDOW),
+            context.settings().get(CoordinatorSettings.MAX_QUEUED_REQUESTS));
     maxRunningTransactions = context.settings().get(TransactionSettings.MAX_RUNNING_TRANSACTIONS);
     fullRefusal = createRefusal("shard " + store.shard() + " has reached max_running_transactions");
     diskRefusal =
@@ -181,9 +187,9 @@ public final class Coordinator {
     coordinator.minCatalogVersion.load(() -> coordinator.feed.load(recover));
   }
 
-  /** Has {@code listener} told by how much the queue of requests that await admission grows. */
-  public void setQueueListener(IntConsumer listener) {
-    admission.setQueueListener(listener);
+  /** Has {@code listener} told by how much the backlog of transactions that wait to start grows. */
+  public void setBacklogListener(IntConsumer listener) {
+    backlogListener = listener;
   }
 
   /**
@@ -217,32 +223,37 @@ public final class Coordinator {
     call.prepare(table, nowMs);
   }
 
-  /**
-   * Handles prepared calls on the shard's loop. One-shot transactions wait for admission, so the
-   * steps of transactions that hold locks go first. One that is refused does not wait, but still
-   * gets its id's outcome if there is one.
-   */
+  /** Handles prepared calls on the shard's loop. Only the first step of an attempt waits (R70). */
   public void submitAll(List<? extends Call> calls) {
     if (isClosed) {
       calls.forEach(call -> call.onLeaderReply(NOT_LEADER));
       return;
     }
     preloader.preloadCalls(calls);
+    // Other calls may hold locks, and so go ahead of the one-shot transactions of their batch.
+    List<Call> oneShots = new ArrayList<>(calls.size());
     for (Call call : calls) {
       call.open(unansweredCalls, loop.nowMs());
       if (clientRefusal != null && !isNeededForBackup(call.getRequest())) {
         call.reply(
             CoordinatorReply.ofError(
                 call.key == null ? Status.RETRY : Status.UNKNOWN, clientRefusal));
-        continue;
-      }
-      if (call.getRequest() instanceof CoordinatorRequest.OneShot && findRefusal(call) == null) {
-        admission.enqueue(call);
+      } else if (call.getRequest() instanceof CoordinatorRequest.OneShot) {
+        oneShots.add(call);
       } else {
         handle(call);
       }
     }
-    admission.startQueuedCalls();
+    oneShots.forEach(this::handle);
+    reportBacklog();
+  }
+
+  private void reportBacklog() {
+    int backlogCount = isClosed ? 0 : credits.getBacklogCount() + lookupCount;
+    if (backlogCount != reportedBacklogCount) {
+      backlogListener.accept(backlogCount - reportedBacklogCount);
+      reportedBacklogCount = backlogCount;
+    }
   }
 
   /** A cut waits until the pending schema changes are published. */
@@ -271,26 +282,22 @@ public final class Coordinator {
   }
 
   void handle(Call call) {
-    handle(call, false);
-  }
-
-  /** Only an admitted call's lookup counts, or a flood of others would keep the queue waiting. */
-  private void handle(Call call, boolean isAdmitted) {
     byte[] key = call.key;
     if (key == null) {
       handleUndecided(call, reads.findOriginal(call.getRequest()));
     } else if (seenIds.add(CoordinatorKeys.decodeTimeMs(key), call.keyHash)
         && !decisionLog.isExpired(key)) {
       handleUndecided(call, null);
-    } else if (!isAdmitted) {
+    } else if (!call.getRequest().startsTransaction()) {
       decisionLog.findOutcome(key, outcome -> handleWithOutcome(call, key, outcome));
     } else {
-      admission.onLookupStarted();
+      lookupCount++;
       decisionLog.findOutcome(
           key,
           outcome -> {
             handleWithOutcome(call, key, outcome);
-            admission.onLookupEnded();
+            lookupCount--;
+            reportBacklog();
           });
     }
   }
@@ -377,7 +384,7 @@ public final class Coordinator {
     store.onClose(
         () -> {
           isClosed = true;
-          admission.clearQueue();
+          reportBacklog();
           unansweredCalls.replyToList(NOT_LEADER);
         });
   }
@@ -485,7 +492,7 @@ public final class Coordinator {
   private @Nullable CoordinatorReply findRefusal(Call call) {
     boolean isPreemptible = call.getRequest().isPreemptible();
     int limit = isPreemptible ? maxRunningTransactions / 2 : maxRunningTransactions;
-    int freeCount = limit - table.size() - admission.getQueueLength();
+    int freeCount = limit - table.size();
     if (freeCount <= 0) {
       return fullRefusal;
     }
@@ -495,12 +502,7 @@ public final class Coordinator {
     if (loop.nowMs() >= call.deadlineMs) {
       return timeoutRefusal;
     }
-    Work work = call.getRequest().work();
-    CoordinatorReply congestionRefusal = congestion.findRefusal(work);
-    if (congestionRefusal != null) {
-      return congestionRefusal;
-    }
-    ShardId lagging = participantLoad.findShardOverShare(work, freeCount);
+    ShardId lagging = credits.findShardOverShare(call.getRequest().work(), table.size(), freeCount);
     return lagging == null
         ? null
         : createRefusal("shard " + lagging + " has used its share of max_running_transactions");
@@ -562,13 +564,18 @@ public final class Coordinator {
       commitDelivery.onAcknowledged(committed);
       return;
     }
+    if (response instanceof ParticipantResponse.Credit credit) {
+      credits.recordProbeAnswer(credit);
+      return;
+    }
     Attempt attempt = table.findAttempt(response);
     if (attempt != null) {
       attempt.onResponse(response);
-      admission.startQueuedCalls();
+      credits.resumeWaiters(response.participant().code());
+      reportBacklog();
     } else if (response instanceof ParticipantResponse.Inquire inquiry && inquiry.term() <= term) {
       if (inquiry.term() == term
-          && congestion.getWindow(inquiry.participant().code()).delaysDecisions(loop.nowMs())) {
+          && credits.getWindow(inquiry.participant().code()).hasLongQueue(loop.nowMs())) {
         // This term has sent the decision, and the inquirer asks again if that was lost.
         return;
       }
@@ -579,19 +586,15 @@ public final class Coordinator {
         decision = new ParticipantRequest.Abort(inquiry.attempt(), term);
       }
       loop.send(senderNodeId, Endpoint.PARTICIPANT.getAddress(inquiry.participant()), decision);
-    } else {
-      congestion.recordIfProbeAnswer(response);
     }
   }
 
   private void onTick() {
     links.onTick();
-    participantLoad.onTick();
-    congestion.onTick();
+    credits.onTick();
     table.sweep();
     links.refillResendBudget();
-    commitDelivery.onTick(congestion);
-    admission.onTick();
-    admission.startQueuedCalls();
+    commitDelivery.onTick(credits);
+    reportBacklog();
   }
 }

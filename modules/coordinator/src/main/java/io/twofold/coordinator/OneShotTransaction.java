@@ -2,7 +2,6 @@ package io.twofold.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.coordinator.admission.Admission;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
@@ -27,7 +26,6 @@ final class OneShotTransaction extends Transaction {
 
   private final CoordinatorRequest.OneShot request;
   private final Work work;
-  private final long admissionPermit;
   private int retryCount;
 
   /** The other transactions whose writes the attempt runs after this one's. */
@@ -58,10 +56,6 @@ final class OneShotTransaction extends Transaction {
     this.request = (CoordinatorRequest.OneShot) call.getRequest();
     this.work = request.work();
     this.activeCall = call;
-    this.admissionPermit =
-        coordinator.participantLoad.needsSlowShard(work)
-            ? Admission.NO_PERMIT
-            : coordinator.admission.acquirePermit();
     coordinator.reads.addIfRead(request, this);
   }
 
@@ -118,11 +112,13 @@ final class OneShotTransaction extends Transaction {
         : stepDeadlineMs;
   }
 
-  /** Later transactions may not need the shard whose leader this one awaits without locks. */
+  /**
+   * Later transactions may not need the shard whose leader or credit this one awaits without locks.
+   */
   @Override
   void onTick() {
     super.onTick();
-    if (attempt.isAwaitingLeaders()) {
+    if (attempt.isAwaitingParticipants()) {
       endGroupLeadership();
     }
   }
@@ -173,9 +169,18 @@ final class OneShotTransaction extends Transaction {
     }
   }
 
+  /** The new attempt waits for credit, and holds no lock on the other participants meanwhile. */
+  @Override
+  void onCongested(TransactionError error) {
+    if (members.isEmpty()) {
+      restart();
+    } else {
+      coordinator.writeGroups.rerunTogether(replaceAttempt(), 0);
+    }
+  }
+
   @Override
   void onEnded() {
-    coordinator.admission.releasePermit(admissionPermit);
     coordinator.reads.removeIfRead(request);
     endGroupLeadership();
   }

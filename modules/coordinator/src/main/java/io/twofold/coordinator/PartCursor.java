@@ -54,7 +54,7 @@ public final class PartCursor {
     return shardCode;
   }
 
-  boolean writes() {
+  public boolean writes() {
     return writes;
   }
 

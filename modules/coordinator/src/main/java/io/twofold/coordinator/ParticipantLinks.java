@@ -69,11 +69,6 @@ public final class ParticipantLinks {
     }
   }
 
-  /** Returns a number above the code of every participant. */
-  public int getShardCodeCount() {
-    return 1 << ShardId.CODE_BITS;
-  }
-
   public List<ShardId> getParticipants() {
     return participants;
   }
@@ -95,7 +90,7 @@ public final class ParticipantLinks {
   }
 
   /** See {@link EventLoop#scaleTimeout}. */
-  long scaleTimeoutMs(int shardCode, long timeoutMs) {
+  public long scaleTimeoutMs(int shardCode, long timeoutMs) {
     return loop.scaleTimeout(
         router.getLeaderNodeId(Endpoint.PARTICIPANT, ShardId.fromCode(shardCode)), timeoutMs);
   }

@@ -89,6 +89,16 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     return stepDeadlineMs;
   }
 
+  /** Like {@link #onRefused}, for a participant that grants writers no credit from now on. */
+  void onCongested(TransactionError error) {
+    onRefused(error);
+  }
+
+  /** Returns the time in the id, unless the id has none or the transaction started before it. */
+  final long computeOriginTimeMs() {
+    return key == null ? startTimeMs : Math.min(CoordinatorKeys.decodeTimeMs(key), startTimeMs);
+  }
+
   /** An operation's condition failed, and that is confirmed. */
   void onRejected(TransactionError error) {
     if (!endIfSchemaChanged()) {

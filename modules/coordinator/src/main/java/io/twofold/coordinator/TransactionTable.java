@@ -36,8 +36,7 @@ final class TransactionTable {
 
   /**
    * A term numbers its attempts from a random sequence of at least this. Handles and outcomes
-   * outlive their cluster in a restore or an import, and the new cluster repeats the terms. {@link
-   * CongestionControl} uses lower sequences for its probes.
+   * outlive their cluster in a restore or an import, and the new cluster repeats the terms.
    */
   private static final long MIN_FIRST_SEQUENCE = 1L << 40;
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * built once, since they are frequent exactly when time is short.
  */
 final class AdmissionCheck {
+  final TransactionError congestionError;
   private final ShardId shard;
   private final ClusterContext context;
   private final ShardRouter router;
@@ -21,7 +22,6 @@ final class AdmissionCheck {
   private final BranchTable<?> branches;
   private final int maxAttemptCount;
   private final TransactionError attemptLimitError;
-  private final TransactionError congestionError;
   private final TransactionError expiryError;
   private @Nullable TransactionError drainError;
 

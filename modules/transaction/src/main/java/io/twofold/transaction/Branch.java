@@ -49,6 +49,7 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   boolean isPreemptible;
   boolean isCommitting;
   boolean isGroup;
+  boolean isWaitReported;
   boolean isDistributed = true;
 
   /** Whether the latest Execute ends with a prepare. */
@@ -223,6 +224,14 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   @Override
   protected final boolean isCommitting() {
     return isCommitting;
+  }
+
+  @Override
+  protected final void onWaitStarted() {
+    if (isWaitReported) {
+      isWaitReported = false;
+      getRunner().replies.sendWaiting(this);
+    }
   }
 
   @Override

@@ -46,6 +46,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
     private boolean isCommitting;
     private int earlierWaitMs;
     private boolean isGroup;
+    boolean isWaitReported;
 
     /** Whether {@link #commands} outlives the handler of this message. */
     boolean areCommandsImmutable;
@@ -111,6 +112,12 @@ public sealed interface ParticipantRequest extends AttemptMessage {
     /** Says that the commands are a write group's, and their operation indexes its members. */
     public Execute setGroup(boolean isGroup) {
       this.isGroup = isGroup;
+      return this;
+    }
+
+    /** Asks for a {@link ParticipantResponse.Waiting} if the request has to wait for a lock. */
+    public Execute setWaitReported(boolean isWaitReported) {
+      this.isWaitReported = isWaitReported;
       return this;
     }
 
@@ -182,7 +189,8 @@ public sealed interface ParticipantRequest extends AttemptMessage {
           .writeBoolean(isPreemptible)
           .writeBoolean(isCommitting)
           .writeVarint(earlierWaitMs)
-          .writeBoolean(isGroup);
+          .writeBoolean(isGroup)
+          .writeBoolean(isWaitReported);
     }
 
     /** Returns false, and consumes nothing, unless {@code reader} is at an Execute. */
@@ -210,6 +218,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       isCommitting = reader.readBoolean();
       earlierWaitMs = reader.readVarintAsInt();
       isGroup = reader.readBoolean();
+      isWaitReported = reader.readBoolean();
       areCommandsImmutable = reader.isImmutable();
       return this;
     }
@@ -398,6 +407,21 @@ public sealed interface ParticipantRequest extends AttemptMessage {
     }
   }
 
+  /**
+   * Passes through the same queues as the requests before it. Answered at once by Credit.
+   *
+   * @param attempt names only the coordinator shard and its term
+   * @param sendSequence the number of requests that this term has sent to the participant
+   */
+  record CreditProbe(AttemptId attempt, int sendSequence) implements ParticipantRequest, Immutable {
+    private static final int TYPE = 5;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      encodeHeader(TYPE, writer).writeInt(sendSequence);
+    }
+  }
+
   /** Decodes requests in place. Each is valid while its bytes are, and until the next call. */
   final class Decoder {
     private final Execute execute = new Execute();
@@ -416,6 +440,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
                 LockToken.decode(reader),
                 reader.readBoolean());
         case Abort.TYPE -> new Abort(AttemptId.decode(reader), reader.readVarint());
+        case CreditProbe.TYPE -> new CreditProbe(AttemptId.decode(reader), reader.readInt());
         case Release.TYPE -> new Release(AttemptId.decode(reader), LockToken.decode(reader));
         default -> throw new DecodingException("unknown participant request type " + type);
       };

@@ -189,14 +189,24 @@ public sealed interface ParticipantResponse extends AttemptMessage {
     }
   }
 
-  /** A request failed for a cause that says nothing about the data: {@code error} is retryable. */
-  record Refused(AttemptId attempt, ShardId participant, int requestNumber, TransactionError error)
+  /**
+   * A request failed for a cause that says nothing about the data: {@code error} is retryable.
+   *
+   * @param isCongested whether the cause is congestion, for which writers wait without credit (R73)
+   */
+  record Refused(
+      AttemptId attempt,
+      ShardId participant,
+      int requestNumber,
+      TransactionError error,
+      boolean isCongested)
       implements ParticipantResponse, Immutable {
     private static final int TYPE = 2;
 
     @Override
     public void encode(ByteWriter writer) {
       ErrorCodec.encode(error, encodeHeader(TYPE, writer).writeVarint(requestNumber));
+      writer.writeBoolean(isCongested);
     }
   }
 
@@ -253,6 +263,28 @@ public sealed interface ParticipantResponse extends AttemptMessage {
     }
   }
 
+  /** Says that an Execute has left the queues and waits for a lock, which returns its credit. */
+  record Waiting(AttemptId attempt, ShardId participant, int requestNumber)
+      implements ParticipantResponse, Immutable {
+    private static final int TYPE = 7;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      encodeHeader(TYPE, writer).writeVarint(requestNumber);
+    }
+  }
+
+  /** Answers a CreditProbe: no request up to {@code sendSequence} is still in a message queue. */
+  record Credit(AttemptId attempt, ShardId participant, int sendSequence, boolean isCongested)
+      implements ParticipantResponse, Immutable {
+    private static final int TYPE = 8;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      encodeHeader(TYPE, writer).writeInt(sendSequence).writeBoolean(isCongested);
+    }
+  }
+
   /** Decodes responses in place. Each is valid while its bytes are, and until the next call. */
   final class Decoder {
     private final Executed executed = new Executed();
@@ -275,7 +307,12 @@ public sealed interface ParticipantResponse extends AttemptMessage {
                 reader.readVarint(),
                 reader.readVarint());
         case Refused.TYPE ->
-            new Refused(attempt, participant, reader.readVarintAsInt(), ErrorCodec.decode(reader));
+            new Refused(
+                attempt,
+                participant,
+                reader.readVarintAsInt(),
+                ErrorCodec.decode(reader),
+                reader.readBoolean());
         case Committed.TYPE ->
             new Committed(
                 attempt,
@@ -285,6 +322,9 @@ public sealed interface ParticipantResponse extends AttemptMessage {
                 reader.readVarint(),
                 reader.readVarint());
         case Inquire.TYPE -> new Inquire(attempt, participant);
+        case Credit.TYPE ->
+            new Credit(attempt, participant, reader.readInt(), reader.readBoolean());
+        case Waiting.TYPE -> new Waiting(attempt, participant, reader.readVarintAsInt());
         case Preempt.TYPE -> new Preempt(attempt, participant, ErrorCodec.decode(reader));
         default -> throw new DecodingException("unknown participant response type " + type);
       };

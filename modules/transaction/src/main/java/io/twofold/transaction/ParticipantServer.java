@@ -80,7 +80,7 @@ public final class ParticipantServer<A extends Branch> implements Drainable {
             context.meters(),
             prober,
             participant);
-    this.transitDelays = new TransitDelays(context.getShardMap().getShardCount(Role.COORDINATOR));
+    this.transitDelays = new TransitDelays();
     this.admission = new AdmissionCheck(shard, context, participant, branches);
     this.runner =
         new RequestRunner<>(loop, shard, context, stamp, participant, branches, lockTable);
@@ -229,18 +229,19 @@ public final class ParticipantServer<A extends Branch> implements Drainable {
 
   private void onRequest(int senderNodeId, ParticipantRequest request) {
     request.recordDependencies(dependencies);
-    if (request instanceof Execute execute) {
-      onExecute(senderNodeId, execute);
-    } else if (request instanceof Commit commit) {
-      do {
-        A known = branches.findRequested(commit, commit.lockToken());
-        runner.commit(known != null ? known : runner.addBranch(commit), senderNodeId, commit);
-      } while (commit.advance());
-    } else if (request instanceof Confirm confirm) {
-      onConfirm(senderNodeId, confirm);
-    } else {
-      long lockToken = request instanceof Release release ? release.lockToken() : LockToken.NONE;
-      runner.abort(branches.findRequested(request, lockToken));
+    switch (request) {
+      case Execute execute -> onExecute(senderNodeId, execute);
+      case Commit commit -> {
+        do {
+          A known = branches.findRequested(commit, commit.lockToken());
+          runner.commit(known != null ? known : runner.addBranch(commit), senderNodeId, commit);
+        } while (commit.advance());
+      }
+      case Confirm confirm -> onConfirm(senderNodeId, confirm);
+      case ParticipantRequest.CreditProbe probe -> runner.replies.answerProbe(senderNodeId, probe);
+      case Release release -> runner.abort(branches.findRequested(release, release.lockToken()));
+      case ParticipantRequest.Abort abort ->
+          runner.abort(branches.findRequested(abort, LockToken.NONE));
     }
   }
 
@@ -256,7 +257,12 @@ public final class ParticipantServer<A extends Branch> implements Drainable {
                 : transitDelays.measureDelayMs(request, request.sendTimeMs(), loop.nowMs()));
     TransactionError error = admission.findRefusal(known, request, remainingMs);
     if (error != null) {
-      runner.refuse(senderNodeId, request, request.requestNumber(), error);
+      runner.refuse(
+          senderNodeId,
+          request,
+          request.requestNumber(),
+          error,
+          error.equals(admission.congestionError));
     } else {
       runner.execute(
           known != null ? known : runner.addBranch(request), senderNodeId, request, remainingMs);
@@ -269,7 +275,7 @@ public final class ParticipantServer<A extends Branch> implements Drainable {
       return;
     }
     if (branch == null || !branches.hasLocks(request, branch, request.lockToken())) {
-      runner.refuse(senderNodeId, request, request.requestNumber(), branches.lockLostError);
+      runner.refuse(senderNodeId, request, request.requestNumber(), branches.lockLostError, false);
     } else {
       runner.confirm(branch, senderNodeId, request);
     }

@@ -45,13 +45,32 @@ final class ReplySender<A extends Branch> {
               nodeId,
               branch,
               branch.requestNumber,
-              requireNonNull(branch.getOrCreateContent().refusal));
+              requireNonNull(branch.getOrCreateContent().refusal),
+              false);
       default -> {}
     }
   }
 
-  void sendRefusal(int nodeId, AttemptRef attempt, int requestNumber, TransactionError error) {
-    send(nodeId, new Refused(attempt.attempt(), shard, requestNumber, error));
+  void sendRefusal(
+      int nodeId,
+      AttemptRef attempt,
+      int requestNumber,
+      TransactionError error,
+      boolean isCongested) {
+    send(nodeId, new Refused(attempt.attempt(), shard, requestNumber, error, isCongested));
+  }
+
+  void answerProbe(int nodeId, ParticipantRequest.CreditProbe probe) {
+    send(
+        nodeId,
+        new ParticipantResponse.Credit(
+            probe.attempt(), shard, probe.sendSequence(), participant.isCongested()));
+  }
+
+  void sendWaiting(Branch branch) {
+    send(
+        branch.coordinatorNodeId,
+        new ParticipantResponse.Waiting(branch.attempt(), shard, branch.requestNumber));
   }
 
   void sendPreempt(int nodeId, AttemptRef attempt, TransactionError error) {

@@ -106,6 +106,7 @@ final class RequestRunner<A extends Branch> {
     branch.isPreemptible = request.isPreemptible();
     branch.isCommitting = request.isCommitting();
     branch.isGroup = request.isGroup();
+    branch.isWaitReported = request.isWaitReported;
     branch.catalogVersion = request.catalogVersion();
     branch.startTimeMs = request.startTimeMs();
     branch.stepStartTimeMs =
@@ -243,9 +244,14 @@ final class RequestRunner<A extends Branch> {
   }
 
   /** Refuses a request that was not admitted, and so changes no state. */
-  void refuse(int nodeId, AttemptRef attempt, int requestNumber, TransactionError error) {
+  void refuse(
+      int nodeId,
+      AttemptRef attempt,
+      int requestNumber,
+      TransactionError error,
+      boolean isCongested) {
     refusalCounter.increment();
-    replies.sendRefusal(nodeId, attempt, requestNumber, error);
+    replies.sendRefusal(nodeId, attempt, requestNumber, error, isCongested);
   }
 
   void refuse(Branch branch, TransactionError error) {

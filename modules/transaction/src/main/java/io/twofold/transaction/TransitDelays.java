@@ -1,51 +1,54 @@
 package io.twofold.transaction;
 
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
 /**
- * Measures how long each request has spent in queues, so that its deadline holds on the participant
- * although the two nodes share no clock.
+ * Measures how long each request has spent in queues, so that its deadline holds on the receiver
+ * although the two nodes share no clock (R72).
  *
  * <p>A request's delay is its arrival time minus its send time, less the smallest such difference
- * in its coordinator's term. It errs low, so a request may run late, but does not expire early.
+ * for its sender's clock. It errs low, so a request may run late, but does not expire early.
  */
-final class TransitDelays {
+public final class TransitDelays {
   /** The smallest difference rises by a millisecond in this many, which outruns clock drift. */
   private static final int MS_PER_DRIFT_MS = 32;
 
-  /** By coordinator shard. One term is one process, and so has one monotonic clock. */
-  private long[] terms;
+  private static final class MinOffset {
+    long clockId;
 
-  /** Differences of the low 32 bits of two clocks, so they wrap around. */
-  private int[] minOffsetsMs;
+    /** A difference of the low 32 bits of two clocks, so it wraps around. */
+    int offsetMs;
 
-  private long[] minOffsetTimesMs;
-
-  TransitDelays(int coordinatorShardCount) {
-    terms = new long[coordinatorShardCount];
-    minOffsetsMs = new int[coordinatorShardCount];
-    minOffsetTimesMs = new long[coordinatorShardCount];
+    long sampleTimeMs;
   }
 
+  private final Int2ObjectOpenHashMap<MinOffset> offsetsBySenderId = new Int2ObjectOpenHashMap<>();
+
+  /** One term of a coordinator shard is one process, and so has one monotonic clock. */
   int measureDelayMs(AttemptRef attempt, int sendTimeMs, long nowMs) {
-    int index = attempt.coordinatorShard();
-    if (index >= terms.length) {
-      terms = Arrays.copyOf(terms, index + 1);
-      minOffsetsMs = Arrays.copyOf(minOffsetsMs, index + 1);
-      minOffsetTimesMs = Arrays.copyOf(minOffsetTimesMs, index + 1);
-    }
-    if (attempt.term() < terms[index]) {
-      return 0;
-    }
+    MinOffset minimum = offsetsBySenderId.get(attempt.coordinatorShard());
+    return minimum != null && attempt.term() < minimum.clockId
+        ? 0
+        : measureDelayMs(attempt.coordinatorShard(), attempt.term(), sendTimeMs, nowMs);
+  }
+
+  /** {@code clockId} must change whenever the sender's monotonic clock does. */
+  public int measureDelayMs(int senderId, long clockId, int sendTimeMs, long nowMs) {
     int offsetMs = (int) nowMs - sendTimeMs;
-    int excessMs = offsetMs - minOffsetsMs[index];
-    long delayMs = excessMs - (nowMs - minOffsetTimesMs[index]) / MS_PER_DRIFT_MS;
-    if (attempt.term() == terms[index] && delayMs > 0) {
-      return (int) delayMs;
+    MinOffset minimum = offsetsBySenderId.get(senderId);
+    if (minimum == null) {
+      minimum = new MinOffset();
+      offsetsBySenderId.put(senderId, minimum);
+    } else if (clockId == minimum.clockId) {
+      int excessMs = offsetMs - minimum.offsetMs;
+      long delayMs = excessMs - (nowMs - minimum.sampleTimeMs) / MS_PER_DRIFT_MS;
+      if (delayMs > 0) {
+        return (int) delayMs;
+      }
     }
-    terms[index] = attempt.term();
-    minOffsetsMs[index] = offsetMs;
-    minOffsetTimesMs[index] = nowMs;
+    minimum.clockId = clockId;
+    minimum.offsetMs = offsetMs;
+    minimum.sampleTimeMs = nowMs;
     return 0;
   }
 }

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 final class TransitDelaysTest {
   private static final AttemptId ATTEMPT = new AttemptId(0, 1, 1);
 
-  private final TransitDelays delays = new TransitDelays(1);
+  private final TransitDelays delays = new TransitDelays();
 
   @Test
   void delayIsMeasuredAcrossAWrapOfTheSendersClock() {

@@ -2,7 +2,7 @@ package io.twofold.coordinator.commit;
 
 import io.twofold.coordinator.ParticipantLinks;
 import io.twofold.coordinator.ResendTimer;
-import io.twofold.coordinator.admission.CongestionControl;
+import io.twofold.coordinator.admission.CreditGate;
 import io.twofold.coordinator.commit.CommitBatch.PendingCommit;
 import io.twofold.model.Inspection;
 import io.twofold.model.ShardId;
@@ -103,7 +103,7 @@ public final class CommitDelivery {
         .orElse(null);
   }
 
-  public void onTick(CongestionControl congestion) {
+  public void onTick(CreditGate credits) {
     long nowMs = links.nowMs();
     Map<CommitStream, List<CommitBatch>> overdueBatches = new HashMap<>();
     for (int rest = sentBatches.size(); rest > 0; rest--) {
@@ -131,7 +131,7 @@ public final class CommitDelivery {
         stream.resendIfDue(
             batches.stream().flatMap(batch -> batch.listPendingCommits(stream, _ -> true)),
             firstSentAtMs,
-            congestion.getWindow(stream.shardCode).delaysCommit(firstSentAtMs, nowMs),
+            credits.getWindow(stream.shardCode).delaysCommit(firstSentAtMs, nowMs),
             links);
       }
     }

@@ -18,6 +18,7 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.RpcServer;
 import io.twofold.transaction.TransactionSettings;
+import io.twofold.transaction.TransitDelays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -37,6 +38,10 @@ final class CoordinatorRouter {
   private final AtomicReferenceArray<@Nullable LocalLeader> localLeaders;
   private final AtomicInteger forwardedCount = new AtomicInteger();
   private final int maxForwardedCount;
+
+  /** Confined to the loop that receives forwarded requests. */
+  private final TransitDelays transitDelays = new TransitDelays();
+
   private final AtomicInteger nextShardIndex = new AtomicInteger();
 
   CoordinatorRouter(List<EventLoop> loops, ClusterContext context) {
@@ -45,10 +50,15 @@ final class CoordinatorRouter {
     this.localLeaders = new AtomicReferenceArray<>(ShardId.MAX_SHARDS_PER_ROLE);
     this.backlog = new Backlog(context.settings().get(CoordinatorSettings.MAX_QUEUED_REQUESTS));
     this.forwardedMemory = new ForwardedRequestMemory(context.budgets().requests());
+    long clockId = loops.getFirst().random().nextLong();
     for (EventLoop loop : loops) {
       forwarders.add(
           new Forwarder(
-              loop, context.router(), REQUEST_ADDRESS + 1 + forwarders.size(), REQUEST_ADDRESS));
+              loop,
+              context.router(),
+              REQUEST_ADDRESS + 1 + forwarders.size(),
+              REQUEST_ADDRESS,
+              clockId));
     }
     EventLoop serverLoop = loops.getLast();
     RpcServer.register(
@@ -104,7 +114,7 @@ final class CoordinatorRouter {
           forwarder, shard, call.shardMapVersion, call.getRequest(), call::onCoordinatorReply);
     } else {
       call.setFallback(forwarder, shard);
-      leader.submit(call);
+      leader.submit(call, 0);
     }
   }
 
@@ -165,6 +175,12 @@ final class CoordinatorRouter {
       return;
     }
     long shardMapVersion = reader.readVarint();
+    int transitMs =
+        transitDelays.measureDelayMs(
+            reader.readVarintAsInt(),
+            reader.readLong(),
+            reader.readInt(),
+            serverLoop.readClockMs());
     int messageBytes = reader.countMessageBytes();
     CoordinatorRequest request = CoordinatorRequest.decode(reader);
     if (request.startsTransaction() && !backlog.admitsTransaction(request.isBatched())) {
@@ -192,6 +208,6 @@ final class CoordinatorRouter {
                       responder.accept(reply);
                     }));
     call.shardMapVersion = shardMapVersion;
-    leader.submit(call);
+    leader.submit(call, transitMs);
   }
 }

@@ -46,9 +46,13 @@ final class Forwarder {
   private final ShardRouter router;
   private final RpcClient rpcClient;
   private final int leaderAddress;
+  private final long clockId;
   private int deliveryCount;
 
-  Forwarder(EventLoop loop, ShardRouter router, int responseAddress, int leaderAddress) {
+  /** {@code clockId} tells the monotonic clock of this process from those of earlier ones. */
+  Forwarder(
+      EventLoop loop, ShardRouter router, int responseAddress, int leaderAddress, long clockId) {
+    this.clockId = clockId;
     this.loop = loop;
     this.router = router;
     this.rpcClient = new RpcClient(loop, responseAddress);
@@ -165,11 +169,19 @@ final class Forwarder {
           request.withTimeoutMs(
               (int)
                   Math.max(1, Math.min(request.timeoutMs(), deadlineMs - GRACE_MS - loop.nowMs())));
+      int sendTimeMs = (int) sentAtMs;
       calls.add(
           rpcClient.startCall(
               nodeId,
               leaderAddress,
-              writer -> copy.encode(writer.writeVarint(shard.index()).writeVarint(shardMapVersion)),
+              writer ->
+                  copy.encode(
+                      writer
+                          .writeVarint(shard.index())
+                          .writeVarint(shardMapVersion)
+                          .writeVarint(loop.nodeId())
+                          .writeLong(clockId)
+                          .writeInt(sendTimeMs)),
               maxDeadlineMs - loop.nowMs(),
               response -> {
                 if (response != null) {

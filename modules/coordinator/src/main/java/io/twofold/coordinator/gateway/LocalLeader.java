@@ -31,12 +31,12 @@ final class LocalLeader {
     this.loop = loop;
     this.coordinator = coordinator;
     this.backlog = backlog;
-    coordinator.setQueueListener(backlog::add);
+    coordinator.setBacklogListener(backlog::add);
   }
 
-  /** The call gets its reply on the leader's loop. */
-  void submit(RoutedCall call) {
-    coordinator.prepareCall(call, loop.readClockMs());
+  /** The call gets its reply on the leader's loop. {@code transitMs} of its timeout have passed. */
+  void submit(RoutedCall call, int transitMs) {
+    coordinator.prepareCall(call, loop.readClockMs() - transitMs);
     backlog.add(1);
     if (addArrival(call) == 1) {
       loop.execute(submitter);

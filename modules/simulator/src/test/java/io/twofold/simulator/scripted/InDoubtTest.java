@@ -173,7 +173,7 @@ final class InDoubtTest extends ScriptedCluster {
         ParticipantRequest.decode(commits.messages().getFirst().openReader()).attempt();
     for (ErrorCode code : ErrorCode.values()) {
       TransactionError error = new TransactionError(code, "injected");
-      sendToCoordinator(new ParticipantResponse.Refused(attempt, first.shard(), 1, error));
+      sendToCoordinator(new ParticipantResponse.Refused(attempt, first.shard(), 1, error, false));
     }
     world.runFor(30_000);
     assertThat(call(new Request.GetOutcome(id)).status()).isEqualTo(Status.EXPIRED);

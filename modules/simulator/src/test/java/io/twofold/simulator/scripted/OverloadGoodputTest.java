@@ -1,7 +1,6 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
@@ -23,8 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A backlog of callers that retry should not lower the commit rate of a slow cluster. */
 final class OverloadGoodputTest extends ScriptedCluster {
@@ -43,7 +40,7 @@ final class OverloadGoodputTest extends ScriptedCluster {
   private boolean areMessagesLost;
 
   @Test
-  void slowParticipantsKeepHalfOfTheirGoodput() {
+  void slowParticipantsKeepTheirGoodput() {
     startCluster(StoreKind.DOCUMENTS);
     limitMessageRate(Endpoint.PARTICIPANT);
 
@@ -51,10 +48,7 @@ final class OverloadGoodputTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "entry 7: the admitted transactions time out in the queues of the stores",
-      withExceptions = MultipleFailuresError.class)
-  void slowStoresOfTheCoordinatorPlacementKeepHalfOfTheirGoodput() {
+  void slowStoresOfTheCoordinatorPlacementKeepTheirGoodput() {
     startCluster(StoreKind.DOCUMENTS_AT_COORDINATOR);
     limitMessageRate(Endpoint.DOCUMENT_STORE);
 
@@ -62,11 +56,41 @@ final class OverloadGoodputTest extends ScriptedCluster {
   }
 
   @Test
-  void slowParticipantsOnADatabaseKeepHalfOfTheirGoodput() {
+  void slowParticipantsOnADatabaseKeepTheirGoodput() {
     startCluster(StoreKind.DOCUMENTS, "document_store_servers=1");
     limitMessageRate(Endpoint.PARTICIPANT);
 
     checkGoodputUnderBacklog();
+  }
+
+  @Test
+  void goodputFollowsACapacityThatFallsTwentyfold() {
+    startCluster(StoreKind.DOCUMENTS);
+    limitMessageRate(Endpoint.PARTICIPANT);
+    startCallers(BASELINE_CALLER_COUNT);
+    world.runFor(TIMEOUT_MS);
+    int capacityCount = countCommitsFor(2 * TIMEOUT_MS);
+    messagesPerServiceTime = 20;
+    startCallers(BACKLOG_CALLER_COUNT);
+    world.runFor(TIMEOUT_MS);
+
+    messagesPerServiceTime = 1;
+    world.runFor(2 * TIMEOUT_MS);
+
+    assertThat(countCommitsFor(2 * TIMEOUT_MS)).isGreaterThan(capacityCount * 9 / 10);
+  }
+
+  @Test
+  void burstCommitsRightAfterRequestsHaveTimedOut() {
+    startCluster(StoreKind.ROWS);
+    network.drop(
+        Messages.matchEndpoint(Endpoint.PARTICIPANT, first.shard()).and(_ -> areMessagesLost));
+    areMessagesLost = true;
+    assertThat(submitBurst(first.increment())).noneMatch(Reply::isCommitted);
+    world.runFor(1_000);
+    areMessagesLost = false;
+
+    assertThat(submitBurst(first.increment())).allMatch(Reply::isCommitted);
   }
 
   @Test
@@ -181,8 +205,11 @@ final class OverloadGoodputTest extends ScriptedCluster {
   }
 
   private static void checkRefusedForCongestion(List<Reply> replies) {
-    assertThat(replies.getLast().status()).isEqualTo(Status.RETRY);
-    assertThat(replies.getLast().error().message()).contains("time out in the message queue");
+    assertThat(replies)
+        .anyMatch(
+            reply ->
+                reply.status() == Status.RETRY
+                    && reply.error().message().contains("waited for a slow shard"));
   }
 
   private List<Reply> submitBurst(Operation operation) {
@@ -212,7 +239,7 @@ final class OverloadGoodputTest extends ScriptedCluster {
     world.runFor(2 * TIMEOUT_MS);
     int overloadCount = countCommitsFor(2 * TIMEOUT_MS);
 
-    assertSoftly(softly -> softly.assertThat(overloadCount).isGreaterThan(baselineCount / 2));
+    assertThat(overloadCount).isGreaterThan(baselineCount * 9 / 10);
   }
 
   private int countCommitsFor(int durationMs) {

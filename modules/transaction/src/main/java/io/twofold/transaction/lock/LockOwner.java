@@ -69,6 +69,9 @@ public abstract class LockOwner {
     return false;
   }
 
+  /** Called when the owner joins the queue of a lock. */
+  protected void onWaitStarted() {}
+
   /** Asks the owner's coordinator to abort it with {@code error}, unless its last step has run. */
   protected void requestPreemption(TransactionError error) {}
 

@@ -167,6 +167,7 @@ final class WaitScheduler {
       Runnable continuation) {
     Invariants.check(owner.waiter == null, "an owner waits for one key at a time");
     waitCounter.increment();
+    owner.onWaitStarted();
     waiterCount++;
     awaitedKeys.add(requireNonNull(lock.queue).key, loop.nowMs());
     Waiter waiter =

@@ -1,0 +1,189 @@
+package io.twofold.coordinator.admission;
+
+import io.twofold.coordinator.PartCursor;
+import io.twofold.coordinator.ParticipantLinks;
+import io.twofold.coordinator.Work;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.ShardId;
+import io.twofold.model.TransactionError;
+import io.twofold.transaction.AttemptId;
+import io.twofold.transaction.ParticipantRequest;
+import io.twofold.transaction.ParticipantResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The flow control of a coordinator shard. An attempt takes no lock until each participant of its
+ * first step has credit (R70), and waits for that in the queue of one that has none.
+ */
+public final class CreditGate {
+  /** The result of {@link #admitOrEnqueue} if no participant lacks credit. */
+  public static final int ADMITTED = -1;
+
+  /** A participant may hold up this many transactions for each that can still start. */
+  private static final int SHARE_FACTOR = 4;
+
+  /** The node's backlog includes the waiters that their participant serves in this time. */
+  private static final int BACKLOG_HORIZON_MS = 500;
+
+  /** An attempt that waits for credit. Its origin time and sequence never change. */
+  public interface Waiter {
+    /** Returns the Unix time at which the transaction was first requested. A resend keeps it. */
+    long getOriginTimeMs();
+
+    long sequence();
+
+    /** Called once the waiter has left its queue. It may have to wait for another participant. */
+    void onCreditAvailable();
+  }
+
+  private static final class ParticipantState {
+    final CreditWindow window;
+    final CreditQueue queue = new CreditQueue();
+
+    /** The most waiters of {@link #queue} that count toward the node's backlog. */
+    int maxBacklogCount;
+
+    ParticipantState(int initialLimit) {
+      window = new CreditWindow(initialLimit);
+    }
+  }
+
+  private final ParticipantLinks links;
+  private final LongSupplier wallClock;
+  private final AttemptId probeSender;
+  private final int initialLimit;
+  private final int maxQueuedRequests;
+  private final List<ParticipantState> statesByShardCode = new ArrayList<>();
+  private int backlogCount;
+  private long lastTickMs;
+
+  /** {@code initialCreditCount} is divided among the participants. */
+  public CreditGate(
+      ParticipantLinks links,
+      LongSupplier wallClock,
+      int shardIndex,
+      long term,
+      int initialCreditCount,
+      int maxQueuedRequests) {
+    this.links = links;
+    this.wallClock = wallClock;
+    this.probeSender = new AttemptId(shardIndex, term, 0);
+    this.initialLimit = Math.max(1, initialCreditCount / links.getParticipants().size());
+    this.maxQueuedRequests = maxQueuedRequests;
+    this.lastTickMs = links.nowMs();
+  }
+
+  public CreditWindow getWindow(int shardCode) {
+    return getState(shardCode).window;
+  }
+
+  /**
+   * Returns the number of waiters that slow the node's clients down. Those of a slow participant
+   * hardly count, and no single participant fills the backlog, so unrelated transactions proceed.
+   */
+  public int getBacklogCount() {
+    return backlogCount;
+  }
+
+  /** Returns {@link #ADMITTED}, or the code of the shard in whose queue {@code waiter} now is. */
+  public int admitOrEnqueue(Waiter waiter, Work work) {
+    for (PartCursor part = new PartCursor(work); part.advance(); ) {
+      ParticipantState state = getState(part.shardCode());
+      if (!state.window.hasCredit(part.writes())) {
+        state.queue.add(waiter, part.writes());
+        backlogCount += state.queue.size() <= state.maxBacklogCount ? 1 : 0;
+        return part.shardCode();
+      }
+    }
+    return ADMITTED;
+  }
+
+  /** Removes a waiter from the queue that {@link #admitOrEnqueue} has chosen. */
+  public void removeWaiter(Waiter waiter, int shardCode) {
+    ParticipantState state = getState(shardCode);
+    if (state.queue.remove(waiter) && state.queue.size() < state.maxBacklogCount) {
+      backlogCount--;
+    }
+  }
+
+  public TransactionError createTimeoutError(int shardCode) {
+    ShardId shard = ShardId.fromCode(shardCode);
+    return new TransactionError(
+        ErrorCode.OVERLOADED,
+        getWindow(shardCode).isCongested()
+            ? "the log or storage of shard " + shard + " is congested"
+            : "the timeout passed while the transaction waited for a slow shard, " + shard);
+  }
+
+  /**
+   * Returns a participant of {@code work} that has used up its share, or null. The share shrinks
+   * with {@code freeCount}, so however many participants are slow, transactions on the others can
+   * still start.
+   */
+  public @Nullable ShardId findShardOverShare(Work work, int runningCount, int freeCount) {
+    if (runningCount / SHARE_FACTOR >= freeCount) {
+      for (PartCursor part = new PartCursor(work); part.advance(); ) {
+        ParticipantState state = getState(part.shardCode());
+        if ((state.window.getAwaitedCount() + state.queue.size()) / SHARE_FACTOR >= freeCount) {
+          return ShardId.fromCode(part.shardCode());
+        }
+      }
+    }
+    return null;
+  }
+
+  public void recordProbeAnswer(ParticipantResponse.Credit answer) {
+    if (answer.term() == probeSender.term()) {
+      getWindow(answer.participant().code())
+          .recordProbeAnswer(answer.sendSequence(), answer.isCongested(), links.nowMs());
+      resumeWaiters(answer.participant().code());
+    }
+  }
+
+  /** Passes the free credit of a participant on to its waiters. */
+  public void resumeWaiters(int shardCode) {
+    ParticipantState state = getState(shardCode);
+    while (state.queue.size() > 0 && state.window.hasCredit(false)) {
+      Waiter next = state.queue.findNext(!state.window.isCongested(), wallClock.getAsLong());
+      if (next == null) {
+        return;
+      }
+      removeWaiter(next, shardCode);
+      next.onCreditAvailable();
+    }
+  }
+
+  public void onTick() {
+    long nowMs = links.nowMs();
+    int backlogShare = Math.ceilDiv(maxQueuedRequests, links.getParticipants().size());
+    backlogCount = 0;
+    for (ShardId participant : links.getParticipants()) {
+      int shardCode = participant.code();
+      ParticipantState state = getState(shardCode);
+      CreditWindow window = state.window;
+      if (links.hasLeaderChangedSince(shardCode, lastTickMs + 1)) {
+        window.discardSample();
+      }
+      if (window.startProbeIfDue(nowMs, timeoutMs -> links.scaleTimeoutMs(shardCode, timeoutMs))) {
+        links.send(
+            shardCode,
+            new ParticipantRequest.CreditProbe(probeSender, window.getLastSentSequence()));
+      }
+      long servedCount =
+          (long) window.takeReplyCount() * BACKLOG_HORIZON_MS / Math.max(1, nowMs - lastTickMs);
+      state.maxBacklogCount = (int) Math.min(servedCount, backlogShare);
+      backlogCount += Math.min(state.queue.size(), state.maxBacklogCount);
+    }
+    lastTickMs = nowMs;
+  }
+
+  private ParticipantState getState(int shardCode) {
+    while (shardCode >= statesByShardCode.size()) {
+      statesByShardCode.add(new ParticipantState(initialLimit));
+    }
+    return statesByShardCode.get(shardCode);
+  }
+}

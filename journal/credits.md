@@ -34,4 +34,5 @@ Simulated commits in 10 s with 4,000 retrying callers, one seed, from `OverloadG
 | Commits are resent unless the queue exceeds 500 ms | Resent commits took 11% of the capacity for good. | No commit is resent for 3 s while the window is full. |
 | Only waiters count toward a shard's share of `max_running_transactions` | A silent shard that answers probes took all of it. | Awaited answers count too. |
 | A queue is long only while a timed request is in it, and a probe that passes that request makes its whole delay the usual one | After the fall: 1,758. A window over its limit times no request, and 1,200 repeated commits entered the queue. | The last delay counts while any request is in flight, and only the time after the probe's answer counts as latency. The two were changed together. |
+| Commits are repeated whenever the last delay is below 500 ms | With another order of events the fall gave 1,741: one queue grew to 1,372 messages, mostly repeated commits. | A commit is resent only once a later message has left the queue, and an inquiry gets no commit while the window is full. |
 | A probe is a `Confirm` of no attempt, every 200 ms | 51 messages on a saturated link in place of one, and a test that held confirmations failed. | `CreditProbe` is a message of its own, and its interval scales with the link's timeouts. |

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
 import io.twofold.coordinator.admission.CreditGate;
+import io.twofold.coordinator.admission.CreditWindow;
 import io.twofold.coordinator.commit.CommitDelivery;
 import io.twofold.coordinator.commit.DecisionGate;
 import io.twofold.coordinator.commit.DecisionLog;
@@ -574,8 +575,8 @@ public final class Coordinator {
       credits.resumeWaiters(response.participant().code());
       reportBacklog();
     } else if (response instanceof ParticipantResponse.Inquire inquiry && inquiry.term() <= term) {
-      if (inquiry.term() == term
-          && credits.getWindow(inquiry.participant().code()).hasLongQueue(loop.nowMs())) {
+      CreditWindow window = credits.getWindow(inquiry.participant().code());
+      if (inquiry.term() == term && window.hasLongQueue(loop.nowMs())) {
         // This term has sent the decision, and the inquirer asks again if that was lost.
         return;
       }
@@ -584,6 +585,9 @@ public final class Coordinator {
         // R3: an attempt that has ended without a commit record is aborted.
         presumedAbortCounter.increment();
         decision = new ParticipantRequest.Abort(inquiry.attempt(), term);
+      } else if (!window.hasCredit(false)) {
+        // The commit is probably queued, and CommitDelivery resends it if not.
+        return;
       }
       loop.send(senderNodeId, Endpoint.PARTICIPANT.getAddress(inquiry.participant()), decision);
     }

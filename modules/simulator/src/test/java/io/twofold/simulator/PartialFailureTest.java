@@ -3,6 +3,7 @@ package io.twofold.simulator;
 import static io.twofold.simulation.CrashMode.POWER_LOSS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.coordinator.CoordinatorSettings;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
@@ -252,11 +253,16 @@ class PartialFailureTest {
 
   @Test
   void resendsDoNotGrowWithTheBacklogOfUnresponsiveParticipants() {
-    dropResponsesToCoordinators();
+    Cancellable lostResponses = dropResponsesToCoordinators();
     int backlogSize = 3_000;
     submitBacklog(backlogSize);
     world.runFor(1_000);
-    assertThat(world.getCounter("twofold.coordinator.resends")).isBetween(1L, backlogSize * 2L / 3);
+    assertThat(world.getCounter("twofold.coordinator.resends")).isZero();
+
+    lostResponses.cancel();
+    world.runFor(3_000);
+    assertThat(world.getCounter("twofold.coordinator.resends")).isBetween(1L, (long) backlogSize);
+    assertThat(cluster.sumGauge("twofold.prepared.attempts")).isZero();
   }
 
   @Test
@@ -480,6 +486,8 @@ class PartialFailureTest {
             .toList();
     Settings settings =
         Settings.DEFAULTS
+            // Enough initial credit to prepare a whole backlog without any answer.
+            .with(CoordinatorSettings.ADMISSION_WINDOW.key(), "4096")
             .with(LogSettings.RETENTION_SIZE.key(), "256KiB")
             .with(LogSettings.DISK_RESERVE.key(), "16KiB");
     SimulatedCluster started =

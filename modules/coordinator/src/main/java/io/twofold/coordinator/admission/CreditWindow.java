@@ -55,6 +55,11 @@ public final class CreditWindow {
 
   private long lastDelayMs;
 
+  /** No message that was sent before this time is still in a queue. */
+  private long dequeuedSendTimeMs = Long.MIN_VALUE;
+
+  private int lastProbeSequence;
+
   /** The attempts that await an answer, whether or not they hold a credit. */
   private int awaitedCount;
 
@@ -89,6 +94,9 @@ public final class CreditWindow {
 
   void recordProbeAnswer(int sendSequence, boolean isStillCongested, long nowMs) {
     recordDequeue(sendSequence, nowMs);
+    if (sendSequence == lastProbeSequence) {
+      dequeuedSendTimeMs = Math.max(dequeuedSendTimeMs, lastProbeMs);
+    }
     if (isCongested && !isStillCongested) {
       isCongested = false;
       slowGrowthEndMs = nowMs + SLOW_GROWTH_MS;
@@ -157,6 +165,9 @@ public final class CreditWindow {
     lastEventMs = nowMs;
     if (isSampleQueued()) {
       sampleQueuedUntilMs = nowMs;
+      if (endsSample(sendSequence)) {
+        dequeuedSendTimeMs = sampleStartMs;
+      }
     }
     if (isQueued(sendSequence)) {
       lastAnsweredSequence = sendSequence;
@@ -184,7 +195,9 @@ public final class CreditWindow {
 
   /** Returns whether a commit that was first sent at {@code sentAtMs} needs no resend yet. */
   public boolean delaysCommit(long sentAtMs, long nowMs) {
-    return hasLongQueue(nowMs) || (!hasCredit(false) && nowMs - sentAtMs < COMMIT_RESEND_DELAY_MS);
+    return (countInFlight() > 0 && dequeuedSendTimeMs < sentAtMs + TARGET_QUEUE_MS)
+        || hasLongQueue(nowMs)
+        || (!hasCredit(false) && nowMs - sentAtMs < COMMIT_RESEND_DELAY_MS);
   }
 
   /** A delay across a change of leader says nothing about the new one. */
@@ -208,6 +221,7 @@ public final class CreditWindow {
     if (isDue) {
       lastEventMs = nowMs;
       lastProbeMs = nowMs;
+      lastProbeSequence = lastSentSequence;
     }
     return isDue;
   }

@@ -35,4 +35,6 @@ Simulated commits in 10 s with 4,000 retrying callers, one seed, from `OverloadG
 | Only waiters count toward a shard's share of `max_running_transactions` | A silent shard that answers probes took all of it. | Awaited answers count too. |
 | A queue is long only while a timed request is in it, and a probe that passes that request makes its whole delay the usual one | After the fall: 1,758. A window over its limit times no request, and 1,200 repeated commits entered the queue. | The last delay counts while any request is in flight, and only the time after the probe's answer counts as latency. The two were changed together. |
 | Commits are repeated whenever the last delay is below 500 ms | With another order of events the fall gave 1,741: one queue grew to 1,372 messages, mostly repeated commits. | A commit is resent only once a later message has left the queue, and an inquiry gets no commit while the window is full. |
+| The initial credit is divided among all participants | A burst of 3,000 writes to one store did not fit, although a transaction uses a shard of each store. | Each role gets the whole `admission_window`. |
+| A silent participant keeps its unused credit | After 10 s without an answer, a burst of 500 still took its locks on the other shards. | Ten unanswered probes withdraw the credit, and any answer restores the whole window. |
 | A probe is a `Confirm` of no attempt, every 200 ms | 51 messages on a saturated link in place of one, and a test that held confirmations failed. | `CreditProbe` is a message of its own, and its interval scales with the link's timeouts. |

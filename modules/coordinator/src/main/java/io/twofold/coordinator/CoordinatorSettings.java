@@ -17,7 +17,7 @@ public final class CoordinatorSettings {
       Setting.ofCount(
           "admission_window",
           1_536,
-          "Credits with which a coordinator shard starts, divided among the row and document shards. They then follow each shard's rate.");
+          "Credits with which a coordinator shard starts, for the row shards and again for the document shards. They then follow each shard's rate.");
   public static final Setting<Integer> MAX_QUEUED_REQUESTS =
       Setting.addMinimum(
           "1",

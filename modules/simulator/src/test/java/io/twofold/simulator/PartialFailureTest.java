@@ -3,7 +3,6 @@ package io.twofold.simulator;
 import static io.twofold.simulation.CrashMode.POWER_LOSS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twofold.coordinator.CoordinatorSettings;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
@@ -257,11 +256,12 @@ class PartialFailureTest {
     int backlogSize = 3_000;
     submitBacklog(backlogSize);
     world.runFor(1_000);
-    assertThat(world.getCounter("twofold.coordinator.resends")).isZero();
+    assertThat(world.getCounter("twofold.coordinator.resends")).as("only probes").isZero();
 
     lostResponses.cancel();
-    world.runFor(3_000);
-    assertThat(world.getCounter("twofold.coordinator.resends")).isBetween(1L, (long) backlogSize);
+    world.runFor(1_000);
+    assertThat(world.getCounter("twofold.coordinator.resends")).isBetween(1L, backlogSize * 2L / 3);
+    world.runFor(2_000);
     assertThat(cluster.sumGauge("twofold.prepared.attempts")).isZero();
   }
 
@@ -486,8 +486,6 @@ class PartialFailureTest {
             .toList();
     Settings settings =
         Settings.DEFAULTS
-            // Enough initial credit to prepare a whole backlog without any answer.
-            .with(CoordinatorSettings.ADMISSION_WINDOW.key(), "4096")
             .with(LogSettings.RETENTION_SIZE.key(), "256KiB")
             .with(LogSettings.DISK_RESERVE.key(), "16KiB");
     SimulatedCluster started =

@@ -1,5 +1,6 @@
 package io.twofold.coordinator.admission;
 
+import io.twofold.model.Role;
 import io.twofold.coordinator.PartCursor;
 import io.twofold.coordinator.ParticipantLinks;
 import io.twofold.coordinator.Work;
@@ -54,13 +55,13 @@ public final class CreditGate {
   private final ParticipantLinks links;
   private final LongSupplier wallClock;
   private final AttemptId probeSender;
-  private final int initialLimit;
+  private final int initialCreditCount;
   private final int maxQueuedRequests;
   private final List<ParticipantState> statesByShardCode = new ArrayList<>();
   private int backlogCount;
   private long lastTickMs;
 
-  /** {@code initialCreditCount} is divided among the participants. */
+  /** {@code initialCreditCount} is divided among the participants of each role. */
   public CreditGate(
       ParticipantLinks links,
       LongSupplier wallClock,
@@ -71,7 +72,7 @@ public final class CreditGate {
     this.links = links;
     this.wallClock = wallClock;
     this.probeSender = new AttemptId(shardIndex, term, 0);
-    this.initialLimit = Math.max(1, initialCreditCount / links.getParticipants().size());
+    this.initialCreditCount = initialCreditCount;
     this.maxQueuedRequests = maxQueuedRequests;
     this.lastTickMs = links.nowMs();
   }
@@ -112,7 +113,7 @@ public final class CreditGate {
   public TransactionError createTimeoutError(int shardCode) {
     ShardId shard = ShardId.fromCode(shardCode);
     return new TransactionError(
-        ErrorCode.OVERLOADED,
+        getWindow(shardCode).isSilent() ? ErrorCode.UNAVAILABLE : ErrorCode.OVERLOADED,
         getWindow(shardCode).isCongested()
             ? "the log or storage of shard " + shard + " is congested"
             : "the timeout passed while the transaction waited for a slow shard, " + shard);
@@ -165,7 +166,8 @@ public final class CreditGate {
       ParticipantState state = getState(shardCode);
       CreditWindow window = state.window;
       if (links.hasLeaderChangedSince(shardCode, lastTickMs + 1)) {
-        window.discardSample();
+        window.recordLeaderChange();
+        resumeWaiters(shardCode);
       }
       if (window.startProbeIfDue(nowMs, timeoutMs -> links.scaleTimeoutMs(shardCode, timeoutMs))) {
         links.send(
@@ -182,7 +184,9 @@ public final class CreditGate {
 
   private ParticipantState getState(int shardCode) {
     while (shardCode >= statesByShardCode.size()) {
-      statesByShardCode.add(new ParticipantState(initialLimit));
+      Role role = ShardId.fromCode(statesByShardCode.size()).role();
+      long shardCount = links.getParticipants().stream().filter(shard -> shard.role() == role).count();
+      statesByShardCode.add(new ParticipantState(Math.ceilDiv(initialCreditCount, (int) Math.max(1, shardCount))));
     }
     return statesByShardCode.get(shardCode);
   }

@@ -32,6 +32,9 @@ public final class CreditWindow {
 
   private static final int COMMIT_RESEND_DELAY_MS = 3_000;
 
+  /** After this long without an answer to its probes, a participant has no credit. */
+  private static final int MAX_SILENCE_MS = 2_000;
+
   private double limit;
   private long baseDelayMs = Integer.MAX_VALUE;
 
@@ -60,6 +63,9 @@ public final class CreditWindow {
 
   private int lastProbeSequence;
 
+  /** The intervals of the probes since the latest answer, so a pause of this node adds little. */
+  private int silenceMs;
+
   /** The attempts that await an answer, whether or not they hold a credit. */
   private int awaitedCount;
 
@@ -76,7 +82,11 @@ public final class CreditWindow {
 
   /** A congested participant grants no credit to a request that {@code writes} (R73). */
   public boolean hasCredit(boolean writes) {
-    return countInFlight() < limit && !(writes && isCongested);
+    return countInFlight() < limit && !(writes && isCongested) && !isSilent();
+  }
+
+  boolean isSilent() {
+    return silenceMs >= MAX_SILENCE_MS;
   }
 
   public boolean isCongested() {
@@ -163,6 +173,7 @@ public final class CreditWindow {
   /** Returns the credits of all requests up to {@code sendSequence}. */
   private void recordDequeue(int sendSequence, long nowMs) {
     lastEventMs = nowMs;
+    silenceMs = 0;
     if (isSampleQueued()) {
       sampleQueuedUntilMs = nowMs;
       if (endsSample(sendSequence)) {
@@ -200,8 +211,9 @@ public final class CreditWindow {
         || (!hasCredit(false) && nowMs - sentAtMs < COMMIT_RESEND_DELAY_MS);
   }
 
-  /** A delay across a change of leader says nothing about the new one. */
-  void discardSample() {
+  /** A delay or silence across a change of leader says nothing about the new one. */
+  void recordLeaderChange() {
+    silenceMs = 0;
     sampleInFlightCount = 0;
     lastDelayMs = 0;
   }
@@ -222,6 +234,9 @@ public final class CreditWindow {
       lastEventMs = nowMs;
       lastProbeMs = nowMs;
       lastProbeSequence = lastSentSequence;
+      if (!isSilent()) {
+        silenceMs += isCongested ? CONGESTED_PROBE_INTERVAL_MS : PROBE_INTERVAL_MS;
+      }
     }
     return isDue;
   }

@@ -51,6 +51,20 @@ final class CreditWindowTest {
     assertThat(fillWindow()).isEqualTo(sentCount);
   }
 
+  @Test
+  void silentParticipantHasNoCreditUntilItAnswersAndKeepsItsWindow() {
+    window.recordRequest(0);
+    for (nowMs = 200; nowMs <= 2_000; nowMs += 200) {
+      assertThat(window.hasCredit(false)).isTrue();
+      assertThat(window.startProbeIfDue(nowMs, timeoutMs -> timeoutMs)).isTrue();
+    }
+    assertThat(window.hasCredit(false)).isFalse();
+
+    window.recordProbeAnswer(window.getLastSentSequence(), false, nowMs);
+
+    assertThat(fillWindow()).isEqualTo(32);
+  }
+
   /** Fills the window, times its last request, and returns the window's size. */
   private int runRound(int delayMs) {
     int firstSequence = window.getLastSentSequence() + 1;

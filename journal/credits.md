@@ -38,3 +38,9 @@ Simulated commits in 10 s with 4,000 retrying callers, one seed, from `OverloadG
 | The initial credit is divided among all participants | A burst of 3,000 writes to one store did not fit, although a transaction uses a shard of each store. | Each role gets the whole `admission_window`. |
 | A silent participant keeps its unused credit | After 10 s without an answer, a burst of 500 still took its locks on the other shards. | Ten unanswered probes withdraw the credit, and any answer restores the whole window. |
 | A probe is a `Confirm` of no attempt, every 200 ms | 51 messages on a saturated link in place of one, and a test that held confirmations failed. | `CreditProbe` is a message of its own, and its interval scales with the link's timeouts. |
+
+## The client
+
+The client has no window of calls in flight, because waiters for one lock or one slow shard would fill it. Its window stays the node's `request_limit`, which counts only requests that have not started, and now begins at 1,024 in place of 16,384.
+Its queue turned newest first only after half of a timeout, and by arrival, so a caller's resend counted as new. It now does so after 100 ms, and by the time in the id.
+`ResendScheduler` and `RetryBudget` stay: they limit the retries on a hot key, which no window sees.

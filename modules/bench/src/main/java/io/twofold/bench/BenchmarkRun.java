@@ -85,6 +85,11 @@ public final class BenchmarkRun {
     LoadGenerator.Observer sampler =
         new LoadGenerator.Observer() {
           @Override
+          public long getMaxInFlightCount() {
+            return observer.getMaxInFlightCount();
+          }
+
+          @Override
           public void onSecond(int second, Measurement measurement) {
             if (second >= 0) {
               resources.sample(second);
@@ -104,6 +109,10 @@ public final class BenchmarkRun {
       return new PhaseResult(
           phase, measurement, resources, resentCounts.getLast() - resentCounts.getFirst());
     }
+  }
+
+  public List<String> listNodeNames() {
+    return nodes.stream().map(ClusterStatus.NodeStatus::name).toList();
   }
 
   public List<ClusterStatus.NodeStatus> listCoordinatorNodes() {

@@ -1,8 +1,10 @@
 package io.twofold.bench;
 
+import io.twofold.model.TransactionService;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** The processes of a cluster on this machine, by node name. */
 public interface NodeProcesses {
@@ -28,6 +30,9 @@ public interface NodeProcesses {
 
   /** Starts the node unless it is running. */
   void start(String nodeName);
+
+  /** Runs {@code task} with a client that shares no connection or queue with another. */
+  <T> T callWithNewClient(Function<TransactionService, T> task);
 
   Path getDataDirectory(String nodeName);
 }

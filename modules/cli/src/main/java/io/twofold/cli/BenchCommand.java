@@ -91,7 +91,9 @@ final class BenchCommand implements Callable<Integer> {
       description = "When the warm-up begins; the same for all generators.")
   private @Nullable Long startAtSeconds;
 
-  @Option(names = "--fault", description = "For failover: ${COMPLETION-CANDIDATES}.")
+  @Option(
+      names = "--fault",
+      description = "For failover: ${COMPLETION-CANDIDATES}. For outage: pause or kill.")
   private BenchmarkOptions.Fault fault = BenchmarkOptions.Fault.PAUSE;
 
   @Option(

@@ -10,6 +10,7 @@ import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
+import io.twofold.model.TransactionIds;
 import io.twofold.model.TwofoldException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +41,8 @@ final class Call extends CompletableFuture<Reply> {
 
   final boolean startsTransaction;
   final int permitCount;
-  private final long submitNanos = System.nanoTime();
+  final long submitNanos = System.nanoTime();
+  private final long submitTimeMs = System.currentTimeMillis();
   final long timeoutEndNanos;
   private final boolean canApply;
   private byte[] encodedRequest;
@@ -116,8 +118,11 @@ final class Call extends CompletableFuture<Reply> {
     return timeoutEndNanos - timeNanos > 0;
   }
 
-  boolean hasUsedHalfOfTimeout(long nowNanos) {
-    return nowNanos - submitNanos > timeoutEndNanos - nowNanos;
+  /**
+   * Returns the time in the id, which a caller's resend keeps, unless the submission is earlier.
+   */
+  long computeOriginTimeMs() {
+    return id == null ? submitTimeMs : Math.min(TransactionIds.parseTimeMs(id), submitTimeMs);
   }
 
   /** Returns the request with a timeout at which the node gives up before the client does. */

@@ -209,6 +209,7 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
       Call evicted;
       if (largest != null && largest.getPermitCount() > refusedCalls.getPermitCount()) {
         evicted = largest.removeOldest();
+        inFlight.recordEviction(evicted);
       } else if ((evicted = refusedCalls.evict()) == null) {
         break;
       }

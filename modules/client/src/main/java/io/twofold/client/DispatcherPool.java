@@ -125,6 +125,11 @@ final class DispatcherPool {
     // A lock holder must be able to finish while the waiters for its lock fill the limit.
     long limit = (Requests.startsTransaction(request) ? 1L : 2L) * inFlight.getLimit();
     long excess = inFlight.getUsedPermits() - limit;
+    if (excess >= 0
+        && Requests.startsTransaction(request)
+        && inFlight.isOlderThanLastEvicted(Requests.getId(request))) {
+      return false;
+    }
     // Waiting calls yield their permits, or one slow or unavailable shard would stop all others.
     for (int i = 0; i < dispatchers.size() && excess >= 0; i++) {
       excess -= dispatchers.get(i).getEvictablePermitCount();

@@ -2,8 +2,10 @@ package io.twofold.client;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
+import io.twofold.model.TransactionIds;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the permits of unanswered calls. Thread-safe.
@@ -19,6 +21,7 @@ final class InFlightLimit {
   private final int burstLimit;
   private final AtomicInteger usedPermits = new AtomicInteger();
   private volatile int limit;
+  private volatile long evictedOriginTimeMs = Long.MIN_VALUE;
   private long burstStartNanos;
 
   InFlightLimit(int sustainedLimit, int burstLimit, long nowNanos) {
@@ -39,6 +42,15 @@ final class InFlightLimit {
     return usedPermits.get() > limit;
   }
 
+  void recordEviction(Call call) {
+    evictedOriginTimeMs = call.computeOriginTimeMs();
+  }
+
+  /** Returns whether a call with {@code id} would only evict itself, being the oldest. */
+  boolean isOlderThanLastEvicted(@Nullable String id) {
+    return id != null && TransactionIds.parseTimeMs(id) < evictedOriginTimeMs;
+  }
+
   int getUsedPermits() {
     return usedPermits.get();
   }
@@ -49,6 +61,7 @@ final class InFlightLimit {
   }
 
   synchronized void tick(long nowNanos) {
+    evictedOriginTimeMs = Long.MIN_VALUE;
     if (usedPermits.get() <= sustainedLimit / 2) {
       burstStartNanos = nowNanos;
     }

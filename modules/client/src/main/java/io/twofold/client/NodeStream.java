@@ -86,6 +86,8 @@ final class NodeStream {
   private final CallStreamObserver<InputStream> sender;
   private final CallTable calls = new CallTable();
   private final UploadProgress upload = new UploadProgress();
+  private final RoundTripEstimate roundTrip = new RoundTripEstimate();
+  private final long openNanos = System.nanoTime();
   private final WireWriter batch = new WireWriter(1024);
   private long earliestDeadlineNanos = System.nanoTime();
   private long sentCount;
@@ -213,7 +215,8 @@ final class NodeStream {
       return;
     }
     int allowedTicks =
-        (isReady ? silenceTicks : CONNECT_TICKS) + largestInFlightBytes / UPLOAD_BYTES_PER_TICK;
+        (isReady ? silenceTicks + roundTrip.getSilenceTicks() : CONNECT_TICKS)
+            + largestInFlightBytes / UPLOAD_BYTES_PER_TICK;
     boolean isSlow = canFailOver && upload.getDurationTicks() > allowedTicks;
     silentTicks++;
     if ((isSlow || silentTicks > allowedTicks) && hasImmovableUpload(canFailOver)) {
@@ -364,12 +367,14 @@ final class NodeStream {
       Reply reply = call == null ? null : replies.decodeReply(index, call.id);
       calls.freeTag(replies.getTag(index));
       if (call != null) {
+        roundTrip.addSample(nowNanos - call.sendNanos);
         listener.onReply(call, requireNonNull(reply), nowNanos);
       }
     }
 
     private void updateClaims(List<Integer> ledShards, long nowNanos) {
       isReady = true;
+      roundTrip.addSample(nowNanos - openNanos);
       claimNanosByShard.keySet().retainAll(ledShards);
       ledShards.forEach(shardIndex -> claimNanosByShard.putIfAbsent(shardIndex, nowNanos));
       listener.onRoutingChange();

@@ -11,29 +11,33 @@ class UnsentCallsTest {
   private final UnsentCalls calls = new UnsentCalls();
 
   @Test
-  void sendsTheNewestFirstOnceTheOldestHasUsedHalfOfItsTimeout() {
-    Call first = addCall(100);
-    Call second = addCall(100);
-    Call third = addCall(100);
-    assertThat(calls.removeNext(computeTimeNanos(10))).isSameAs(first);
-    assertThat(calls.removeNext(computeTimeNanos(60))).isSameAs(third);
-    assertThat(calls.getPermitCount()).isEqualTo(second.permitCount);
+  void sendsTheNewestIdFirstOnceTheQueuePersists() {
+    Call first = addCall("a@1000000000002", 100);
+    Call newest = addCall("b@1000000000004", 100);
+    Call oldest = addCall("c@1000000000001", 100);
+    assertThat(calls.removeNext(first.submitNanos)).isSameAs(first);
+    assertThat(calls.removeNext(computeTimeNanos(1))).isSameAs(newest);
+    Call untimed = addCall("d", 100);
+    Call resend = addCall("e@1000000000003", 100);
+    assertThat(calls.removeNext(computeTimeNanos(1))).isSameAs(untimed);
+    assertThat(calls.removeOldest()).isSameAs(oldest);
+    assertThat(calls.removeIf(call -> true)).containsExactly(resend);
+    assertThat(calls.getPermitCount()).isZero();
   }
 
   @Test
   void findsExpiredCallsBehindOthers() {
-    Call longest = addCall(300);
-    Call shortest = addCall(100);
-    Call middle = addCall(200);
+    Call longest = addCall("a", 300);
+    Call shortest = addCall("b", 100);
+    Call middle = addCall("c", 200);
     assertThat(calls.removeExpired(computeTimeNanos(50))).isEmpty();
     assertThat(calls.removeExpired(computeTimeNanos(150))).containsExactly(shortest);
     assertThat(calls.removeExpired(computeTimeNanos(250))).containsExactly(middle);
     assertThat(calls.removeOldest()).isSameAs(longest);
   }
 
-  private Call addCall(int timeoutHours) {
-    Call call =
-        new Call(new Request.OneShot(null, List.of()), null, 0, Duration.ofHours(timeoutHours));
+  private Call addCall(String id, int timeoutHours) {
+    Call call = new Call(new Request.OneShot(id, List.of()), id, 0, Duration.ofHours(timeoutHours));
     calls.add(call);
     return call;
   }

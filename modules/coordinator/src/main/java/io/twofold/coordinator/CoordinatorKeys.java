@@ -1,12 +1,12 @@
 package io.twofold.coordinator;
 
+import static io.twofold.model.TransactionIds.TIME_DIGITS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twofold.model.TransactionIds;
 import io.twofold.runtime.ByteReader;
 import java.util.Locale;
-import java.util.UUID;
-import java.util.regex.Pattern;
 
 /** The key layout of a coordinator shard. */
 public final class CoordinatorKeys {
@@ -36,40 +36,15 @@ public final class CoordinatorKeys {
   public static final byte RESULT_EXPIRY = 12;
 
   /** The time of an id that carries none. It is above every watermark. */
-  public static final long NO_TIME = Long.MAX_VALUE;
+  public static final long NO_TIME = TransactionIds.NO_TIME;
 
-  private static final int TIME_DIGITS = 13;
   private static final int TIME_BYTES = 6;
-  private static final int UUID_LENGTH = 36;
-  private static final Pattern UUID_V7 =
-      Pattern.compile(
-          "\\p{XDigit}{8}-\\p{XDigit}{4}-7\\p{XDigit}{3}-[89abAB]\\p{XDigit}{3}-\\p{XDigit}{12}");
 
   private CoordinatorKeys() {}
 
-  /** Returns the Unix milliseconds in an id that ends in {@code @} and 13 digits or is a UUIDv7. */
-  public static long parseTimeMs(String id) {
-    int start = id.length() - TIME_DIGITS;
-    if (start > 0 && id.charAt(start - 1) == '@') {
-      long timeMs = 0;
-      for (int i = start; i < id.length(); i++) {
-        int digit = id.charAt(i) - '0';
-        if (digit < 0 || digit > 9) {
-          return NO_TIME;
-        }
-        timeMs = timeMs * 10 + digit;
-      }
-      return timeMs;
-    }
-    if (id.length() == UUID_LENGTH && UUID_V7.matcher(id).matches()) {
-      return UUID.fromString(id).getMostSignificantBits() >>> 16;
-    }
-    return NO_TIME;
-  }
-
   /** Returns the key of an id's outcome. The digits of a time suffix are not stored twice. */
   static byte[] encodeOutcomeKey(String id) {
-    long timeMs = parseTimeMs(id);
+    long timeMs = TransactionIds.parseTimeMs(id);
     // One character for each byte.
     String text = isAscii(id) ? id : new String(id.getBytes(UTF_8), ISO_8859_1);
     boolean hasSuffix = timeMs != NO_TIME && id.charAt(id.length() - TIME_DIGITS - 1) == '@';

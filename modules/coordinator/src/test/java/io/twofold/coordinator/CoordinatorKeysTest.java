@@ -2,6 +2,7 @@ package io.twofold.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.model.TransactionIds;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -11,9 +12,8 @@ class CoordinatorKeysTest {
 
   @Test
   void parsesTheTimeOfSuffixedIdsAndVersion7Uuids() {
-    assertThat(CoordinatorKeys.parseTimeMs("vehicle-17/42@1799316000000"))
-        .isEqualTo(1799316000000L);
-    assertThat(CoordinatorKeys.parseTimeMs(UUID_V7)).isEqualTo(0x01a2f4c85600L);
+    assertThat(TransactionIds.parseTimeMs("vehicle-17/42@1799316000000")).isEqualTo(1799316000000L);
+    assertThat(TransactionIds.parseTimeMs(UUID_V7)).isEqualTo(0x01a2f4c85600L);
   }
 
   @Test
@@ -26,7 +26,7 @@ class CoordinatorKeysTest {
             "a@17993160000000",
             "a@179931600000x",
             UUID_V7.replace("-7abc", "-4abc"))) {
-      assertThat(CoordinatorKeys.parseTimeMs(id)).as(id).isEqualTo(CoordinatorKeys.NO_TIME);
+      assertThat(TransactionIds.parseTimeMs(id)).as(id).isEqualTo(CoordinatorKeys.NO_TIME);
     }
   }
 

@@ -8,6 +8,7 @@ import io.twofold.configuration.ConfigFile;
 import io.twofold.configuration.DataDirectory;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.Role;
+import io.twofold.model.TransactionService;
 import io.twofold.runtime.process.Signal;
 import io.twofold.runtime.process.Waiting;
 import io.twofold.topology.ClusterConfig;
@@ -32,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /**
  * A cluster whose nodes are processes on this machine. All its state is in one directory: {@code
@@ -198,6 +200,13 @@ public final class LocalCluster implements NodeProcesses {
   /** Connects to the running cluster. The caller closes the client. */
   public TwofoldClient connect() {
     return createClientBuilder().connect();
+  }
+
+  @Override
+  public <T> T callWithNewClient(Function<TransactionService, T> task) {
+    try (TwofoldClient client = connect()) {
+      return task.apply(client);
+    }
   }
 
   /** Returns a builder with the nodes' addresses, or throws if no node runs. */

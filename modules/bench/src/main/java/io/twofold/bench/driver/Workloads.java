@@ -19,6 +19,7 @@ import io.twofold.bench.workload.ExclusiveWorkload;
 import io.twofold.bench.workload.FailoverWorkload;
 import io.twofold.bench.workload.HotDepotWorkload;
 import io.twofold.bench.workload.MixedWorkload;
+import io.twofold.bench.workload.OutageWorkload;
 import io.twofold.bench.workload.OverloadWorkload;
 import io.twofold.bench.workload.SoakWorkload;
 import io.twofold.bench.workload.Workload;
@@ -41,6 +42,7 @@ public final class Workloads {
     FACTORIES.put("deadlock", DeadlockWorkload::new);
     FACTORIES.put("overload", OverloadWorkload::new);
     FACTORIES.put("failover", FailoverWorkload::new);
+    FACTORIES.put("outage", OutageWorkload::new);
     FACTORIES.put("hot-document", () -> new NeighborWorkload(new HotDocument()));
     FACTORIES.put("write-burst", () -> new NeighborWorkload(new WriteBurst()));
     FACTORIES.put("drop-table", () -> new NeighborWorkload(new DropTable()));

@@ -129,7 +129,10 @@ public final class FleetTransactions {
 
   /** Reads a billing row and the current trip for update, then annotates the trip. */
   public void sendCorrection(Arrival arrival, RandomGenerator random) {
-    int vehicle = fleet.chooseVehicle(random);
+    sendCorrection(arrival, fleet.chooseVehicle(random));
+  }
+
+  public void sendCorrection(Arrival arrival, int vehicle) {
     VehicleRecords.EarlierTrips earlier = vehicles.getEarlierTrips(vehicle);
     Function<List<Result>, List<Operation>> computeWrites =
         results -> {
@@ -155,7 +158,10 @@ public final class FleetTransactions {
 
   /** Reads a vehicle's billing row and current trip together, and compares them. */
   public void sendComparingRead(Arrival arrival, RandomGenerator random) {
-    int vehicle = fleet.chooseVehicle(random);
+    sendComparingRead(arrival, fleet.chooseVehicle(random));
+  }
+
+  public void sendComparingRead(Arrival arrival, int vehicle) {
     VehicleRecords.EarlierTrips earlier = vehicles.getEarlierTrips(vehicle);
     List<Operation> reads = listComparedReads(vehicle, earlier, false);
     service

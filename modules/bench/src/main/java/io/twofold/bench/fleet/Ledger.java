@@ -3,13 +3,13 @@ package io.twofold.bench.fleet;
 import io.twofold.bench.load.BulkRunner;
 import io.twofold.bench.load.Outcome;
 import io.twofold.model.Reply;
-import io.twofold.model.Request;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionService;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,6 +24,7 @@ public final class Ledger {
   private final VehicleRecords vehicles;
   private final AtomicLongArray suppliedStock;
   private final Queue<Unresolved> unresolved = new ConcurrentLinkedQueue<>();
+  private final Set<String> resolvedIds = ConcurrentHashMap.newKeySet();
   private final List<String> violations = new CopyOnWriteArrayList<>();
   private final AtomicLong violationCount = new AtomicLong();
   private volatile @Nullable ExpiryCutoff expiryCutoff;
@@ -72,12 +73,20 @@ public final class Ledger {
       case COMMITTED -> inDoubtResolution.settle(true);
       case RETRY -> inDoubtResolution.settle(false);
       default -> {
-        if (Outcome.of(reply) != Outcome.REJECTED) {
+        if (Outcome.of(reply) != Outcome.REJECTED
+            && !(reply.status() == Status.ABORTED && resolvedIds.contains(id))) {
           addViolation(id + " was answered " + reply.status() + ": " + reply.error());
         }
         inDoubtResolution.settle(false);
       }
     }
+  }
+
+  /**
+   * Allows ABORTED as the outcome of {@code ids}, which are resolved while their callers resend.
+   */
+  public void expectResolutions(List<String> ids) {
+    resolvedIds.addAll(ids);
   }
 
   /** Makes the outcome of each UNKNOWN transaction final. */
@@ -89,15 +98,10 @@ public final class Ledger {
   }
 
   private static void resolveAll(TransactionService service, List<Unresolved> transactions) {
-    List<CompletableFuture<Reply>> replies =
-        transactions.stream().map(each -> service.submit(new Request.Resolve(each.id))).toList();
+    List<Reply> replies =
+        BulkRunner.resolveAll(service, transactions.stream().map(Unresolved::id).toList());
     for (int i = 0; i < replies.size(); i++) {
-      Unresolved transaction = transactions.get(i);
-      Reply reply = replies.get(i).join();
-      if (!reply.isCommitted() && reply.status() != Status.ABORTED) {
-        reply = BulkRunner.submitUntilFinal(service, new Request.Resolve(transaction.id));
-      }
-      transaction.inDoubtResolution.settle(reply.isCommitted());
+      transactions.get(i).inDoubtResolution.settle(replies.get(i).isCommitted());
     }
   }
 

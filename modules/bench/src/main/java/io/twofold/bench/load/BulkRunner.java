@@ -9,6 +9,7 @@ import io.twofold.model.Result;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionService;
 import io.twofold.model.TwofoldException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +68,19 @@ public final class BulkRunner {
       }
       LockSupport.parkNanos(50_000_000);
     }
+  }
+
+  /** Resolves {@code ids} concurrently, and returns their outcomes in the same order. */
+  public static List<Reply> resolveAll(TransactionService service, List<String> ids) {
+    List<CompletableFuture<Reply>> replies =
+        ids.stream().map(id -> service.submit(new Request.Resolve(id))).toList();
+    List<Reply> outcomes = new ArrayList<>();
+    for (int i = 0; i < replies.size(); i++) {
+      Reply reply = replies.get(i).join();
+      boolean isDecided = reply.isCommitted() || reply.status() == Status.ABORTED;
+      outcomes.add(isDecided ? reply : submitUntilFinal(service, new Request.Resolve(ids.get(i))));
+    }
+    return outcomes;
   }
 
   /** Commits a transaction and returns its results, or throws {@link TwofoldException}. */

@@ -18,9 +18,6 @@ public final class LoadGenerator {
   /** The shortest sleep. It bounds wake-ups, and adds half its length to the mean latency. */
   private static final long TICK_NANOS = 400_000;
 
-  /** Bounds the generator's memory. Arrivals beyond it count as failed. */
-  private static final long MAX_IN_FLIGHT = 500_000;
-
   /** Later arrivals count as failed. Otherwise a slow generator would send only expired ones. */
   private static final long MAX_LAG_NANOS = 2_000_000_000;
 
@@ -36,6 +33,11 @@ public final class LoadGenerator {
   public interface Observer extends Measurement.CheckInListener {
     /** Runs at each whole second; 0 starts the measured window and its length ends it. */
     void onSecond(int second, Measurement measurement);
+
+    /** Bounds the generator's memory. Arrivals beyond it count as failed. */
+    default long getMaxInFlightCount() {
+      return 500_000;
+    }
 
     @Override
     default void onCheckIn(int depot, long scheduledNanos, long latencyNanos, Outcome outcome) {}
@@ -59,7 +61,15 @@ public final class LoadGenerator {
       long seed = seeds.nextLong();
       senders.add(
           CompletableFuture.runAsync(
-              () -> sendArrivals(phase, threadCount, startNanos, measurement, seed, isCancelled),
+              () ->
+                  sendArrivals(
+                      phase,
+                      threadCount,
+                      startNanos,
+                      measurement,
+                      observer.getMaxInFlightCount(),
+                      seed,
+                      isCancelled),
               Thread.ofPlatform().daemon().name("generator-" + i)::start));
     }
     for (int second = -phase.warmUpSeconds();
@@ -86,6 +96,7 @@ public final class LoadGenerator {
       int threadCount,
       long startNanos,
       Measurement measurement,
+      long maxInFlightCount,
       long seed,
       BooleanSupplier isCancelled) {
     // Generators that one thread creates for all would share a cache line.
@@ -97,7 +108,7 @@ public final class LoadGenerator {
       sleepUntil(startNanos + (long) (nextSeconds * 1e9));
       long nowNanos = System.nanoTime();
       double dueSeconds = Math.min((nowNanos - startNanos) / 1e9, endSeconds);
-      boolean isBacklogFull = measurement.getInFlightCount() >= MAX_IN_FLIGHT;
+      boolean isBacklogFull = measurement.getInFlightCount() >= maxInFlightCount;
       int count = 0;
       for (; nextSeconds <= dueSeconds && count < MAX_ARRIVALS_PER_TICK; count++) {
         long scheduledNanos = startNanos + (long) (nextSeconds * 1e9);

@@ -3,7 +3,6 @@ package io.twofold.coordinator.outcome;
 import static java.util.Objects.requireNonNullElse;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.twofold.coordinator.CoordinatorKeys;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
@@ -11,6 +10,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.ImportStep;
 import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
+import io.twofold.model.TransactionIds;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.ValueCodec;
 import io.twofold.runtime.ByteReader;
@@ -73,7 +73,7 @@ public final class OutcomeImport {
 
   /** Returns whether {@code id} carries a time below {@code watermarkMs}. */
   public static boolean isExpired(String id, long watermarkMs) {
-    return CoordinatorKeys.parseTimeMs(id) < watermarkMs;
+    return TransactionIds.parseTimeMs(id) < watermarkMs;
   }
 
   /** Throws an INVALID {@link TwofoldException} unless the outcome is from a {@link Source}. */

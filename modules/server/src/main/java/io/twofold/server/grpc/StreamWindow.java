@@ -11,6 +11,9 @@ package io.twofold.server.grpc;
 final class StreamWindow {
   private static final int MIN_SIZE = 64;
 
+  /** A client that reconnects after an outage has a backlog, which must not precede new calls. */
+  private static final int INITIAL_SIZE = 1_024;
+
   /** Beyond this, the HTTP/2 window is the limit. */
   private static final int MAX_SIZE = 16_384;
 
@@ -25,7 +28,7 @@ final class StreamWindow {
   /** The client is told of each change by this fraction of the window. */
   private static final int UPDATES_PER_WINDOW = 4;
 
-  private double size = MAX_SIZE;
+  private double size = INITIAL_SIZE;
   private int waitingCount;
   private long finishedCount;
   private long sentLimit;

@@ -137,7 +137,7 @@ public final class Enlistments {
     LONG.set(bytes, index * ENTRY_BYTES + LOCK_TOKEN, lockToken);
   }
 
-  /** Returns the result of {@code CongestionWindow#recordRequest} for the latest request. */
+  /** Returns the result of {@code CreditWindow#recordRequest} for the latest request. */
   int getSendSequence(int index) {
     return getInt(index, SEND_SEQUENCE);
   }

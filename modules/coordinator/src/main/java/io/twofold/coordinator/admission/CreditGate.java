@@ -1,10 +1,10 @@
 package io.twofold.coordinator.admission;
 
-import io.twofold.model.Role;
 import io.twofold.coordinator.PartCursor;
 import io.twofold.coordinator.ParticipantLinks;
 import io.twofold.coordinator.Work;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
 import io.twofold.transaction.AttemptId;
@@ -185,8 +185,10 @@ public final class CreditGate {
   private ParticipantState getState(int shardCode) {
     while (shardCode >= statesByShardCode.size()) {
       Role role = ShardId.fromCode(statesByShardCode.size()).role();
-      long shardCount = links.getParticipants().stream().filter(shard -> shard.role() == role).count();
-      statesByShardCode.add(new ParticipantState(Math.ceilDiv(initialCreditCount, (int) Math.max(1, shardCount))));
+      long shardCount =
+          links.getParticipants().stream().filter(shard -> shard.role() == role).count();
+      statesByShardCode.add(
+          new ParticipantState(Math.ceilDiv(initialCreditCount, (int) Math.max(1, shardCount))));
     }
     return statesByShardCode.get(shardCode);
   }

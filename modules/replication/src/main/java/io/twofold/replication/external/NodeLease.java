@@ -135,7 +135,8 @@ public final class NodeLease {
         }
       } else if (hasOwnOrPeerRecord(states, generation)) {
         writeRecords(foundingId, states, generation);
-      } else if (!omitFormerMembers(states).equals(observedStates)) {
+      } else if (observedStates == null
+          || !omitFormerMembers(states).equals(omitFormerMembers(observedStates))) {
         observeForeignHolders(states, generation);
       } else if (mayTakeOver && startNanos - observedNanos >= timeout.toNanos()) {
         writeRecords(foundingId, states, generation + 1);
@@ -189,7 +190,7 @@ public final class NodeLease {
 
   private void observeForeignHolders(Map<Integer, State> states, long generation) {
     heldGeneration = NO_GENERATION;
-    observedStates = omitFormerMembers(states);
+    observedStates = new TreeMap<>(states);
     observedNanos = nanoClock.getAsLong();
     State example =
         states.values().stream()

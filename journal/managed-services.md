@@ -26,9 +26,4 @@ Nine nodes ran audited check-ins on local PostgreSQL 15 and MongoDB, set up with
 | `default_transaction_read_only`; `setUserWriteBlockMode` | The status shows the database as unavailable, and as up again once the restriction ends. |
 | PgBouncer 1.18 in session mode | Works |
 | A limit of 14 connections | Every schema change failed: it opened a session of its own, while the pools kept all 14 for ever. It now takes a pooled one, and a pool closes a surplus session after 5 s. |
-| PgBouncer in transaction mode | Nodes ran each other's prepared statements, which have equal names. Two halted, one took its database for an older one, and other clients got `search_path = pg_catalog`. A node now checks for it first; see below. |
-
-To support transaction mode, every statement would need its settings again, and the change lock, the flush barrier and a trial's lease would need tables in place of advisory locks. A node has few connections, so it gains nothing from that mode.
-A pooler shows in a backend id that differs from the one announced at the login. Its mode shows when a second client's open transaction takes the first one's session.
-The first version accepted a connection whose probe had failed, and in its trial one node got through and tried to flush. A failed probe now fails the connection.
-In the next trial no shard reported a failed flush, but another client again got the search path, so a connection can still pass the check. The cause is unknown.
+| PgBouncer in transaction mode | Nodes ran each other's prepared statements, which have equal names. Two halted, one took its database for an older one, and other clients got `search_path = pg_catalog`. See [poolers](poolers.md). |

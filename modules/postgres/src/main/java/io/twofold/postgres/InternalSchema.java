@@ -96,8 +96,9 @@ public final class InternalSchema {
     // A statement needs the privilege even for a call that it never evaluates.
     if (session.hasResult(
         "SELECT WHERE has_function_privilege('pg_control_system()', 'EXECUTE')")) {
-      session.execute(
-          "SELECT set_config('twofold.system_identifier', system_identifier::text, false) FROM pg_control_system()");
+      session.applySetting(
+          "twofold.system_identifier",
+          session.queryStrings("SELECT system_identifier FROM pg_control_system()").getFirst());
     }
   }
 

@@ -2,19 +2,21 @@ package io.twofold.postgres;
 
 import io.twofold.replication.external.DatabaseLease;
 import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Shows other processes that a cluster is in use, by an advisory lock that ends with its session.
- * Thread-safe.
+ * Shows other processes that a cluster is in use, by an advisory lock that ends with its
+ * transaction. Thread-safe.
  */
 public final class PostgresLease implements DatabaseLease {
   private static final String LOCK_KEY = "hashtextextended('twofold lease ' || ?, 0)";
 
-  private final SessionPool pool;
+  private final PostgresUrl url;
   private final String clusterId;
+  private @Nullable SqlSession lockSession;
 
   public PostgresLease(String url, String clusterId) {
-    this.pool = new SessionPool(new PostgresUrl(url));
+    this.url = new PostgresUrl(url);
     this.clusterId = clusterId;
   }
 
@@ -25,30 +27,32 @@ public final class PostgresLease implements DatabaseLease {
   }
 
   @Override
-  public boolean tryRenew() {
-    return tryCall("pg_advisory_lock_shared(" + LOCK_KEY + ")", clusterId);
+  public synchronized boolean tryRenew() {
+    try {
+      if (lockSession == null) {
+        lockSession = SqlSession.open(url);
+      }
+      lockSession.begin();
+      lockSession.hasResult("SELECT pg_advisory_xact_lock_shared(" + LOCK_KEY + ")", clusterId);
+      // Coming last, this also frees the query's snapshot, which would hold back VACUUM.
+      lockSession.execute("SET LOCAL idle_in_transaction_session_timeout = 0");
+      return true;
+    } catch (SQLException _) {
+      close();
+      return false;
+    }
   }
 
   @Override
-  public void close() {
-    // The server frees the locks of a closed session only after the close has returned.
-    tryCall("pg_advisory_unlock_all()");
-    pool.closeIdleSessions();
-  }
-
-  private synchronized boolean tryCall(String function, Object... parameters) {
-    try {
-      SqlSession session = pool.acquire();
-      try {
-        session.hasResult("SELECT " + function, parameters);
-      } catch (SQLException e) {
-        session.close();
-        throw e;
+  public synchronized void close() {
+    if (lockSession != null) {
+      try (SqlSession session = lockSession) {
+        // The server frees the locks of a closed session only after the close has returned.
+        session.rollBack();
+      } catch (SQLException _) {
+        // The lock ends with the session.
       }
-      pool.release(session);
-      return true;
-    } catch (SQLException _) {
-      return false;
+      lockSession = null;
     }
   }
 }

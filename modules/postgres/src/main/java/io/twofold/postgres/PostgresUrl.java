@@ -53,7 +53,6 @@ final class PostgresUrl {
   private final List<String> hosts;
   private final String databaseName;
   private final KnownTimelines timelines = new KnownTimelines();
-  private final PoolerCheck poolerCheck = new PoolerCheck();
   private volatile int primaryIndex;
 
   /** Takes ownership of a connection, and throws if its server is unusable. */
@@ -94,10 +93,6 @@ final class PostgresUrl {
   /** Returns the URL without credentials and options. */
   String getName() {
     return name;
-  }
-
-  PoolerCheck getPoolerCheck() {
-    return poolerCheck;
   }
 
   KnownTimelines getTimelines() {

@@ -5,16 +5,16 @@ import io.twofold.rowstore.external.RowDatabase;
 import java.sql.SQLException;
 import java.util.Map;
 
-/** A session that holds a cluster's advisory fence lock in shared mode. */
+/** A transaction that holds a cluster's advisory fence lock in shared mode. */
 record SqlFlushBarrier(SqlSession session, String foundingId) implements RowDatabase.FlushBarrier {
   private static final String LOCK_KEY = "hashtextextended('twofold fences ' || ?, 0)";
 
   /** Takes ownership of {@code session}, unless it throws. */
   static SqlFlushBarrier open(SqlSession session, String foundingId) throws SQLException {
     session.selectCluster(foundingId);
-    // The timeout frees the lock of a paused node.
-    session.execute("SET idle_session_timeout = '5s'");
-    session.queryStrings("SELECT pg_advisory_lock_shared(" + LOCK_KEY + ")", foundingId);
+    // The transaction's idle timeout frees the lock of a paused node.
+    session.begin();
+    session.queryStrings("SELECT pg_advisory_xact_lock_shared(" + LOCK_KEY + ")", foundingId);
     return new SqlFlushBarrier(session, foundingId);
   }
 

@@ -16,30 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection. For one thread at a time. */
 public final class SqlSession implements AutoCloseable {
-  /**
-   * Every statement of a shard is a loop of index lookups, so it is planned once, and as that even
-   * if its table is still empty then. The idle timeout frees the locks of a paused node. The search
-   * path hides the operators and functions of extensions.
-   */
-  private static final String SETTINGS =
-      """
-      SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_hashjoin = off;
-      SET enable_mergejoin = off; SET enable_material = off; SET enable_memoize = off; SET jit = off;
-      SET max_parallel_workers_per_gather = 0; SET plan_cache_mode = force_generic_plan;
-      SET timezone = 'UTC'; SET extra_float_digits = 3; SET standard_conforming_strings = on;
-      SET row_security = off; SET client_min_messages = warning; SET quote_all_identifiers = off;
-      SET default_transaction_isolation = 'read committed';
-      SET search_path = pg_catalog; SET idle_session_timeout = 0;
-      SET statement_timeout = 0; SET lock_timeout = '2s';
-      SET idle_in_transaction_session_timeout = '5s'; SET tcp_keepalives_idle = 30;
-      SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout'
-      """;
-
   private static final String BACKEND_IDS =
       "SELECT concat(pid, ' ', backend_start) FROM pg_stat_activity";
 
   private final PostgresUrl url;
   private final Connection connection;
+  private final SessionSettings settings;
   private String roleSearchPath = "";
   private volatile boolean hasTimeoutProbes;
   private volatile @Nullable ServerTimeline timeline;
@@ -55,9 +37,14 @@ public final class SqlSession implements AutoCloseable {
     void run() throws SQLException;
   }
 
-  private SqlSession(PostgresUrl url, Connection connection) {
+  private interface Call<T> {
+    T run() throws SQLException;
+  }
+
+  private SqlSession(PostgresUrl url, Connection connection) throws SQLException {
     this.url = url;
     this.connection = connection;
+    this.settings = new SessionSettings(connection);
   }
 
   static SqlSession open(PostgresUrl url) throws SQLException {
@@ -66,20 +53,19 @@ public final class SqlSession implements AutoCloseable {
 
   private static SqlSession setUpSession(PostgresUrl url, Connection connection)
       throws SQLException {
-    SqlSession session = new SqlSession(url, connection);
     try {
-      url.getPoolerCheck().requireOwnSession(url, connection);
+      SqlSession session = new SqlSession(url, connection);
       session.requireSetting("server_version_num", "::int >= 150000", "version 15 or later");
       session.requireSetting("server_encoding", " = 'UTF8'", "a database with the encoding UTF8");
       session.requireSetting("fsync", " = 'on'", "fsync = on");
       session.roleSearchPath = session.queryStrings("SHOW search_path").getFirst();
-      session.execute(SETTINGS);
+      session.settings.applyDefaults();
       InternalSchema.loadSystemIdentifier(session);
       session.timeline = url.getTimelines().checkSession(session);
       session.selectInternalSchema();
       return session;
     } catch (SQLException e) {
-      session.close();
+      connection.close();
       throw e;
     }
   }
@@ -114,10 +100,15 @@ public final class SqlSession implements AutoCloseable {
 
   /** Returns the first existing schema of the role's search path, or of {@code currentSchema}. */
   String queryDefaultSchema() throws SQLException {
-    queryStrings("SELECT set_config('search_path', ?, false)", roleSearchPath);
     List<String> names =
-        queryStrings("SELECT * FROM pg_catalog.current_schema() name WHERE name NOTNULL");
-    execute("SET search_path = pg_catalog");
+        callInTransaction(
+            () -> {
+              queryStrings("SELECT set_config('search_path', ?, true)", roleSearchPath);
+              List<String> found =
+                  queryStrings("SELECT * FROM pg_catalog.current_schema() name WHERE name NOTNULL");
+              execute("SET LOCAL search_path = pg_catalog");
+              return found;
+            });
     if (names.isEmpty()) {
       throw new SQLException(
           "no schema of the search path or of currentSchema exists for this role");
@@ -152,9 +143,17 @@ public final class SqlSession implements AutoCloseable {
 
   /** Runs statements that have no parameters and no result. */
   public void execute(String sql) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      statement.execute(internalSchema.rewriteSql(sql));
-    }
+    callWithSettings(
+        () -> {
+          try (Statement statement = connection.createStatement()) {
+            return statement.execute(internalSchema.rewriteSql(sql));
+          }
+        });
+  }
+
+  /** Sets the run-time parameter {@code name} for all later transactions. */
+  void applySetting(String name, String value) throws SQLException {
+    settings.apply(List.of(name + " = " + quoteText(value)));
   }
 
   /** Returns the number of rows changed. The socket timeout also limits sending the parameters. */
@@ -172,8 +171,13 @@ public final class SqlSession implements AutoCloseable {
                   },
                   Thread::startVirtualThread);
     }
-    try (PreparedStatement statement = prepareStatement(sql)) {
-      return bindParameters(statement, parameters).executeUpdate();
+    try {
+      return callWithSettings(
+          () -> {
+            try (PreparedStatement statement = prepareStatement(sql)) {
+              return bindParameters(statement, parameters).executeUpdate();
+            }
+          });
     } finally {
       completion.complete(true);
     }
@@ -181,14 +185,17 @@ public final class SqlSession implements AutoCloseable {
 
   public <T> List<T> query(String sql, RowMapper<T> mapper, Object... parameters)
       throws SQLException {
-    try (PreparedStatement statement = prepareStatement(sql);
-        ResultSet result = bindParameters(statement, parameters).executeQuery()) {
-      List<T> rows = new ArrayList<>();
-      while (result.next()) {
-        rows.add(mapper.map(result));
-      }
-      return rows;
-    }
+    return callWithSettings(
+        () -> {
+          try (PreparedStatement statement = prepareStatement(sql);
+              ResultSet result = bindParameters(statement, parameters).executeQuery()) {
+            List<T> rows = new ArrayList<>();
+            while (result.next()) {
+              rows.add(mapper.map(result));
+            }
+            return rows;
+          }
+        });
   }
 
   List<String> queryStrings(String sql, Object... parameters) throws SQLException {
@@ -204,8 +211,24 @@ public final class SqlSession implements AutoCloseable {
     return connection.createArrayOf(elementType, elements);
   }
 
+  /** Begins a transaction, unless one is open. */
   void begin() throws SQLException {
-    connection.setAutoCommit(false);
+    if (connection.getAutoCommit()) {
+      connection.setAutoCommit(false);
+      settings.restoreInTransaction();
+    }
+  }
+
+  /**
+   * Rolls back the open transaction, and begins one that holds the advisory lock {@code key} in
+   * shared mode. The lock is taken before the earlier transaction's locks are freed.
+   */
+  void rollBackAndHoldLock(String key) throws SQLException {
+    execute("SELECT pg_advisory_lock_shared(%s); ROLLBACK AND CHAIN".formatted(key));
+    settings.restoreInTransaction();
+    execute(
+        "SELECT pg_advisory_xact_lock_shared(%1$s), pg_advisory_unlock_shared(%1$s)"
+            .formatted(key));
   }
 
   /** Commits, and fails if the server stopped waiting for its synchronous standbys. */
@@ -265,6 +288,27 @@ public final class SqlSession implements AutoCloseable {
       connection.close();
     } catch (SQLException _) {
       // The server ends the session when it finds the socket closed.
+    }
+  }
+
+  private <T> T callWithSettings(Call<T> call) throws SQLException {
+    return settings.isPooled() ? callInTransaction(call) : call.run();
+  }
+
+  /** Runs {@code call} in the open transaction, or else in one of its own. */
+  private <T> T callInTransaction(Call<T> call) throws SQLException {
+    if (!connection.getAutoCommit()) {
+      return call.run();
+    }
+    try {
+      begin();
+      T result = call.run();
+      commit();
+      return result;
+    } finally {
+      if (!connection.isClosed()) {
+        rollBack();
+      }
     }
   }
 

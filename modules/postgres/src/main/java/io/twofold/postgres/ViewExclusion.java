@@ -91,13 +91,13 @@ final class ViewExclusion {
    */
   static boolean dryRunChange(SqlSession session, String foundingId, Attempt<Boolean> dryRun)
       throws SQLException {
-    // The timeout frees the change lock of a paused node.
-    session.execute("SET idle_session_timeout = '5s'");
     boolean excludesViews = retryWhileLockIsHeld(session, dryRun);
     if (excludesViews) {
-      session.execute("SELECT pg_advisory_lock_shared(%s)".formatted(formatChangeKey(foundingId)));
+      // The transaction's idle timeout frees the change lock of a paused node.
+      session.rollBackAndHoldLock(formatChangeKey(foundingId));
+    } else {
+      session.rollBack();
     }
-    session.rollBack();
     return excludesViews;
   }
 

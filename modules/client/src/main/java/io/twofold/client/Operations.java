@@ -127,6 +127,23 @@ public final class Operations {
     return new Operation.RowUpdate(table, key, values);
   }
 
+  /** Sets columns to CEL expressions over the row, and aborts if {@code condition} is false. */
+  public static Operation updateRowByExpressions(
+      String table,
+      Map<String, Value> key,
+      Map<String, String> expressions,
+      Map<String, Value> parameters,
+      @Nullable String condition) {
+    return new Operation.RowExpressionUpdate(
+        table, key, Map.of(), expressions, parameters, condition);
+  }
+
+  /** Adds to a row, which starts from the defaults if it is absent. */
+  public static Operation createOrAddToRow(
+      String table, Map<String, Value> key, Map<String, Value> deltas) {
+    return new Operation.RowBoundedAdd(table, key, deltas, true, Map.of(), Map.of());
+  }
+
   public static Operation addToRow(
       String table, Map<String, Value> key, Map<String, Value> deltas) {
     return new Operation.RowAdd(table, key, deltas);
@@ -180,6 +197,28 @@ public final class Operations {
   /** Sets a value in a document, which must be present. */
   public static Operation setInDocument(String collection, String key, String path, String json) {
     return new Operation.DocumentSet(collection, key, path, json, false);
+  }
+
+  /** Sets a value to a CEL expression over {@code document}, which must be present. */
+  public static Operation setInDocumentByExpression(
+      String collection,
+      String key,
+      String path,
+      String expression,
+      Map<String, Value> parameters,
+      @Nullable String condition) {
+    return new Operation.DocumentExpressionSet(
+        collection, key, path, expression, false, parameters, condition);
+  }
+
+  /** Makes a document write abort unless the CEL {@code condition} over {@code document} holds. */
+  public static Operation writeDocumentIf(
+      Operation write, Map<String, Value> parameters, String condition) {
+    if (write instanceof Operation.DocumentOperation document) {
+      return new Operation.DocumentConditionalWrite(document, parameters, condition);
+    }
+    throw new IllegalArgumentException(
+        "write is a " + write.getClass().getSimpleName() + ", expected a document write");
   }
 
   /** Appends to an array in a document, which must be present. */

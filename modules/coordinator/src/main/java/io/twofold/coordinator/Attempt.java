@@ -65,6 +65,7 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
   private long catalogVersion;
   private long participantStamp;
   private int requestNumber;
+  private int stepCount;
   private int awaitedCount;
 
   /** The shard whose credit the attempt awaits, or has last awaited. */
@@ -120,6 +121,7 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
     Invariants.check(phase == Phase.IDLE, "an attempt runs one step at a time");
     releaseResults();
     this.work = work;
+    stepCount++;
     this.isLastStep = isLastStep;
     this.deadlineMs = deadlineMs;
     this.catalogVersion = Math.max(catalogVersion, work.catalogVersion());
@@ -305,6 +307,10 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
     return requestNumber;
   }
 
+  int getStepCount() {
+    return stepCount;
+  }
+
   boolean isLastStep() {
     return isLastStep;
   }
@@ -321,6 +327,11 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
   /** Returns the results of the step that has succeeded, without the empty ones. */
   List<ShardResult> getResults() {
     return results == null ? List.of() : results.getCollected();
+  }
+
+  /** Like {@link #getResults}, which must not be empty, for each of a group's {@code works}. */
+  List<List<ShardResult>> splitResults(List<Work> works) {
+    return requireNonNull(results).splitByMember(works, participants);
   }
 
   /** Returns the memory of the latest step's results to the node's budget. */
@@ -534,7 +545,8 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
 
   /** Returns whether a rejected group must run again without its member at {@code index}. */
   boolean isMemberRejected(int index) {
-    return requireNonNull(rejectedMembers).get(index);
+    // A rejection for the size of the results names no member.
+    return rejectedMembers == null || rejectedMembers.get(index);
   }
 
   private void advanceIfAnswered() {
@@ -592,7 +604,8 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
 
   private void reportStep() {
     phase = Phase.IDLE;
-    if (results != null) {
+    // A step that succeeds again after a cut has already collected its results.
+    if (results != null && !work.isEmpty()) {
       results.collect(work, participants);
     }
     work = Work.NONE;

@@ -254,19 +254,35 @@ final class InteractiveTransaction extends Transaction {
   }
 
   private void finishStep() {
+    byte[] boundWrites = requireNonNull(activeCall).getRequest().work().feedWrites();
+    StepOutput output = FeedTemplate.fillGaps(boundWrites, attempt.getResults());
+    if (FeedTemplate.isTemplate(boundWrites) && !replaceFeedTemplate(output.feedWrites())) {
+      return;
+    }
     if (isCommitting()) {
+      results = output.results();
       commit();
       return;
     }
     if (endIfSchemaChanged()) {
       return;
     }
-    List<ShardResult> results = attempt.getResults();
+
     retainStep(
         new CompletedStep(++lastStep, requireNonNull(activeCall).getRequest().work().fingerprint()),
-        results);
+        output.results());
     renewLease();
-    finishCall(CoordinatorReply.ofResults(Status.ACTIVE, results));
+    finishCall(CoordinatorReply.ofResults(Status.ACTIVE, output.results()));
+  }
+
+  /** Replaces the running step's {@link FeedTemplate}, or ends the transaction. */
+  private boolean replaceFeedTemplate(byte[] writes) {
+    feedWriteBytes += writes.length - feedWrites.set(feedWrites.size() - 1, writes).length;
+    if (feedWriteBytes > Limits.MAX_FEED_TRANSACTION_BYTES) {
+      onRejected(FeedLog.OVERSIZE_WRITES);
+      return false;
+    }
+    return reserveRetainedState();
   }
 
   @Override

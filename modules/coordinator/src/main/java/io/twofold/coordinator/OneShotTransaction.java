@@ -2,7 +2,10 @@ package io.twofold.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.coordinator.feed.FeedLog;
+import io.twofold.coordinator.outcome.Outcome;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
@@ -27,6 +30,9 @@ final class OneShotTransaction extends Transaction {
   private final CoordinatorRequest.OneShot request;
   private final Work work;
   private int retryCount;
+
+  /** The writes for the feed, which are complete once the commands have run. */
+  private byte[] feedWrites;
 
   /** The other transactions whose writes the attempt runs after this one's. */
   private List<OneShotTransaction> members = List.of();
@@ -55,6 +61,7 @@ final class OneShotTransaction extends Transaction {
     super(coordinator, call, call.getRequest().fingerprint());
     this.request = (CoordinatorRequest.OneShot) call.getRequest();
     this.work = request.work();
+    this.feedWrites = work.feedWrites();
     this.activeCall = call;
     coordinator.reads.addIfRead(request, this);
   }
@@ -155,7 +162,7 @@ final class OneShotTransaction extends Transaction {
             requireNonNull(id),
             commitTimeMs,
             work.catalogVersion(),
-            work.feedWrites());
+            feedWrites);
     for (int index = 0; index < members.size(); index++) {
       stamp = members.get(index).appendToFeed(commitTimeMs);
     }
@@ -262,11 +269,44 @@ final class OneShotTransaction extends Transaction {
 
   @Override
   void onStepSucceeded() {
-    if (attempt.isLastStep()) {
+    if (attempt.getStepCount() == 1 && !collectOutput()) {
+      onRejected(FeedLog.OVERSIZE_WRITES);
+    } else if (attempt.isLastStep()) {
       commit();
     } else {
       attempt.runStep(Work.NONE, true, attempt.getDeadlineMs());
     }
+  }
+
+  /** Gives this transaction and each member its results, and returns false if any is too large. */
+  private boolean collectOutput() {
+    if (members.isEmpty() || attempt.getResults().isEmpty()) {
+      for (int index = 0; index < members.size(); index++) {
+        members.get(index).acceptResults(List.of());
+      }
+      return acceptResults(attempt.getResults());
+    }
+    List<OneShotTransaction> group = new ArrayList<>(members);
+    group.addFirst(this);
+    List<List<ShardResult>> resultsByMember =
+        attempt.splitResults(group.stream().map(OneShotTransaction::getWork).toList());
+    for (int index = 0; index < group.size(); index++) {
+      List<ShardResult> memberResults = resultsByMember.get(index);
+      if (!Outcome.canStore(memberResults) || !group.get(index).acceptResults(memberResults)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean acceptResults(List<ShardResult> shardResults) {
+    results = shardResults;
+    if (FeedTemplate.isTemplate(work.feedWrites())) {
+      StepOutput output = FeedTemplate.fillGaps(work.feedWrites(), shardResults);
+      results = output.results();
+      feedWrites = output.feedWrites();
+    }
+    return feedWrites.length <= Limits.MAX_FEED_TRANSACTION_BYTES;
   }
 
   /** Alone, each member would need its own turn in the queue that was too slow for all together. */

@@ -7,6 +7,7 @@ import io.twofold.runtime.ByteSlice;
 import io.twofold.transaction.CommandResults;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 
 /** The results of one step and the memory that they reserve. A step without results has none. */
@@ -16,7 +17,7 @@ final class StepResults {
   /** By the participant's index. */
   private final List<List<byte[]>> received;
 
-  private List<ShardResult> collected = List.of();
+  private final List<ShardResult> collected = new ArrayList<>();
 
   /** The size of the results that the step counts. If less is reserved, some were discarded. */
   private long countedBytes;
@@ -64,10 +65,28 @@ final class StepResults {
         ByteSlice part =
             PartCursor.wrapCommands(work, participants.getPartOffset(index), new ByteSlice());
         collectPart(
-            new ByteReader(part.array(), part.offset(), part.length()), received.get(index));
+            new ByteReader(part.array(), part.offset(), part.length()),
+            received.get(index).iterator(),
+            collected);
       }
     }
-    received.clear();
+  }
+
+  /** Returns the results of each of {@code works}, whose concatenation the step has run (R102). */
+  List<List<ShardResult>> splitByMember(List<Work> works, Enlistments participants) {
+    List<Iterator<byte[]>> remaining = received.stream().map(List::iterator).toList();
+    List<List<ShardResult>> resultsByMember = new ArrayList<>(works.size());
+    for (Work work : works) {
+      List<ShardResult> memberResults = new ArrayList<>();
+      for (PartCursor part = new PartCursor(work); part.advance(); ) {
+        collectPart(
+            part.readCommands(),
+            remaining.get(participants.findIndex(part.shardCode())),
+            memberResults);
+      }
+      resultsByMember.add(memberResults);
+    }
+    return resultsByMember;
   }
 
   List<ShardResult> getCollected() {
@@ -79,12 +98,11 @@ final class StepResults {
     reservedBytes = 0;
   }
 
-  private void collectPart(ByteReader commands, List<byte[]> results) {
-    if (collected.isEmpty()) {
-      collected = new ArrayList<>();
-    }
-    commands.readVarint();
-    for (byte[] result : results) {
+  /** Takes a result for each of {@code commands}. A shard with only empty results has none. */
+  private static void collectPart(
+      ByteReader commands, Iterator<byte[]> results, List<ShardResult> collected) {
+    for (int count = commands.readVarintAsInt(); count > 0 && results.hasNext(); count--) {
+      byte[] result = results.next();
       int operationIndex = commands.readVarintAsInt();
       commands.skip(commands.readVarintAsInt());
       if (result.length > 0) {

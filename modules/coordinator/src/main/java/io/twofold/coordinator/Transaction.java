@@ -52,6 +52,9 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
   /** The call whose step is running. */
   @Nullable Call activeCall;
 
+  /** The client's results of the step that commits. */
+  List<ShardResult> results = List.of();
+
   /** For {@link TransactionTable} alone. */
   @Nullable Transaction nextInBucket;
 
@@ -278,9 +281,9 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
 
   /** Releases the read locks and answers the client, once the decision is durable. */
   final void onCommitted() {
-    List<ShardResult> results = attempt.getResults();
     attempt.onCommitted();
     finishCall(CoordinatorReply.ofResults(Status.COMMITTED, results));
+    results = List.of();
   }
 
   final int preloadDecision() {
@@ -292,7 +295,6 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
   }
 
   private void logCommit(byte[] outcomeKey, long commitTimeMs) {
-    List<ShardResult> results = attempt.getResults();
     Outcome.StoredResults stored =
         results.isEmpty()
             ? null
@@ -350,7 +352,7 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
   /** A full batch discards results, so a write in one commits only with results that are stored. */
   private boolean endIfResultsCouldBeLost() {
     if (key == null
-        || Outcome.canStore(attempt.getResults())
+        || Outcome.canStore(results)
         || !requireNonNull(activeCall).getRequest().isBatched()) {
       return false;
     }

@@ -2,11 +2,16 @@ package io.twofold.embedded;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.model.FeedTransaction;
+import io.twofold.model.Operation;
+import io.twofold.model.Value;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -47,6 +52,63 @@ class RawHttpTest {
     assertThat(putPrice("long", "-0." + "0".repeat(400) + "1")).contains("TYPE_MISMATCH");
     assertThat(putPrice("exponent", "-1e-400")).contains("TYPE_MISMATCH");
     assertThat(putPrice("zero", "-0.0e1")).contains("COMMITTED");
+  }
+
+  @Test
+  void expressionsAreExactAndTheFeedCarriesTheirResults() throws Exception {
+    sendPost(
+        "/v1/tables",
+        """
+        {"name": "bills", "partition_key": ["id"], "columns": [{"name": "id", "type": "int64"},
+          {"name": "amount", "type": "decimal", "precision": 18, "scale": 2, "default": 0.1}]}
+        """);
+    CLUSTER.getClient().createCollection("meters");
+    String cursor = CLUSTER.getClient().getFeed().enable();
+    String add =
+        "'op':'row.add','table':'bills','key':{'id':7},'deltas':{'amount':0.1},'create':true";
+    String update = "'op':'row.update','table':'bills','key':{'id':7},'parameters':{'price':0.2},";
+    String set = "'op':'document.set','collection':'meters','key':'m','path':'/n','create':true,";
+
+    assertThat(sendOperation("create", add)).contains("COMMITTED");
+    assertThat(sendOperation("max", add + ",'max':{'amount':0.29}")).contains("BOUND_VIOLATED");
+    assertThat(sendOperation("sum", update + "'expressions':{'amount':'amount + id * price'}"))
+        .contains("COMMITTED");
+    assertThat(sendOperation("third", update + "'expressions':{'amount':'amount / 3'}"))
+        .contains("ABORTED", "TYPE_MISMATCH");
+    assertThat(sendOperation("typo", update + "'expressions':{'amount':'amont'}"))
+        .contains("INVALID", "UNKNOWN_COLUMN");
+    assertThat(sendOperation("false", update + "'values':{'amount':0},'condition':'amount != 1.6'"))
+        .contains("CHECK_FAILED");
+    assertThat(sendOperation("first", set + "'value':0.1,'condition':'document == null'"))
+        .contains("COMMITTED");
+    assertThat(sendOperation("second", set + "'value':9,'condition':'document == null'"))
+        .contains("CHECK_FAILED");
+    assertThat(sendOperation("division", set + "'expression':'document.n / 0'"))
+        .contains("BOUND_VIOLATED", "division by zero");
+    assertThat(sendOperation("increment", set + "'expression':'document.n + 0.2'"))
+        .contains("COMMITTED");
+    assertThat(sendOperation("increment", set + "'expression':'document.n + 0.2'"))
+        .contains("COMMITTED");
+    assertThat(sendOperation("increment", set + "'expression':'document.n + 0.3'"))
+        .contains("ID_CONFLICT");
+
+    Map<String, Value> key = Map.of("id", Value.of(7));
+    assertThat(CLUSTER.getClient().getFeed().read(cursor, 100).transactions())
+        .flatMap(FeedTransaction::operations)
+        .containsExactly(
+            new Operation.RowInsert(
+                "bills", key, Map.of("amount", Value.of(new BigDecimal("0.20")))),
+            new Operation.RowUpdate(
+                "bills", key, Map.of("amount", Value.of(new BigDecimal("1.60")))),
+            new Operation.DocumentSet("meters", "m", "/n", "0.1", true),
+            new Operation.DocumentSet("meters", "m", "/n", "0.3", true));
+  }
+
+  private static String sendOperation(String id, String fields)
+      throws IOException, InterruptedException {
+    return sendPost(
+        "/v1/transactions",
+        "{'id':'%s','operations':[{%s}]}".formatted(id, fields).replace('\'', '"'));
   }
 
   private static String putPrice(String id, String number)

@@ -1,6 +1,7 @@
 package io.twofold.model;
 
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,6 +122,39 @@ public sealed interface Operation {
   record RowAdd(String table, Map<String, Value> key, Map<String, Value> deltas)
       implements RowOperation {}
 
+  /**
+   * Updates a row, which must be present, from its own columns. Every expression reads the row as
+   * it was before the operation.
+   *
+   * @param values the columns that get a constant
+   * @param expressions the CEL expression of each other changed column
+   * @param condition a CEL expression that aborts the transaction with CHECK_FAILED if it is false
+   */
+  record RowExpressionUpdate(
+      String table,
+      Map<String, Value> key,
+      Map<String, Value> values,
+      Map<String, String> expressions,
+      Map<String, Value> parameters,
+      @Nullable String condition)
+      implements RowOperation {}
+
+  /**
+   * Adds to numeric columns under an exclusive lock.
+   *
+   * @param create whether an absent row starts from the defaults
+   * @param min the lowest result for some columns of {@code deltas}
+   * @param max the highest, likewise
+   */
+  record RowBoundedAdd(
+      String table,
+      Map<String, Value> key,
+      Map<String, Value> deltas,
+      boolean create,
+      Map<String, Value> min,
+      Map<String, Value> max)
+      implements RowOperation {}
+
   record RowDelete(String table, Map<String, Value> key) implements RowOperation {}
 
   /** Aborts the transaction unless every given condition holds. */
@@ -208,6 +242,47 @@ public sealed interface Operation {
   /** Appends to an array, creating it and its parents, and a missing document if {@code create}. */
   record DocumentAppend(String collection, String key, String path, String json, boolean create)
       implements DocumentOperation {}
+
+  /** Like {@link DocumentSet}, with the value of a CEL expression over {@code document}. */
+  record DocumentExpressionSet(
+      String collection,
+      String key,
+      String path,
+      String expression,
+      boolean create,
+      Map<String, Value> parameters,
+      @Nullable String condition)
+      implements DocumentOperation {}
+
+  /**
+   * Runs an insert, put, set, append, unset or delete if a CEL expression over {@code document} is
+   * true, and otherwise aborts the transaction with CHECK_FAILED.
+   */
+  record DocumentConditionalWrite(
+      DocumentOperation write, Map<String, Value> parameters, String condition)
+      implements DocumentOperation {
+    public DocumentConditionalWrite {
+      if (!write.isWrite()
+          || write instanceof DocumentConditionalWrite
+          || write instanceof DocumentExpressionSet) {
+        throw new IllegalArgumentException(
+            "write is a "
+                + write.getClass().getSimpleName()
+                + ", expected a write that has no condition of its own");
+      }
+      Objects.requireNonNull(condition, "condition");
+    }
+
+    @Override
+    public String collection() {
+      return write.collection();
+    }
+
+    @Override
+    public String key() {
+      return write.key();
+    }
+  }
 
   record DocumentUnset(String collection, String key, String path) implements DocumentOperation {}
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.api.wire.ColumnsView;
 import io.twofold.api.wire.FieldView;
+import io.twofold.api.wire.RowOperationView;
 import io.twofold.api.wire.TextView;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
@@ -115,6 +116,32 @@ final class ColumnBinder {
     return getStoredValue(column, field);
   }
 
+  /** Like {@link #bindValues}, for the values of an insert, put or update. */
+  static LongArrayList bindWrittenValues(
+      TableLayout layout, RowOperationView write, BoundOperation bound) {
+    LongArrayList entries = bindValues(layout, "values", write.values(), write.key(), bound);
+    for (int index = 0; index < entries.size(); index++) {
+      long entry = entries.getLong(index);
+      requireWritable(getColumn(layout, entry), getField(write.values(), entry));
+    }
+    return entries;
+  }
+
+  /** Validates the deltas of an add, and appends them to the command. */
+  static void encodeDeltas(TableLayout layout, ColumnsView deltas, BoundOperation bound) {
+    LongArrayList entries = bindValues(layout, "deltas", deltas, null, bound);
+    for (int index = 0; index < entries.size(); index++) {
+      Column column = getColumn(layout, entries.getLong(index));
+      if (!column.type().isNumeric()) {
+        throw createError(
+            layout,
+            ErrorCode.TYPE_MISMATCH,
+            "cannot add to column " + column.name() + " of type " + column.type().getLabel());
+      }
+    }
+    encodeValues(layout, deltas, entries, bound.commandWriter());
+  }
+
   static int getValueIndex(long entry) {
     return (int) (entry >>> Integer.SIZE);
   }
@@ -222,7 +249,7 @@ final class ColumnBinder {
     field.setConvertedValue(column.convert(value));
   }
 
-  private static void requireKnownColumn(TableLayout layout, String columnName) {
+  static void requireKnownColumn(TableLayout layout, String columnName) {
     if (layout.findKeyIndex(columnName) < 0 && layout.findValueIndex(columnName) < 0) {
       throw createError(layout, ErrorCode.UNKNOWN_COLUMN, "unknown column " + columnName);
     }

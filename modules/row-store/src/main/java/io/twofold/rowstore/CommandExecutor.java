@@ -44,6 +44,7 @@ final class CommandExecutor {
   private final RowEvaluator evaluator = new RowEvaluator();
   private final RowEditor editor = new RowEditor();
   private final ExecutionBudget budget = new ExecutionBudget();
+  private final RuleEvaluator ruleEvaluator = new RuleEvaluator(evaluator, budget);
   private final CommandCursor lookahead = new CommandCursor();
   private final ByteSlice partitionKey = new ByteSlice();
 
@@ -292,6 +293,11 @@ final class CommandExecutor {
       }
       case WRITE -> writeRow(branch, layout, hold, evaluator.applyWrite(layout, command, row));
       case ADD -> writeRow(branch, layout, hold, evaluator.applyAdd(layout, command, row));
+      case EXPRESSION_UPDATE, BOUNDED_ADD -> {
+        RuleEvaluator.Effect effect = ruleEvaluator.applyCommand(layout, command, row);
+        writeRow(branch, layout, hold, effect.afterImage());
+        yield effect.feedWrite();
+      }
       case DELETE -> writeRow(branch, layout, hold, RowHold.DELETION);
       case SCAN, REVERSE_SCAN -> throw new IllegalArgumentException("a scan has no row");
     };

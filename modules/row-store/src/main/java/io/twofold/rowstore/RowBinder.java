@@ -81,6 +81,10 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
         layout.locatePartition(
             key.array(), partitionPrefixLength, catalog.getShardMap(foundingMap)));
     ByteWriter command = bound.commandWriter();
+    if (operation.hasRules()) {
+      new RuleBinder(operation, layout, bound).bindOperation(key, catalog.hasFeed());
+      return;
+    }
     boolean fitsRow = false;
     switch (operation.kind()) {
       case GET ->
@@ -93,7 +97,10 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
       case PUT -> fitsRow = bindWrite(operation, RowCommand.WriteKind.PUT, layout, key, bound);
       case UPDATE ->
           fitsRow = bindWrite(operation, RowCommand.WriteKind.UPDATE, layout, key, bound);
-      case ADD -> bindAdd(operation.values(), layout, key, bound);
+      case ADD -> {
+        command.writeEnum(RowCommand.Type.ADD).writeBytes(key);
+        ColumnBinder.encodeDeltas(layout, operation.values(), bound);
+      }
       case DELETE -> command.writeEnum(RowCommand.Type.DELETE).writeBytes(key);
       case CHECK -> bindCheck(operation, layout, key, bound);
       case SCAN -> throw new IllegalArgumentException("a scan has no row key");
@@ -183,12 +190,7 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
       ByteWriter key,
       BoundOperation bound) {
     ColumnsView values = write.values();
-    LongArrayList entries = ColumnBinder.bindValues(layout, "values", values, write.key(), bound);
-    for (int index = 0; index < entries.size(); index++) {
-      long entry = entries.getLong(index);
-      ColumnBinder.requireWritable(
-          ColumnBinder.getColumn(layout, entry), ColumnBinder.getField(values, entry));
-    }
+    LongArrayList entries = ColumnBinder.bindWrittenValues(layout, write, bound);
     if (kind != RowCommand.WriteKind.UPDATE) {
       ColumnBinder.requireWholeRow(layout, values);
       for (Column column : layout.getKeyColumns()) {
@@ -200,21 +202,5 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
     ColumnBinder.encodeValues(layout, values, entries, command);
     return command.size() <= Limits.MAX_ROW_BYTES
         || RowEvaluator.fitsRow(layout, command.toByteArray());
-  }
-
-  private static void bindAdd(
-      ColumnsView deltas, TableLayout layout, ByteWriter key, BoundOperation bound) {
-    LongArrayList entries = ColumnBinder.bindValues(layout, "deltas", deltas, null, bound);
-    for (int index = 0; index < entries.size(); index++) {
-      Column column = ColumnBinder.getColumn(layout, entries.getLong(index));
-      if (!column.type().isNumeric()) {
-        throw ColumnBinder.createError(
-            layout,
-            ErrorCode.TYPE_MISMATCH,
-            "cannot add to column " + column.name() + " of type " + column.type().getLabel());
-      }
-    }
-    ByteWriter command = bound.commandWriter().writeEnum(RowCommand.Type.ADD).writeBytes(key);
-    ColumnBinder.encodeValues(layout, deltas, entries, command);
   }
 }

@@ -34,7 +34,15 @@ final class RowCommand {
     CHECK,
     /** The fields of {@link Scan}. */
     SCAN,
-    REVERSE_SCAN
+    REVERSE_SCAN,
+    /** A list of values, then the arguments that {@link RuleBinder} describes. */
+    EXPRESSION_UPDATE,
+    /** A list of deltas, likewise. */
+    BOUNDED_ADD;
+
+    boolean addsData() {
+      return this == ADD || this == WRITE || this == EXPRESSION_UPDATE || this == BOUNDED_ADD;
+    }
   }
 
   /** Ordinals are encoded. */
@@ -164,7 +172,7 @@ final class RowCommand {
     if (type == Type.WRITE) {
       reader.readEnum(WRITE_KINDS);
       values.readList(reader);
-    } else if (type == Type.ADD) {
+    } else if (type.addsData()) {
       values.readList(reader);
     }
     return this;
@@ -188,7 +196,7 @@ final class RowCommand {
 
   boolean isWrite() {
     Type type = getType();
-    return type == Type.ADD || type == Type.WRITE || type == Type.DELETE;
+    return type.addsData() || type == Type.DELETE;
   }
 
   boolean isScan() {
@@ -204,7 +212,7 @@ final class RowCommand {
     return switch (getType()) {
       case ADD -> hasOnlyIntegers() ? LockMode.ESCROW : LockMode.EXCLUSIVE;
       case GET -> openArguments().readBoolean() ? LockMode.EXCLUSIVE : LockMode.SHARED;
-      case WRITE, DELETE -> LockMode.EXCLUSIVE;
+      case WRITE, DELETE, EXPRESSION_UPDATE, BOUNDED_ADD -> LockMode.EXCLUSIVE;
       case CHECK, SCAN, REVERSE_SCAN -> LockMode.SHARED;
     };
   }

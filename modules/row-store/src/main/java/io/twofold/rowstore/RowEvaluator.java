@@ -144,8 +144,8 @@ final class RowEvaluator {
     return columns;
   }
 
-  private static byte[] requirePresent(
-      TableLayout layout, RowCommand command, byte @Nullable [] row) throws Rejection {
+  static byte[] requirePresent(TableLayout layout, RowCommand command, byte @Nullable [] row)
+      throws Rejection {
     if (row == null) {
       throw new Rejection(ErrorCode.NOT_FOUND, describeRow(layout, command) + " does not exist");
     }
@@ -218,11 +218,11 @@ final class RowEvaluator {
     }
   }
 
-  private static String describeRow(TableLayout layout, RowCommand command) {
+  static String describeRow(TableLayout layout, RowCommand command) {
     return layout.describeKey(command.getKey().toByteArray());
   }
 
-  private static String describeColumn(TableLayout layout, RowCommand command, int index) {
+  static String describeColumn(TableLayout layout, RowCommand command, int index) {
     String name = layout.getValueColumns().get(index).name();
     return "column " + name + " of " + describeRow(layout, command);
   }

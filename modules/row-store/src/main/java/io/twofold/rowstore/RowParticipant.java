@@ -364,8 +364,7 @@ final class RowParticipant implements Participant<RowBranch> {
 
   @Override
   public boolean addsData(ByteSlice command) {
-    RowCommand.Type type = RowCommand.readType(command);
-    return type == RowCommand.Type.WRITE || type == RowCommand.Type.ADD;
+    return RowCommand.readType(command).addsData();
   }
 
   @Override

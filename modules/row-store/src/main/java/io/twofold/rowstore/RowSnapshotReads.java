@@ -22,7 +22,8 @@ public final class RowSnapshotReads {
       case GET -> SnapshotRead.ofKey(key, row -> view.encodeResult(row, 0));
       case CHECK -> SnapshotRead.ofKey(key, row -> checkRow(layouts.apply(key), view, row));
       case SCAN, REVERSE_SCAN -> createScan(layouts.apply(key), view.decodeScan());
-      case WRITE, ADD, DELETE -> throw new IllegalArgumentException("a snapshot is read-only");
+      case WRITE, ADD, DELETE, EXPRESSION_UPDATE, BOUNDED_ADD ->
+          throw new IllegalArgumentException("a snapshot is read-only");
     };
   }
 

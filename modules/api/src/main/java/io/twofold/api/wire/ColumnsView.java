@@ -71,11 +71,16 @@ public final class ColumnsView {
     size = 0;
   }
 
-  void readField(WireReader reader) throws IOException {
-    if (size == MAX_FIELDS) {
+  /** Throws unless a list of {@code fieldCount} columns may get another. */
+  static void requireCapacity(int fieldCount) {
+    if (fieldCount == MAX_FIELDS) {
       throw TwofoldException.invalid(
           ErrorCode.TOO_LARGE, "an operation names more than " + MAX_FIELDS + " columns");
     }
+  }
+
+  void readField(WireReader reader) throws IOException {
+    requireCapacity(size);
     if (size == fields.length) {
       fields = Arrays.copyOf(fields, 2 * size + 2);
       for (int position = size; position < fields.length; position++) {

@@ -28,6 +28,7 @@ public final class DocumentOperationView implements OperationView {
   private final NameView path = new NameView();
   private final TextView json;
   private boolean create;
+  private final ExpressionFields expressions = new ExpressionFields();
   private boolean forUpdate;
   private @Nullable Boolean exists;
   private @Nullable Integer length;
@@ -91,6 +92,20 @@ public final class DocumentOperationView implements OperationView {
     return slice;
   }
 
+  public ExpressionFields expressions() {
+    return expressions;
+  }
+
+  @Override
+  public boolean hasRules() {
+    return expressions.isPresent();
+  }
+
+  @Override
+  public boolean isComputed() {
+    return expressions.expression() != null;
+  }
+
   @Override
   public boolean isWrite() {
     return kind != Kind.GET && kind != Kind.SCAN && kind != Kind.CHECK;
@@ -103,6 +118,26 @@ public final class DocumentOperationView implements OperationView {
 
   @Override
   public Operation toOperation() {
+    String expression = expressions.expression();
+    String condition = expressions.condition();
+    if (expression != null) {
+      return new Operation.DocumentExpressionSet(
+          collection(),
+          key.toString(),
+          path.toString(),
+          expression,
+          create,
+          expressions.parameters(),
+          condition);
+    }
+    return condition == null
+        ? toPlainOperation()
+        : new Operation.DocumentConditionalWrite(
+            toPlainOperation(), expressions.parameters(), condition);
+  }
+
+  @Override
+  public Operation.DocumentOperation toPlainOperation() {
     String name = key.toString();
     String pointer = path.toString();
     return switch (kind) {
@@ -130,6 +165,7 @@ public final class DocumentOperationView implements OperationView {
     key.clear();
     json.clear();
     create = false;
+    expressions.clear();
     forUpdate = false;
     exists = null;
     length = null;
@@ -163,8 +199,14 @@ public final class DocumentOperationView implements OperationView {
         case DocumentOperationWire.LIMIT -> limit = reader.readInt();
         case DocumentOperationWire.CURSOR -> cursor = reader.readToken();
         case DocumentOperationWire.FILTER -> filter = readFilter(reader);
-        default -> throw reader.createUnknownFieldException("the document operation");
+        default -> expressions.readField(reader, field, "the document operation");
       }
+    }
+    if (isComputed() && kind != Kind.SET) {
+      throw WireReader.malformed("only document.set takes expression");
+    }
+    if (isComputed() && json.isPresent()) {
+      throw WireReader.malformed("document.set takes either value or expression, not both");
     }
     collection.clearUnless(hasCollection);
     path.clearUnless(hasPath);

@@ -36,6 +36,11 @@ final class DocumentOperationWire {
 
   /** Writes the fields of an {@code Operation}. */
   static void write(WireWriter writer, Operation.DocumentOperation operation) {
+    writer.endMessage(writeFields(writer, operation));
+  }
+
+  /** Returns the start of the unfinished message. */
+  private static int writeFields(WireWriter writer, Operation.DocumentOperation operation) {
     int start;
     if (operation instanceof Operation.DocumentAppend append) {
       start = begin(writer, DOCUMENT_APPEND_FIELD_NUMBER, append, append.path(), append.json());
@@ -75,12 +80,20 @@ final class DocumentOperationWire {
       start = begin(writer, DOCUMENT_UNSET_FIELD_NUMBER, unset, unset.path(), null);
     } else if (operation instanceof Operation.DocumentDelete delete) {
       start = begin(writer, DOCUMENT_DELETE_FIELD_NUMBER, delete, null, null);
+    } else if (operation instanceof Operation.DocumentExpressionSet set) {
+      start = begin(writer, DOCUMENT_SET_FIELD_NUMBER, set, set.path(), null);
+      writer.writeFlag(CREATE, set.create());
+      ExpressionFields.writeCondition(writer, set.condition(), set.parameters());
+      writer.writeString(ExpressionFields.EXPRESSION, set.expression());
+    } else if (operation instanceof Operation.DocumentConditionalWrite conditional) {
+      start = writeFields(writer, conditional.write());
+      ExpressionFields.writeCondition(writer, conditional.condition(), conditional.parameters());
     } else {
       Operation.DocumentCheck check = (Operation.DocumentCheck) operation;
       start = begin(writer, DOCUMENT_CHECK_FIELD_NUMBER, check, check.path(), check.json());
       writeConditions(writer, check.exists(), check.length());
     }
-    writer.endMessage(start);
+    return start;
   }
 
   private static void writeConditions(

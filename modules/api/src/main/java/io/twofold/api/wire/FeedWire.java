@@ -182,7 +182,7 @@ public final class FeedWire {
     for (int field; (field = reader.nextField()) != 0; ) {
       switch (field) {
         case ID_FIELD_NUMBER -> id = reader.readString();
-        case OPERATIONS_FIELD_NUMBER -> operations.add(operationReader.read().toOperation());
+        case OPERATIONS_FIELD_NUMBER -> operations.add(operationReader.read().toPlainOperation());
         case COMMIT_TIME_MS_FIELD_NUMBER -> commitTimeMs = reader.readLong();
         case POSITION_FIELD_NUMBER -> position = reader.readString();
         case CATALOG_VERSION_FIELD_NUMBER -> catalogVersion = reader.readLong();

@@ -7,8 +7,17 @@ import io.twofold.model.Operation;
 public sealed interface OperationView permits RowOperationView, DocumentOperationView {
   boolean isWrite();
 
+  /** Returns whether it has an expression, a condition, or an option of {@code row.add}. */
+  boolean hasRules();
+
+  /** Returns whether only its participant knows what it writes, and so reports that (R101). */
+  boolean isComputed();
+
   /** Returns the id of the table or collection, or throws like {@link Catalog#getTable}. */
   int getStoreId(Catalog catalog);
 
   Operation toOperation();
+
+  /** Returns the operation without its rules, as the feed has it. It must not be computed. */
+  Operation toPlainOperation();
 }

@@ -158,11 +158,12 @@ public final class RequestView {
 
   /**
    * Writes the operation that was read last as {@link FeedWire#encodeOperations} does, with each
-   * value as it was converted.
+   * value as it was converted and without its rules.
    */
   public void copyOperation(int index, OperationView operation, WireWriter writer) {
-    if (operation instanceof RowOperationView row && row.isChangedByConversion()) {
-      RequestWire.writeOperations(writer, List.of(row.toOperation()));
+    if (operation.hasRules()
+        || (operation instanceof RowOperationView row && row.isChangedByConversion())) {
+      RequestWire.writeOperations(writer, List.of(operation.toPlainOperation()));
     } else {
       int start = operationStarts[index];
       writer.writeFields(reader.getBytes(), start, reader.getPosition() - start);

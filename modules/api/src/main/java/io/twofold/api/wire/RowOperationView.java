@@ -33,6 +33,8 @@ public final class RowOperationView implements OperationView {
   private @Nullable String cursor;
   private boolean reverse;
   private @Nullable RowFilterView filter;
+  private boolean create;
+  private final ExpressionFields expressions = new ExpressionFields();
 
   RowOperationView(Kind kind) {
     this.kind = kind;
@@ -92,6 +94,26 @@ public final class RowOperationView implements OperationView {
     return filter;
   }
 
+  public boolean create() {
+    return create;
+  }
+
+  public ExpressionFields expressions() {
+    return expressions;
+  }
+
+  @Override
+  public boolean hasRules() {
+    return kind == Kind.ADD
+        ? create || !lowerBound.isEmpty() || !upperBound.isEmpty()
+        : expressions.isPresent();
+  }
+
+  @Override
+  public boolean isComputed() {
+    return create || !expressions.columnExpressions().isEmpty();
+  }
+
   @Override
   public boolean isWrite() {
     return kind != Kind.GET && kind != Kind.SCAN && kind != Kind.CHECK;
@@ -104,6 +126,28 @@ public final class RowOperationView implements OperationView {
 
   @Override
   public Operation toOperation() {
+    if (kind == Kind.ADD && hasRules()) {
+      return new Operation.RowBoundedAdd(
+          table.toString(),
+          key.toMap(),
+          values.toMap(),
+          create,
+          lowerBound.toMap(),
+          upperBound.toMap());
+    }
+    return hasRules()
+        ? new Operation.RowExpressionUpdate(
+            table.toString(),
+            key.toMap(),
+            values.toMap(),
+            expressions.columnExpressions(),
+            expressions.parameters(),
+            expressions.condition())
+        : toPlainOperation();
+  }
+
+  @Override
+  public Operation.RowOperation toPlainOperation() {
     String name = table.toString();
     return switch (kind) {
       case GET -> new Operation.RowGet(name, key.toMap(), forUpdate);
@@ -145,6 +189,8 @@ public final class RowOperationView implements OperationView {
     cursor = null;
     reverse = false;
     filter = null;
+    create = false;
+    expressions.clear();
     int fieldMask = 0;
     for (int field; (field = reader.nextField()) != 0; ) {
       fieldMask |= 1 << field;
@@ -164,8 +210,13 @@ public final class RowOperationView implements OperationView {
         case RowOperationWire.REVERSE -> reverse = reader.readBoolean();
         case RowOperationWire.FILTER ->
             filter = (filter == null ? new RowFilterView() : filter).read(reader);
-        default -> throw reader.createUnknownFieldException("the row operation");
+        case RowOperationWire.CREATE -> create = reader.readBoolean();
+        default -> expressions.readField(reader, field, "the row operation");
       }
+    }
+    if (expressions.isPresent() && kind != Kind.UPDATE) {
+      throw WireReader.malformed(
+          "of the row operations, only row.update takes condition and expressions");
     }
     table.clearUnless(hasTable);
     return fieldMask;

@@ -25,6 +25,7 @@ final class RowOperationWire {
   static final int LIMIT = 8;
   static final int CURSOR = 9;
   static final int REVERSE = 10;
+  static final int CREATE = 11;
   static final int FILTER = 20;
 
   private RowOperationWire() {}
@@ -56,6 +57,15 @@ final class RowOperationWire {
       if (filter != null) {
         RowFilterView.write(writer, filter);
       }
+    } else if (operation instanceof Operation.RowExpressionUpdate update) {
+      start = begin(writer, ROW_UPDATE_FIELD_NUMBER, update, update.values());
+      ExpressionFields.writeCondition(writer, update.condition(), update.parameters());
+      ExpressionFields.writeColumnExpressions(writer, update.expressions());
+    } else if (operation instanceof Operation.RowBoundedAdd add) {
+      start = begin(writer, ROW_ADD_FIELD_NUMBER, add, add.deltas());
+      ValueWire.writeColumns(writer, LOWER_BOUND, add.min());
+      ValueWire.writeColumns(writer, UPPER_BOUND, add.max());
+      writer.writeFlag(CREATE, add.create());
     } else {
       Operation.RowCheck check = (Operation.RowCheck) operation;
       start = begin(writer, ROW_CHECK_FIELD_NUMBER, check, check.values());

@@ -1,6 +1,7 @@
 package io.twofold.checker.workload;
 
 import io.twofold.checker.Access;
+import io.twofold.model.ErrorCode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -25,6 +26,7 @@ final class ActionGenerator {
   private final RandomGenerator random;
   private final int keyCount;
   private final int maxActionCount;
+  private final int exclusiveAddPercent;
   private final boolean scansDocumentsUnderLocks;
   private final Payloads payloads;
   private final Lists lists;
@@ -41,6 +43,7 @@ final class ActionGenerator {
     this.registers = new Registers(payloads, keyCount);
     this.counters = counters;
     this.maxActionCount = random.nextInt(2, 6);
+    this.exclusiveAddPercent = List.of(0, 10, 10, 60).get(random.nextInt(4));
     for (DataType type : DataType.values()) {
       weightedTypes.addAll(Collections.nCopies(1 << (2 * random.nextInt(3)), type));
     }
@@ -106,7 +109,7 @@ final class ActionGenerator {
     }
     return List.of(
         writing
-            ? counters.add(index, random.nextInt(-5, 6))
+            ? counters.add(index, random.nextInt(-5, 6), drawAddForm())
             : counters.read(index, drawForUpdate(readOnly)));
   }
 
@@ -124,6 +127,14 @@ final class ActionGenerator {
     if (expectedValue == Access.ABSENT && random.nextInt(4) > 0) {
       return List.of(registers.insert(register));
     }
+    if (register instanceof DocumentRegister document && random.nextBoolean()) {
+      Action write = drawWrite(register, false);
+      return List.of(
+          Action.ofWrite(
+                  document.addCondition(write.operation(), expectedValue),
+                  write.writes().getFirst())
+              .requireValue(register.key(), expectedValue, ErrorCode.CHECK_FAILED));
+    }
     Action check = registers.check(register, expectedValue);
     return random.nextInt(4) == 0
         ? List.of(check)
@@ -131,6 +142,9 @@ final class ActionGenerator {
   }
 
   private Action drawWrite(Register register, boolean exists) {
+    if (exists && random.nextInt(3) == 0) {
+      return registers.write(register, register::createComputedUpdate);
+    }
     return random.nextInt(3) == 0
         ? registers.delete(register)
         : registers.write(register, exists ? register::createUpdate : register::createPut);
@@ -157,6 +171,13 @@ final class ActionGenerator {
 
   private Register drawRow(int partition) {
     return new RowRegister(payloads, partition, random.nextInt(RowRegister.SLOT_COUNT));
+  }
+
+  private Counters.AddForm drawAddForm() {
+    if (random.nextInt(100) >= exclusiveAddPercent) {
+      return Counters.AddForm.PLAIN;
+    }
+    return random.nextInt(3) == 0 ? Counters.AddForm.BOUNDED : Counters.AddForm.EXPRESSION;
   }
 
   private boolean drawForUpdate(boolean readOnly) {

@@ -38,6 +38,13 @@ final class Counters {
                   .withMax(Value.of(History.MAX_BALANCE))));
   private static final int BIT_COUNT = 62;
 
+  /** The operations that add to a counter. */
+  enum AddForm {
+    PLAIN,
+    BOUNDED,
+    EXPRESSION
+  }
+
   private static final class Row {
     final int index;
     int usedBitCount;
@@ -67,7 +74,7 @@ final class Counters {
     return activeRows.get(slot).created;
   }
 
-  Action add(int slot, long delta) {
+  Action add(int slot, long delta, AddForm form) {
     Row row = activeRows.get(slot);
     int bitIndex = row.usedBitCount++;
     if (row.usedBitCount == BIT_COUNT) {
@@ -75,12 +82,36 @@ final class Counters {
     }
     Map<String, Value> deltas =
         new TreeMap<>(Map.of("balance", Value.of(delta), "mask", Value.of(1L << bitIndex)));
+    Operation operation =
+        switch (form) {
+          case PLAIN -> new Operation.RowAdd(TABLE, createKey(row), deltas);
+          case BOUNDED ->
+              new Operation.RowBoundedAdd(
+                  TABLE,
+                  createKey(row),
+                  deltas,
+                  bitIndex % 2 == 0,
+                  Map.of("balance", Value.of(History.MIN_BALANCE)),
+                  Map.of("balance", Value.of(History.MAX_BALANCE)));
+          case EXPRESSION ->
+              new Operation.RowExpressionUpdate(
+                  TABLE,
+                  createKey(row),
+                  Map.of(),
+                  new TreeMap<>(Map.of("balance", "balance + delta", "mask", "mask + bit")),
+                  new TreeMap<>(Map.of("delta", Value.of(delta), "bit", Value.of(1L << bitIndex))),
+                  "balance + delta >= "
+                      + History.MIN_BALANCE
+                      + " && balance + delta <= "
+                      + History.MAX_BALANCE);
+        };
+    ErrorCode code = form == AddForm.EXPRESSION ? ErrorCode.CHECK_FAILED : ErrorCode.BOUND_VIOLATED;
     return new Action(
-        new Operation.RowAdd(TABLE, createKey(row), deltas),
+        operation,
         null,
         List.of(),
         List.of(new Access.CounterAdd(getName(row), bitIndex, delta)),
-        new Action.Rejection(ErrorCode.BOUND_VIOLATED, new Access.CounterRejection(getName(row))));
+        new Action.Rejection(code, new Access.CounterRejection(getName(row))));
   }
 
   Action read(int slot, boolean forUpdate) {

@@ -3,6 +3,8 @@ package io.twofold.checker.workload;
 import io.twofold.checker.Access;
 import io.twofold.model.Operation;
 import io.twofold.model.Result;
+import io.twofold.model.Value;
+import java.util.Map;
 
 /** A register in the document store. */
 record DocumentRegister(Payloads payloads, int index) implements Register {
@@ -59,6 +61,28 @@ record DocumentRegister(Payloads payloads, int index) implements Register {
   @Override
   public Operation createDelete() {
     return new Operation.DocumentDelete(COLLECTION, key());
+  }
+
+  @Override
+  public Operation createComputedUpdate(long value) {
+    return new Operation.DocumentExpressionSet(
+        COLLECTION,
+        key(),
+        PATH,
+        "size(document.value) > 0 ? next : document.value",
+        false,
+        Map.of("next", Value.of(payloads.encode(value))),
+        "document.value != next");
+  }
+
+  /** Makes {@code write} a compare-and-set. */
+  Operation addCondition(Operation write, long expectedValue) {
+    return new Operation.DocumentConditionalWrite(
+        (Operation.DocumentOperation) write,
+        Map.of("expected", Value.of(payloads.encode(expectedValue))),
+        expectedValue == Access.ABSENT
+            ? "document == null"
+            : "has(document.value) && document.value == expected");
   }
 
   private String encodeDocument(long value) {

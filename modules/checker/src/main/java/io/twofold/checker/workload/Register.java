@@ -23,4 +23,7 @@ sealed interface Register permits RowRegister, DocumentRegister {
   Operation createUpdate(long value);
 
   Operation createDelete();
+
+  /** Like {@link #createUpdate}, by an expression that reads the stored value. */
+  Operation createComputedUpdate(long value);
 }

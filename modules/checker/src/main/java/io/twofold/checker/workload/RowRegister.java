@@ -99,6 +99,17 @@ record RowRegister(Payloads payloads, int partition, int slot) implements Regist
     return new Operation.RowDelete(TABLE, createKey());
   }
 
+  @Override
+  public Operation createComputedUpdate(long value) {
+    return new Operation.RowExpressionUpdate(
+        TABLE,
+        createKey(),
+        Map.of(SERIAL, Value.of(value)),
+        Map.of("value", "size(value) > 0 ? next : value"),
+        Map.of("next", Value.of(payloads.encode(value))),
+        "value != next");
+  }
+
   private Map<String, Value> createKey() {
     return new TreeMap<>(Map.of("partition", Value.of(partition), "slot", Value.of(slot)));
   }

@@ -7,6 +7,7 @@ import io.twofold.api.wire.RequestView;
 import io.twofold.api.wire.RowOperationView;
 import io.twofold.api.wire.TextView;
 import io.twofold.api.wire.WireWriter;
+import io.twofold.coordinator.FeedTemplate;
 import io.twofold.coordinator.ShardResult;
 import io.twofold.coordinator.Work;
 import io.twofold.coordinator.feed.FeedLog;
@@ -20,7 +21,9 @@ import io.twofold.model.TwofoldException;
 import io.twofold.transaction.BoundOperation;
 import io.twofold.transaction.InternalArgument;
 import io.twofold.transaction.OperationBinder;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -83,6 +86,7 @@ public final class OperationCodec {
     WireWriter feedWrites = catalog.hasFeed() ? new WireWriter(request.getByteCount()) : null;
     boolean isStep = request.kind() != RequestView.Kind.TRANSACT;
     IntSet storeIds = isStep ? new IntLinkedOpenHashSet(4) : IntSet.of();
+    IntList feedGaps = null;
     boolean onlyWrites = true;
     int groupKey = Work.NO_GROUP;
     for (int index = 0; index < request.getOperationCount(); index++) {
@@ -99,7 +103,13 @@ public final class OperationCodec {
                 : groupKey | Work.MULTIPLE_DOCUMENTS_FLAG;
       }
       if (feedWrites != null && operation.isWrite()) {
-        request.copyOperation(index, operation, feedWrites);
+        if (operation.isComputed()) {
+          feedGaps = feedGaps == null ? new IntArrayList() : feedGaps;
+          feedGaps.add(index);
+          feedGaps.add(feedWrites.size());
+        } else {
+          request.copyOperation(index, operation, feedWrites);
+        }
       }
       if (isStep) {
         storeIds.add(operation.getStoreId(catalog));
@@ -109,11 +119,12 @@ public final class OperationCodec {
       throw new TwofoldException(Status.INVALID, FeedLog.OVERSIZE_WRITES);
     }
     memoryReserver.accept(builder.estimatePartBytes());
+    byte[] feedBytes = feedWrites == null ? Work.NO_FEED_WRITES : feedWrites.toByteArray();
     Work work =
         builder.build(
             catalog.version(),
             onlyWrites ? groupKey : groupKey | Work.READS_FLAG,
-            feedWrites == null ? Work.NO_FEED_WRITES : feedWrites.toByteArray());
+            feedGaps == null ? feedBytes : FeedTemplate.encodeTemplate(feedGaps, feedBytes));
     return isStep ? work.withStoreIds(List.copyOf(storeIds)) : work;
   }
 

@@ -62,6 +62,7 @@ final class CommandRunner {
 
   void start(DocumentBranch branch) {
     branch.writtenDocument = null;
+    branch.resolvedWrite = null;
     branch.exclusiveKeys = null;
     resume(branch);
   }
@@ -77,7 +78,11 @@ final class CommandRunner {
       branch.isResumed = false;
       CommandCursor commands = branch.getCommands();
       if (branch.writtenDocument != null) {
-        applyWrite(branch, branch.writtenDocument, commands.bytes());
+        RuleWrite.Accepted resolved = branch.resolvedWrite;
+        applyWrite(
+            branch,
+            branch.writtenDocument,
+            resolved == null ? commands.bytes() : ByteSlice.of(resolved.command()));
       } else if (!commands.hasCommand()) {
         validateAndFinish(branch);
       } else if (branch.budget == null
@@ -99,6 +104,8 @@ final class CommandRunner {
     DocumentCommand decoded = DocumentCommand.decode(bytes);
     if (decoded instanceof DocumentCommand.Read read) {
       startRead(branch, read);
+    } else if (decoded instanceof RuleWrite write) {
+      write.resolveWrite(branch, bytes.length(), this::continueRuleWrite);
     } else if (decoded instanceof DocumentCommand.VersionCheck check) {
       new DocumentRead(
               branch, check.key(), null, true, (hold, _) -> completeVersionCheck(hold, check))
@@ -120,6 +127,20 @@ final class CommandRunner {
       resume(branch);
     } else if (hold != null) {
       participant.store().get(key, null, POSSIBLY_STALE, hold);
+    }
+  }
+
+  private void continueRuleWrite(DocumentHold hold, RuleWrite.Resolution resolution) {
+    switch (resolution) {
+      case RuleWrite.Rejected(ErrorCode code, String predicate) ->
+          reject(hold.branch, code, hold.key, predicate);
+      case RuleWrite.Accepted accepted -> {
+        if (hold.branch.reserveData(accepted.command().length)) {
+          hold.branch.resolvedWrite = accepted;
+          hold.branch.writtenDocument = hold;
+          resume(hold.branch);
+        }
+      }
     }
   }
 
@@ -223,7 +244,13 @@ final class CommandRunner {
       hold.isWritten = true;
       hold.isDraftValidated = false;
       branch.writtenDocument = null;
-      completeCommand(branch, CommandResults.EMPTY);
+      RuleWrite.Accepted resolved = branch.resolvedWrite;
+      if (resolved == null) {
+        completeCommand(branch, CommandResults.EMPTY);
+      } else {
+        branch.resolvedWrite = null;
+        completeGet(branch, hold.key, resolved.feedWrite(), resolved.feedWrite().length);
+      }
     } else {
       access.loadBody(hold, branch);
     }
@@ -344,6 +371,7 @@ final class CommandRunner {
     TransactionError rejection =
         new TransactionError(code, message, branch.getCommands().operationIndex());
     if (branch.recordMemberRejection(rejection)) {
+      branch.resolvedWrite = null;
       branch.writtenDocument = null;
       completeCommand(branch, CommandResults.EMPTY);
     } else {

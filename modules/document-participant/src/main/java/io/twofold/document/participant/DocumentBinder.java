@@ -23,12 +23,16 @@ import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.model.TwofoldException;
+import io.twofold.model.Value;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.transaction.BoundOperation;
 import io.twofold.transaction.InternalArgument;
 import io.twofold.transaction.OperationBinder;
+import io.twofold.transaction.expression.BoundExpression;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Validates document operations and translates them to {@link DocumentCommand}s. */
 public final class DocumentBinder implements OperationBinder<DocumentOperationView> {
@@ -83,7 +87,13 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
     switch (operation.kind()) {
       case GET -> bindGet(operation, key, bound);
       case CHECK -> bindCheck(operation, key, bound);
-      default -> bindWrite(operation, key, WriteTimes.NONE, bound);
+      default -> {
+        if (operation.hasRules()) {
+          bindRuleWrite(operation, key, catalog.hasFeed(), bound);
+        } else {
+          bindWrite(operation, key, WriteTimes.NONE, bound);
+        }
+      }
     }
   }
 
@@ -172,6 +182,43 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
     for (ByteWriter writer : List.of(command, bound.fingerprintInputWriter())) {
       writer.writeOptional(length, (count, output) -> output.writeVarint(count));
     }
+  }
+
+  /** Encodes a {@link RuleWrite}. Its names for the feed are no part of the meaning. */
+  private static void bindRuleWrite(
+      DocumentOperationView write, ByteWriter key, boolean hasFeed, BoundOperation bound) {
+    ByteWriter command =
+        bound.commandWriter().writeByte(DocumentCommand.RULE_WRITE).writeBytes(key);
+    Map<String, Value> parameters = write.expressions().parameters();
+    encodeExpression(write.expressions().condition(), parameters, command);
+    encodeExpression(write.expressions().expression(), parameters, command);
+    if (!write.isComputed()) {
+      bindWrite(write, key, WriteTimes.NONE, bound);
+      return;
+    }
+    validatePath(write);
+    command.writeEnum(getPrecondition(write)).writeBytes(write.path().utf8());
+    bound.fingerprintInputWriter().writeRaw(command);
+    command.writeBoolean(hasFeed);
+    if (hasFeed) {
+      command.writeString(write.collection()).writeString(write.key().toString());
+    }
+  }
+
+  private static void encodeExpression(
+      @Nullable String source, Map<String, Value> parameters, ByteWriter command) {
+    command.writeOptional(
+        source,
+        (text, output) ->
+            BoundExpression.encodeSource(
+                text, parameters, DocumentBinder::resolveVariable, output));
+  }
+
+  private static BoundExpression.Binding resolveVariable(String name) {
+    if (!name.equals(DocumentScope.VARIABLE_NAME)) {
+      throw createError("variable " + name + " is neither document nor in parameters");
+    }
+    return new BoundExpression.Slot(0);
   }
 
   /** A path fixes the depth of its value, so the nesting limit needs no stored document. */

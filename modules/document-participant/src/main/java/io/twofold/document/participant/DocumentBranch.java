@@ -53,6 +53,9 @@ final class DocumentBranch extends Branch implements Runnable {
   /** The document of the current command, if that is a write and has its lock. */
   @Nullable DocumentHold writtenDocument;
 
+  /** The plain write that the current command has become, if that is a {@link RuleWrite}. */
+  RuleWrite.@Nullable Accepted resolvedWrite;
+
   /** The keys that the request's commands lock exclusively, once a read has needed them. */
   @Nullable Set<ByteKey> exclusiveKeys;
 

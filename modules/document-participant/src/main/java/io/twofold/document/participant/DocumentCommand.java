@@ -13,14 +13,16 @@ import io.twofold.runtime.DecodingException;
 import io.twofold.transaction.CommandResults;
 import org.jspecify.annotations.Nullable;
 
-/** A read as a participant receives it. A write is only viewed, by a {@link CommandView}. */
-sealed interface DocumentCommand {
+/** A command that reads a document. A plain write is only viewed, by a {@link CommandView}. */
+sealed interface DocumentCommand
+    permits DocumentCommand.Read, DocumentCommand.VersionCheck, DocumentCommand.Scan, RuleWrite {
   int GET = 0;
   int CHECK = 1;
   int WRITE = 2;
   int GET_SLICE = 3;
   int SCAN = 4;
   int CHECK_VERSION = 5;
+  int RULE_WRITE = 6;
 
   ByteKey key();
 
@@ -158,6 +160,7 @@ sealed interface DocumentCommand {
                   : new Operation.ArraySlice(
                       (int) reader.readSignedVarint(), reader.readVarintAsInt()));
       case CHECK -> new Check(key, reader.readString(), ValueCondition.decode(reader));
+      case RULE_WRITE -> RuleWrite.decode(key, reader);
       case CHECK_VERSION -> new VersionCheck(key, reader.readLong());
       case SCAN ->
           new Scan(

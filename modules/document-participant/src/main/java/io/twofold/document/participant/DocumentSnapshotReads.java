@@ -39,6 +39,7 @@ public final class DocumentSnapshotReads {
                       read, DocumentCommand.project(text, read.path()), collectionNames, mapping));
       case DocumentCommand.VersionCheck _ ->
           throw new DecodingException("a snapshot has no document versions");
+      case RuleWrite _ -> throw new DecodingException("a snapshot cannot be written");
       case DocumentCommand.Scan scan ->
           new SnapshotRead(
               // One more document tells whether the page is the last.

@@ -7,6 +7,7 @@ import io.twofold.model.Request;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -109,17 +110,35 @@ public final class RequestJson {
   private static String[] listFieldNames(String op) {
     return switch (op) {
       case "row.get" -> new String[] {"op", "table", "key", "for_update"};
-      case "row.insert", "row.put", "row.update" -> new String[] {"op", "table", "key", "values"};
-      case "row.add" -> new String[] {"op", "table", "key", "deltas"};
+      case "row.insert", "row.put" -> new String[] {"op", "table", "key", "values"};
+      case "row.update" ->
+          new String[] {"op", "table", "key", "values", "expressions", "parameters", "condition"};
+      case "row.add" -> new String[] {"op", "table", "key", "deltas", "create", "min", "max"};
       case "row.delete" -> new String[] {"op", "table", "key"};
       case "row.check" -> new String[] {"op", "table", "key", "exists", "values", "min", "max"};
       case "document.get" ->
           new String[] {"op", "collection", "key", "path", "for_update", "slice"};
-      case "document.insert", "document.put" -> new String[] {"op", "collection", "key", "value"};
-      case "document.set", "document.append" ->
-          new String[] {"op", "collection", "key", "path", "value", "create"};
-      case "document.unset" -> new String[] {"op", "collection", "key", "path"};
-      case "document.delete" -> new String[] {"op", "collection", "key"};
+      case "document.insert", "document.put" ->
+          new String[] {"op", "collection", "key", "value", "parameters", "condition"};
+      case "document.set" ->
+          new String[] {
+            "op",
+            "collection",
+            "key",
+            "path",
+            "value",
+            "create",
+            "expression",
+            "parameters",
+            "condition"
+          };
+      case "document.append" ->
+          new String[] {
+            "op", "collection", "key", "path", "value", "create", "parameters", "condition"
+          };
+      case "document.unset" ->
+          new String[] {"op", "collection", "key", "path", "parameters", "condition"};
+      case "document.delete" -> new String[] {"op", "collection", "key", "parameters", "condition"};
       case "document.check" ->
           new String[] {"op", "collection", "key", "path", "exists", "value", "length"};
       default -> throw createUnknownOpException(op);
@@ -133,8 +152,8 @@ public final class RequestJson {
       case "row.get" -> new Operation.RowGet(table, key, fields.getBooleanOrFalse("for_update"));
       case "row.insert" -> new Operation.RowInsert(table, key, fields.getColumnsOrEmpty("values"));
       case "row.put" -> new Operation.RowPut(table, key, fields.getColumnsOrEmpty("values"));
-      case "row.update" -> new Operation.RowUpdate(table, key, fields.get("values").asColumns());
-      case "row.add" -> new Operation.RowAdd(table, key, fields.get("deltas").asColumns());
+      case "row.update" -> readRowUpdate(table, key, fields);
+      case "row.add" -> readRowAdd(table, key, fields);
       case "row.delete" -> new Operation.RowDelete(table, key);
       case "row.check" ->
           new Operation.RowCheck(
@@ -148,7 +167,66 @@ public final class RequestJson {
     };
   }
 
+  private static Operation readRowUpdate(String table, Map<String, Value> key, JsonFields fields) {
+    Map<String, String> expressions = new LinkedHashMap<>();
+    fields
+        .getColumnsOrEmpty("expressions")
+        .forEach(
+            (column, source) -> {
+              if (!(source instanceof Value.Text)) {
+                throw JsonInput.malformed(
+                    "the expression of column "
+                        + JsonInput.abbreviate(column)
+                        + " must be a string");
+              }
+              expressions.put(column, source.asString());
+            });
+    Map<String, Value> values =
+        expressions.isEmpty()
+            ? fields.get("values").asColumns()
+            : fields.getColumnsOrEmpty("values");
+    String condition = fields.getStringOrNull("condition");
+    return expressions.isEmpty() && condition == null
+        ? new Operation.RowUpdate(table, key, values)
+        : new Operation.RowExpressionUpdate(
+            table, key, values, expressions, fields.getColumnsOrEmpty("parameters"), condition);
+  }
+
+  private static Operation readRowAdd(String table, Map<String, Value> key, JsonFields fields) {
+    Map<String, Value> deltas = fields.get("deltas").asColumns();
+    boolean create = fields.getBooleanOrFalse("create");
+    Map<String, Value> min = fields.getColumnsOrEmpty("min");
+    Map<String, Value> max = fields.getColumnsOrEmpty("max");
+    return !create && min.isEmpty() && max.isEmpty()
+        ? new Operation.RowAdd(table, key, deltas)
+        : new Operation.RowBoundedAdd(table, key, deltas, create, min, max);
+  }
+
   private static Operation readDocumentOperation(String op, JsonFields fields) {
+    String expression = fields.getStringOrNull("expression");
+    String condition = fields.getStringOrNull("condition");
+    Map<String, Value> parameters = fields.getColumnsOrEmpty("parameters");
+    if (expression == null) {
+      Operation.DocumentOperation operation = readPlainDocumentOperation(op, fields);
+      return condition == null
+          ? operation
+          : new Operation.DocumentConditionalWrite(operation, parameters, condition);
+    }
+    if (fields.findAllowingNull("value").isPresent()) {
+      throw JsonInput.malformed("document.set takes either value or expression, not both");
+    }
+    return new Operation.DocumentExpressionSet(
+        fields.getString("collection"),
+        fields.getString("key"),
+        fields.getString("path"),
+        expression,
+        fields.getBooleanOrFalse("create"),
+        parameters,
+        condition);
+  }
+
+  private static Operation.DocumentOperation readPlainDocumentOperation(
+      String op, JsonFields fields) {
     String collection = fields.getString("collection");
     String key = fields.getString("key");
     String optionalPath = fields.getStringOrEmpty("path");

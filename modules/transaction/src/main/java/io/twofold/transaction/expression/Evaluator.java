@@ -1,0 +1,177 @@
+package io.twofold.transaction.expression;
+
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Value;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates the expressions of one operation. Each node runs at most once, in time linear in the
+ * size of its operands, so a limit on the total size of all operands bounds time and memory.
+ */
+public final class Evaluator {
+  /** What a number or any other operand of a fixed size counts. */
+  private static final int MIN_OPERAND_BYTES = 64;
+
+  /** Decimal arithmetic takes about as long as copying this much. */
+  private static final int DECIMAL_OPERAND_BYTES = 1_024;
+
+  /** Covers parsing. It counts on a cache hit too, which keeps evaluation deterministic. */
+  private static final int SOURCE_CHAR_BYTES = 32;
+
+  private final Scope scope;
+  private final long maxExaminedBytes;
+  private long examinedBytes;
+
+  public Evaluator(Scope scope, long maxExaminedBytes) {
+    this.scope = scope;
+    this.maxExaminedBytes = maxExaminedBytes;
+  }
+
+  public long getExaminedBytes() {
+    return examinedBytes;
+  }
+
+  /** Returns a {@link Value}, or a {@link Structure} of the scope. */
+  public Object evaluateExpression(BoundExpression bound) throws EvaluationException {
+    examinedBytes += (long) SOURCE_CHAR_BYTES * bound.expression.source().length();
+    try {
+      return evaluateNode(bound.expression.root(), bound);
+    } catch (EvaluationException e) {
+      throw new EvaluationException(e.getCode(), e.getMessage() + " in " + bound.describeSource());
+    }
+  }
+
+  /** Throws CHECK_FAILED if {@code condition} is present and false. */
+  public void requireCondition(@Nullable BoundExpression condition) throws EvaluationException {
+    if (condition != null && !Operands.requireBoolean("condition", evaluateExpression(condition))) {
+      throw new EvaluationException(
+          ErrorCode.CHECK_FAILED, condition.describeSource() + " is false");
+    }
+  }
+
+  private Object evaluateNode(Node node, BoundExpression bound) throws EvaluationException {
+    Object result =
+        switch (node) {
+          case Node.Literal(Value value) -> value;
+          case Node.Reference reference -> readReference(reference, bound);
+          case Node.Call(Operator operator, List<Node> arguments) ->
+              operator.applyTo(evaluateNodes(arguments, bound));
+          case Node.Conditional(Node condition, Node whenTrue, Node whenFalse) ->
+              evaluateNode(evaluateBoolean("?", condition, bound) ? whenTrue : whenFalse, bound);
+          case Node.Logical logical -> Value.of(evaluateLogical(logical, bound));
+          case Node.Membership membership -> Value.of(evaluateMembership(membership, bound));
+          case Node.Presence(Node.Reference reference) ->
+              Value.of(findOperand(reference, evaluatePath(reference, bound), bound) != null);
+        };
+    countOperand(result);
+    return result;
+  }
+
+  private Object[] evaluateNodes(List<Node> nodes, BoundExpression bound)
+      throws EvaluationException {
+    Object[] results = new Object[nodes.size()];
+    for (int index = 0; index < results.length; index++) {
+      results[index] = evaluateNode(nodes.get(index), bound);
+    }
+    return results;
+  }
+
+  private boolean evaluateBoolean(String operator, Node node, BoundExpression bound)
+      throws EvaluationException {
+    return Operands.requireBoolean(operator, evaluateNode(node, bound));
+  }
+
+  /** As in CEL, an operand that decides the result hides an error of the other, on either side. */
+  private boolean evaluateLogical(Node.Logical logical, BoundExpression bound)
+      throws EvaluationException {
+    boolean decisive = logical.isDisjunction();
+    String operator = decisive ? "||" : "&&";
+    try {
+      if (evaluateBoolean(operator, logical.left(), bound) == decisive) {
+        return decisive;
+      }
+    } catch (EvaluationException e) {
+      if (e.getCode() == ErrorCode.TOO_LARGE
+          || evaluateBoolean(operator, logical.right(), bound) != decisive) {
+        throw e;
+      }
+      return decisive;
+    }
+    return evaluateBoolean(operator, logical.right(), bound);
+  }
+
+  private boolean evaluateMembership(Node.Membership membership, BoundExpression bound)
+      throws EvaluationException {
+    Object element = evaluateNode(membership.element(), bound);
+    for (Object candidate : evaluateNodes(membership.candidates(), bound)) {
+      countOperand(element);
+      if (Operands.areEqual(Operator.EQUAL, element, candidate)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Object readReference(Node.Reference reference, BoundExpression bound)
+      throws EvaluationException {
+    List<String> path = evaluatePath(reference, bound);
+    Object operand = findOperand(reference, path, bound);
+    if (operand == null) {
+      throw new EvaluationException(
+          ErrorCode.TYPE_MISMATCH,
+          bound.expression.variables().get(reference.variableIndex())
+              + " has no member "
+              + Value.of(String.join(".", path)).describe());
+    }
+    return operand;
+  }
+
+  private @Nullable Object findOperand(
+      Node.Reference reference, List<String> path, BoundExpression bound)
+      throws EvaluationException {
+    Object operand =
+        switch (bound.bindings.get(reference.variableIndex())) {
+          case BoundExpression.Constant(Value value) -> path.isEmpty() ? value : null;
+          case BoundExpression.Slot(int number) -> scope.readOperand(number, path);
+        };
+    if (operand != null) {
+      countOperand(operand);
+    }
+    return operand;
+  }
+
+  private List<String> evaluatePath(Node.Reference reference, BoundExpression bound)
+      throws EvaluationException {
+    if (reference.selectors().isEmpty()) {
+      return List.of();
+    }
+    List<String> path = new ArrayList<>();
+    for (Object selector : evaluateNodes(reference.selectors(), bound)) {
+      path.add(
+          switch (selector) {
+            case Value.Text(String name) -> name;
+            case Value.Int64(long index) -> Long.toString(index);
+            default -> throw EvaluationException.ofOperandTypes("[]", selector);
+          });
+    }
+    return path;
+  }
+
+  private void countOperand(Object operand) throws EvaluationException {
+    int byteCount =
+        switch (operand) {
+          case Value.Text(String text) -> text.length();
+          case Value.Bytes(byte[] bytes) -> bytes.length;
+          case Value.Decimal _ -> DECIMAL_OPERAND_BYTES;
+          case Structure structure -> structure.getByteCount();
+          default -> 0;
+        };
+    examinedBytes += Math.max(MIN_OPERAND_BYTES, byteCount);
+    if (examinedBytes > maxExaminedBytes) {
+      throw new EvaluationException(
+          ErrorCode.TOO_LARGE, "the operands exceed " + maxExaminedBytes + " bytes");
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package io.twofold.transaction.expression;
+
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
+import io.twofold.model.TwofoldException;
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Splits an expression into tokens, with one token of lookahead. Errors are INVALID. */
+final class Lexer {
+  enum Kind {
+    NUMBER,
+    STRING,
+    NAME,
+    SYMBOL,
+    END
+  }
+
+  private static final Pattern TOKEN =
+      Pattern.compile(
+          "(?<number>(?:\\d*+\\.\\d++|\\d++)(?:[eE][+-]?\\d++)?)|(?<name>[A-Za-z_]\\w*+)|&&|\\|\\||[=!<>]=|[-+*/%!<>?:.,()\\[\\]]");
+  private static final String ESCAPE_LETTERS = "abfnrtv\\'\"`?";
+  private static final String ESCAPED_CHARACTERS = "\007\b\f\n\r\t\013\\'\"`?";
+
+  private final String source;
+  private final Matcher matcher;
+  private int tokenOffset;
+  private int offset;
+  private Kind kind = Kind.END;
+  private String text = "";
+
+  Lexer(String source) {
+    this.source = source;
+    this.matcher = TOKEN.matcher(source);
+    takeToken();
+  }
+
+  Kind getKind() {
+    return kind;
+  }
+
+  /** Returns whether the current token is the symbol or keyword {@code expected}. */
+  boolean isAt(String expected) {
+    return kind != Kind.STRING && text.equals(expected);
+  }
+
+  boolean skipIfAt(String expected) {
+    boolean matches = isAt(expected);
+    if (matches) {
+      takeToken();
+    }
+    return matches;
+  }
+
+  void expectToken(String expected) {
+    if (!skipIfAt(expected)) {
+      throw createError("expected '" + expected + "'");
+    }
+  }
+
+  String takeName() {
+    if (kind != Kind.NAME) {
+      throw createError("expected a name");
+    }
+    return takeToken();
+  }
+
+  /** Returns the current token's text, or a string's content, and moves to the next token. */
+  String takeToken() {
+    String taken = text;
+    while (offset < source.length() && " \t\n\r\f".indexOf(source.charAt(offset)) >= 0) {
+      offset++;
+    }
+    tokenOffset = offset;
+    if (offset == source.length()) {
+      kind = Kind.END;
+      text = "";
+    } else if (source.charAt(offset) == '"' || source.charAt(offset) == '\'') {
+      kind = Kind.STRING;
+      text = readString();
+    } else if (matcher.region(offset, source.length()).lookingAt()) {
+      kind =
+          matcher.start("number") >= 0
+              ? Kind.NUMBER
+              : matcher.start("name") >= 0 ? Kind.NAME : Kind.SYMBOL;
+      text = matcher.group();
+      offset = matcher.end();
+    } else {
+      throw createError(
+          "unexpected character '" + Character.toString(source.codePointAt(offset)) + "'");
+    }
+    return taken;
+  }
+
+  TwofoldException createError(String problem) {
+    return TwofoldException.invalid(
+        ErrorCode.MALFORMED,
+        problem + " at offset " + tokenOffset + " of " + Expression.describeSource(source));
+  }
+
+  private String readString() {
+    char quote = readCharacter();
+    StringBuilder content = new StringBuilder();
+    for (char next; (next = readCharacter()) != quote; ) {
+      content.append(next == '\\' ? readEscape() : next);
+    }
+    return Limits.requireWellFormed(content.toString(), "a string in an expression");
+  }
+
+  private char readEscape() {
+    char letter = readCharacter();
+    int index = ESCAPE_LETTERS.indexOf(letter);
+    if (index >= 0) {
+      return ESCAPED_CHARACTERS.charAt(index);
+    }
+    int endOffset = offset + 4;
+    if (letter != 'u'
+        || endOffset > source.length()
+        || !source.substring(offset, endOffset).chars().allMatch(HexFormat::isHexDigit)) {
+      throw createError("invalid escape sequence in the string");
+    }
+    char escaped = (char) HexFormat.fromHexDigits(source, offset, endOffset);
+    offset = endOffset;
+    return escaped;
+  }
+
+  private char readCharacter() {
+    if (offset == source.length()) {
+      throw createError("unterminated string");
+    }
+    return source.charAt(offset++);
+  }
+}

@@ -201,14 +201,24 @@ sealed interface RaftMessage extends Message {
     }
   }
 
-  /** One chunk of a snapshot; {@code data} is null in the message after the last chunk. */
+  /**
+   * One chunk of a snapshot; {@code data} is null in the message after the last chunk.
+   *
+   * @param acknowledgedCount how many chunks the sender will not repeat
+   */
   record SnapshotChunk(
-      long term, long transferId, long sequence, byte[] metadata, byte @Nullable [] data)
+      long term,
+      long transferId,
+      long sequence,
+      long acknowledgedCount,
+      byte[] metadata,
+      byte @Nullable [] data)
       implements DataMessage {
     static SnapshotChunk decode(ByteReader reader) {
       return new SnapshotChunk(
           reader.readVarint(),
           reader.readLong(),
+          reader.readVarint(),
           reader.readVarint(),
           reader.readBytes(),
           reader.readOptional(ByteReader::readBytes));
@@ -217,23 +227,29 @@ sealed interface RaftMessage extends Message {
     @Override
     public void encode(ByteWriter writer, BiConsumer<ByteWriter, byte[]> payloadWriter) {
       writer.writeEnum(Kind.SNAPSHOT_CHUNK).writeVarint(term).writeLong(transferId);
-      writer.writeVarint(sequence).writeBytes(metadata);
+      writer.writeVarint(sequence).writeVarint(acknowledgedCount).writeBytes(metadata);
       writer.writeOptional(data, (bytes, target) -> payloadWriter.accept(target, bytes));
     }
   }
 
-  /** Asks for the chunk {@code nextSequence}, or reports that the transfer has {@link #ENDED}. */
-  record SnapshotReply(long term, long transferId, long nextSequence) implements TermMessage {
+  /**
+   * Asks for the chunk {@code nextSequence}, or reports that the transfer has {@link #ENDED}.
+   *
+   * @param response the answer to the first chunk if {@code nextSequence} is 1, and else empty
+   */
+  record SnapshotReply(long term, long transferId, long nextSequence, byte[] response)
+      implements TermMessage {
     static final long ENDED = 0;
 
     static SnapshotReply decode(ByteReader reader) {
-      return new SnapshotReply(reader.readVarint(), reader.readLong(), reader.readVarint());
+      return new SnapshotReply(
+          reader.readVarint(), reader.readLong(), reader.readVarint(), reader.readBytes());
     }
 
     @Override
     public void encode(ByteWriter writer) {
       writer.writeEnum(Kind.SNAPSHOT_REPLY).writeVarint(term).writeLong(transferId);
-      writer.writeVarint(nextSequence);
+      writer.writeVarint(nextSequence).writeBytes(response);
     }
   }
 

@@ -24,19 +24,33 @@ public final class RaftSettings {
                   "300ms",
                   "Shortest silence of a leader that starts an election; the longest is 5/3 of it. Keep it"
                       + " above four heartbeat intervals and two round trips.")));
+
+  /** The value of {@code catch_up_rate: auto}. */
+  static final long AUTOMATIC_RATE = 0;
+
   public static final Setting<Long> CATCH_UP_RATE =
-      Setting.addMaximum(
-          "1024GiB",
-          Setting.addMinimum(
-              "4KiB",
-              Setting.ofSize(
-                  "catch_up_rate",
-                  "64MiB",
-                  "Bytes per second that a node sends to all lagging replicas together, on top of twice"
-                      + " the rate at which their logs grow.")));
+      addAutomaticDefault(
+          Setting.addMaximum(
+              "1024GiB",
+              Setting.addMinimum(
+                  "4KiB",
+                  Setting.ofSize(
+                      "catch_up_rate",
+                      "64MiB",
+                      "Bytes per second that a node sends to all lagging replicas together, on top of twice"
+                          + " the rate at which their logs grow."))));
 
   public static final List<Setting<?>> ALL =
       List.of(HEARTBEAT_INTERVAL, ELECTION_TIMEOUT, CATCH_UP_RATE);
 
   private RaftSettings() {}
+
+  private static Setting<Long> addAutomaticDefault(Setting<Long> rate) {
+    return new Setting<>(
+        rate.key(),
+        "auto",
+        rate.description()
+            + " With auto, log entries get 64MiB, and snapshots what the disks and the network can spare.",
+        text -> text.equals("auto") ? AUTOMATIC_RATE : rate.parser().apply(text));
+  }
 }

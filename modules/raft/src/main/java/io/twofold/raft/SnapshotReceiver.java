@@ -3,6 +3,8 @@ package io.twofold.raft;
 import io.twofold.raft.RaftMessage.SnapshotChunk;
 import io.twofold.raft.RaftMessage.SnapshotReply;
 import io.twofold.raft.StateMachine.SnapshotSink;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,10 @@ final class SnapshotReceiver {
     final long id;
     final int leaderNodeId;
     final SnapshotSink sink;
+
+    /** The chunks from {@link #nextSequence} on. The sender's window limits them. */
+    final Map<Long, SnapshotChunk> pendingChunks = new HashMap<>();
+
     long nextSequence;
     boolean writing;
     int idleTicks;
@@ -79,29 +85,15 @@ final class SnapshotReceiver {
     Transfer current = transfer;
     if (!needed || current == null || current.id != chunk.transferId()) {
       reply(leaderNodeId, chunk, SnapshotReply.ENDED);
-    } else if (chunk.sequence() > current.nextSequence) {
+    } else if (chunk.acknowledgedCount() > current.nextSequence) {
       // A replayed first chunk has reopened a transfer whose middle this replica does not have.
       abort();
       reply(leaderNodeId, chunk, SnapshotReply.ENDED);
     } else if (chunk.sequence() < current.nextSequence) {
-      reply(leaderNodeId, chunk, current.nextSequence);
-    } else if (!current.writing) {
-      byte[] data = chunk.data();
-      if (data == null) {
-        install(
-            (onInstalled, onDiskFull) ->
-                current.sink.finish(
-                    chunk.metadata(),
-                    () -> {
-                      state.counters.snapshotsInstalled().increment();
-                      onInstalled.run();
-                    },
-                    onDiskFull),
-            checkpoint,
-            () -> reply(leaderNodeId, chunk, SnapshotReply.ENDED));
-      } else {
-        write(current, data, () -> reply(leaderNodeId, chunk, current.nextSequence));
-      }
+      acknowledgeChunks(current, chunk);
+    } else {
+      current.pendingChunks.put(chunk.sequence(), chunk);
+      writeNextChunk(current);
     }
   }
 
@@ -113,18 +105,50 @@ final class SnapshotReceiver {
     }
   }
 
-  private void write(Transfer current, byte[] data, Runnable onWritten) {
+  private void writeNextChunk(Transfer current) {
+    SnapshotChunk chunk = current.pendingChunks.get(current.nextSequence);
+    if (chunk == null || current.writing) {
+      return;
+    }
+    byte[] data = chunk.data();
+    if (data == null) {
+      finishTransfer(current, chunk);
+      return;
+    }
     current.writing = true;
     current.sink.writeChunk(
         data,
         () -> {
           current.writing = false;
           current.idleTicks = 0;
-          current.nextSequence++;
+          current.pendingChunks.remove(current.nextSequence++);
           if (current.equals(transfer)) {
-            onWritten.run();
+            acknowledgeChunks(current, chunk);
+            writeNextChunk(current);
           }
         });
+  }
+
+  /** The sender awaits all acknowledgements before {@code last}, so that has just arrived. */
+  private void finishTransfer(Transfer current, SnapshotChunk last) {
+    install(
+        (onInstalled, onFailed) ->
+            current.sink.finish(
+                last.metadata(),
+                () -> {
+                  state.counters.snapshotsInstalled().increment();
+                  onInstalled.run();
+                },
+                onFailed),
+        CheckpointMetadata.fromBytes(last.metadata()),
+        () -> reply(current.leaderNodeId, last, SnapshotReply.ENDED));
+  }
+
+  private void acknowledgeChunks(Transfer current, SnapshotChunk chunk) {
+    byte[] response = current.nextSequence == 1 ? current.sink.getResponse() : new byte[0];
+    state.send(
+        current.leaderNodeId,
+        new SnapshotReply(chunk.term(), current.id, current.nextSequence, response));
   }
 
   /** {@code installer} replaces the state, as {@link SnapshotSink#finish} does. */
@@ -153,6 +177,8 @@ final class SnapshotReceiver {
   }
 
   private void reply(int leaderNodeId, SnapshotChunk chunk, long nextSequence) {
-    state.send(leaderNodeId, new SnapshotReply(chunk.term(), chunk.transferId(), nextSequence));
+    state.send(
+        leaderNodeId,
+        new SnapshotReply(chunk.term(), chunk.transferId(), nextSequence, new byte[0]));
   }
 }

@@ -4,9 +4,10 @@ import io.twofold.raft.RaftMessage.SnapshotChunk;
 import io.twofold.raft.RaftMessage.SnapshotReply;
 import io.twofold.raft.StateMachine.SnapshotSource;
 import io.twofold.runtime.InternalLimit;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
-/** Streams the leader's newest checkpoint to one peer, one acknowledged chunk at a time. */
+/** Streams the leader's newest checkpoint to one peer, within a {@link TransferWindow}. */
 final class SnapshotSender {
   /**
    * For each node and peer. A few transfers fill the link, and the shards that finish early can
@@ -16,6 +17,11 @@ final class SnapshotSender {
   private static final InternalLimit MAX_TRANSFER_COUNT =
       InternalLimit.ofPlan(
           "snapshot_transfer_count", plan -> Math.min(plan.getTransferCount(), 3), 1);
+
+  /** No chunk is read while this many bytes are unacknowledged. The peer may hold as many. */
+  private static final InternalLimit MAX_UNACKNOWLEDGED_BYTES =
+      InternalLimit.ofPlan(
+          "snapshot_window_bytes", plan -> (long) Math.min(plan.getTransferCount(), 16) << 20, 1);
 
   /** A late reply more often means a busy peer than a lost chunk, so the resends back off. */
   private static final int MAX_BACKOFF_EXPONENT = 2;
@@ -27,12 +33,29 @@ final class SnapshotSender {
   private final CatchUp catchUp;
   private final long transferId;
 
-  private long sequence;
-  private @Nullable SnapshotChunk unacknowledged;
+  private final TransferWindow window = new TransferWindow();
+
+  /** In the order of their sequence numbers, from {@link #acknowledgedCount} on. */
+  private final ArrayDeque<SentChunk> unacknowledged = new ArrayDeque<>();
+
+  private long acknowledgedCount;
+  private long unacknowledgedBytes;
+  private final long startTimeMs;
+  private long acknowledgedBytes;
+  private long pausedMs;
+  private boolean isExhausted;
+  private boolean isPaused;
   private int ticksSinceSend;
   private int resendCount;
   private boolean reading;
   private boolean closed;
+
+  /** {@code data} is null after the last chunk. */
+  private record SentChunk(byte @Nullable [] data, long readTimeMs) {
+    int getByteCount() {
+      return data == null ? 0 : data.length;
+    }
+  }
 
   private SnapshotSender(
       ReplicaState state, SnapshotSource source, int nodeId, Throttle throttle, CatchUp catchUp) {
@@ -41,6 +64,7 @@ final class SnapshotSender {
     this.source = source;
     this.nodeId = nodeId;
     this.throttle = throttle;
+    this.startTimeMs = state.loop.nowMs();
     this.transferId = state.loop.random().nextLong();
   }
 
@@ -73,13 +97,19 @@ final class SnapshotSender {
   }
 
   void onTick() {
-    if (unacknowledged == null) {
-      readChunk();
-    } else if (++ticksSinceSend
-        >= state.loop.scaleTimeout(nodeId, (long) state.timing.unreachableTicks() << resendCount)) {
+    if (!unacknowledged.isEmpty()
+        && ++ticksSinceSend
+            >= state.loop.scaleTimeout(
+                nodeId, (long) state.timing.unreachableTicks() << resendCount)) {
       resendCount = Math.min(resendCount + 1, MAX_BACKOFF_EXPONENT);
-      send(unacknowledged);
+      ticksSinceSend = 0;
+      window.onTimeout();
+      long sequence = acknowledgedCount;
+      for (SentChunk chunk : unacknowledged) {
+        send(sequence++, chunk.data());
+      }
     }
+    readChunk();
   }
 
   /** Handles a reply and returns whether the transfer continues. */
@@ -87,45 +117,97 @@ final class SnapshotSender {
     if (reply.transferId() != transferId) {
       return true;
     }
-    if (unacknowledged != null && reply.nextSequence() == sequence + 1) {
-      sequence++;
-      resendCount = 0;
+    long chunkCount = reply.nextSequence() - acknowledgedCount;
+    if (chunkCount > 0 && chunkCount <= unacknowledged.size()) {
+      if (acknowledgedCount == 0) {
+        source.setResponse(reply.response());
+      }
+      acknowledgeChunks(chunkCount);
       catchUp.onChunkAcknowledged();
-      unacknowledged = null;
-      readChunk();
+      pauseAndReadChunk();
     }
     return reply.nextSequence() != SnapshotReply.ENDED;
   }
 
   void close() {
     closed = true;
+    state.logInfo(
+        "sent node %d %d bytes of a snapshot in %d ms, with pauses of %d ms"
+            .formatted(nodeId, acknowledgedBytes, state.loop.nowMs() - startTimeMs, pausedMs));
     state.catchUpBandwidth.endTransfer(nodeId);
-    if (!reading) {
-      source.close();
+    source.close();
+  }
+
+  private void acknowledgeChunks(long chunkCount) {
+    for (long index = 0; index < chunkCount; index++) {
+      SentChunk chunk = unacknowledged.removeFirst();
+      unacknowledgedBytes -= chunk.getByteCount();
+      acknowledgedBytes += chunk.getByteCount();
+      if (resendCount == 0 && acknowledgedCount > 0) {
+        window.onAcknowledged(chunk.getByteCount(), state.loop.nowMs() - chunk.readTimeMs());
+      }
+      acknowledgedCount++;
+    }
+    resendCount = 0;
+    ticksSinceSend = 0;
+  }
+
+  private void pauseAndReadChunk() {
+    if (window.getPauseMs() == 0 || !unacknowledged.isEmpty()) {
+      readChunk();
+    } else if (!isPaused) {
+      isPaused = true;
+      pausedMs += window.getPauseMs();
+      state.loop.schedule(
+          window.getPauseMs(),
+          () -> {
+            isPaused = false;
+            readChunk();
+          });
     }
   }
 
+  /** The first chunk awaits its response, and the end awaits all acknowledgements. */
   private void readChunk() {
-    if (!reading && throttle.requestBytes(0) > 0) {
-      reading = true;
-      source.readChunk(this::onChunkRead);
-    }
-  }
-
-  private void onChunkRead(byte @Nullable [] data) {
-    reading = false;
-    if (closed) {
-      source.close();
+    if (closed || reading || isPaused) {
       return;
     }
-    throttle.consume(data == null ? 0 : data.length);
-    send(new SnapshotChunk(state.getTerm(), transferId, sequence, source.getMetadata(), data));
+    if (isExhausted) {
+      if (unacknowledged.isEmpty()) {
+        addChunk(new SentChunk(null, state.loop.nowMs()));
+      }
+    } else if (unacknowledged.size() < (acknowledgedCount == 0 ? 1 : window.getChunkCount())
+        && unacknowledgedBytes < state.loop.getLimit(MAX_UNACKNOWLEDGED_BYTES)
+        && (!state.timing.throttlesSnapshots() || throttle.requestBytes(0) > 0)) {
+      reading = true;
+      long readTimeMs = state.loop.nowMs();
+      source.readChunk(data -> onChunkRead(data, readTimeMs));
+    }
   }
 
-  private void send(SnapshotChunk chunk) {
-    unacknowledged = chunk;
-    ticksSinceSend = 0;
-    byte[] data = chunk.data();
+  private void onChunkRead(byte @Nullable [] data, long readTimeMs) {
+    reading = false;
+    if (closed) {
+      return;
+    }
+    isExhausted = data == null;
+    if (data != null) {
+      throttle.consume(state.timing.throttlesSnapshots() ? data.length : 0);
+      addChunk(new SentChunk(data, readTimeMs));
+    }
+    readChunk();
+  }
+
+  private void addChunk(SentChunk chunk) {
+    send(acknowledgedCount + unacknowledged.size(), chunk.data());
+    unacknowledged.add(chunk);
+    unacknowledgedBytes += chunk.getByteCount();
+  }
+
+  private void send(long sequence, byte @Nullable [] data) {
+    SnapshotChunk chunk =
+        new SnapshotChunk(
+            state.getTerm(), transferId, sequence, acknowledgedCount, source.getMetadata(), data);
     if (data != null && state.needsFragments((long) chunk.metadata().length + data.length)) {
       state.sendFragmented(nodeId, chunk);
     } else {

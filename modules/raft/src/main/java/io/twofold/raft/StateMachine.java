@@ -60,11 +60,16 @@ public interface StateMachine {
 
   /** A checkpoint as a sequence of chunks. One call is outstanding at a time. */
   interface SnapshotSource {
+    /** May name a later checkpoint after {@link #setResponse}. */
     byte[] getMetadata();
+
+    /** Takes the sink's {@link SnapshotSink#getResponse}, before the second chunk is read. */
+    default void setResponse(byte[] response) {}
 
     /** Reads the next chunk, of about 1 MiB, or null after the last. */
     void readChunk(Consumer<byte @Nullable []> callback);
 
+    /** May be called during a read. */
     void close();
   }
 
@@ -72,11 +77,16 @@ public interface StateMachine {
   interface SnapshotSink {
     void writeChunk(byte[] chunk, Runnable onWritten);
 
+    /** Returns the answer to the first chunk, once that is written. */
+    default byte[] getResponse() {
+      return new byte[0];
+    }
+
     /**
      * Replaces the state, atomically and durably. Raft applies nothing until a callback runs. After
-     * {@code onDiskFull} the old state is intact.
+     * {@code onFailed} the old state is intact.
      */
-    void finish(byte[] metadata, Runnable onInstalled, Runnable onDiskFull);
+    void finish(byte[] metadata, Runnable onInstalled, Runnable onFailed);
 
     void abort();
   }

@@ -157,6 +157,11 @@ final class ShardStateMachine implements StateMachine {
       }
 
       @Override
+      public void setResponse(byte[] response) {
+        reader.setResponse(response);
+      }
+
+      @Override
       public void close() {
         reader.close();
       }
@@ -173,8 +178,13 @@ final class ShardStateMachine implements StateMachine {
       }
 
       @Override
-      public void finish(byte[] metadata, Runnable onInstalled, Runnable onDiskFull) {
-        installer.finish(metadata, onInstalled, onDiskFull);
+      public byte[] getResponse() {
+        return installer.getResponse();
+      }
+
+      @Override
+      public void finish(byte[] metadata, Runnable onInstalled, Runnable onFailed) {
+        installer.finish(metadata, onInstalled, onFailed);
       }
 
       @Override

@@ -197,8 +197,11 @@ final class ScriptedReplica implements RaftGroup {
     run(() -> stateMachine.onLeadershipAcquired(++term));
   }
 
+  /** Returns the chunks of entries that follow a declined offer of files. */
   List<byte[]> readSnapshot() {
     SnapshotSource source = await(callback -> callback.accept(stateMachine.openSnapshot()));
+    await(source::readChunk);
+    run(() -> source.setResponse(new byte[0]));
     List<byte[]> chunks = new ArrayList<>();
     for (byte[] chunk = await(source::readChunk); chunk != null; chunk = await(source::readChunk)) {
       chunks.add(chunk);
@@ -231,6 +234,11 @@ final class ScriptedReplica implements RaftGroup {
     SnapshotSink sink = writeSnapshotChunks(source.readSnapshot());
     loseLeadership();
     assertThat(finishSnapshot(sink, metadata)).isTrue();
+    adoptLog(source, metadata);
+  }
+
+  /** Leads with the log of {@code source}, after installing its snapshot at {@code metadata}. */
+  void adoptLog(ScriptedReplica source, byte[] metadata) {
     List<byte[]> sourceLog = List.copyOf(source.log);
     log.clear();
     log.addAll(sourceLog);

@@ -127,7 +127,7 @@ record Scenario(
     BiConsumer<Setting<?>, List<String>> choose =
         (setting, values) -> overrides.put(setting.key(), choices.pick(values));
     choose.accept(RaftSettings.ELECTION_TIMEOUT, List.of("200ms", "300ms"));
-    choose.accept(RaftSettings.CATCH_UP_RATE, List.of("256KiB", "4MiB", "64MiB"));
+    choose.accept(RaftSettings.CATCH_UP_RATE, List.of("256KiB", "4MiB", "auto"));
     choose.accept(LogSettings.RETENTION_SIZE, List.of("16KiB", "64KiB", "256KiB"));
     choose.accept(LogSettings.CACHE_SIZE, List.of("2KiB", "1MiB"));
     choose.accept(LogSettings.DISK_RESERVE, List.of("16KiB"));

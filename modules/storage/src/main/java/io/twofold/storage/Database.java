@@ -34,6 +34,16 @@ public interface Database extends AutoCloseable {
   CheckpointWriter beginReplacement(long maxGrowthBytes) throws IOException;
 
   /**
+   * Ends any earlier file replacement, and deletes its files unless {@code files} has their
+   * identities. Returns null, and deletes all, if the missing files exceed {@code maxGrowthBytes}.
+   */
+  @Nullable FileReplacement tryBeginFileReplacement(
+      List<DatabaseExport.ExportedFile> files, long maxGrowthBytes) throws IOException;
+
+  /** Deletes the files of an interrupted {@link FileReplacement}, unless another one is open. */
+  void deleteReceivedFiles() throws IOException;
+
+  /**
    * Hints whether the current state serves reads, which need more frequent compactions. A database
    * that is opened or replaced serves none.
    */

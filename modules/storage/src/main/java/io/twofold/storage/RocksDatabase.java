@@ -11,14 +11,15 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A database as a directory of numbered generations, each a RocksDB instance.
  *
  * <p>A replacement fills the next generation and then creates its marker file. The highest
- * generation with a marker is the database, and everything else but a later mirror is deleted on
- * opening.
+ * generation with a marker is the database, and everything else but a later mirror and the {@link
+ * ReceivedFiles} is deleted on opening.
  */
 final class RocksDatabase implements Database {
 
@@ -31,6 +32,7 @@ final class RocksDatabase implements Database {
   private final RocksOptions options;
 
   private final ReplacementSpace replacementSpace;
+  private final ReceivedFiles receivedFiles;
 
   /** Includes replaced generations for as long as a checkpoint reads them. */
   private final List<RocksInstance> instances = new ArrayList<>();
@@ -47,6 +49,7 @@ final class RocksDatabase implements Database {
     this.replacementSpace = replacementSpace;
     this.directory = directory;
     this.options = options;
+    this.receivedFiles = new ReceivedFiles(directory, replacementSpace, this::tryInstallFiles);
     Directories.createDurably(directory);
     checkMarkerExists(directory);
     Path newest = deleteObsoleteGenerations();
@@ -98,6 +101,9 @@ final class RocksDatabase implements Database {
   private @Nullable Path deleteObsoleteGenerations() throws IOException {
     Path newest = null;
     for (Path generation : Directories.list(directory).reversed()) {
+      if (generation.endsWith(ReceivedFiles.DIRECTORY_NAME)) {
+        continue;
+      }
       if (newest == null && Files.exists(generation.resolve(MARKER_FILE))) {
         newest = generation;
       } else if (newest != null || mirror != null || !tryAdoptMirror(generation)) {
@@ -177,6 +183,36 @@ final class RocksDatabase implements Database {
   }
 
   @Override
+  public @Nullable FileReplacement tryBeginFileReplacement(
+      List<DatabaseExport.ExportedFile> files, long maxGrowthBytes) throws IOException {
+    return receivedFiles.tryBeginReplacement(files, getSizeBytes(), maxGrowthBytes);
+  }
+
+  @Override
+  public void deleteReceivedFiles() throws IOException {
+    receivedFiles.deleteIfUnused();
+  }
+
+  private synchronized boolean tryInstallFiles(Map<String, Path> filesByName) throws IOException {
+    checkOpen();
+    RocksInstance instance =
+        RocksInstance.tryOpenLinks(
+            getGenerationDirectory(directory, nextGeneration++), filesByName, options);
+    if (instance == null) {
+      return false;
+    }
+    instances.add(instance);
+    try {
+      replaceCurrent(instance);
+    } catch (IOException e) {
+      instance.retire();
+      throw e;
+    }
+    discardMirror();
+    return true;
+  }
+
+  @Override
   public void setServesReads(boolean servesReads) throws IOException {
     getCurrent().setServesReads(servesReads);
   }
@@ -240,7 +276,13 @@ final class RocksDatabase implements Database {
   }
 
   @Override
-  public synchronized void close() {
+  public void close() {
+    // A commit of the received files takes their lock before this database's.
+    receivedFiles.close();
+    closeInstances();
+  }
+
+  private synchronized void closeInstances() {
     closed = true;
     instances.forEach(RocksInstance::close);
     Reservation reservation = lastReservation;

@@ -10,10 +10,12 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyMetaData;
@@ -41,6 +43,9 @@ final class RocksInstance {
 
   /** An opening that fails for lack of space leaves files behind, so none is tried below this. */
   private static final long MIN_OPENING_BYTES = 1 << 20;
+
+  private static final Pattern FILE_NAME =
+      Pattern.compile("CURRENT|(MANIFEST|OPTIONS)-\\d+|\\d+\\.[a-z]+");
 
   private final Path directory;
   private final RocksOptions options;
@@ -100,6 +105,33 @@ final class RocksInstance {
     } catch (DiskFullException e) {
       Directories.deleteRecursively(directory);
       throw e;
+    }
+  }
+
+  /**
+   * Creates {@code directory} with hard links to a peer's files. Returns null if they are unusable.
+   */
+  static @Nullable RocksInstance tryOpenLinks(
+      Path directory, Map<String, Path> filesByName, RocksOptions options) throws IOException {
+    try {
+      Directories.createDurably(directory);
+      for (Map.Entry<String, Path> file : filesByName.entrySet()) {
+        if (!FILE_NAME.matcher(file.getKey()).matches()) {
+          throw new DamagedDataException(
+              "a file is named " + file.getKey() + ", expected " + FILE_NAME);
+        }
+        Files.createLink(directory.resolve(file.getKey()), file.getValue());
+      }
+      Directories.sync(directory);
+      return openExisting(directory, options);
+    } catch (IOException e) {
+      deleteFiles(directory);
+      IOException failure = translateFileException(e);
+      if (failure instanceof DiskFullException) {
+        throw failure;
+      }
+      LOG.warn("Cannot open the files of a snapshot in {}: {}", directory, e.toString());
+      return null;
     }
   }
 

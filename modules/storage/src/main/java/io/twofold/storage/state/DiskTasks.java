@@ -213,7 +213,7 @@ final class DiskTasks {
     closed = true;
   }
 
-  private <T> void submit(
+  <T> void submit(
       Executor worker, Task<T> task, Consumer<T> onResult, Consumer<IOException> onFailure) {
     worker.execute(
         () -> {
@@ -236,7 +236,7 @@ final class DiskTasks {
    * Reports damaged data or a required reopening to the store's owner. Any other failure stops the
    * node.
    */
-  private void reportFailure(IOException cause) {
+  void reportFailure(IOException cause) {
     if (cause instanceof DamagedDataException || cause instanceof ReopenRequiredException) {
       close();
       onDamaged.accept(cause);

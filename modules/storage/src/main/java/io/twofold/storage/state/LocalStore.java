@@ -66,6 +66,7 @@ public final class LocalStore {
   private final KeyFilters filters;
   private final LongAdder deletionCounter = new LongAdder();
   private final SpaceReclaimer reclaimer;
+  private final FileSnapshotWriter fileWriter;
   private final Counter checkpointCounter;
   private final Counter diskReadCounter;
 
@@ -118,6 +119,7 @@ public final class LocalStore {
     this.scanShare = resources.openScanShare(task -> loop.execute(() -> diskTasks.runIfOpen(task)));
     this.filters = new KeyFilters(database, loop, resources, diskTasks);
     this.reclaimer = new SpaceReclaimer(database, loop, diskTasks, deletionCounter);
+    this.fileWriter = new FileSnapshotWriter(database, resources);
     this.checkpointCounter = resources.getMeters().counter("twofold.storage.checkpoints");
     this.diskReadCounter = resources.getMeters().counter("twofold.storage.disk.reads");
     this.checkpoint = SharedCheckpoint.open(database);
@@ -164,6 +166,7 @@ public final class LocalStore {
   /** Frees the disk space of deleted data whenever {@code isSpaceScarce}. Called once. */
   public void startReclaimer(BooleanSupplier isSpaceScarce) {
     reclaimer.start(isSpaceScarce);
+    fileWriter.startCleaner(loop, diskTasks);
   }
 
   /** Returns the database, which only this store may write. */
@@ -478,7 +481,11 @@ public final class LocalStore {
 
   /** Opens the newest durable checkpoint as a sequence of chunks. */
   public SnapshotReader openSnapshot() {
-    return new SnapshotReader(checkpoint.retain(), diskTasks, resources.getSnapshotChunkBytes());
+    return new SnapshotReader(
+        checkpoint.retain(),
+        diskTasks,
+        resources.getSnapshotChunkBytes(),
+        new FileSnapshotReader(database, loop, diskTasks, resources));
   }
 
   /**
@@ -487,7 +494,8 @@ public final class LocalStore {
    * @param maxGrowthBytes see {@link Database#beginReplacement}
    */
   public SnapshotInstaller installSnapshot(long maxGrowthBytes) {
-    return new SnapshotInstaller(database, maxGrowthBytes, diskTasks, this::replaceState);
+    return new SnapshotInstaller(
+        database, maxGrowthBytes, diskTasks, fileWriter, this::replaceState);
   }
 
   /**

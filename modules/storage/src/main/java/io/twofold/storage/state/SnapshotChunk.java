@@ -39,14 +39,19 @@ public record SnapshotChunk(
     return chunk.writeInt(Checksums.computeCrc(chunk.array(), 0, chunk.size())).array();
   }
 
-  public static SnapshotChunk decode(byte[] encoded) throws IOException {
+  /** Returns a reader of the bytes before the checksum. */
+  static ByteReader openVerified(byte[] encoded) throws IOException {
     int length = encoded.length - Integer.BYTES;
     if (length < 1
         || new ByteReader(encoded, length, Integer.BYTES).readInt()
             != Checksums.computeCrc(encoded, 0, length)) {
       throw new IOException("snapshot chunk has a checksum mismatch");
     }
-    ByteReader reader = new ByteReader(encoded, 0, length);
+    return new ByteReader(encoded, 0, length);
+  }
+
+  public static SnapshotChunk decode(byte[] encoded) throws IOException {
+    ByteReader reader = openVerified(encoded);
     int version = reader.readByte();
     if (version != FORMAT_VERSION) {
       throw new IOException("snapshot chunk has unsupported format version " + version);

@@ -2,10 +2,13 @@ package io.twofold.storage.state;
 
 import io.twofold.runtime.Invariants;
 import io.twofold.storage.Database;
+import io.twofold.storage.FileReplacement;
 import io.twofold.storage.KeyValue;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +24,15 @@ public final class SnapshotInstaller {
   private final long maxGrowthBytes;
   private final DiskTasks diskTasks;
   private final BiConsumer<SharedCheckpoint, List<byte[]>> onReplaced;
+  private final FileSnapshotWriter fileWriter;
   private boolean busy;
   private boolean ended;
 
   // Owned by the worker during a call.
   private @Nullable HeaderWriter writer;
   private int nextChunkIndex;
+  private @Nullable FileReplacement replacement;
+  private byte[] response = {};
 
   /** Known once the last chunk is written. */
   private @Nullable BitSet transientKeyspaces;
@@ -37,18 +43,26 @@ public final class SnapshotInstaller {
       Database database,
       long maxGrowthBytes,
       DiskTasks diskTasks,
+      FileSnapshotWriter fileWriter,
       BiConsumer<SharedCheckpoint, List<byte[]>> onReplaced) {
     this.database = database;
     this.maxGrowthBytes = maxGrowthBytes;
     this.diskTasks = diskTasks;
+    this.fileWriter = fileWriter;
     this.onReplaced = onReplaced;
+  }
+
+  /** Returns the answer to the first chunk, once that is written. */
+  public byte[] getResponse() {
+    return response;
   }
 
   public void writeChunk(byte[] chunk, Runnable onWritten) {
     beginCall();
     diskTasks.writeTransfer(
-        () -> writeEntries(SnapshotChunk.decode(chunk)),
-        _ -> {
+        () -> tryWriteChunk(chunk),
+        isWritten -> {
+          ended |= !isWritten;
           endCall();
           if (!ended) {
             onWritten.run();
@@ -61,19 +75,26 @@ public final class SnapshotInstaller {
   }
 
   /** Replaces the state, atomically and durably. It can no longer be aborted. */
-  public void finish(byte[] metadata, Runnable onInstalled, Runnable onDiskFull) {
+  public void finish(byte[] metadata, Runnable onInstalled, Runnable onFailed) {
     beginCall();
     ended = true;
     diskTasks.writeTransfer(
-        () -> commitReplacement(metadata),
+        () ->
+            tryCommit(metadata)
+                ? Optional.of(openInstalledState(metadata))
+                : Optional.<InstalledState>empty(),
         installed -> {
           endCall();
-          onReplaced.accept(installed.checkpoint(), installed.transientKeys());
-          onInstalled.run();
+          installed.ifPresentOrElse(
+              state -> {
+                onReplaced.accept(state.checkpoint(), state.transientKeys());
+                onInstalled.run();
+              },
+              onFailed);
         },
         () -> {
           endCall();
-          onDiskFull.run();
+          onFailed.run();
         });
   }
 
@@ -94,13 +115,41 @@ public final class SnapshotInstaller {
   }
 
   private void closeWriterIfEnded() {
+    if (ended && !busy && replacement != null) {
+      diskTasks.cleanUp(replacement::close);
+      replacement = null;
+    }
     if (ended && !busy && writer != null) {
       diskTasks.cleanUp(writer::close);
       writer = null;
     }
   }
 
-  private SnapshotChunk writeEntries(SnapshotChunk chunk) throws IOException {
+  /** The chunks may follow the response that an installer gave before a restart of this replica. */
+  private boolean tryWriteChunk(byte[] encoded) throws IOException {
+    if (!FileChunk.matchesFormat(encoded)) {
+      if (replacement != null) {
+        replacement.close();
+        replacement = null;
+        database.deleteReceivedFiles();
+      }
+      writeEntries(SnapshotChunk.decode(encoded));
+      return true;
+    }
+    return switch (FileChunk.decode(encoded)) {
+      case FileChunk.Offer offer -> {
+        replacement = fileWriter.tryAcceptOffer(offer, maxGrowthBytes);
+        if (replacement != null) {
+          response = FileSnapshotWriter.encodeResponse(offer, replacement);
+        }
+        yield true;
+      }
+      case FileChunk.Fragment fragment ->
+          replacement != null && fileWriter.tryWrite(replacement, fragment);
+    };
+  }
+
+  private void writeEntries(SnapshotChunk chunk) throws IOException {
     if (chunk.index() != nextChunkIndex) {
       throw new IOException("expected snapshot chunk " + nextChunkIndex + ", got " + chunk.index());
     }
@@ -112,16 +161,25 @@ public final class SnapshotInstaller {
     }
     nextChunkIndex++;
     transientKeyspaces = chunk.isLast() ? chunk.transientKeyspaces() : null;
-    return chunk;
   }
 
-  private InstalledState commitReplacement(byte[] metadata) throws IOException {
-    if (writer == null || transientKeyspaces == null) {
+  private boolean tryCommit(byte[] metadata) throws IOException {
+    if (writer == null) {
+      return replacement != null && fileWriter.tryCommit(replacement);
+    }
+    if (transientKeyspaces == null) {
       throw new IOException("snapshot is incomplete after " + nextChunkIndex + " chunks");
     }
     writer.writeHeader(metadata, transientKeyspaces);
     writer.commit();
+    return true;
+  }
+
+  private InstalledState openInstalledState(byte[] metadata) throws IOException {
     SharedCheckpoint checkpoint = SharedCheckpoint.open(database);
+    Invariants.check(
+        Arrays.equals(checkpoint.getHeader().metadata(), metadata),
+        "an installed snapshot has the metadata of its last chunk");
     return new InstalledState(checkpoint, checkpoint.loadTransientKeys());
   }
 }

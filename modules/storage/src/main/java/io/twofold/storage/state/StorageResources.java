@@ -51,6 +51,7 @@ public final class StorageResources {
   private final Executor compactor;
   private final Executor mirrorWriter;
   private final Executor transferWorkers;
+  private final Executor verifiers;
   private final MeterRegistry meters;
   private final SlabPool pool;
   private final long memtableBudget;
@@ -69,6 +70,7 @@ public final class StorageResources {
       writers.add(runtime.createWorker("storage-writer-" + i, 1));
     }
     transferWorkers = runtime.createWorker("storage-transfer", TRANSFER_THREAD_COUNT);
+    verifiers = runtime.createWorker("storage-verifier", TRANSFER_THREAD_COUNT);
     // One thread, because the node reserves the workspace of one compaction.
     compactor = runtime.createWorker("storage-compactor", 1);
     mirrorWriter = runtime.createWorker("storage-mirror", 1);
@@ -154,6 +156,11 @@ public final class StorageResources {
 
   Executor getTransferWorkers() {
     return transferWorkers;
+  }
+
+  /** Returns the threads that read whole files of outgoing snapshots. */
+  Executor getVerifiers() {
+    return verifiers;
   }
 
   /** Returns a thread that no checkpoint occupies, since a split pauses its shard for a write. */

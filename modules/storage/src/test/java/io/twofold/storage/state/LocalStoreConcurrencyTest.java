@@ -289,14 +289,23 @@ class LocalStoreConcurrencyTest {
     /** Replaces the state with the store's own checkpoint, while batches keep arriving. */
     void installSnapshot() {
       endLeadership();
-      writeCheckpoint(() -> copyChunk(store.openSnapshot(), store.installSnapshot(Long.MAX_VALUE)));
+      writeCheckpoint(
+          () -> copyChunk(store.openSnapshot(), store.installSnapshot(Long.MAX_VALUE), true));
     }
 
-    void copyChunk(SnapshotReader reader, SnapshotInstaller installer) {
+    void copyChunk(SnapshotReader reader, SnapshotInstaller installer, boolean isFirst) {
       reader.readChunk(
           chunk -> {
             if (chunk != null) {
-              installer.writeChunk(chunk, () -> copyChunk(reader, installer));
+              installer.writeChunk(
+                  chunk,
+                  () -> {
+                    // Without a response the reader sends entries.
+                    if (isFirst && random.nextBoolean()) {
+                      reader.setResponse(installer.getResponse());
+                    }
+                    copyChunk(reader, installer, false);
+                  });
               return;
             }
             reader.close();

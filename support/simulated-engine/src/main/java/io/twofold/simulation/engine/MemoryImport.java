@@ -5,6 +5,7 @@ import io.twofold.storage.DatabaseImport;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -30,14 +31,18 @@ final class MemoryImport implements DatabaseImport {
 
   @Override
   public void commit() {
+    installer.accept(decodeFiles(files.values()));
+    files.clear();
+  }
+
+  static NavigableMap<byte[], byte[]> decodeFiles(Collection<byte[]> contents) {
     NavigableMap<byte[], byte[]> state = new TreeMap<>(Arrays::compareUnsigned);
-    for (byte[] file : files.values()) {
+    for (byte[] file : contents) {
       for (ByteReader reader = new ByteReader(file); reader.hasRemaining(); ) {
         state.put(reader.readBytes(), reader.readBytes());
       }
     }
-    files.clear();
-    installer.accept(state);
+    return state;
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.twofold.storage.Database;
 import io.twofold.storage.DatabaseExport;
 import io.twofold.storage.DatabaseImport;
 import io.twofold.storage.DiskFullException;
+import io.twofold.storage.FileReplacement;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.Mirror;
 import io.twofold.storage.Page;
@@ -43,6 +44,9 @@ public final class MemoryStorageEngine implements StorageEngine {
 
   /** By database. A mirror is stored as a database whose name ends with {@link #MIRROR_SUFFIX}. */
   private final Map<String, Long> mirrorIds = new TreeMap<>();
+
+  /** By database, and then by identity. */
+  private final Map<String, Map<String, byte[]>> receivedFiles = new TreeMap<>();
 
   private final Set<String> damagedNames = new HashSet<>();
   private final Set<String> quarantinedNames = new TreeSet<>();
@@ -124,6 +128,7 @@ public final class MemoryStorageEngine implements StorageEngine {
   public void deleteDatabase(String name) {
     states.remove(name);
     damagedNames.remove(name);
+    receivedFiles.remove(name);
     deleteMirror(name);
   }
 
@@ -167,6 +172,7 @@ public final class MemoryStorageEngine implements StorageEngine {
   private final class MemoryDatabase implements Database {
     private final String name;
 
+    private @Nullable MemoryFileReplacement replacement;
     private boolean needsReopening;
     private boolean closed;
 
@@ -193,6 +199,34 @@ public final class MemoryStorageEngine implements StorageEngine {
     @Override
     public CheckpointWriter beginReplacement(long maxGrowthBytes) {
       return new MemoryWriter(this, createState(), maxGrowthBytes);
+    }
+
+    @Override
+    public @Nullable FileReplacement tryBeginFileReplacement(
+        List<DatabaseExport.ExportedFile> files, long maxGrowthBytes) {
+      if (replacement != null) {
+        replacement.close();
+      }
+      if (closed) {
+        return null;
+      }
+      replacement =
+          new MemoryFileReplacement(
+              files,
+              receivedFiles.computeIfAbsent(name, _ -> new TreeMap<>()),
+              state -> new MemoryWriter(this, state, maxGrowthBytes));
+      if (replacement.countMissingBytes() > maxGrowthBytes) {
+        replacement = null;
+        deleteReceivedFiles();
+      }
+      return replacement;
+    }
+
+    @Override
+    public void deleteReceivedFiles() {
+      if (!closed && (replacement == null || replacement.isClosed())) {
+        receivedFiles.remove(name);
+      }
     }
 
     @Override

@@ -60,6 +60,8 @@ public final class SchemaProtos {
       Optional.ofNullable(bounds.max()).map(ValueWire::toProto).ifPresent(builder::setMax);
     } else if (change instanceof SchemaChange.ExpiryChange expiry) {
       ExpiryProtos.encodeChange(expiry, proto);
+    } else if (change instanceof SchemaChange.IndexChange index) {
+      IndexProtos.encodeChange(index, proto);
     } else if (change instanceof SchemaChange.DropTable drop) {
       proto.setDropTable(drop.name());
     } else {
@@ -112,7 +114,7 @@ public final class SchemaProtos {
   }
 
   private static Proto.Catalog.Table.Builder encodeTable(Catalog.Table table) {
-    return Proto.Catalog.Table.newBuilder()
+    return IndexProtos.encodeIndexes(table.indexes(), Proto.Catalog.Table.newBuilder())
         .setId(table.id())
         .setSchema(toProto(table.schema(), true))
         .addAllDroppedIndexes(table.droppedIndexes())
@@ -130,9 +132,8 @@ public final class SchemaProtos {
             List.copyOf(table.getDroppedIndexesList()),
             table.getAlteredVersion(),
             table.getAttachedVersion(),
-            table.getCheckedColumnsList().stream()
-                .map(column -> fromProto(column, true))
-                .toList()));
+            table.getCheckedColumnsList().stream().map(column -> fromProto(column, true)).toList(),
+            IndexProtos.fromProto(table.getSecondaryIndexes())));
   }
 
   private static Proto.TableSchema toProto(TableSchema schema, boolean isStored) {
@@ -192,6 +193,8 @@ public final class SchemaProtos {
       case DETACH_TABLE -> new SchemaChange.DetachTable(proto.getDetachTable());
       case DETACH_COLLECTION -> new SchemaChange.DetachCollection(proto.getDetachCollection());
       case DROP_COLLECTION -> new SchemaChange.DropCollection(proto.getDropCollection());
+      case ADD_INDEX -> IndexProtos.fromProto(proto.getAddIndex());
+      case DROP_INDEX -> IndexProtos.fromProto(proto.getDropIndex());
       case SET_EXPIRY -> ExpiryProtos.fromProto(proto.getSetExpiry());
       case REMOVE_EXPIRY ->
           new SchemaChange.RemoveExpiry(ExpiryProtos.fromProto(proto.getRemoveExpiry()));

@@ -56,7 +56,8 @@ class ProtosTest {
           new Operation.RowScan("t", KEY, VALUES, Map.of(), 7, "cursor"),
           new Operation.RowScan("t", Map.of(), Map.of(), KEY, 0, null),
           new Operation.RowScan("t", KEY, Map.of(), Map.of(), 0, null)
-              .withFilter(new Operation.RowFilter(true, VALUES, KEY, KEY)),
+              .withFilter(new Operation.RowFilter(true, VALUES, KEY, KEY))
+              .withIndex("i"),
           new Operation.DocumentScan(
               "c", "", "", "", "/a", 0, null, new Operation.DocumentFilter("/b", false, "[1]", 0)),
           new Operation.RowInsert("t", KEY, VALUES),

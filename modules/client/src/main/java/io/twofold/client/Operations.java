@@ -106,6 +106,12 @@ public final class Operations {
     return new Operation.RowScan(table, partitionKey, Map.of(), Map.of(), limit, cursor, true);
   }
 
+  /** Reads a page of the rows that have {@code key} in the first columns of {@code index}. */
+  public static Operation lookUpRows(
+      String table, String index, Map<String, Value> key, int limit, @Nullable String cursor) {
+    return new Operation.RowScan(table, key, Map.of(), Map.of(), limit, cursor).withIndex(index);
+  }
+
   /** Reads a page of the table's rows that have {@code expectedValues}. It may be empty. */
   public static Operation filterRows(
       String table, Map<String, Value> expectedValues, int limit, @Nullable String cursor) {

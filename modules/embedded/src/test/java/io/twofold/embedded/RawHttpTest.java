@@ -111,6 +111,45 @@ class RawHttpTest {
         "{'id':'%s','operations':[{%s}]}".formatted(id, fields).replace('\'', '"'));
   }
 
+  @Test
+  void scanTakesAnIndexAndFilters() throws Exception {
+    sendPost("/v1/collections", "{\"name\": \"notes\"}");
+    sendPost(
+        "/v1/tables",
+        """
+        {"name": "cars", "partition_key": ["id"],
+         "columns": [{"name": "id", "type": "int64"}, {"name": "plate", "type": "string"}]}
+        """);
+    sendPost(
+        "/v1/transactions",
+        """
+        {"id": "cars", "operations": [
+          {"op": "row.put", "table": "cars", "key": {"id": 1}, "values": {"plate": "EL1"}},
+          {"op": "row.put", "table": "cars", "key": {"id": 2}, "values": {"plate": "EL1"}},
+          {"op": "row.put", "table": "cars", "key": {"id": 3}, "values": {"plate": "EL2"}},
+          {"op": "document.put", "collection": "notes", "key": "kept", "value": {"a": null}},
+          {"op": "document.put", "collection": "notes", "key": "omitted", "value": {}}]}
+        """);
+    String scans =
+        """
+        {"operations": [
+          {"op": "row.scan", "table": "cars", "index": "by_plate", "key": {"plate": "EL1"}, "filter": {"min": {"id": 2}}},
+          {"op": "document.scan", "collection": "notes", "filter": {"path": "/a", "value": null}}]}
+        """;
+    assertThat(sendPost("/v1/transactions", scans)).contains("UNKNOWN_INDEX");
+
+    assertThat(
+            sendPost(
+                "/v1/tables/cars/indexes", "{\"name\": \"by_plate\", \"columns\": [\"plate\"]}"))
+        .isEqualToIgnoringWhitespace(
+            "{\"indexes\": [{\"name\": \"by_plate\", \"columns\": [\"plate\"]}]}");
+
+    assertThat(sendPost("/v1/transactions", scans))
+        .containsIgnoringWhitespaces("\"rows\": [{\"id\": 2, \"plate\": \"EL1\"}]")
+        .contains("kept")
+        .doesNotContain("omitted");
+  }
+
   private static String putPrice(String id, String number)
       throws IOException, InterruptedException {
     return sendPost(

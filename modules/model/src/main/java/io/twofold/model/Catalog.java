@@ -60,19 +60,25 @@ public record Catalog(
       List<Integer> droppedIndexes,
       long alteredVersion,
       long attachedVersion,
-      List<Column> checkedColumns) {
+      List<Column> checkedColumns,
+      TableIndexes indexes) {
     public Table {
       droppedIndexes = List.copyOf(droppedIndexes);
       checkedColumns = List.copyOf(checkedColumns);
     }
 
     public Table(int id, TableSchema schema) {
-      this(id, schema, List.of(), 0, 0, List.of());
+      this(id, schema, List.of(), 0, 0, List.of(), TableIndexes.NONE);
     }
 
     public Table withSchema(TableSchema newSchema) {
       return new Table(
-          id, newSchema, droppedIndexes, alteredVersion, attachedVersion, checkedColumns);
+          id, newSchema, droppedIndexes, alteredVersion, attachedVersion, checkedColumns, indexes);
+    }
+
+    Table withIndexes(TableIndexes newIndexes) {
+      return new Table(
+          id, schema, droppedIndexes, alteredVersion, attachedVersion, checkedColumns, newIndexes);
     }
 
     /** Returns a column with the bounds that every row is known to satisfy. */
@@ -104,7 +110,8 @@ public record Catalog(
     }
 
     Table withCheckedColumns(List<Column> columns) {
-      return new Table(id, schema, droppedIndexes, alteredVersion, attachedVersion, columns);
+      return new Table(
+          id, schema, droppedIndexes, alteredVersion, attachedVersion, columns, indexes);
     }
 
     List<Column> listCheckedColumnsExcept(String name) {
@@ -420,7 +427,8 @@ public record Catalog(
                   table.droppedIndexes,
                   version + 1,
                   table.attachedVersion,
-                  table.checkedColumns));
+                  table.checkedColumns,
+                  table.indexes));
     }
     return new Catalog(
         version + 1,
@@ -537,6 +545,12 @@ public record Catalog(
       imports.requireUnlocked(StoreName.ofTable(alter.table()));
       storeId = getTable(alter.table()).id;
       newTables.put(alter.table(), ColumnChanges.apply(this, alter));
+    } else if (change instanceof SchemaChange.IndexChange index) {
+      imports.requireUnlocked(StoreName.ofTable(index.table()));
+      Table table = getTable(index.table());
+      newTables.put(
+          index.table(),
+          table.withIndexes(table.indexes.applyChange(index, table.schema, version + 1)));
     } else if (change instanceof SchemaChange.AttachTable attach) {
       Table table = getTable(attach.name());
       storeId = table.id;
@@ -548,7 +562,8 @@ public record Catalog(
               table.droppedIndexes,
               version + 1,
               version + 1,
-              table.checkedColumns));
+              table.checkedColumns,
+              table.indexes.renewIds(version + 1)));
     } else if (change instanceof SchemaChange.DropTable drop) {
       newTables.remove(getTable(drop.name()).schema.name());
       newImports = imports.withDroppedStore(StoreName.ofTable(drop.name()));
@@ -564,7 +579,7 @@ public record Catalog(
       return this;
     }
     List<PendingChange> newPendingChanges = new ArrayList<>(pendingChanges);
-    if (hasFeed()) {
+    if (hasFeed() && !(change instanceof SchemaChange.IndexChange)) {
       newPendingChanges.add(new PendingChange(version + 1, change, storeId));
     }
     boolean usedId = newTables.size() > tables.size() || newCollections.size() > collections.size();

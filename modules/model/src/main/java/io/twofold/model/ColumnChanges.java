@@ -75,7 +75,8 @@ final class ColumnChanges {
         table.droppedIndexes(),
         hasFeed ? newVersion : table.alteredVersion(),
         table.attachedVersion(),
-        checkedColumns);
+        checkedColumns,
+        table.indexes().renameColumns(renamer));
   }
 
   private Catalog.Table dropColumn(String name) {
@@ -83,6 +84,7 @@ final class ColumnChanges {
     columns.remove(schema.getColumn(name));
     TableSchema.require(
         !schema.isKeyColumn(name), schema.name(), "key column " + name + " cannot be dropped");
+    table.indexes().requireUnindexed(schema.name(), name);
     List<Integer> droppedIndexes = new ArrayList<>(table.droppedIndexes());
     droppedIndexes.add(table.mapValueIndexes().get(name));
     TableSchema.require(
@@ -95,7 +97,8 @@ final class ColumnChanges {
         droppedIndexes,
         newVersion,
         table.attachedVersion(),
-        table.listCheckedColumnsExcept(name));
+        table.listCheckedColumnsExcept(name),
+        table.indexes());
   }
 
   private Catalog.Table setBounds(SchemaChange.SetBounds change) {
@@ -118,7 +121,8 @@ final class ColumnChanges {
             table.droppedIndexes(),
             newVersion,
             table.attachedVersion(),
-            checkedColumns);
+            checkedColumns,
+            table.indexes());
   }
 
   private List<Column> replaceColumn(Column old, Column replacement) {

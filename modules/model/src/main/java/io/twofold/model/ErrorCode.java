@@ -41,6 +41,9 @@ public enum ErrorCode {
   // INVALID, or UNKNOWN after a send that may have applied. The client must connect again.
   HISTORY_CHANGED,
 
+  // INVALID.
+  UNKNOWN_INDEX,
+
   // In a client, any code of a later release. The status still tells the caller what to do.
   UNRECOGNIZED
 }

@@ -18,6 +18,9 @@ public final class Limits {
   /** Every shard receives the filter of a scan, and compares it with each record of a page. */
   public static final int MAX_FILTER_BYTES = 16 << 10;
 
+  /** The encoded values of one row in one index. */
+  public static final int MAX_INDEXED_BYTES = 1024;
+
   public static final int MAX_FEED_PAGE_TRANSACTIONS = 10_000;
   public static final int MAX_FEED_TRANSACTION_BYTES = 24 << 20;
   public static final int DEFAULT_TIMEOUT_MS = 5_000;

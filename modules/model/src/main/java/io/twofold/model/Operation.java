@@ -52,8 +52,10 @@ public sealed interface Operation {
    * @param to the exclusive upper bound, likewise
    * @param limit the most rows in the page, or 0 for the default
    * @param cursor the cursor of the previous page
-   * @param reverse whether to read one partition from the end of the same range
+   * @param reverse whether to read one partition or an index from the end of the same range
    * @param filter what the returned rows satisfy, or null for all rows
+   * @param index null for the order of the row key. Otherwise {@code key} has any number of this
+   *     index's first columns, and the bounds continue them.
    */
   record RowScan(
       String table,
@@ -63,7 +65,8 @@ public sealed interface Operation {
       int limit,
       @Nullable String cursor,
       boolean reverse,
-      @Nullable RowFilter filter)
+      @Nullable RowFilter filter,
+      @Nullable String index)
       implements RowOperation {
     public RowScan(
         String table,
@@ -73,7 +76,7 @@ public sealed interface Operation {
         int limit,
         @Nullable String cursor,
         boolean reverse) {
-      this(table, key, from, to, limit, cursor, reverse, null);
+      this(table, key, from, to, limit, cursor, reverse, null, null);
     }
 
     public RowScan(
@@ -87,11 +90,15 @@ public sealed interface Operation {
     }
 
     public RowScan withFilter(@Nullable RowFilter newFilter) {
-      return new RowScan(table, key, from, to, limit, cursor, reverse, newFilter);
+      return new RowScan(table, key, from, to, limit, cursor, reverse, newFilter, index);
+    }
+
+    public RowScan withIndex(@Nullable String newIndex) {
+      return new RowScan(table, key, from, to, limit, cursor, reverse, filter, newIndex);
     }
 
     public RowScan withCursor(@Nullable String newCursor) {
-      return new RowScan(table, key, from, to, limit, newCursor, reverse, filter);
+      return new RowScan(table, key, from, to, limit, newCursor, reverse, filter, index);
     }
   }
 

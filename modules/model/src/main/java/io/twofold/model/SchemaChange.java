@@ -1,6 +1,7 @@
 package io.twofold.model;
 
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A change to the {@link Catalog}. Repeating a creation or an addition succeeds. */
@@ -12,7 +13,8 @@ public sealed interface SchemaChange {
         || this instanceof AttachTable
         || this instanceof AttachAllTables
         || this instanceof AttachCollection
-        || this instanceof AddColumn;
+        || this instanceof AddColumn
+        || this instanceof AddIndex;
   }
 
   record CreateTable(TableSchema schema) implements SchemaChange {}
@@ -62,6 +64,22 @@ public sealed interface SchemaChange {
    */
   record SetBounds(String table, String column, @Nullable Value min, @Nullable Value max)
       implements ColumnChange {}
+
+  /** A change to the secondary indexes of a table that stays in use. The feed does not show it. */
+  sealed interface IndexChange extends SchemaChange {
+    String table();
+
+    String name();
+  }
+
+  /** Adds an index, and completes once it serves. It is undone if a row's values are too large. */
+  record AddIndex(String table, String name, List<String> columns) implements IndexChange {
+    public AddIndex {
+      columns = List.copyOf(columns);
+    }
+  }
+
+  record DropIndex(String table, String name) implements IndexChange {}
 
   record DropTable(String name) implements SchemaChange {}
 

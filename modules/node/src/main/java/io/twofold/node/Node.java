@@ -257,7 +257,8 @@ public final class Node implements AutoCloseable {
             catalogPublisher,
             externalStores,
             new FlushChecker(firstLoop, context),
-            new PendingBounds(topology, gateway, catalogPublisher));
+            new PendingBounds(topology, gateway, catalogPublisher),
+            firstLoop);
     archive =
         new ClusterArchive(
             runtime, topology, config.settings(), viewClient, cutScheduler, archiveStores, engine);

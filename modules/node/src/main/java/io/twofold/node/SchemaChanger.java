@@ -11,6 +11,7 @@ import io.twofold.model.ExpiryChanges;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TwofoldException;
+import io.twofold.runtime.EventLoop;
 import io.twofold.topology.Administration;
 import io.twofold.topology.Topology;
 import io.twofold.topology.metadata.ChangeSubject;
@@ -28,7 +29,8 @@ record SchemaChanger(
     CatalogPublisher publisher,
     ExternalStores externalStores,
     FlushChecker flushChecker,
-    PendingBounds pendingBounds) {
+    PendingBounds pendingBounds,
+    EventLoop loop) {
   private static final long MAX_CLOCK_DISAGREEMENT_MS = 10_000;
 
   CompletableFuture<Catalog> apply(SchemaChange change, @Nullable ChangeToken token) {
@@ -51,6 +53,8 @@ record SchemaChanger(
       case SchemaChange.DetachCollection(String name) ->
           new Detacher(this).detach(request, change, Role.DOCUMENT, name);
       case SchemaChange.ExpiryChange expiry -> changeExpiry(request, expiry);
+      case SchemaChange.AddIndex add -> new IndexAdder(this, add).addIndex(request);
+      case SchemaChange.DropIndex drop -> commitChange(request, drop);
       default -> recordChange(request, change);
     };
   }
@@ -206,6 +210,7 @@ record SchemaChanger(
       case SchemaChange.RenameColumn rename -> List.of(rename.column(), rename.newName());
       case SchemaChange.DropColumn drop -> List.of(drop.column());
       case SchemaChange.SetBounds bounds -> List.of(bounds.column());
+      case SchemaChange.IndexChange index -> List.of("(index " + index.name() + ")");
       case SchemaChange.AttachTable _ -> List.of(ChangeSubject.ATTACHMENT);
       case SchemaChange.SetExpiry set -> List.of(set.store().toString());
       case SchemaChange.RemoveExpiry remove -> List.of(remove.store().toString());
@@ -218,6 +223,7 @@ record SchemaChanger(
       case SchemaChange.CreateTable create -> "table " + create.schema().name();
       case SchemaChange.ColumnChange alter -> "table " + alter.table();
       case SchemaChange.AttachTable attach -> "table " + attach.name();
+      case SchemaChange.IndexChange index -> "table " + index.table();
       case SchemaChange.AttachAllTables _ -> "all tables";
       case SchemaChange.ExpiryChange _ -> ChangeSubject.EXPIRY;
       case SchemaChange.DetachTable detach -> "table " + detach.name();

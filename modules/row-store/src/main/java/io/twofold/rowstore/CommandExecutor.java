@@ -42,6 +42,7 @@ final class CommandExecutor {
   private final RowCommand command = new RowCommand();
   private final EscrowAdd escrowAdd = new EscrowAdd(command);
   private final RowEvaluator evaluator = new RowEvaluator();
+  private final IndexWriter indexWriter;
   private final RowEditor editor = new RowEditor();
   private final ExecutionBudget budget = new ExecutionBudget();
   private final RuleEvaluator ruleEvaluator = new RuleEvaluator(evaluator, budget);
@@ -54,6 +55,7 @@ final class CommandExecutor {
     this.restrictions = restrictions;
     this.lockTable = participant.getLockTable();
     this.rowMemory = participant.getRowMemory();
+    this.indexWriter = new IndexWriter(participant);
   }
 
   void start(RowBranch branch) {
@@ -181,11 +183,16 @@ final class CommandExecutor {
     if (command.isScan()) {
       return scanRows(branch, layout);
     }
+    if (command.isWrite() && !participant.getIndexes().lockForWrite(branch, tableId, layout)) {
+      return null;
+    }
     RowHold hold = acquireLocks(branch, layout);
     if (hold == null || !unloadOutdatedRow(branch, layout, hold)) {
       return null;
     }
-    if (command.needsRow() && hold.afterImage == null && !loadRow(branch, hold)) {
+    // The old row tells which index entries a put or delete changes.
+    boolean needsRow = command.needsRow() || !layout.getIndexes().isEmpty();
+    if (needsRow && hold.afterImage == null && !loadRow(branch, hold, command.getKey())) {
       return null;
     }
     budget.addExaminedBytes(hold.measureOwnRow());
@@ -239,18 +246,22 @@ final class CommandExecutor {
     }
     boolean isUpgraded =
         branch.upgradedKeys != null && branch.upgradedKeys.contains(new ByteKey(key.toByteArray()));
-    LockMode mode = isUpgraded ? LockMode.EXCLUSIVE : command.getLockMode();
+    // An add under escrow does not know the value that its entry would have.
+    boolean addsToIndex =
+        command.getType() == RowCommand.Type.ADD
+            && layout.getIndexes().hasAnyColumn(command.getValues());
+    LockMode mode = isUpgraded || addsToIndex ? LockMode.EXCLUSIVE : command.getLockMode();
     return (RowHold) lockTable.acquire(branch, key, mode, branch);
   }
 
   /** Returns whether the row is in memory. If not, the branch continues once it is. */
-  private boolean loadRow(RowBranch branch, RowHold hold) {
+  private boolean loadRow(RowBranch branch, RowHold hold, ByteSlice key) {
     LockedRow row = hold.getRow();
     if (row.isLoaded()) {
       return true;
     }
     ByteWriter buffer = editor.clearOutput();
-    switch (store.readFromMemory(command.getKey(), buffer)) {
+    switch (store.readFromMemory(key, buffer)) {
       case PRESENT -> acceptRow(branch, hold, buffer.toByteArray());
       case ABSENT -> acceptRow(branch, hold, null);
       case UNKNOWN -> readRow(branch, hold);
@@ -283,7 +294,8 @@ final class CommandExecutor {
   }
 
   /** Runs a command under a shared or exclusive lock. */
-  private byte[] applyCommand(RowBranch branch, TableLayout layout, RowHold hold) throws Rejection {
+  private byte @Nullable [] applyCommand(RowBranch branch, TableLayout layout, RowHold hold)
+      throws Rejection {
     byte[] row = hold.readOwnRow(editor);
     return switch (command.getType()) {
       case GET -> finishRead(branch, hold, command.encodeResult(row, layout.getColumnCount()));
@@ -295,8 +307,9 @@ final class CommandExecutor {
       case ADD -> writeRow(branch, layout, hold, evaluator.applyAdd(layout, command, row));
       case EXPRESSION_UPDATE, BOUNDED_ADD -> {
         RuleEvaluator.Effect effect = ruleEvaluator.applyCommand(layout, command, row);
-        writeRow(branch, layout, hold, effect.afterImage());
-        yield effect.feedWrite();
+        yield writeRow(branch, layout, hold, effect.afterImage()) == null
+            ? null
+            : effect.feedWrite();
       }
       case DELETE -> writeRow(branch, layout, hold, RowHold.DELETION);
       case SCAN, REVERSE_SCAN -> throw new IllegalArgumentException("a scan has no row");
@@ -316,13 +329,23 @@ final class CommandExecutor {
     return result;
   }
 
-  private byte[] writeRow(RowBranch branch, TableLayout layout, RowHold hold, byte[] afterImage)
-      throws Rejection {
+  /** Returns null if the branch must wait for the lock of an index entry. */
+  private byte @Nullable [] writeRow(
+      RowBranch branch, TableLayout layout, RowHold hold, byte[] afterImage) throws Rejection {
     byte[] key = hold.getRow().getKey();
     String validationError =
         afterImage.length == 0 ? null : restrictions.findValidationError(layout, key, afterImage);
     if (validationError != null) {
       throw new Rejection(ErrorCode.TYPE_MISMATCH, validationError);
+    }
+    if (!layout.getIndexes().isEmpty()
+        && !indexWriter.writeEntries(
+            branch,
+            layout,
+            key,
+            hold.readOwnRow(editor),
+            afterImage.length == 0 ? null : afterImage)) {
+      return null;
     }
     branch.writtenBytes +=
         afterImage.length + (hold.isWriting() ? -hold.measureOwnRow() : key.length);
@@ -366,17 +389,35 @@ final class CommandExecutor {
     return null;
   }
 
-  private byte @Nullable [] scanRows(RowBranch branch, TableLayout layout) {
-    if (branch.runningScan == null) {
-      branch.runningScan = new ScanExecution(participant, branch, layout, command.decodeScan());
+  private byte @Nullable [] scanRows(RowBranch branch, TableLayout layout) throws Rejection {
+    ScanExecution execution =
+        branch.runningScan != null
+            ? branch.runningScan
+            : new ScanExecution(participant, branch, layout, command.decodeScan());
+    RowCommand.Scan scan = execution.getScan();
+    TransactionError refusal =
+        scan.isIndexScan() ? participant.getIndexes().findLookupRefusal(layout, scan.key()) : null;
+    if (refusal != null) {
+      branch.refuse(refusal);
+      return null;
     }
-    ScanPage page = branch.runningScan.advance();
+    branch.runningScan = execution;
+    ScanPage page = execution.advance(key -> loadIndexedRow(branch, layout, key));
     if (page == null) {
       return null;
     }
-    int columnCount = Math.max(branch.runningScan.getColumnCount(), layout.getColumnCount());
     branch.runningScan = null;
-    return new RowResult(columnCount, page.toBytes()).toBytes();
+    return new RowResult(Math.max(scan.columnCount(), layout.getColumnCount()), page.toBytes())
+        .toBytes();
+  }
+
+  private @Nullable RowHold loadIndexedRow(RowBranch branch, TableLayout layout, byte[] key) {
+    RowHold hold = (RowHold) lockTable.acquire(branch, key, LockMode.SHARED, branch);
+    boolean isLoaded =
+        hold != null
+            && unloadOutdatedRow(branch, layout, hold)
+            && (hold.afterImage != null || loadRow(branch, hold, ByteSlice.of(key)));
+    return isLoaded && reserveLockedBytes(branch) ? hold : null;
   }
 
   private void requireWithinLimit(long byteCount, long limit, String subject) throws Rejection {

@@ -1,7 +1,10 @@
 package io.twofold.rowstore;
 
 import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.ShardView;
 import io.twofold.rowstore.format.EncodedValues;
+import io.twofold.rowstore.format.IndexKeys;
+import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteReader;
@@ -55,7 +58,7 @@ final class RowCommand {
   /**
    * Reads one shard's first or last rows from {@code fromKey} up to but excluding {@code toKey}.
    *
-   * @param key the prefix that the scan covers
+   * @param key the prefix that the scan covers: of a table, a partition, an index or its value
    */
   record Scan(
       byte[] key,
@@ -72,20 +75,23 @@ final class RowCommand {
     private static final long MAX_OVERRUN_FACTOR = 3;
 
     /**
-     * Cuts {@code page} before a row that is too large for this shard's share of a table scan. The
-     * row at {@code fromKey}, which only one shard has, is exempt, so that the next page returns
-     * it.
+     * Cuts {@code page} before a row that is too large for this shard's share of a table or index
+     * scan. The row at the start of the range, which only one shard has, is exempt, so that the
+     * next page returns it.
      */
-    private ScanPage cutBeforeLargeRow(ScanPage page) {
-      if (!Arrays.equals(key, RowKeys.encodeTablePrefix(RowKeys.decodeTableId(key)))) {
+    ScanPage cutBeforeLargeRow(ScanPage page) {
+      if (!isRangeScan() && !isIndexScan()) {
         return page;
       }
       long byteCount = 0;
       for (int index = 0; index < page.entries().size(); index++) {
         ReplicatedStore.Entry row = page.entries().get(index);
         byteCount += row.key().length + row.value().length;
-        if (byteCount > MAX_OVERRUN_FACTOR * maxBytes && !Arrays.equals(row.key(), fromKey)) {
-          return new ScanPage(List.copyOf(page.entries().subList(0, index)), row.key());
+        if (byteCount > MAX_OVERRUN_FACTOR * maxBytes) {
+          byte[] resumeKey = reverse ? KeyCodec.getSuccessor(row.key()) : row.key();
+          if (!Arrays.equals(resumeKey, reverse ? toKey : fromKey)) {
+            return new ScanPage(List.copyOf(page.entries().subList(0, index)), resumeKey);
+          }
         }
       }
       return page;
@@ -119,8 +125,41 @@ final class RowCommand {
       return cutBeforeLargeRow(new ScanPage(selectedRows, resumeKey));
     }
 
-    Scan withToKey(byte[] newToKey) {
-      return new Scan(key, fromKey, newToKey, maxRowCount, maxBytes, columnCount, reverse, filter);
+    ShardView.Query toQuery() {
+      return new ShardView.Query(fromKey, toKey, reverse, getExaminedRowCount(), maxBytes);
+    }
+
+    byte[] encodeResult(ScanPage page) {
+      return new RowResult(columnCount, page.toBytes()).toBytes();
+    }
+
+    boolean isIndexScan() {
+      return IndexKeys.isIndexKey(key);
+    }
+
+    /** Returns whether the scan locks a range of keys, rather than {@link #key}. */
+    boolean isRangeScan() {
+      return IndexKeys.isPrefix(key)
+          || Arrays.equals(key, RowKeys.encodeTablePrefix(RowKeys.decodeTableId(key)));
+    }
+
+    /** Returns the part of the scan that precedes {@code resumeKey} in its order. */
+    Scan endAt(byte[] resumeKey) {
+      return new Scan(
+          key,
+          reverse ? resumeKey : fromKey,
+          reverse ? toKey : resumeKey,
+          maxRowCount,
+          maxBytes,
+          columnCount,
+          reverse,
+          filter);
+    }
+
+    /** Returns the scan that lists the entries whose rows this index scan examines. */
+    Scan toEntryScan() {
+      int entryCount = Math.max(maxRowCount, filter == null ? 0 : RowFilter.EXAMINED_ENTRY_COUNT);
+      return new Scan(key, fromKey, toKey, entryCount, maxBytes, columnCount, reverse, null);
     }
 
     void encode(ByteWriter writer) {

@@ -26,6 +26,9 @@ record RowFilter(boolean allowsRows, List<Condition> conditions) {
   /** How many rows a shard examines for one page, unless its share of the limit is larger. */
   static final int EXAMINED_ROW_COUNT = 2_000;
 
+  /** Likewise in an index, where each row takes a read and a lock of its own. */
+  static final int EXAMINED_ENTRY_COUNT = 500;
+
   private static final Relation[] RELATIONS = Relation.values();
 
   /** {@code storedIndex} is that of {@link TableLayout#findStoredIndex}. */

@@ -10,6 +10,8 @@ import io.twofold.replication.LargeWriteQueue;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardExpiry;
 import io.twofold.replication.TransientLog;
+import io.twofold.rowstore.format.IndexKeys;
+import io.twofold.rowstore.format.IndexLayout;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.rowstore.format.TableLayouts;
@@ -55,6 +57,7 @@ final class RowParticipant implements Participant<RowBranch> {
   private final CommitQueue commitQueue;
   private final LargeWriteQueue largeWrites;
   private final ShardExpiry expiry;
+  private final ShardIndexes indexes;
   private CommandExecutor executor;
   private long commitCount;
   private boolean isRecovered;
@@ -84,8 +87,9 @@ final class RowParticipant implements Participant<RowBranch> {
     this.rowMemory = new LockedRowMemory(store, context.budgets().participants());
     this.maxWriteBytes = context.budgets().getMaxWriteBytes();
     this.inheritedMemory = new InheritedMemory(store, context.budgets());
+    this.indexes = new ShardIndexes(this, restrictions, catalog, server.getBranches());
     this.executor = new CommandExecutor(this, restrictions);
-    this.applier = new WriteApplier(store, restrictions);
+    this.applier = new WriteApplier(store, restrictions, indexes.getBuilder());
     this.commitQueue = new CommitQueue(store, this::applyCommit);
     this.largeWrites = new LargeWriteQueue(store, context.budgets().largeWrites());
     this.prepareLog = new TransientLog(store, RowKeys.PREPARE_KEYSPACE);
@@ -115,6 +119,10 @@ final class RowParticipant implements Participant<RowBranch> {
 
   WrittenCatalogVersion getWrittenCatalogVersion() {
     return writtenCatalogVersion;
+  }
+
+  ShardIndexes getIndexes() {
+    return indexes;
   }
 
   ScannedRanges getScannedRanges() {
@@ -213,6 +221,7 @@ final class RowParticipant implements Participant<RowBranch> {
           new DroppedTableCleaner(store, catalog, this::listTableIdsInUse).start();
           restrictions.setReadFailureHandler(this::refuseUnpreparedBranches);
           expiry.startSweeps(new RowExpirySource(store, layouts, getLockTable()));
+          indexes.start();
           isRecovered = true;
           onRecovered.run();
         };
@@ -275,6 +284,7 @@ final class RowParticipant implements Participant<RowBranch> {
   }
 
   private void refuseUnpreparedBranches(@Nullable Integer tableId, TransactionError error) {
+    indexes.getBuilder().cancelPage();
     for (RowBranch branch : List.copyOf(server.getBranches())) {
       if (!branch.isPrepared() && (tableId == null || branch.usesTable(tableId))) {
         branch.refuse(error);
@@ -323,7 +333,8 @@ final class RowParticipant implements Participant<RowBranch> {
     branch.unpinRows(restrictions);
     // The buffer of the shared applier would keep a large row reachable.
     boolean isLarge = branch.writtenBytes > ByteBudget.SMALL_BUFFER_BYTES;
-    (isLarge ? new WriteApplier(store, restrictions) : applier).applyWrites(branch);
+    (isLarge ? new WriteApplier(store, restrictions, indexes.getBuilder()) : applier)
+        .applyWrites(branch);
     prepareLog.remove(branch.prepareHandle);
     endBranch(branch);
     branch.acknowledgeCommit();
@@ -388,7 +399,7 @@ final class RowParticipant implements Participant<RowBranch> {
   public boolean isLeafKey(byte[] key) {
     TableLayout layout = findLayout(RowKeys.decodeTableId(key));
     return layout != null
-        && !RowKeys.isRangeLockKey(key)
+        && RowKeys.isRowKey(key)
         && layout.decodeKey(key).size() == layout.getKeyColumns().size();
   }
 
@@ -397,6 +408,10 @@ final class RowParticipant implements Participant<RowBranch> {
     TableLayout layout = findLayout(RowKeys.decodeTableId(key));
     if (layout == null) {
       return "a key of a dropped table";
+    }
+    if (IndexKeys.isIndexKey(key)) {
+      IndexLayout index = layout.getIndexes().findIndex(key);
+      return "a value in " + (index == null ? "a dropped index" : index.describe());
     }
     return RowKeys.isRangeLockKey(key)
         ? "a scanned range of table " + layout.getName()

@@ -8,11 +8,13 @@ import io.twofold.replication.TransientLog;
 import io.twofold.rowstore.format.EncodedValues;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
+import io.twofold.runtime.ByteKey;
 import io.twofold.transaction.Branch;
 import io.twofold.transaction.ParticipantServer;
 import io.twofold.transaction.lock.LockMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Restores the prepared attempts of earlier leaders, with their locks and reservations (R11). */
@@ -42,14 +44,17 @@ final class RowRecovery {
   }
 
   void start(TransientLog prepareLog) {
-    pendingReadCount = 2;
+    pendingReadCount = 3;
+    participant.getIndexes().recover(this::onReadDone);
     participant.getWrittenCatalogVersion().recover(this::onReadDone);
     prepareLog.recover(
         memory,
         this::restoreBranch,
         () -> {
-          participant.listTableIdsInUse().stream()
-              .map(ScanExecution::getTableRange)
+          Stream.concat(
+                  participant.listTableIdsInUse().stream().map(RowKeys::encodeTablePrefix),
+                  participant.getIndexes().listPrefixesInUse().stream().map(ByteKey::bytes))
+              .map(ScanExecution::getCoarseRange)
               .filter(range -> server.getLockTable().isLocked(range.lockKey()))
               .forEach(participant.getScannedRanges()::addCoarse);
           onReadDone();

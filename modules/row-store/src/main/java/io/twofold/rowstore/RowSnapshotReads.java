@@ -3,7 +3,6 @@ package io.twofold.rowstore;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
-import io.twofold.replication.ShardView;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.transaction.CommandResults;
 import io.twofold.transaction.SnapshotRead;
@@ -28,16 +27,11 @@ public final class RowSnapshotReads {
   }
 
   private static SnapshotRead createScan(TableLayout layout, RowCommand.Scan scan) {
-    return new SnapshotRead(
-        new ShardView.Query(
-            scan.fromKey(),
-            scan.toKey(),
-            scan.reverse(),
-            scan.getExaminedRowCount(),
-            scan.maxBytes()),
-        (rows, resumeKey) ->
-            new RowResult(scan.columnCount(), scan.createPage(layout, rows, resumeKey).toBytes())
-                .toBytes());
+    return scan.isIndexScan()
+        ? new SnapshotLookup(layout, scan).readState()
+        : new SnapshotRead(
+            scan.toQuery(),
+            (rows, resumeKey) -> scan.encodeResult(scan.createPage(layout, rows, resumeKey)));
   }
 
   private static byte[] checkRow(TableLayout layout, RowCommand check, byte @Nullable [] row) {

@@ -1,14 +1,13 @@
 package io.twofold.rowstore;
 
-import io.twofold.api.wire.ColumnsView;
 import io.twofold.api.wire.RowOperationView;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Result;
-import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.replication.ReplicatedStore.Entry;
-import io.twofold.rowstore.format.KeyCodec;
+import io.twofold.rowstore.format.IndexKeys;
+import io.twofold.rowstore.format.IndexLayout;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
@@ -17,12 +16,17 @@ import io.twofold.transaction.PackedEntryList;
 import io.twofold.transaction.ScanPage;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
- * Sends a scan to its partition's shard or to all shards, and merges their pages in key order. A
- * cursor is the stored key at which the next page starts, or below which it does in a reverse scan.
+ * Sends a scan to its partition's shard or to all shards, and merges their pages in key or index
+ * order. A cursor is the stored key at which the next page starts, or below which it does in a
+ * reverse scan.
  */
 final class ScanBinder {
+
+  /** Differs from the first byte of every other operation's fingerprint input. */
+  private static final int INDEX_FINGERPRINT_TAG = 0xC0;
 
   private final int maxPageBytes;
 
@@ -31,31 +35,22 @@ final class ScanBinder {
   }
 
   void bind(RowOperationView scan, TableLayout layout, ShardMap shardMap, BoundOperation bound) {
-    if (scan.reverse() && scan.key().isEmpty()) {
-      throw ColumnBinder.createError(
-          layout, ErrorCode.MALFORMED, "a reverse scan needs the key of one partition");
-    }
     int limit = getLimit(scan, layout);
-    int prefixColumnCount = scan.key().isEmpty() ? 0 : layout.getPartitionColumnCount();
-    byte[] prefix = ColumnBinder.bindKey(layout, scan.key(), prefixColumnCount);
-    byte[] fromKey = bindBound(layout, prefix, prefixColumnCount, "from", scan.lowerBound());
-    byte[] toKey =
-        scan.upperBound().isEmpty()
-            ? KeyCodec.getPrefixEnd(prefix)
-            : bindBound(layout, prefix, prefixColumnCount, "to", scan.upperBound());
-    if (Arrays.compareUnsigned(toKey, fromKey) < 0) {
-      toKey = fromKey;
-    }
+    String indexName = scan.index();
+    IndexLayout index = indexName == null ? null : layout.getIndexes().getIndex(indexName);
+    ScanRange range =
+        index == null
+            ? ScanRange.bindTable(scan, layout, shardMap)
+            : ScanRange.bindIndex(scan, index, shardMap);
+    byte[] fromKey = range.fromKey();
+    byte[] toKey = range.toKey();
     String cursor = scan.cursor();
     if (cursor != null && scan.reverse()) {
       toKey = decodeCursor(layout, cursor, fromKey, toKey);
     } else if (cursor != null) {
       fromKey = decodeCursor(layout, cursor, fromKey, toKey);
     }
-    List<ShardId> shards =
-        scan.key().isEmpty()
-            ? shardMap.listShards(Role.ROW)
-            : List.of(layout.locateKey(prefix, shardMap));
+    List<ShardId> shards = range.shards();
     int pageRowCount = getPageRowCount(scan, layout);
     int shardLimit =
         layout.isClustered()
@@ -64,7 +59,7 @@ final class ScanBinder {
     RowFilter filter = RowFilter.bind(scan.filter(), layout);
     RowCommand.Scan command =
         new RowCommand.Scan(
-            prefix,
+            range.key(),
             fromKey,
             toKey,
             shardLimit,
@@ -72,11 +67,28 @@ final class ScanBinder {
             layout.getColumnCount(),
             scan.reverse(),
             filter);
-    RowCommand.Scan fingerprintInput =
-        new RowCommand.Scan(prefix, fromKey, toKey, limit, 0, 0, scan.reverse(), filter);
     shards.forEach(bound::addShard);
     command.encode(bound.commandWriter());
-    fingerprintInput.encode(bound.fingerprintInputWriter());
+    ByteWriter fingerprintInput = bound.fingerprintInputWriter();
+    // A rebuild or an import gives an index another id, and so another prefix.
+    int omittedLength = index == null ? 0 : index.getPrefix().length;
+    if (indexName != null) {
+      fingerprintInput
+          .writeByte(INDEX_FINGERPRINT_TAG)
+          .writeBytes(layout.getPrefix().bytes())
+          .writeString(indexName);
+    }
+    UnaryOperator<byte[]> trimmer = key -> Arrays.copyOfRange(key, omittedLength, key.length);
+    new RowCommand.Scan(
+            trimmer.apply(range.key()),
+            trimmer.apply(fromKey),
+            trimmer.apply(toKey),
+            limit,
+            0,
+            0,
+            scan.reverse(),
+            filter)
+        .encode(fingerprintInput);
   }
 
   static Result.Rows mergePages(
@@ -92,7 +104,11 @@ final class ScanBinder {
             scan.reverse());
     List<Entry> rows =
         page.entries().stream()
-            .map(row -> new Entry(row.key(), limitedLayout.eraseDroppedColumns(row.value())))
+            .map(
+                row ->
+                    new Entry(
+                        scan.index() == null ? row.key() : IndexKeys.toRowKey(row.key()),
+                        limitedLayout.eraseDroppedColumns(row.value())))
             .toList();
     return new Result.Rows(
         PackedEntryList.packEntries(
@@ -117,14 +133,6 @@ final class ScanBinder {
   private static int getLimit(RowOperationView scan, TableLayout layout) {
     return ScanPage.bindLimit(
         scan.limit(), problem -> ColumnBinder.createError(layout, ErrorCode.MALFORMED, problem));
-  }
-
-  private static byte[] bindBound(
-      TableLayout layout, byte[] prefix, int fromIndex, String fieldName, ColumnsView bound) {
-    ByteWriter key = new ByteWriter().writeRaw(prefix);
-    ColumnBinder.appendKeyColumns(
-        layout, fieldName, bound, fromIndex, fromIndex + bound.size(), key);
-    return key.toByteArray();
   }
 
   private static byte[] decodeCursor(

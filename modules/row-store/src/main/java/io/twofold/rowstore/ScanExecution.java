@@ -1,34 +1,41 @@
 package io.twofold.rowstore;
 
 import io.twofold.rowstore.format.KeyCodec;
+import io.twofold.rowstore.format.RowEditor;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
-import io.twofold.runtime.ByteKey;
 import io.twofold.transaction.ScanPage;
 import io.twofold.transaction.ScannedRanges;
 import io.twofold.transaction.lock.LockMode;
-import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Locks and reads one shard's page of a scan.
  *
- * <p>A partition scan locks its partition. A table scan locks only the keys that its page covers.
- * It finds their end by reading the page first, and reads again if anything has committed by the
- * time it has the lock.
+ * <p>A scan of a partition, or of one value of an index, locks that. Any other locks only the keys
+ * that its page covers. It finds their end by reading the page first, and reads again if anything
+ * has committed by the time it has the lock. An index scan then locks and reads each entry's row.
  */
 final class ScanExecution {
+  /** Locks a row shared and loads it. */
+  interface RowLoader {
+    /** Returns null if the branch must wait or has ended. */
+    @Nullable RowHold loadRow(byte[] key);
+  }
+
   private final RowParticipant participant;
   private final RowBranch branch;
   private final TableLayout layout;
   private final RowCommand.Scan scan;
 
-  /** Null until a table scan has found the end of its page. */
+  /** Null until a range scan has found the end of its page. */
   private byte @Nullable [] lockKey;
 
-  private byte[] endKey;
+  /** Where the locked range ends, unless it has the whole scan. */
+  private byte @Nullable [] resumeKey;
+
   private @Nullable ScanPage page;
+  private @Nullable IndexPage indexPage;
   private long commitCountAtRead;
   private boolean isLocked;
 
@@ -39,42 +46,55 @@ final class ScanExecution {
     this.branch = branch;
     this.layout = layout;
     this.scan = scan;
-    this.endKey = scan.toKey();
-    ByteKey prefix = new ByteKey(scan.key());
-
-    this.lockKey = prefix.equals(layout.getPrefix()) ? null : scan.key();
+    this.lockKey = scan.isRangeScan() ? null : scan.key();
   }
 
-  /** Returns the range of a whole table, whose lock key is the table's prefix. */
-  static ScannedRanges.Range getTableRange(int tableId) {
-    byte[] prefix = RowKeys.encodeTablePrefix(tableId);
+  /** Returns the range of a whole table or index, whose lock key is its {@code prefix}. */
+  static ScannedRanges.Range getCoarseRange(byte[] prefix) {
     return new ScannedRanges.Range(prefix, KeyCodec.getPrefixEnd(prefix), prefix);
   }
 
-  int getColumnCount() {
-    return scan.columnCount();
+  RowCommand.Scan getScan() {
+    return scan;
   }
 
   /** Returns the page, or null if the scan must wait for a lock or a read. */
-  @Nullable ScanPage advance() {
+  @Nullable ScanPage advance(RowLoader loader) {
+    ScanPage lockedPage = lockPage();
+    if (lockedPage == null || !scan.isIndexScan()) {
+      return lockedPage;
+    }
+    IndexPage rows = indexPage != null ? indexPage : new IndexPage(layout, scan, lockedPage);
+    indexPage = rows;
+    for (byte[] rowKey; (rowKey = rows.findNextRowKey()) != null; ) {
+      RowHold hold = loader.loadRow(rowKey);
+      if (hold == null) {
+        return null;
+      }
+      rows.addRow(hold.readOwnRow(new RowEditor()));
+    }
+    return rows.toScanPage();
+  }
+
+  private @Nullable ScanPage lockPage() {
     if (lockKey == null) {
       if (page == null) {
         readPage();
         return null;
       }
-      endKey = Objects.requireNonNullElse(page.resumeKey(), endKey);
+      resumeKey = page.resumeKey();
+      RowCommand.Scan covered = getCoveredScan();
       lockKey =
           participant
               .getScannedRanges()
               .add(
                   branch,
                   RowKeys.startRangeLockKey(scan.key()),
-                  scan.fromKey(),
-                  endKey,
-                  getTableRange(RowKeys.decodeTableId(scan.key())));
+                  covered.fromKey(),
+                  covered.toKey(),
+                  getCoarseRange(scan.key()));
     }
     if (!isLocked) {
-
       if (participant.getLockTable().acquire(branch, lockKey, LockMode.SHARED, branch) == null) {
         page = null; // It is not charged to buffer_budget, and the wait can be long.
         return null;
@@ -88,16 +108,20 @@ final class ScanExecution {
     return page;
   }
 
+  private RowCommand.Scan getCoveredScan() {
+    RowCommand.Scan stored = scan.isIndexScan() ? scan.toEntryScan() : scan;
+    return resumeKey == null ? stored : stored.endAt(resumeKey);
+  }
+
   private void readPage() {
     commitCountAtRead = participant.getCommitCount();
     RowScanner.readPage(
         participant.getStore(),
         branch,
         layout,
-        scan.withToKey(endKey),
+        getCoveredScan(),
         read -> {
-          boolean endsEarly = read.resumeKey() == null && !Arrays.equals(endKey, scan.toKey());
-          page = endsEarly ? new ScanPage(read.entries(), endKey) : read;
+          page = read.resumeKey() == null ? new ScanPage(read.entries(), resumeKey) : read;
           branch.run();
         });
   }

@@ -3,6 +3,7 @@ package io.twofold.rowstore;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.replication.ReplicatedStore;
+import io.twofold.rowstore.format.IndexKeys;
 import io.twofold.rowstore.format.RowEditor;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
@@ -13,11 +14,13 @@ import io.twofold.transaction.lock.LockMode;
 final class WriteApplier {
   private final ReplicatedStore store;
   private final StoreRestrictions restrictions;
+  private final IndexBuilder indexBuilder;
   private final RowEditor editor = new RowEditor();
   private final ByteSlice keyView = new ByteSlice();
   private final ByteSlice rowView = new ByteSlice();
 
-  WriteApplier(ReplicatedStore store, StoreRestrictions restrictions) {
+  WriteApplier(ReplicatedStore store, StoreRestrictions restrictions, IndexBuilder indexBuilder) {
+    this.indexBuilder = indexBuilder;
     this.store = store;
     this.restrictions = restrictions;
   }
@@ -50,6 +53,9 @@ final class WriteApplier {
   private void applyAfterImage(RowHold hold, byte[] afterImage) {
     Invariants.check(hold.getMode() == LockMode.EXCLUSIVE, "a write is applied under its lock");
     LockedRow row = hold.getRow();
+    if (IndexKeys.isIndexKey(row.getKey())) {
+      indexBuilder.onEntryCommitted(row.getKey());
+    }
     if (afterImage.length == 0) {
       row.replace(null);
       store.delete(row.getKey());

@@ -139,6 +139,12 @@ public final class Simulation {
     Optional<ExpiryTrial> expiry = ExpiryTrial.startAtRandom(cluster, client, timeline);
     FaultInjector faults = new FaultInjector(cluster, scenario, timeline);
     workload.start();
+    if (world.random().nextInt(3) == 0) {
+      workload.startIndexChanges(
+          change -> {
+            var _ = cluster.callGateway(service -> service.changeSchema(change));
+          });
+    }
     upgrades.startAtRandom(scenario.durationMs());
     for (int round = 0; round < scenario.roundCount(); round++) {
       if (round > 0) {

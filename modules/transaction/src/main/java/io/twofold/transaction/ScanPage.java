@@ -26,8 +26,8 @@ public record ScanPage(List<Entry> entries, byte @Nullable [] resumeKey) impleme
   public static final int DEFAULT_LIMIT = 1000;
   public static final int MAX_BYTES = 8 << 20;
 
-  /** Above the longest stored key, with the framing of the most key columns. */
-  private static final int MAX_CURSOR_BYTES = 4 * Limits.MAX_KEY_BYTES;
+  /** Above the longest index entry, with the framing of the most key columns. */
+  private static final int MAX_CURSOR_BYTES = 4 * Limits.MAX_KEY_BYTES + Limits.MAX_INDEXED_BYTES;
 
   public static ScanPage decode(ByteReader reader) {
     return new ScanPage(

@@ -5,10 +5,25 @@ import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A command that only reads, as a query of a snapshot and a pure function of the answer. */
-public record SnapshotRead(ShardView.Query query, Evaluator evaluator) {
+/**
+ * A command that only reads, as a query of a snapshot and a pure function of the answer.
+ *
+ * @param continuation is called after {@code evaluator}. Unless it returns null, the command's
+ *     result is that of the returned read.
+ */
+public record SnapshotRead(
+    ShardView.Query query, Evaluator evaluator, Supplier<@Nullable SnapshotRead> continuation) {
+  public SnapshotRead(ShardView.Query query, Evaluator evaluator) {
+    this(query, evaluator, () -> null);
+  }
+
+  public SnapshotRead withContinuation(Supplier<@Nullable SnapshotRead> next) {
+    return new SnapshotRead(query, evaluator, next);
+  }
+
   /** Computes a command's result on any thread. */
   public interface Evaluator {
     /**

@@ -9,6 +9,7 @@ import io.twofold.model.ImportRecord;
 import io.twofold.model.ImportStep;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.StoreName;
+import io.twofold.model.TableIndexes;
 import io.twofold.model.TwofoldException;
 import io.twofold.transfer.migration.AbsentKeyWriter;
 import java.io.IOException;
@@ -32,6 +33,28 @@ public record ExportImport(
   private record DataFile(StoreName store, InputFile file, ImportTarget target) {}
 
   public FileImport.Counts importAll() throws IOException {
+    FileImport.Counts counts = importRecords();
+    findHeader().ifPresent(header -> copyIndexes(header.catalog()));
+    return counts;
+  }
+
+  /** Adds the indexes of {@code source} whose names the imported tables do not use. */
+  private void copyIndexes(Catalog source) {
+    Catalog target = client.await(client.getCatalog());
+    for (Catalog.Table table : source.tables().values()) {
+      String tableName = table.schema().name();
+      Catalog.Table imported = target.tables().get(tableName);
+      for (TableIndexes.Index index : table.indexes().definitions()) {
+        if (imported != null && imported.indexes().findIndex(index.name()).isEmpty()) {
+          client.await(
+              client.changeSchema(
+                  new SchemaChange.AddIndex(tableName, index.name(), index.columns())));
+        }
+      }
+    }
+  }
+
+  private FileImport.Counts importRecords() throws IOException {
     export.validate();
     Catalog plannedCatalog = client.await(client.getCatalog());
     for (SchemaChange creation : export.listCreations(plannedCatalog)) {

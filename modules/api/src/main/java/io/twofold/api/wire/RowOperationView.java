@@ -35,6 +35,8 @@ public final class RowOperationView implements OperationView {
   private @Nullable RowFilterView filter;
   private boolean create;
   private final ExpressionFields expressions = new ExpressionFields();
+  private final NameView index = new NameView();
+  private boolean hasIndex;
 
   RowOperationView(Kind kind) {
     this.kind = kind;
@@ -114,6 +116,10 @@ public final class RowOperationView implements OperationView {
     return create || !expressions.columnExpressions().isEmpty();
   }
 
+  public @Nullable String index() {
+    return hasIndex ? index.toString() : null;
+  }
+
   @Override
   public boolean isWrite() {
     return kind != Kind.GET && kind != Kind.SCAN && kind != Kind.CHECK;
@@ -160,7 +166,8 @@ public final class RowOperationView implements OperationView {
               limit,
               cursor,
               reverse,
-              filter == null ? null : filter.toFilter());
+              filter == null ? null : filter.toFilter(),
+              index());
       case INSERT -> new Operation.RowInsert(name, key.toMap(), values.toMap());
       case PUT -> new Operation.RowPut(name, key.toMap(), values.toMap());
       case UPDATE -> new Operation.RowUpdate(name, key.toMap(), values.toMap());
@@ -191,6 +198,7 @@ public final class RowOperationView implements OperationView {
     filter = null;
     create = false;
     expressions.clear();
+    hasIndex = false;
     int fieldMask = 0;
     for (int field; (field = reader.nextField()) != 0; ) {
       fieldMask |= 1 << field;
@@ -208,6 +216,10 @@ public final class RowOperationView implements OperationView {
         case RowOperationWire.LIMIT -> limit = reader.readInt();
         case RowOperationWire.CURSOR -> cursor = reader.readToken();
         case RowOperationWire.REVERSE -> reverse = reader.readBoolean();
+        case RowOperationWire.INDEX -> {
+          index.read(reader);
+          hasIndex = true;
+        }
         case RowOperationWire.FILTER ->
             filter = (filter == null ? new RowFilterView() : filter).read(reader);
         case RowOperationWire.CREATE -> create = reader.readBoolean();

@@ -27,6 +27,7 @@ final class RowOperationWire {
   static final int REVERSE = 10;
   static final int CREATE = 11;
   static final int FILTER = 20;
+  static final int INDEX = 21;
 
   private RowOperationWire() {}
 
@@ -57,6 +58,7 @@ final class RowOperationWire {
       if (filter != null) {
         RowFilterView.write(writer, filter);
       }
+      writer.writeString(INDEX, scan.index());
     } else if (operation instanceof Operation.RowExpressionUpdate update) {
       start = begin(writer, ROW_UPDATE_FIELD_NUMBER, update, update.values());
       ExpressionFields.writeCondition(writer, update.condition(), update.parameters());
@@ -66,6 +68,7 @@ final class RowOperationWire {
       ValueWire.writeColumns(writer, LOWER_BOUND, add.min());
       ValueWire.writeColumns(writer, UPPER_BOUND, add.max());
       writer.writeFlag(CREATE, add.create());
+
     } else {
       Operation.RowCheck check = (Operation.RowCheck) operation;
       start = begin(writer, ROW_CHECK_FIELD_NUMBER, check, check.values());

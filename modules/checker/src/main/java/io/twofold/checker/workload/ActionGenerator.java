@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Draws the actions of transactions. Each seed favors a different mix of data types. */
 final class ActionGenerator {
@@ -91,6 +92,14 @@ final class ActionGenerator {
     return actions;
   }
 
+  /** Draws a scan of {@code index}, and at times a filtered scan of the table that covers it. */
+  List<Action> drawIndexComparison(String index) {
+    int group = random.nextInt(RowRegister.GROUP_COUNT);
+    return random.nextBoolean()
+        ? List.of(drawSlotScan(index, null, 0))
+        : List.of(drawSlotScan(index, group, 0), registers.filterGroup(group, 0));
+  }
+
   /** Draws a transaction whose outcome later reads reveal, even if its id has expired. */
   List<Action> drawAppends() {
     return Stream.generate(() -> lists.append(drawKeyIndex())).limit(2).toList();
@@ -151,14 +160,27 @@ final class ActionGenerator {
   }
 
   private Action drawScan(int partition) {
-    if (random.nextInt(4 + keyCount) == 0) {
-      return random.nextBoolean()
-          ? registers.scanTable(random.nextInt(4))
-          : registers.filterGroup(random.nextInt(RowRegister.GROUP_COUNT), random.nextInt(4));
+    if (random.nextInt(4 + keyCount) < 2) {
+      int group = random.nextInt(RowRegister.GROUP_COUNT);
+      return switch (random.nextInt(4)) {
+        case 0 -> registers.scanTable(random.nextInt(4));
+        case 1 -> registers.filterGroup(group, random.nextInt(4));
+        case 2 -> registers.lookUpGroup(group, random.nextInt(3), random.nextBoolean());
+        default ->
+            drawSlotScan(
+                RowRegister.SLOT_INDEX.name(),
+                random.nextBoolean() ? null : group,
+                random.nextInt(2) * 2);
+      };
     }
     int fromSlot = random.nextInt(2);
     int toSlot = RowRegister.SLOT_COUNT - random.nextInt(2);
     return registers.scanPartition(partition, fromSlot, toSlot, random.nextInt(3));
+  }
+
+  private Action drawSlotScan(String index, @Nullable Integer group, int limit) {
+    return registers.scanSlot(
+        index, random.nextInt(RowRegister.SLOT_COUNT), group, limit, random.nextBoolean());
   }
 
   private Action drawDocumentScan(int index) {

@@ -87,13 +87,67 @@ final class Registers {
   /** Scans the table with a filter that selects one group. */
   Action filterGroup(int group, int limit) {
     List<RowRegister> range = listAllRows().filter(row -> row.getGroup() == group).toList();
-    Operation.RowFilter filter =
-        new Operation.RowFilter(
-            Map.of(RowRegister.GROUP, RowRegister.encodeGroup(group)), Map.of(), Map.of());
     return Action.ofRead(
         new Operation.RowScan(RowRegister.TABLE, Map.of(), Map.of(), Map.of(), limit, null)
-            .withFilter(filter),
+            .withFilter(createGroupFilter(group)),
         result -> toReads((Result.Rows) result, range));
+  }
+
+  /** Looks one group up in {@link RowRegister#GROUP_INDEX}, whose order is that of the keys. */
+  Action lookUpGroup(int group, int limit, boolean reverse) {
+    List<RowRegister> range = listAllRows().filter(row -> row.getGroup() == group).toList();
+    Map<String, Value> key = Map.of(RowRegister.GROUP, RowRegister.encodeGroup(group));
+    return Action.ofRead(
+        new Operation.RowScan(RowRegister.TABLE, key, Map.of(), Map.of(), limit, null, reverse)
+            .withIndex(RowRegister.GROUP_INDEX.name()),
+        result -> toReads((Result.Rows) result, reverse ? range.reversed() : range));
+  }
+
+  /**
+   * Scans one slot in an index like {@link RowRegister#SLOT_INDEX}, whose entries each write moves.
+   * Only a last page shows which registers are absent.
+   *
+   * @param group what a filter selects, or null for a scan without one
+   */
+  Action scanSlot(String index, int slot, @Nullable Integer group, int limit, boolean reverse) {
+    List<RowRegister> range =
+        listAllRows()
+            .filter(row -> row.slot() == slot && (group == null || row.getGroup() == group))
+            .toList();
+    return Action.ofRead(
+        new Operation.RowScan(
+            RowRegister.TABLE,
+            Map.of("slot", Value.of(slot)),
+            Map.of(),
+            Map.of(),
+            limit,
+            null,
+            reverse,
+            group == null ? null : createGroupFilter(group),
+            index),
+        result -> {
+          Result.Rows page = (Result.Rows) result;
+          List<Map<String, Value>> rows = reverse ? page.rows().reversed() : page.rows();
+          if (!rows.equals(sortRows(rows, RowRegister.SERIAL))) {
+            throw new IllegalArgumentException("the rows are not in the order of index " + index);
+          }
+          List<RowRegister> found =
+              rows.stream().map(row -> RowRegister.ofRow(payloads, row)).toList();
+          return toReads(
+              new Result.Rows(sortRows(rows, "partition"), null),
+              range.stream().filter(row -> page.cursor() == null || found.contains(row)).toList());
+        });
+  }
+
+  private static List<Map<String, Value>> sortRows(List<Map<String, Value>> rows, String column) {
+    return rows.stream()
+        .sorted(Comparator.comparingLong(row -> requireNonNull(row.get(column)).asLong()))
+        .toList();
+  }
+
+  private static Operation.RowFilter createGroupFilter(int group) {
+    return new Operation.RowFilter(
+        Map.of(RowRegister.GROUP, RowRegister.encodeGroup(group)), Map.of(), Map.of());
   }
 
   /**

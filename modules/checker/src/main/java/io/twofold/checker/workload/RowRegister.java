@@ -7,6 +7,7 @@ import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.Operation;
 import io.twofold.model.Result;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import java.util.List;
@@ -25,6 +26,11 @@ record RowRegister(Payloads payloads, int partition, int slot) implements Regist
 
   /** Changes with each write that gives its value. */
   static final String SERIAL = "serial_number";
+
+  static final SchemaChange.AddIndex GROUP_INDEX =
+      new SchemaChange.AddIndex(TABLE, "by_group", List.of(GROUP));
+  static final SchemaChange.AddIndex SLOT_INDEX =
+      new SchemaChange.AddIndex(TABLE, "by_slot", List.of("slot", SERIAL));
 
   static final TableSchema SCHEMA =
       new TableSchema(

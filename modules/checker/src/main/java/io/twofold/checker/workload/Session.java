@@ -232,7 +232,8 @@ final class Session {
       replyCounts.merge(reply.status() + (error == null ? "" : "." + error.code()), 1L, Long::sum);
       String id = getId(request);
       Status status = reply.status() == Status.ID_CONFLICT ? reply.outcome() : reply.status();
-      if (status == Status.INVALID || (status == Status.EXPIRED && !Workload.isTimedId(id))) {
+      if ((status == Status.INVALID && !IndexClient.isIndexAbsent(reply))
+          || (status == Status.EXPIRED && !Workload.isTimedId(id))) {
         reportReply("the request is valid", request, reply);
       } else if (status == Status.UNKNOWN
           && !isTimedOut

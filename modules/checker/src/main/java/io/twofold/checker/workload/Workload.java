@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -37,6 +38,8 @@ public final class Workload {
   public static final List<SchemaChange> SCHEMA =
       List.of(
           new SchemaChange.CreateTable(RowRegister.SCHEMA),
+          RowRegister.GROUP_INDEX,
+          RowRegister.SLOT_INDEX,
           new SchemaChange.CreateTable(Counters.SCHEMA),
           new SchemaChange.CreateCollection(DocumentRegister.COLLECTION),
           new SchemaChange.CreateCollection(Lists.COLLECTION));
@@ -99,6 +102,15 @@ public final class Workload {
     scheduler.schedule(
         0, new ImportClient(session, observer, stepRunner, storedCommit)::startRound);
     return observer;
+  }
+
+  /**
+   * Adds, reads and drops an index until the end.
+   *
+   * @param changeSender sends a change, which may fail
+   */
+  public void startIndexChanges(Consumer<SchemaChange> changeSender) {
+    scheduler.schedule(0, new IndexClient(session, generator, changeSender)::start);
   }
 
   /** Starts the clients. May be called from any thread. */

@@ -9,11 +9,13 @@ import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.StoreName;
+import io.twofold.model.TableIndexes;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.server.json.ReplyJson;
 import io.twofold.server.json.SchemaJson;
 import java.io.IOException;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ import picocli.CommandLine.Parameters;
 public final class TableCommand {
   private static final String TABLE_HELP = "The table's name.";
   private static final String COLUMN_HELP = "The column's name.";
+  private static final String INDEX_HELP = "The index's name.";
   private static final Pattern DECIMAL_TYPE =
       Pattern.compile("decimal\\((\\d{1,9})(?:, ?(\\d{1,9}))?\\)");
 
@@ -210,6 +213,37 @@ public final class TableCommand {
   }
 
   @Command(
+      name = "add-index",
+      description = "Add a secondary index while the table is in use, and wait until it serves.")
+  void addIndex(
+      @Parameters(index = "0", paramLabel = "TABLE", description = TABLE_HELP) String tableName,
+      @Parameters(index = "1", paramLabel = "INDEX", description = INDEX_HELP) String name,
+      @Parameters(
+              index = "2..*",
+              arity = "1..*",
+              paramLabel = "COLUMN",
+              description = "Its columns, in order.")
+          List<String> columns,
+      @Mixin AdminOptions options) {
+    changeIndex(options, new SchemaChange.AddIndex(tableName, name, columns));
+  }
+
+  @Command(name = "drop-index", description = "Delete a secondary index. The rows stay.")
+  void dropIndex(
+      @Parameters(paramLabel = "TABLE", description = TABLE_HELP) String tableName,
+      @Parameters(paramLabel = "INDEX", description = INDEX_HELP) String name,
+      @Mixin AdminOptions options) {
+    changeIndex(options, new SchemaChange.DropIndex(tableName, name));
+  }
+
+  @Command(name = "list-indexes", description = "List a table's secondary indexes.")
+  void listIndexes(
+      @Parameters(paramLabel = "TABLE", description = TABLE_HELP) String name,
+      @Mixin AdminOptions options) {
+    printIndexes(options, options.call(TwofoldClient::getCatalog).getTable(name));
+  }
+
+  @Command(
       name = "set-expiry",
       description = "Delete each row a period after the time in one of its columns.")
   void setExpiry(
@@ -240,6 +274,19 @@ public final class TableCommand {
     }
     options.call(client -> client.changeSchema(new SchemaChange.DropTable(name)));
     options.print(SchemaJson.encodeName(name), "Dropped table " + name);
+  }
+
+  private static void changeIndex(AdminOptions options, SchemaChange.IndexChange change) {
+    printIndexes(
+        options, options.call(client -> client.changeSchema(change)).getTable(change.table()));
+  }
+
+  private static void printIndexes(AdminOptions options, Catalog.Table table) {
+    TextTable text = new TextTable("INDEX", "COLUMNS");
+    for (TableIndexes.Index index : table.indexes().definitions()) {
+      text.addRow(index.name(), String.join(", ", index.columns()));
+    }
+    options.print(SchemaJson.encodeIndexes(table), text.format());
   }
 
   private static void changeColumn(AdminOptions options, SchemaChange.ColumnChange change) {

@@ -44,6 +44,7 @@ public record Verification(
     int rate,
     WorkloadOptions workloadOptions,
     PrintStream progress) {
+  private static final int INDEX_CHANGE_TIMEOUT_SECONDS = 5;
   private static final int VEHICLES_PER_RATE = 10;
   private static final double DUPLICATE_RATE = 0.2;
   private static final long FINISH_TIMEOUT_SECONDS = 120;
@@ -128,6 +129,11 @@ public record Verification(
     DetachmentWorkload.SCHEMA.forEach(change -> client.await(client.changeSchema(change)));
     ExpiryWorkload.SCHEMA.forEach(change -> client.await(client.changeSchema(change)));
     workload.start();
+    workload.startIndexChanges(
+        change -> {
+          var _ =
+              client.changeSchema(change).orTimeout(INDEX_CHANGE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        });
     expiry.forEach(ExpiryWorkload::start);
     Settings settings = cluster.getConfig().settings();
     detachments.start(

@@ -7,6 +7,7 @@ import io.twofold.model.Catalog;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.replication.ClusterContext;
+import io.twofold.rowstore.format.IndexKeys;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.rowstore.format.TableLayouts;
@@ -34,7 +35,7 @@ final class KeyOwnership {
    */
   List<Byte> listKeyspacesToClean() {
     return switch (shard.role()) {
-      case ROW -> List.of(RowKeys.ROW_KEYSPACE);
+      case ROW -> List.of(RowKeys.ROW_KEYSPACE, RowKeys.INDEX_KEYSPACE);
       case DOCUMENT -> DocumentFormat.DOCUMENT_KEYSPACES;
       case COORDINATOR -> List.of(CoordinatorKeys.PERMANENT_OUTCOME);
       case METADATA -> List.of();
@@ -72,8 +73,10 @@ final class KeyOwnership {
     }
     TableLayouts catalogLayouts = layouts;
     return key -> {
-      TableLayout layout = RowKeys.isRowKey(key) ? catalogLayouts.findLayout(catalog, key) : null;
-      return layout == null || layout.locateKey(key, shardMap).equals(shard);
+      byte[] rowKey = IndexKeys.isIndexKey(key) ? IndexKeys.toRowKey(key) : key;
+      TableLayout layout =
+          RowKeys.isRowKey(rowKey) ? catalogLayouts.findLayout(catalog, rowKey) : null;
+      return layout == null || layout.locateKey(rowKey, shardMap).equals(shard);
     };
   }
 }

@@ -25,6 +25,12 @@ public final class RowKeys {
   /** Holds one record: the catalog version that a leader needs. */
   public static final byte CATALOG_VERSION_KEYSPACE = 4;
 
+  /** Holds the entries of secondary indexes; see {@link IndexKeys}. */
+  public static final byte INDEX_KEYSPACE = 5;
+
+  /** Holds a record of how far the build of each secondary index has come. */
+  public static final byte INDEX_STATE_KEYSPACE = 6;
+
   /** With an external database: one transient record for each row that it may lack. */
   public static final byte DIRTY_KEYSPACE = 8;
 
@@ -67,7 +73,9 @@ public final class RowKeys {
     return lockKey[0] == RANGE_LOCK_KEYSPACE;
   }
 
-  /** Returns the table id of a row key, a partition or table prefix, or a range lock. */
+  /**
+   * Returns the table id of a row key, a partition or table prefix, an index key or a range lock.
+   */
   public static int decodeTableId(byte[] key) {
     return decodeTableId(new ByteSlice().wrap(key));
   }

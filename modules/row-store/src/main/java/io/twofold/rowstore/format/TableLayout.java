@@ -9,6 +9,7 @@ import io.twofold.model.ColumnType;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
+import io.twofold.model.TableIndexes;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.runtime.ByteKey;
@@ -55,6 +56,7 @@ public final class TableLayout {
   private final byte[] defaultRow;
   private final int rowOverheadBytes;
   private final int rowExpansionBytes;
+  private final IndexLayouts indexes;
 
   public TableLayout(Catalog.Table table) {
     this.table = table;
@@ -102,6 +104,11 @@ public final class TableLayout {
                         + column.name().length()
                         + column.getDefaultByteCount())
             .sum();
+    this.indexes = new IndexLayouts(this, table.id(), table.indexes());
+  }
+
+  public IndexLayouts getIndexes() {
+    return indexes;
   }
 
   /** Returns the most that column names and defaults add to a stored row when it is returned. */
@@ -151,7 +158,8 @@ public final class TableLayout {
             table.droppedIndexes().stream().filter(index -> index < valueCount).toList(),
             table.alteredVersion(),
             table.attachedVersion(),
-            List.of()));
+            List.of(),
+            TableIndexes.NONE));
   }
 
   /** Returns the layout without the narrower bounds that are still being checked. */

@@ -44,7 +44,7 @@ import java.util.regex.Pattern;
 /** Every HTTP call, by method and path. */
 final class Routes {
   private static final Pattern NAMED_PATH =
-      Pattern.compile("(/v1/(?:tables|collections)/)([^/]+)(/columns/(?=.)|.*)([^/]*)");
+      Pattern.compile("(/v1/(?:tables|collections)/)([^/]+)(/(?:columns|indexes)/(?=.)|.*)([^/]*)");
 
   private static final Pattern STEP_PATH = Pattern.compile("/v1/transactions/(?!batch|begin)");
 
@@ -182,6 +182,9 @@ final class Routes {
     add("GET", "/v1/expiry", ExpiryRoutes::getStatus);
     add("POST", "/v1/expiry/pause", ExpiryRoutes::pausePolicies);
     add("POST", "/v1/expiry/resume", ExpiryRoutes::resumePolicies);
+    add("GET", "/v1/tables/*/indexes", IndexRoutes::listIndexes);
+    add("POST", "/v1/tables/*/indexes", IndexRoutes::addIndex);
+    add("DELETE", "/v1/tables/*/indexes/*", IndexRoutes::dropIndex);
     add("POST", "/v1/tables/*/expiry", ExpiryRoutes::setTablePolicy);
     add("POST", "/v1/collections/*/expiry", ExpiryRoutes::setCollectionPolicy);
     add("GET", "/v1/archive", ArchiveRoutes::getStatus);

@@ -7,7 +7,8 @@ final class ScanJson {
   private ScanJson() {}
 
   static Operation readRowScan(JsonFields fields) {
-    fields.allowOnly("op", "table", "key", "from", "to", "limit", "cursor", "reverse", "filter");
+    fields.allowOnly(
+        "op", "table", "key", "from", "to", "limit", "cursor", "reverse", "filter", "index");
     return new Operation.RowScan(
         fields.getString("table"),
         fields.getColumnsOrEmpty("key"),
@@ -16,7 +17,8 @@ final class ScanJson {
         fields.getIntOrZero("limit"),
         fields.getStringOrNull("cursor"),
         fields.getBooleanOrFalse("reverse"),
-        fields.find("filter").map(ScanJson::readRowFilter).orElse(null));
+        fields.find("filter").map(ScanJson::readRowFilter).orElse(null),
+        fields.getStringOrNull("index"));
   }
 
   static Operation readDocumentScan(JsonFields fields) {

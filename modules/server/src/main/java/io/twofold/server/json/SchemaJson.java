@@ -6,6 +6,7 @@ import io.twofold.model.ChangeToken;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.TableIndexes;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import java.io.IOException;
@@ -84,6 +85,12 @@ public final class SchemaJson {
         fields.findAllowingNull("max").map(JsonInput::asColumnValue).orElse(null));
   }
 
+  public static SchemaChange.AddIndex readIndex(String table, JsonInput input) {
+    JsonFields fields = input.asObject().allowOnly("name", "columns");
+    return new SchemaChange.AddIndex(
+        table, fields.getString("name"), readStrings(fields.get("columns")));
+  }
+
   public static String readCollectionName(JsonInput input) {
     return input.asObject().allowOnly("name").getString("name");
   }
@@ -131,6 +138,21 @@ public final class SchemaJson {
         json ->
             JsonOutput.writeArrayField(
                 json, "collections", catalog.collections().keySet(), SchemaJson::encodeName));
+  }
+
+  public static JsonOutput encodeIndexes(Catalog.Table table) {
+    return JsonOutput.ofObject(
+        json ->
+            JsonOutput.writeArrayField(
+                json, "indexes", table.indexes().definitions(), SchemaJson::encodeIndex));
+  }
+
+  private static JsonOutput encodeIndex(TableIndexes.Index index) {
+    return JsonOutput.ofObject(
+        json -> {
+          json.writeStringField("name", index.name());
+          JsonOutput.writeStringsField(json, "columns", index.columns());
+        });
   }
 
   public static JsonOutput encodeName(String name) {
@@ -188,6 +210,7 @@ public final class SchemaJson {
                 writeCollectionChange(json, "collection.drop", drop.name());
             case SchemaChange.AttachAllTables _,
                 SchemaChange.ExpiryChange _,
+                SchemaChange.IndexChange _,
                 SchemaChange.DetachTable _,
                 SchemaChange.DetachCollection _ ->
                 throw new IllegalArgumentException("no feed entry has the change " + change);

@@ -291,7 +291,23 @@ final class ViewReader {
 
   private CompletableFuture<byte[]> runCommand(Command command, long deadlineMs) {
     ShardInDoubtResolution store = requireNonNull(inDoubtResolution);
-    SnapshotRead read = store.decodeRead(command.bytes());
+    return runRead(store, store.decodeRead(command.bytes()), command, deadlineMs);
+  }
+
+  private CompletableFuture<byte[]> runRead(
+      ShardInDoubtResolution store, SnapshotRead read, Command command, long deadlineMs) {
+    return evaluateRead(store, read, command, deadlineMs)
+        .thenCompose(
+            result -> {
+              SnapshotRead next = read.continuation().get();
+              return next == null
+                  ? CompletableFuture.completedFuture(result)
+                  : runRead(store, next, command, deadlineMs);
+            });
+  }
+
+  private CompletableFuture<byte[]> evaluateRead(
+      ShardInDoubtResolution store, SnapshotRead read, Command command, long deadlineMs) {
     return processPage(
         read.query(),
         deadlineMs,

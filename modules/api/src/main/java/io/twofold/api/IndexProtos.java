@@ -1,0 +1,60 @@
+package io.twofold.api;
+
+import io.twofold.api.v1.Proto;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.TableIndexes;
+
+/** Converts secondary indexes and their changes. */
+final class IndexProtos {
+  private IndexProtos() {}
+
+  static void encodeChange(SchemaChange.IndexChange change, Proto.SchemaChange.Builder proto) {
+    if (change instanceof SchemaChange.AddIndex add) {
+      proto
+          .getAddIndexBuilder()
+          .setTable(add.table())
+          .setName(add.name())
+          .addAllColumns(add.columns());
+    } else {
+      proto.getDropIndexBuilder().setTable(change.table()).setName(change.name());
+    }
+  }
+
+  static SchemaChange fromProto(Proto.AddIndex proto) {
+    return new SchemaChange.AddIndex(proto.getTable(), proto.getName(), proto.getColumnsList());
+  }
+
+  static SchemaChange fromProto(Proto.DropIndex proto) {
+    return new SchemaChange.DropIndex(proto.getTable(), proto.getName());
+  }
+
+  static Proto.Catalog.Table.Builder encodeIndexes(
+      TableIndexes indexes, Proto.Catalog.Table.Builder table) {
+    if (!indexes.equals(TableIndexes.NONE)) {
+      Proto.Catalog.TableIndexes.Builder proto =
+          table
+              .getSecondaryIndexesBuilder()
+              .setNextId(indexes.nextId())
+              .setVersion(indexes.version());
+      for (TableIndexes.Index index : indexes.definitions()) {
+        proto
+            .addDefinitionsBuilder()
+            .setId(index.id())
+            .setName(index.name())
+            .addAllColumns(index.columns());
+      }
+    }
+    return table;
+  }
+
+  static TableIndexes fromProto(Proto.Catalog.TableIndexes proto) {
+    return new TableIndexes(
+        proto.getDefinitionsList().stream()
+            .map(
+                index ->
+                    new TableIndexes.Index(index.getId(), index.getName(), index.getColumnsList()))
+            .toList(),
+        proto.getNextId(),
+        proto.getVersion());
+  }
+}

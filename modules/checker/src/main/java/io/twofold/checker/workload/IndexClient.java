@@ -1,0 +1,73 @@
+package io.twofold.checker.workload;
+
+import io.twofold.checker.Transaction;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.TransactionError;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Adds and drops an index while others write its table, and records each read that it serves. */
+final class IndexClient {
+  private static final String NAME = "changing";
+  private static final int MAX_CHANGE_DELAY_MS = 1_500;
+  private static final int MAX_READ_DELAY_MS = 100;
+
+  private final Session session;
+  private final ActionGenerator generator;
+  private final Consumer<SchemaChange> changeSender;
+
+  IndexClient(Session session, ActionGenerator generator, Consumer<SchemaChange> changeSender) {
+    this.session = session;
+    this.generator = generator;
+    this.changeSender = changeSender;
+  }
+
+  /** Returns whether {@code reply} says that the index of this client is absent. */
+  static boolean isIndexAbsent(Reply reply) {
+    TransactionError error = reply.error();
+    return error != null
+        && error.code() == ErrorCode.UNKNOWN_INDEX
+        && error.message().endsWith(NAME);
+  }
+
+  void start() {
+    sendChange(true);
+    readIndex();
+  }
+
+  private void sendChange(boolean isAddition) {
+    if (session.isStopping()) {
+      return;
+    }
+    changeSender.accept(
+        isAddition
+            ? new SchemaChange.AddIndex(RowRegister.TABLE, NAME, RowRegister.SLOT_INDEX.columns())
+            : new SchemaChange.DropIndex(RowRegister.TABLE, NAME));
+    int maxDelayMs = isAddition ? MAX_CHANGE_DELAY_MS : MAX_CHANGE_DELAY_MS / 5;
+    session.schedule(session.drawInt(maxDelayMs), () -> sendChange(!isAddition));
+  }
+
+  private void readIndex() {
+    if (session.isStopping()) {
+      return;
+    }
+    List<Action> actions = generator.drawIndexComparison(NAME);
+    TransactionRecorder recorder = new TransactionRecorder(session, null);
+    Request request = new Request.OneShot(null, Action.toOperations(actions), session.timeoutMs());
+    session.send(
+        request,
+        reply -> {
+          if (reply.isCommitted()) {
+            recorder.addSuccess(actions, reply);
+            recorder.finish(Transaction.Outcome.COMMITTED);
+            session.replyCounts().merge("COMMITTED.on_changing_index", 1L, Long::sum);
+          } else if (!Session.isRetryable(reply) && !isIndexAbsent(reply)) {
+            session.reportReply("a read has no condition", request, reply);
+          }
+          session.schedule(session.drawInt(MAX_READ_DELAY_MS), this::readIndex);
+        });
+  }
+}

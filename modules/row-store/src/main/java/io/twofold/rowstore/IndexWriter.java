@@ -1,0 +1,81 @@
+package io.twofold.rowstore;
+
+import io.twofold.model.ErrorCode;
+import io.twofold.rowstore.format.IndexKeys;
+import io.twofold.rowstore.format.IndexLayout;
+import io.twofold.rowstore.format.TableLayout;
+import io.twofold.transaction.lock.LockMode;
+import io.twofold.transaction.lock.LockTable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Adds the changes of a row's index entries to the attempt that writes the row (R110). */
+final class IndexWriter {
+  private final RowParticipant participant;
+
+  private record EntryChange(RowHold hold, byte[] afterImage) {}
+
+  IndexWriter(RowParticipant participant) {
+    this.participant = participant;
+  }
+
+  /**
+   * Changes nothing and returns false if the branch must wait for a lock. Null is an absent row.
+   */
+  boolean writeEntries(
+      RowBranch branch,
+      TableLayout layout,
+      byte[] rowKey,
+      byte @Nullable [] oldRow,
+      byte @Nullable [] newRow)
+      throws Rejection {
+    List<EntryChange> changes = new ArrayList<>();
+    for (IndexLayout index : layout.getIndexes().getAll()) {
+      byte[] oldValueKey = oldRow == null ? null : index.encodeValueKey(rowKey, oldRow);
+      byte[] newValueKey = newRow == null ? null : index.encodeValueKey(rowKey, newRow);
+      if (Arrays.equals(oldValueKey, newValueKey)) {
+        continue;
+      }
+      if (newValueKey != null && !IndexKeys.fitsLimit(newValueKey)) {
+        throw new Rejection(ErrorCode.TOO_LARGE, index.describeOversizeRow(rowKey));
+      }
+      // A row that is older than its index may be too large to have an entry.
+      boolean hasOldEntry = oldValueKey != null && IndexKeys.fitsLimit(oldValueKey);
+      if (!lockEntry(branch, hasOldEntry ? oldValueKey : null, rowKey, RowHold.DELETION, changes)
+          || !lockEntry(branch, newValueKey, rowKey, IndexKeys.getEntryValue(), changes)) {
+        return false;
+      }
+    }
+    for (EntryChange change : changes) {
+      if (!change.hold.isWriting()) {
+        int byteCount = change.hold.getRow().getKey().length + IndexKeys.getEntryValue().length;
+        branch.writtenBytes += byteCount;
+        branch.changeBytes += byteCount;
+      }
+      change.hold.afterImage = change.afterImage;
+    }
+    return true;
+  }
+
+  /** Takes the locks that lookups conflict with (R111), unless {@code valueKey} is null. */
+  private boolean lockEntry(
+      RowBranch branch,
+      byte @Nullable [] valueKey,
+      byte[] rowKey,
+      byte[] afterImage,
+      List<EntryChange> changes) {
+    if (valueKey == null) {
+      return true;
+    }
+    byte[] entryKey = IndexKeys.toEntryKey(valueKey, rowKey);
+    LockTable lockTable = participant.getLockTable();
+    if (!participant.getScannedRanges().lockForWrite(branch, entryKey, branch)
+        || lockTable.acquire(branch, valueKey, LockMode.INTENTION, branch) == null) {
+      return false;
+    }
+    RowHold hold = (RowHold) lockTable.acquire(branch, entryKey, LockMode.EXCLUSIVE, branch);
+    return hold != null && changes.add(new EntryChange(hold, afterImage));
+  }
+}

@@ -1,0 +1,121 @@
+package io.twofold.rowstore;
+
+import io.twofold.api.wire.ColumnsView;
+import io.twofold.api.wire.FieldView;
+import io.twofold.api.wire.RowOperationView;
+import io.twofold.model.Column;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
+import io.twofold.model.Role;
+import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
+import io.twofold.model.Value;
+import io.twofold.rowstore.format.IndexKeys;
+import io.twofold.rowstore.format.IndexLayout;
+import io.twofold.rowstore.format.KeyCodec;
+import io.twofold.rowstore.format.TableLayout;
+import io.twofold.runtime.ByteWriter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeSet;
+
+/**
+ * The stored keys that a scan covers, before its cursor. Errors are INVALID.
+ *
+ * @param key see {@link RowCommand.Scan#key}
+ */
+record ScanRange(byte[] key, byte[] fromKey, byte[] toKey, List<ShardId> shards) {
+  ScanRange {
+    toKey = Arrays.compareUnsigned(toKey, fromKey) < 0 ? fromKey : toKey;
+  }
+
+  static ScanRange bindTable(RowOperationView scan, TableLayout layout, ShardMap shardMap) {
+    if (scan.reverse() && scan.key().isEmpty()) {
+      throw ColumnBinder.createError(
+          layout,
+          ErrorCode.MALFORMED,
+          "a reverse scan needs the key of one partition, or an index");
+    }
+    int prefixColumnCount = scan.key().isEmpty() ? 0 : layout.getPartitionColumnCount();
+    byte[] prefix = ColumnBinder.bindKey(layout, scan.key(), prefixColumnCount);
+    return new ScanRange(
+        prefix,
+        bindKeyBound(layout, prefix, prefixColumnCount, "from", scan.lowerBound()),
+        scan.upperBound().isEmpty()
+            ? KeyCodec.getPrefixEnd(prefix)
+            : bindKeyBound(layout, prefix, prefixColumnCount, "to", scan.upperBound()),
+        scan.key().isEmpty()
+            ? shardMap.listShards(Role.ROW)
+            : List.of(layout.locateKey(prefix, shardMap)));
+  }
+
+  static ScanRange bindIndex(RowOperationView scan, IndexLayout index, ShardMap shardMap) {
+    int keyCount = scan.key().size();
+    byte[] prefix = appendValues(index, index.getPrefix(), 0, "key", scan.key());
+    byte[] end = keyCount == 0 ? IndexKeys.getEnd(prefix) : KeyCodec.getPrefixEnd(prefix);
+    return new ScanRange(
+        keyCount == index.getColumnNames().size() ? prefix : index.getPrefix(),
+        appendValues(index, prefix, keyCount, "from", scan.lowerBound()),
+        scan.upperBound().isEmpty()
+            ? end
+            : appendValues(index, prefix, keyCount, "to", scan.upperBound()),
+        locateValues(index.getTable(), scan.key(), shardMap));
+  }
+
+  private static byte[] bindKeyBound(
+      TableLayout layout, byte[] prefix, int fromIndex, String fieldName, ColumnsView bound) {
+    ByteWriter key = new ByteWriter().writeRaw(prefix);
+    ColumnBinder.appendKeyColumns(
+        layout, fieldName, bound, fromIndex, fromIndex + bound.size(), key);
+    return key.toByteArray();
+  }
+
+  /** Appends {@code values}, which must be the index's next columns from {@code fromIndex} on. */
+  private static byte[] appendValues(
+      IndexLayout index, byte[] prefix, int fromIndex, String fieldName, ColumnsView values) {
+    TableLayout layout = index.getTable();
+    List<String> names = index.getColumnNames().subList(fromIndex, index.getColumnNames().size());
+    ByteWriter writer = new ByteWriter().writeRaw(prefix);
+    for (int position = 0; position < values.size(); position++) {
+      FieldView field = position < names.size() ? values.find(names.get(position)) : null;
+      if (field == null) {
+        throw ColumnBinder.createError(
+            layout,
+            ErrorCode.MALFORMED,
+            "%s must have the first of the index's columns %s, got %s"
+                .formatted(fieldName, names, new TreeSet<>(values.toMap().keySet())));
+      }
+      IndexKeys.encodeValue(bindNullableValue(layout, field), writer);
+    }
+    byte[] key = writer.toByteArray();
+    if (!IndexKeys.fitsLimit(key)) {
+      throw ColumnBinder.createError(
+          layout,
+          ErrorCode.TOO_LARGE,
+          fieldName + " exceeds " + Limits.MAX_INDEXED_BYTES + " bytes");
+    }
+    return key;
+  }
+
+  /** Returns one shard if {@code values} have the whole partition key, and otherwise all. */
+  private static List<ShardId> locateValues(
+      TableLayout layout, ColumnsView values, ShardMap shardMap) {
+    ByteWriter partition = new ByteWriter().writeRaw(layout.getPrefix().bytes());
+    for (Column column : layout.getKeyColumns().subList(0, layout.getPartitionColumnCount())) {
+      FieldView field = values.find(column.name());
+      Value value = field == null ? Value.NULL : bindNullableValue(layout, field);
+      if (value instanceof Value.Null) {
+        return shardMap.listShards(Role.ROW);
+      }
+      KeyCodec.encode(value, partition);
+    }
+    return List.of(layout.locatePartition(partition.array(), partition.size(), shardMap));
+  }
+
+  /** Accepts null for any column, since it also serves as the lowest bound. */
+  private static Value bindNullableValue(TableLayout layout, FieldView field) {
+    return field.getValue() instanceof Value.Null
+        ? Value.NULL
+        : ColumnBinder.bindValue(layout, field, false);
+  }
+}

@@ -1,0 +1,71 @@
+package io.twofold.rowstore;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Status;
+import io.twofold.model.TransactionError;
+import io.twofold.model.TwofoldException;
+import io.twofold.rowstore.format.IndexKeys;
+import io.twofold.rowstore.format.TableLayout;
+import io.twofold.transaction.CommandResults;
+import io.twofold.transaction.ScanPage;
+import io.twofold.transaction.SnapshotRead;
+import org.jspecify.annotations.Nullable;
+
+/** Scans an index on a snapshot: it reads the index's state, its entries, and then each row. */
+final class SnapshotLookup {
+  private final TableLayout layout;
+  private final RowCommand.Scan scan;
+  private @Nullable IndexPage page;
+
+  SnapshotLookup(TableLayout layout, RowCommand.Scan scan) {
+    this.layout = layout;
+    this.scan = scan;
+  }
+
+  SnapshotRead readState() {
+    return SnapshotRead.ofKey(IndexKeys.toStateKey(scan.key()), this::requireBuilt)
+        .withContinuation(this::readEntries);
+  }
+
+  private byte[] requireBuilt(byte @Nullable [] state) {
+    if (state == null || !IndexState.decode(state).isBuilt()) {
+      String subject = requireNonNull(layout.getIndexes().findIndex(scan.key())).describe();
+      throw new TwofoldException(
+          Status.RETRY,
+          new TransactionError(
+              ErrorCode.SNAPSHOT_LOST, "in this snapshot, " + subject + " is not built"));
+    }
+    return CommandResults.EMPTY;
+  }
+
+  private SnapshotRead readEntries() {
+    return new SnapshotRead(
+        scan.toEntryScan().toQuery(),
+        (entries, resumeKey) -> {
+          page = new IndexPage(layout, scan, new ScanPage(entries, resumeKey));
+          return encodeIfComplete();
+        },
+        this::readNextRow);
+  }
+
+  private @Nullable SnapshotRead readNextRow() {
+    byte[] rowKey = requireNonNull(page).findNextRowKey();
+    return rowKey == null
+        ? null
+        : SnapshotRead.ofKey(rowKey, this::addRow).withContinuation(this::readNextRow);
+  }
+
+  private byte[] addRow(byte @Nullable [] row) {
+    requireNonNull(page).addRow(row);
+    return encodeIfComplete();
+  }
+
+  private byte[] encodeIfComplete() {
+    IndexPage rows = requireNonNull(page);
+    return rows.findNextRowKey() == null
+        ? scan.encodeResult(rows.toScanPage())
+        : CommandResults.EMPTY;
+  }
+}

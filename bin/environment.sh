@@ -7,7 +7,7 @@ readonly REQUIRED_JAVA_VERSION=25
 readonly DATABASE_PACKAGES=${XDG_CACHE_HOME:-${HOME:-$TWOFOLD_ROOT/.build}/.cache}/twofold
 readonly POSTGRESQL_PACKAGE=postgresql-18.6 MONGODB_PACKAGE=mongodb-8.3.7 SEAWEEDFS_PACKAGE=seaweedfs-4.18
 PATH=$PATH:$DATABASE_PACKAGES/$POSTGRESQL_PACKAGE/bin:$DATABASE_PACKAGES/$MONGODB_PACKAGE/bin
-PATH=$PATH:$DATABASE_PACKAGES/$SEAWEEDFS_PACKAGE/bin
+PATH=$PATH:$DATABASE_PACKAGES/$SEAWEEDFS_PACKAGE/bin:$DATABASE_PACKAGES/prometheus/usr/bin
 
 # Precedes the choice of a collector: the JVM refuses a second one beside that of JAVA_TOOL_OPTIONS.
 readonly DISABLE_COLLECTORS=(-XX:-Use{Serial,Parallel,G1,Z,Shenandoah}GC)
@@ -109,6 +109,19 @@ install_object_store() {
   (
     flock 9
     command -v weed >/dev/null || install_package "$SEAWEEDFS_PACKAGE"
+  ) 9>"$DATABASE_PACKAGES/lock"
+}
+
+# Unpacks Debian's tool that tests the alert rules, after install_databases. That needs no root.
+install_promtool() {
+  (
+    flock 9
+    command -v promtool >/dev/null && exit
+    cd "$DATABASE_PACKAGES"
+    apt-cache show prometheus &>/dev/null || apt-get update -q
+    apt-get download -qq prometheus
+    dpkg-deb --extract prometheus_*.deb prometheus
+    rm prometheus_*.deb
   ) 9>"$DATABASE_PACKAGES/lock"
 }
 

@@ -390,3 +390,19 @@ test("a late answer does not replace the outcome of a newer lookup", async () =>
 
   assert.match(await page.locator("#outcome").innerText(), /^"second"/);
 });
+
+test("the archive, zones, splits and an unfinished upgrade are shown", async () => {
+  const page = await openDashboard({
+    "/v1/status": (status) => {
+      Object.assign(status, { pending_splits: ["row-0"], upgrade: "run cluster finalize" });
+      status.nodes[0].zone = "north";
+    },
+    "/v1/archive": (archive) => Object.assign(archive, { state: "behind", url: "s3://bucket", problem: HOSTILE_TEXT }),
+  });
+  await page.locator("#maintenance .bad").getByText("The archive is behind: ").waitFor();
+  const text = await page.locator("#maintenance").textContent();
+  assert.ok(text.includes(HOSTILE_TEXT));
+  assert.match(text, /Splitting row-0.*Upgrade: run cluster finalize/s);
+  assert.match(await page.locator("#shards").textContent(), /north/);
+  await page.close();
+});

@@ -14,6 +14,7 @@ const MAX_LIST_LENGTH = 50;
 
 let token = "";
 let latestLookupNumber = 0;
+let archive = null;
 
 function createShardBadge(shard, nodeName) {
   const state = shard.leader === null ? "bad" : shard.leader === nodeName ? "leader" : "";
@@ -39,14 +40,36 @@ function renderWarnings(status) {
 function renderShards(status) {
   renderTable(
     "shards",
-    ["Node", "State", "Version", "Replicas"],
+    ["Node", "State", "Version", "Zone", "Replicas"],
     status.nodes.map((node) => [
       node.name,
       [node.reachable ? "up" : createElement("span", "bad", "unreachable"), node.state === "active" ? "" : `, ${node.state}`],
       node.version,
+      node.zone,
       status.shards.filter((shard) => shard.replicas.includes(node.name)).map((shard) => createShardBadge(shard, node.name)),
     ]),
   );
+}
+
+function describeArchive(archive) {
+  if (archive.state === undefined) {
+    return `The archive's state is unknown: ${archive.problem}`;
+  }
+  const range = archive.latest_time === null ? "" : `, and can restore ${archive.earliest_time} to ${archive.latest_time}`;
+  return archive.url === null ? "No archive is running" : `The archive is ${archive.state}${range}${archive.problem === null ? "" : `: ${archive.problem}`}`;
+}
+
+/** Shows the archive, the splits and an unfinished upgrade. */
+function renderMaintenance(status) {
+  const advised = status.shards.filter((shard) => shard.split_advised).map(({ shard }) => shard);
+  const lines = [
+    [["current", "stopped"].includes(archive?.state) ? "note" : "bad", archive && describeArchive(archive)],
+    ["", status.pending_splits.length > 0 && `Splitting ${status.pending_splits.join(", ")}`],
+    ["bad", status.split_failure && `The last split failed: ${status.split_failure}`],
+    ["", advised.length > 0 && `Large or busy enough to split: ${advised.join(", ")}`],
+    ["", status.upgrade && `Upgrade: ${status.upgrade}`],
+  ];
+  renderChildren("maintenance", lines.filter(([, text]) => text).map(([style, text]) => createElement("p", style, text)));
 }
 
 const isReported = (database, status) => status.shards.some((shard) => shard.database === database.name);
@@ -201,10 +224,16 @@ async function fetchJson(path) {
   return body;
 }
 
+/** The archive's status needs the metadata shard, so the page does not wait for it. */
+async function refreshArchive() {
+  archive = await fetchJson("v1/archive").catch((error) => ({ problem: error.message }));
+}
+
 async function refreshPage() {
   try {
     const status = await fetchJson("v1/status");
     const inspection = await fetchJson("v1/inspection");
+    refreshArchive();
     if (getElement("pause").checked) {
       return;
     }
@@ -213,6 +242,7 @@ async function refreshPage() {
     renderWarnings(status);
     renderShards(status);
     renderDatabases(status);
+    renderMaintenance(status);
     renderInspection(inspection, status);
     getElement("content").hidden = false;
   } catch (error) {

@@ -45,6 +45,7 @@ record NodeProcess(
     RocksStorageEngine engine,
     Node node,
     ApiServer server,
+    ClusterMetrics clusterMetrics,
     @Nullable NodeCredentials credentials)
     implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
@@ -117,6 +118,7 @@ record NodeProcess(
             config,
             load);
     leases.startRenewal(node);
+    AuditFiles.openFiles(dataDirectory);
     ApiServer server =
         ApiServer.start(
             new ServerOptions(
@@ -134,7 +136,13 @@ record NodeProcess(
       security.credentials().watchFiles(meters, node::setCredentialWarnings);
     }
     LOG.info("node {} started with {} event loops in {}", self.name(), loopCount, dataDirectory);
-    return new NodeProcess(runtime, engine, node, server, security.credentials());
+    return new NodeProcess(
+        runtime,
+        engine,
+        node,
+        server,
+        new ClusterMetrics(meters, node.cluster(), self.name(), dataDirectory),
+        security.credentials());
   }
 
   static ExternalDatabases createDatabases(
@@ -190,6 +198,7 @@ record NodeProcess(
     handOverLeadership();
     server.drainCalls(DRAIN_TIMEOUT);
     server.close();
+    clusterMetrics.close();
     if (credentials != null) {
       credentials.close();
     }

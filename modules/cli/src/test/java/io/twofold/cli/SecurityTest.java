@@ -1,5 +1,6 @@
 package io.twofold.cli;
 
+import static io.twofold.cli.SecuredCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,7 +29,6 @@ import io.twofold.runtime.system.SystemRuntime;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.URI;
@@ -38,18 +38,13 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
-import javax.net.ssl.TrustManagerFactory;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -411,15 +406,12 @@ class SecurityTest {
             refusal -> assertThat(refusal.getError().code()).isEqualTo(expectedCode));
   }
 
-  private static void waitUntil(Callable<Boolean> condition) throws Exception {
-    while (!condition.call()) {
-      Thread.sleep(50);
-    }
-  }
-
   private static Object fetchCertificate(int port) throws Exception {
     try (SSLSocket socket =
-        (SSLSocket) createSslContext().getSocketFactory().createSocket(HOST, port)) {
+        (SSLSocket)
+            SecuredCluster.createSslContext(own.getCaFile())
+                .getSocketFactory()
+                .createSocket(HOST, port)) {
       return socket.getSession().getPeerCertificates()[0];
     }
   }
@@ -457,23 +449,11 @@ class SecurityTest {
     if (token != null) {
       request.header("Authorization", "Bearer " + token);
     }
-    try (HttpClient client = HttpClient.newBuilder().sslContext(createSslContext()).build()) {
+    try (HttpClient client =
+        HttpClient.newBuilder()
+            .sslContext(SecuredCluster.createSslContext(own.getCaFile()))
+            .build()) {
       return client.send(request.build(), HttpResponse.BodyHandlers.discarding());
     }
-  }
-
-  private static SSLContext createSslContext() throws Exception {
-    KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-    trusted.load(null, null);
-    try (InputStream input = Files.newInputStream(own.getCaFile())) {
-      trusted.setCertificateEntry(
-          "ca", CertificateFactory.getInstance("X.509").generateCertificate(input));
-    }
-    TrustManagerFactory factory =
-        TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-    factory.init(trusted);
-    SSLContext context = SSLContext.getInstance("TLS");
-    context.init(null, factory.getTrustManagers(), null);
-    return context;
   }
 }

@@ -113,14 +113,16 @@ public sealed interface CoordinatorRequest extends Message {
   }
 
   /** Starts an interactive transaction. */
-  record Begin(@Nullable String id, int leaseMs, byte[] fingerprint, boolean isPreemptible)
+  record Begin(
+      @Nullable String id, int leaseMs, byte[] fingerprint, boolean isPreemptible, long ownerId)
       implements CoordinatorRequest {
     @Override
     public void encode(ByteWriter writer) {
       writeHeader(writer, 1, id)
           .writeVarint(leaseMs)
           .writeBytes(fingerprint)
-          .writeBoolean(isPreemptible);
+          .writeBoolean(isPreemptible)
+          .writeLong(ownerId);
     }
   }
 
@@ -132,7 +134,11 @@ public sealed interface CoordinatorRequest extends Message {
     ABANDON
   }
 
-  /** A request with the handle of an interactive transaction. */
+  /**
+   * A request with the handle of an interactive transaction.
+   *
+   * @param ownerId 0 for a caller that may use any handle, or else what its {@link Begin} had
+   */
   record Step(
       @Nullable String id,
       AttemptId attempt,
@@ -140,25 +146,26 @@ public sealed interface CoordinatorRequest extends Message {
       int number,
       int timeoutMs,
       Work work,
-      @Nullable CommitStep commitStep)
+      @Nullable CommitStep commitStep,
+      long ownerId)
       implements CoordinatorRequest {
     private static final Action[] ACTIONS = Action.values();
 
     @Override
     public Step withWork(Work newWork) {
-      return new Step(id, attempt, action, number, timeoutMs, newWork, commitStep);
+      return new Step(id, attempt, action, number, timeoutMs, newWork, commitStep, ownerId);
     }
 
     @Override
     public Step withTimeoutMs(int newTimeoutMs) {
-      return new Step(id, attempt, action, number, newTimeoutMs, work, commitStep);
+      return new Step(id, attempt, action, number, newTimeoutMs, work, commitStep, ownerId);
     }
 
     @Override
     public void encode(ByteWriter writer) {
       attempt.encode(writeHeader(writer, 2, id));
       work.encode(writer.writeEnum(action).writeVarint(number).writeVarint(timeoutMs));
-      writer.writeOptional(commitStep, CommitStep::encode);
+      writer.writeOptional(commitStep, CommitStep::encode).writeLong(ownerId);
     }
   }
 
@@ -272,7 +279,11 @@ public sealed interface CoordinatorRequest extends Message {
               reader.readInt());
       case 1 ->
           new Begin(
-              readId(reader), reader.readVarintAsInt(), reader.readBytes(), reader.readBoolean());
+              readId(reader),
+              reader.readVarintAsInt(),
+              reader.readBytes(),
+              reader.readBoolean(),
+              reader.readLong());
       case 2 ->
           new Step(
               readId(reader),
@@ -281,7 +292,8 @@ public sealed interface CoordinatorRequest extends Message {
               reader.readVarintAsInt(),
               reader.readVarintAsInt(),
               Work.decode(reader),
-              reader.readOptional(CommitStep::decode));
+              reader.readOptional(CommitStep::decode),
+              reader.readLong());
       case 3 -> new Resolve(reader.readString());
       case 4 -> new GetOutcome(reader.readString());
       case 5 ->

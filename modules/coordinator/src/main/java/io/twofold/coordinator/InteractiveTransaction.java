@@ -42,6 +42,7 @@ final class InteractiveTransaction extends Transaction {
 
   private final int leaseMs;
   private final boolean isPreemptible;
+  private final long ownerId;
   private final ArrayDeque<CompletedStep> completedSteps = new ArrayDeque<>();
 
   /** The results of the latest {@link #completedSteps}, by step number. */
@@ -77,6 +78,7 @@ final class InteractiveTransaction extends Transaction {
         coordinator, call, begin.fingerprint().length == 0 ? NO_DESCRIPTION : begin.fingerprint());
     leaseMs = begin.leaseMs();
     isPreemptible = begin.isPreemptible();
+    ownerId = begin.ownerId();
     renewLease();
   }
 
@@ -99,6 +101,11 @@ final class InteractiveTransaction extends Transaction {
   /** Handles an EXECUTE, COMMIT, ROLLBACK or ABANDON request with this transaction's handle. */
   void onCall(Call call) {
     CoordinatorRequest.Step request = (CoordinatorRequest.Step) call.getRequest();
+    if (request.ownerId() != 0 && request.ownerId() != ownerId) {
+      call.replyWithError(
+          Status.INVALID, ErrorCode.PERMISSION_DENIED, "another token began this transaction");
+      return;
+    }
     renewLease();
     if (request.action() == Action.ROLLBACK && !isCommitting()) {
       rollBack(call);

@@ -604,7 +604,7 @@ public record Catalog(
     }
   }
 
-  static void requireValidName(String name, String kind) {
+  public static void requireValidName(String name, String kind) {
     if (!NAME.matcher(name).matches()) {
       throw TwofoldException.invalid(
           ErrorCode.MALFORMED, "%s name '%s' must match %s".formatted(kind, name, NAME));

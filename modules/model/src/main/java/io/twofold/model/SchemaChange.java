@@ -2,6 +2,7 @@ package io.twofold.model;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A change to the {@link Catalog}. Repeating a creation or an addition succeeds. */
@@ -15,6 +16,37 @@ public sealed interface SchemaChange {
         || this instanceof AttachCollection
         || this instanceof AddColumn
         || this instanceof AddIndex;
+  }
+
+  /** Returns the table or collection that changes. Is empty for a change of several. */
+  default Optional<StoreName> findStore() {
+    StoreName store = null;
+    if (this instanceof CreateTable create) {
+      store = StoreName.ofTable(create.schema().name());
+    } else if (this instanceof ColumnChange change) {
+      store = StoreName.ofTable(change.table());
+    } else if (this instanceof IndexChange change) {
+      store = StoreName.ofTable(change.table());
+    } else if (this instanceof AttachTable attach) {
+      store = StoreName.ofTable(attach.name());
+    } else if (this instanceof DetachTable detach) {
+      store = StoreName.ofTable(detach.name());
+    } else if (this instanceof DropTable drop) {
+      store = StoreName.ofTable(drop.name());
+    } else if (this instanceof CreateCollection create) {
+      store = StoreName.ofCollection(create.name());
+    } else if (this instanceof AttachCollection attach) {
+      store = StoreName.ofCollection(attach.name());
+    } else if (this instanceof DetachCollection detach) {
+      store = StoreName.ofCollection(detach.name());
+    } else if (this instanceof DropCollection drop) {
+      store = StoreName.ofCollection(drop.name());
+    } else if (this instanceof SetExpiry expiry) {
+      store = expiry.store();
+    } else if (this instanceof RemoveExpiry expiry) {
+      store = expiry.store();
+    }
+    return Optional.ofNullable(store);
   }
 
   record CreateTable(TableSchema schema) implements SchemaChange {}

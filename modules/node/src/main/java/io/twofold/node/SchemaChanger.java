@@ -10,6 +10,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.ExpiryChanges;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.StoreName;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.EventLoop;
 import io.twofold.topology.Administration;
@@ -219,19 +220,8 @@ record SchemaChanger(
   }
 
   private static String describeSubject(SchemaChange change) {
-    return switch (change) {
-      case SchemaChange.CreateTable create -> "table " + create.schema().name();
-      case SchemaChange.ColumnChange alter -> "table " + alter.table();
-      case SchemaChange.AttachTable attach -> "table " + attach.name();
-      case SchemaChange.IndexChange index -> "table " + index.table();
-      case SchemaChange.AttachAllTables _ -> "all tables";
-      case SchemaChange.ExpiryChange _ -> ChangeSubject.EXPIRY;
-      case SchemaChange.DetachTable detach -> "table " + detach.name();
-      case SchemaChange.DropTable drop -> "table " + drop.name();
-      case SchemaChange.CreateCollection create -> "collection " + create.name();
-      case SchemaChange.AttachCollection attach -> "collection " + attach.name();
-      case SchemaChange.DetachCollection detach -> "collection " + detach.name();
-      case SchemaChange.DropCollection drop -> "collection " + drop.name();
-    };
+    return change instanceof SchemaChange.ExpiryChange
+        ? ChangeSubject.EXPIRY
+        : change.findStore().map(StoreName::toString).orElse("all tables");
   }
 }

@@ -5,6 +5,7 @@ import io.twofold.coordinator.gateway.CallService;
 import io.twofold.model.ClusterService;
 import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.process.Waiting;
+import io.twofold.server.access.AuditLog;
 import io.twofold.server.access.GuardedServices;
 import io.twofold.server.access.LargeRequests;
 import io.twofold.server.access.RequestTimer;
@@ -12,6 +13,7 @@ import io.twofold.server.grpc.GrpcServer;
 import io.twofold.server.http.HttpServer;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 
 /** The gRPC and HTTP servers of one node. */
 public final class ApiServer implements AutoCloseable {
@@ -38,7 +40,8 @@ public final class ApiServer implements AutoCloseable {
             new RequestTimer(meters),
             cluster,
             budgets,
-            new LargeRequests(budgets));
+            new LargeRequests(budgets),
+            new AuditLog(Instant::now));
     // Loading this code later, under load, would invalidate much of what has been compiled.
     var _ = meters.scrape();
     GrpcServer grpc = GrpcServer.start(options, services);

@@ -8,6 +8,7 @@ import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Status;
+import io.twofold.server.access.Caller;
 import io.twofold.server.access.Permission;
 import io.twofold.server.access.TokenAuthenticator;
 import java.io.IOException;
@@ -208,7 +209,9 @@ class HttpProtocolTest {
 
   @Test
   void onlyReadTokensBeginPreemptibleTransactions() throws IOException {
-    cluster.authenticator = token -> "READ".equals(token) ? Permission.READ : Permission.WRITE;
+    cluster.authenticator =
+        token ->
+            new Caller("token", "READ".equals(token) ? Permission.READ : Permission.WRITE, null);
     String begin =
         "POST /v1/transactions/begin HTTP/1.1\r\nAuthorization: %s\r\nContent-Length: 2\r\n\r\n{}";
 

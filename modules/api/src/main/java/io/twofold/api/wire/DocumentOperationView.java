@@ -2,6 +2,7 @@ package io.twofold.api.wire;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.Operation;
+import io.twofold.model.StoreName;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -109,6 +110,11 @@ public final class DocumentOperationView implements OperationView {
   @Override
   public boolean isWrite() {
     return kind != Kind.GET && kind != Kind.SCAN && kind != Kind.CHECK;
+  }
+
+  @Override
+  public StoreName getStoreName() {
+    return StoreName.ofCollection(collection.toString());
   }
 
   @Override

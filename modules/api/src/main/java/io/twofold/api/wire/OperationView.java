@@ -2,6 +2,7 @@ package io.twofold.api.wire;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.Operation;
+import io.twofold.model.StoreName;
 
 /** A reusable view of an {@code Operation}, which is valid until its source reads another. */
 public sealed interface OperationView permits RowOperationView, DocumentOperationView {
@@ -15,6 +16,8 @@ public sealed interface OperationView permits RowOperationView, DocumentOperatio
 
   /** Returns the id of the table or collection, or throws like {@link Catalog#getTable}. */
   int getStoreId(Catalog catalog);
+
+  StoreName getStoreName();
 
   Operation toOperation();
 

@@ -2,6 +2,7 @@ package io.twofold.api.wire;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.Operation;
+import io.twofold.model.StoreName;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -123,6 +124,11 @@ public final class RowOperationView implements OperationView {
   @Override
   public boolean isWrite() {
     return kind != Kind.GET && kind != Kind.SCAN && kind != Kind.CHECK;
+  }
+
+  @Override
+  public StoreName getStoreName() {
+    return StoreName.ofTable(table.toString());
   }
 
   @Override

@@ -1,23 +1,30 @@
 package io.twofold.cli.security;
 
 import io.twofold.cli.ConfigOption;
+import io.twofold.configuration.CommandException;
 import io.twofold.configuration.ConfigFile;
+import io.twofold.configuration.credentials.AuthorityRotation;
 import io.twofold.configuration.credentials.CredentialDirectory;
+import io.twofold.model.StoreName;
 import io.twofold.server.access.Permission;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code twofold issue}. */
-@Command(name = "issue", description = "Issue a node's certificate or a client's token.")
+@Command(
+    name = "issue",
+    description = "Issue a node's certificate, a client's token or a new authority.")
 @SuppressWarnings("NullAway.Init")
 public final class IssueCommand {
 
@@ -59,10 +66,64 @@ public final class IssueCommand {
               required = true,
               paramLabel = "RIGHT",
               description = "read, write or admin.")
-          Permission right)
+          Permission right,
+      @Option(
+              names = "--tables",
+              split = ",",
+              paramLabel = "TABLE",
+              description = "Limit the token to these tables, and those of --collections.")
+          @Nullable List<String> tables,
+      @Option(
+              names = "--collections",
+              split = ",",
+              paramLabel = "COLLECTION",
+              description = "Limit the token to these collections, and those of --tables.")
+          @Nullable List<String> collections)
       throws IOException {
-    Path file = CredentialDirectory.locateBeside(config.getFile()).issueToken(name, right);
+    List<StoreName> stores = new ArrayList<>();
+    Stream.ofNullable(tables).flatMap(List::stream).map(StoreName::ofTable).forEach(stores::add);
+    Stream.ofNullable(collections)
+        .flatMap(List::stream)
+        .map(StoreName::ofCollection)
+        .forEach(stores::add);
+    if (stores.isEmpty() && (tables != null || collections != null)) {
+      throw new CommandException("--tables and --collections name no store");
+    }
+    Path file = CredentialDirectory.locateBeside(config.getFile()).issueToken(name, right, stores);
     report("Wrote " + file + ". Copy token-hashes to every node; they load it without a restart.");
+  }
+
+  enum RotationStep {
+    ADD,
+    SWITCH,
+    RETIRE
+  }
+
+  @Command(
+      name = "authority",
+      description = "Replace the certificate authority, one step at a time.")
+  void issueAuthority(
+      @Mixin ConfigOption config,
+      @Parameters(paramLabel = "STEP", description = "add, then switch, then retire.")
+          RotationStep step)
+      throws IOException, GeneralSecurityException {
+    AuthorityRotation rotation =
+        new AuthorityRotation(CredentialDirectory.locateBeside(config.getFile()));
+    switch (step) {
+      case ADD -> {
+        rotation.addAuthority(config.readConfig().clusterId());
+        report(
+            "ca.pem has a second authority. Copy it to every node and client, then run 'switch'.");
+      }
+      case SWITCH -> {
+        rotation.switchAuthority();
+        report("Reissued the files in nodes/. Copy each to its node, then run 'retire'.");
+      }
+      case RETIRE -> {
+        rotation.retireAuthority();
+        report("ca.pem has only the new authority. Copy it to every node and client.");
+      }
+    }
   }
 
   private void report(String message) {

@@ -49,7 +49,8 @@ class NodeCredentialsTest {
     Files.writeString(directory.getTokenHashFile(), "read 12");
 
     assertThat(pollTwice()).singleElement().asString().contains("line 1 of");
-    assertThat(credentials.getAuthenticator().authenticate(header)).isEqualTo(Permission.READ);
+    assertThat(credentials.getAuthenticator().authenticate(header).permission())
+        .isEqualTo(Permission.READ);
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -56,7 +57,8 @@ public final class CertificateAuthority {
   public static CertificateAuthority create(String clusterId)
       throws IOException, GeneralSecurityException {
     KeyPair keys = generateKeys();
-    X500Name name = formatName(clusterId);
+    // A gRPC client keeps only one authority of each name, and needs two during a rotation.
+    X500Name name = formatName(clusterId + " " + Integer.toHexString(RANDOM.nextInt()));
     X509v3CertificateBuilder builder =
         beginCertificate(name, name, keys, AUTHORITY_LIFETIME)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
@@ -64,12 +66,18 @@ public final class CertificateAuthority {
     return new CertificateAuthority(sign(builder, keys.getPrivate()), keys.getPrivate());
   }
 
-  static CertificateAuthority parse(String certificatePem, String keyPem) throws IOException {
-    if (parsePem(certificatePem) instanceof X509CertificateHolder certificate
-        && parsePem(keyPem) instanceof PrivateKeyInfo key) {
-      return new CertificateAuthority(certificate, new JcaPEMKeyConverter().getPrivateKey(key));
+  /** Returns the one of {@code certificates} to which the key belongs. */
+  static CertificateAuthority parse(List<X509Certificate> certificates, String keyPem)
+      throws IOException, GeneralSecurityException {
+    if (parsePem(keyPem) instanceof PrivateKeyInfo keyInfo) {
+      PrivateKey key = new JcaPEMKeyConverter().getPrivateKey(keyInfo);
+      for (X509Certificate certificate : certificates) {
+        if (NodeFileValidator.isKeyOf(certificate, key)) {
+          return new CertificateAuthority(new X509CertificateHolder(certificate.getEncoded()), key);
+        }
+      }
     }
-    throw new IOException("expected a PEM certificate and a PEM PKCS #8 key for the authority");
+    throw new IOException("expected the PEM PKCS #8 key of an authority in ca.pem");
   }
 
   public String formatCertificate() throws IOException {

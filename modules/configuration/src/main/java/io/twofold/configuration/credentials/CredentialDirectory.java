@@ -3,8 +3,11 @@ package io.twofold.configuration.credentials;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.configuration.CommandException;
+import io.twofold.model.Catalog;
+import io.twofold.model.StoreName;
 import io.twofold.runtime.process.Waiting;
 import io.twofold.runtime.system.NodeCertificate;
+import io.twofold.server.access.Caller;
 import io.twofold.server.access.Permission;
 import io.twofold.server.access.TokenAuthenticator;
 import io.twofold.topology.ClusterConfig;
@@ -21,9 +24,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -31,7 +32,7 @@ import java.util.regex.Pattern;
  *
  * <ul>
  *   <li>{@code ca.pem}: the authority's certificate, for every node and client
- *   <li>{@code token-hashes}: a right, a hash and a name on each line, for every node
+ *   <li>{@code token-hashes}: a {@link TokenRecord} on each line, for every node
  *   <li>{@code token-hashes.lock}: empty, and locked while a token is issued
  *   <li>{@code nodes/NAME.pem}: a certificate and its key, for that node alone
  *   <li>{@code secrets/}: the authority's key and the tokens, for the operator alone
@@ -39,8 +40,6 @@ import java.util.regex.Pattern;
  */
 public record CredentialDirectory(Path directory) {
   private static final Pattern TOKEN_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
-  private static final Pattern TOKEN_LINE =
-      Pattern.compile("(read|write|admin) ([0-9a-f]{64}) \\S+");
   private static final int TOKEN_BYTES = 32;
   private static final Duration LOCK_TIMEOUT = Duration.ofMinutes(1);
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -84,28 +83,37 @@ public record CredentialDirectory(Path directory) {
       issueNodeCertificate(node.name(), List.of(node.host()));
     }
     for (Permission right : Permission.values()) {
-      issueToken(formatRight(right), right);
+      issueToken(TokenRecord.formatRight(right), right, List.of());
     }
   }
 
   /** Creates or renews a node's certificate, and returns its file. */
   public Path issueNodeCertificate(String nodeName, List<String> hosts)
       throws IOException, GeneralSecurityException {
-    CertificateAuthority authority =
-        CertificateAuthority.parse(
-            Files.readString(SecretFiles.requirePresent(getCaFile())),
-            SecretFiles.read(getCaKeyFile()));
+    CertificateAuthority authority = loadAuthority();
     Path file = getNodeFile(nodeName);
     SecretFiles.write(file, authority.issueNodePem(nodeName, hosts), SecretFiles.OWNER_ONLY);
     return file;
   }
 
-  /** Creates a token, records its hash, and returns its file. */
-  public Path issueToken(String name, Permission right) throws IOException {
+  CertificateAuthority loadAuthority() throws IOException, GeneralSecurityException {
+    return CertificateAuthority.parse(
+        NodeCertificate.readCertificates(SecretFiles.requirePresent(getCaFile())),
+        SecretFiles.read(getCaKeyFile()));
+  }
+
+  /** Creates a token, for all stores if {@code stores} is empty, and returns its file. */
+  public Path issueToken(String name, Permission right, List<StoreName> stores) throws IOException {
     if (!TOKEN_NAME.matcher(name).matches()) {
       throw new CommandException(
           "a token's name must match " + TOKEN_NAME + ", got '" + name + "'");
     }
+    if (right == Permission.ADMIN && !stores.isEmpty()) {
+      throw new CommandException(
+          "an admin token can back up all data, so it takes no --tables or --collections");
+    }
+    stores.forEach(
+        store -> Catalog.requireValidName(store.name(), store.isTable() ? "table" : "collection"));
     Path lockFile =
         SecretFiles.requirePresent(getTokenHashFile()).resolveSibling("token-hashes.lock");
     // A file lock excludes only other processes.
@@ -117,7 +125,7 @@ public record CredentialDirectory(Path directory) {
               "another command has locked %s for %d s"
                   .formatted(lockFile, LOCK_TIMEOUT.toSeconds()));
         }
-        return writeToken(name, right);
+        return writeToken(name, right, stores);
       }
     }
   }
@@ -130,7 +138,8 @@ public record CredentialDirectory(Path directory) {
     }
   }
 
-  private Path writeToken(String name, Permission right) throws IOException {
+  private Path writeToken(String name, Permission right, List<StoreName> stores)
+      throws IOException {
     Path file = getTokenFile(name);
     if (Files.exists(file)) {
       throw new CommandException(file + " already exists");
@@ -139,7 +148,8 @@ public record CredentialDirectory(Path directory) {
     byte[] secret = new byte[TOKEN_BYTES];
     RANDOM.nextBytes(secret);
     String token = Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
-    String line = String.join(" ", formatRight(right), TokenAuthenticator.hashToken(token), name);
+    String line =
+        new TokenRecord(right, TokenAuthenticator.hashToken(token), name, stores).formatLine();
     SecretFiles.write(file, token + "\n", SecretFiles.OWNER_ONLY);
     SecretFiles.write(
         getTokenHashFile(), (hashes + "\n" + line).strip() + "\n", SecretFiles.OWNER_ONLY);
@@ -152,23 +162,19 @@ public record CredentialDirectory(Path directory) {
     return new NodeCertificate(caFile, nodeFile, new NodeFileValidator(nodeFile, nodeName));
   }
 
-  Map<String, Permission> readRightsByTokenHash() throws IOException {
-    Map<String, Permission> permissionsByTokenHash = new HashMap<>();
+  Map<String, Caller> readCallersByTokenHash() throws IOException {
+    Map<String, Caller> callersByTokenHash = new HashMap<>();
     List<String> lines = Files.readAllLines(SecretFiles.requirePrivate(getTokenHashFile()));
     for (int index = 0; index < lines.size(); index++) {
-      Matcher matcher = TOKEN_LINE.matcher(lines.get(index));
-      if (matcher.matches()) {
-        permissionsByTokenHash.put(
-            matcher.group(2), Permission.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)));
+      TokenRecord token = TokenRecord.parseLine(lines.get(index)).orElse(null);
+      if (token != null) {
+        callersByTokenHash.put(token.hash(), token.toCaller());
       } else if (!lines.get(index).isBlank()) {
         throw new CommandException(
-            "line %d of %s is not 'RIGHT SHA256 NAME'".formatted(index + 1, getTokenHashFile()));
+            "line %d of %s is not 'RIGHT SHA256 NAME', with any 'table:NAME' and 'collection:NAME' unless the right is admin"
+                .formatted(index + 1, getTokenHashFile()));
       }
     }
-    return permissionsByTokenHash;
-  }
-
-  private static String formatRight(Permission right) {
-    return right.name().toLowerCase(Locale.ROOT);
+    return callersByTokenHash;
   }
 }

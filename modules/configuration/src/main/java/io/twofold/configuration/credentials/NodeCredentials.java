@@ -7,6 +7,7 @@ import io.twofold.runtime.system.NodeCertificate;
 import io.twofold.server.access.Authenticator;
 import io.twofold.server.access.TokenAuthenticator;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -33,19 +34,29 @@ public final class NodeCredentials implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("credentials").daemon().factory());
 
+  /** Returns the text of all files on which a {@link Loader} depends. */
+  private interface TextReader {
+    String readText() throws IOException;
+  }
+
   private interface Loader {
     void load() throws IOException;
   }
 
   NodeCredentials(CredentialDirectory directory, String nodeName) throws IOException {
     certificate = directory.loadNodeCertificate(nodeName);
-    authenticator = new TokenAuthenticator(directory.readRightsByTokenHash());
+    authenticator = new TokenAuthenticator(directory.readCallersByTokenHash());
+    Path nodeFile = directory.getNodeFile(nodeName);
     files =
         List.of(
-            new WatchedFile(directory.getNodeFile(nodeName), certificate::reload),
+            new WatchedFile(
+                nodeFile,
+                () -> SecretFiles.read(nodeFile) + Files.readString(directory.getCaFile()),
+                certificate::reload),
             new WatchedFile(
                 directory.getTokenHashFile(),
-                () -> authenticator.replaceTokens(directory.readRightsByTokenHash())));
+                () -> SecretFiles.read(directory.getTokenHashFile()),
+                () -> authenticator.replaceTokens(directory.readCallersByTokenHash())));
   }
 
   NodeCertificate getCertificate() {
@@ -99,18 +110,20 @@ public final class NodeCredentials implements AutoCloseable {
 
   private static final class WatchedFile {
     private final Path path;
+    private final TextReader reader;
     private final Loader loader;
     private @Nullable String polledText;
     private @Nullable String loadedText;
 
-    WatchedFile(Path path, Loader loader) {
+    WatchedFile(Path path, TextReader reader, Loader loader) {
+      this.reader = reader;
       this.path = path;
       this.loader = loader;
     }
 
     /** Waits for two equal polls, because a file that is being copied is incomplete. */
     void loadIfChanged() throws IOException {
-      String text = SecretFiles.read(path);
+      String text = reader.readText();
       if (text.equals(polledText) && !text.equals(loadedText)) {
         loader.load();
         loadedText = text;

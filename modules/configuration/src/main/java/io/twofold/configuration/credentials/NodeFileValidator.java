@@ -28,15 +28,19 @@ record NodeFileValidator(Path nodeFile, String nodeName) implements NodeCertific
 
   private boolean hasMatchingKey(X509Certificate certificate) throws IOException {
     try (InputStream input = Files.newInputStream(nodeFile)) {
-      PrivateKey key = CertificateUtils.getPrivateKey(input);
-      Signature signature =
-          Signature.getInstance(key instanceof RSAKey ? "SHA256withRSA" : "SHA256withECDSA");
-      signature.initSign(key);
-      byte[] signatureBytes = signature.sign();
-      signature.initVerify(certificate.getPublicKey());
-      return signature.verify(signatureBytes);
+      return isKeyOf(certificate, CertificateUtils.getPrivateKey(input));
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot use the private key in " + nodeFile + ": " + e.getMessage(), e);
     }
+  }
+
+  static boolean isKeyOf(X509Certificate certificate, PrivateKey key)
+      throws GeneralSecurityException {
+    Signature signature =
+        Signature.getInstance(key instanceof RSAKey ? "SHA256withRSA" : "SHA256withECDSA");
+    signature.initSign(key);
+    byte[] signatureBytes = signature.sign();
+    signature.initVerify(certificate.getPublicKey());
+    return signature.verify(signatureBytes);
   }
 }

@@ -21,7 +21,7 @@ class CredentialDirectoryTest {
     List<Callable<Path>> tasks =
         IntStream.range(0, 16)
             .<Callable<Path>>mapToObj(
-                index -> () -> directory.issueToken("t" + index, Permission.WRITE))
+                index -> () -> directory.issueToken("t" + index, Permission.WRITE, List.of()))
             .toList();
 
     try (ExecutorService executor = Executors.newFixedThreadPool(tasks.size())) {
@@ -30,6 +30,6 @@ class CredentialDirectoryTest {
       }
     }
 
-    assertThat(directory.readRightsByTokenHash()).hasSameSizeAs(tasks);
+    assertThat(directory.readCallersByTokenHash()).hasSameSizeAs(tasks);
   }
 }

@@ -31,6 +31,7 @@ public abstract class ClientCall extends RoutedCall {
   private final byte[] encodedRequest;
   private boolean isBatched;
   private boolean isPreemptible;
+  private long ownerId;
   private int queuedMs;
   private boolean isAnswered;
 
@@ -152,6 +153,11 @@ public abstract class ClientCall extends RoutedCall {
     isPreemptible = true;
   }
 
+  /** Limits the call's handle to an interactive transaction that began with the same id (R151). */
+  public final void setOwnerId(long newOwnerId) {
+    ownerId = newOwnerId;
+  }
+
   /** Sets how much of the request's timeout has passed before the call is bound. */
   public final void setQueuedMs(int durationMs) {
     queuedMs = durationMs;
@@ -253,6 +259,10 @@ public abstract class ClientCall extends RoutedCall {
 
   final boolean isPreemptible() {
     return isPreemptible;
+  }
+
+  final long getOwnerId() {
+    return ownerId;
   }
 
   final int getQueuedMs() {

@@ -53,7 +53,7 @@ final class RequestBinder {
       RequestView request, Catalog catalog, ClientCall call, LongConsumer memoryReserver) {
     return switch (request.kind()) {
       case TRANSACT -> bindOneShot(request, catalog, call, memoryReserver);
-      case BEGIN -> bindBegin(request, call.isPreemptible());
+      case BEGIN -> bindBegin(request, call);
       case EXECUTE -> bindStep(Action.EXECUTE, request, catalog, call, memoryReserver);
       case COMMIT -> bindStep(Action.COMMIT, request, catalog, call, memoryReserver);
       case ROLLBACK -> bindStep(Action.ROLLBACK, request, catalog, call, memoryReserver);
@@ -149,7 +149,7 @@ final class RequestBinder {
         call.callId);
   }
 
-  private static CoordinatorRequest bindBegin(RequestView request, boolean isPreemptible) {
+  private static CoordinatorRequest bindBegin(RequestView request, ClientCall call) {
     String id = request.id().isPresent() ? readId(request) : null;
     byte[] fingerprint = CoordinatorRequest.ANY_FINGERPRINT;
     if (request.fingerprint() != null) {
@@ -158,7 +158,8 @@ final class RequestBinder {
       fingerprint = WorkBuilder.computeFingerprint(description, description.length);
     }
     int leaseMs = Limits.resolveDuration(request.leaseMs(), DEFAULT_LEASE_MS, "lease_ms");
-    return new CoordinatorRequest.Begin(id, leaseMs, fingerprint, isPreemptible);
+    return new CoordinatorRequest.Begin(
+        id, leaseMs, fingerprint, call.isPreemptible(), call.getOwnerId());
   }
 
   private CoordinatorRequest bindStep(
@@ -195,7 +196,8 @@ final class RequestBinder {
         request.step(),
         timeoutMs,
         bindWork(id, request, catalog, call, memoryReserver),
-        readCommitStep(request, call));
+        readCommitStep(request, call),
+        call.getOwnerId());
   }
 
   private Work bindWork(

@@ -50,7 +50,7 @@ public final class NodeCertificate {
   /**
    * Reads a node's certificate.
    *
-   * @param caFile the PEM certificate of the cluster's authority, the only one that nodes trust
+   * @param caFile the PEM certificates of the authorities that the node trusts
    * @param nodeFile the node's PEM certificate and private key
    * @param validator runs now and at each reload
    */
@@ -66,9 +66,10 @@ public final class NodeCertificate {
    */
   public void reload() throws IOException {
     Contents next = readFiles();
-    try (InputStream input = Files.newInputStream(caFile)) {
-      next.certificate.verify(
-          CertificateFactory.getInstance("X.509").generateCertificate(input).getPublicKey());
+    try {
+      if (readCertificates(caFile).stream().noneMatch(ca -> isSignedBy(next.certificate, ca))) {
+        throw new CertificateException("no authority in that file has signed it");
+      }
       next.certificate.checkValidity();
     } catch (GeneralSecurityException e) {
       throw new IOException(
@@ -131,11 +132,39 @@ public final class NodeCertificate {
     }
   }
 
+  /** Returns the first certificate of a PEM file, which a key may follow. */
+  public static X509Certificate readCertificate(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+    } catch (CertificateException e) {
+      throw new IOException("cannot load " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns the certificates of a PEM file that has nothing else. */
+  public static List<X509Certificate> readCertificates(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+          .map(X509Certificate.class::cast)
+          .toList();
+    } catch (CertificateException e) {
+      throw new IOException("cannot load " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  public static boolean isSignedBy(X509Certificate certificate, X509Certificate authority) {
+    try {
+      certificate.verify(authority.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException e) {
+      return false;
+    }
+  }
+
   private Contents readFiles() throws IOException {
     File pem = nodeFile.toFile();
-    try (InputStream input = Files.newInputStream(nodeFile)) {
-      X509Certificate certificate =
-          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+    X509Certificate certificate = readCertificate(nodeFile);
+    try {
       validator.validateCertificate(certificate);
       return new Contents(
           build(SslContextBuilder.forServer(pem, pem)),
@@ -146,7 +175,7 @@ public final class NodeCertificate {
                   .keyManager(pem, pem)
                   .endpointIdentificationAlgorithm(null)),
           certificate);
-    } catch (CertificateException | IllegalArgumentException e) {
+    } catch (IllegalArgumentException e) {
       throw new IOException("cannot load " + nodeFile + ": " + e.getMessage(), e);
     }
   }

@@ -2,6 +2,7 @@ package io.twofold.server.access;
 
 import io.twofold.coordinator.gateway.CallService;
 import io.twofold.model.ClusterService;
+import io.twofold.model.TwofoldException;
 import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.RequestMemory;
 import org.jspecify.annotations.Nullable;
@@ -13,13 +14,19 @@ public record GuardedServices(
     RequestTimer timer,
     ClusterService cluster,
     MemoryPlan budgets,
-    LargeRequests largeRequests) {
+    LargeRequests largeRequests,
+    AuditLog auditLog) {
   /**
    * Returns the services as one caller may use them, or throws {@link TwofoldException}.
    *
+   * @param address the caller's socket address
    * @param memory the reservation of the caller's exchange or gRPC call
    */
-  public Session openSession(@Nullable String authorization, RequestMemory memory) {
-    return new Session(this, new Grant(authenticator, authorization), memory, null);
+  public Session openSession(@Nullable String authorization, String address, RequestMemory memory) {
+    try {
+      return new Session(this, new Grant(authenticator, authorization, address), memory, null);
+    } catch (TwofoldException e) {
+      throw auditLog.recordRefusal(new AuditLog.Origin(null, address), e);
+    }
   }
 }

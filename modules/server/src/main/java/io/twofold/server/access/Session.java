@@ -1,6 +1,7 @@
 package io.twofold.server.access;
 
 import io.twofold.api.Requests;
+import io.twofold.api.wire.RequestView;
 import io.twofold.api.wire.RequestWire;
 import io.twofold.model.ArchiveService;
 import io.twofold.model.ArchiveStatus;
@@ -101,15 +102,23 @@ public final class Session {
   void start(SessionCall call) {
     String id = null;
     try {
-      boolean isReader = grant.getPermission() == Permission.READ;
+      Caller caller = getCaller();
+      boolean isReader = caller.permission() == Permission.READ;
       // Any other request needs at most the permission WRITE.
       if (isReader || RequestWire.mayBeFeedRequest(call.getEncodedRequest())) {
         Request request = call.decodeRequest();
         id = Requests.getId(request);
-        requirePermission(Permission.findRequired(request));
+        Permission required = Permission.findRequired(request);
+        requirePermission(required);
         if (request instanceof Request.DisableFeed disable) {
           requireChangeToken(disable.token());
         }
+        if (required == Permission.ADMIN) {
+          auditFeedChange(call, request);
+        }
+      }
+      if (caller.scope() != null && !applyScope(call, caller.scope())) {
+        return;
       }
       if (isReader) {
         call.markPreemptible();
@@ -120,6 +129,64 @@ public final class Session {
       services.transactions().start(call);
     } catch (RuntimeException e) {
       call.complete(createFailureReply(id, e));
+    }
+  }
+
+  /** Returns false if it has refused {@code call}. */
+  private boolean applyScope(SessionCall call, Scope scope) {
+    RequestView request = RequestView.open(call.getEncodedRequest());
+    RequestView.Kind kind = request.kind();
+    call.setOwnerId(scope.ownerId());
+    call.setReplyFilter(
+        reply -> {
+          recordIfDenied(reply);
+          return scope.filterReply(kind, reply);
+        });
+    try {
+      scope.requireOperations(request);
+    } catch (TwofoldException e) {
+      call.complete(createFailureReply(request.id().toOptionalString(), e));
+      return false;
+    }
+    return true;
+  }
+
+  private void recordIfDenied(Reply reply) {
+    if (reply.error() != null && reply.error().code() == ErrorCode.PERMISSION_DENIED) {
+      var _ = recordRefusal(new TwofoldException(reply.status(), reply.error()));
+    }
+  }
+
+  private TwofoldException recordRefusal(TwofoldException refusal) {
+    return services.auditLog().recordRefusal(grant.getOrigin(), refusal);
+  }
+
+  private void auditFeedChange(SessionCall call, Request request) {
+    String callName = request instanceof Request.EnableFeed ? "enable_feed" : "disable_feed";
+    long number = services.auditLog().recordCall(grant.getOrigin(), callName, "");
+    call.setReplyFilter(
+        reply -> {
+          services.auditLog().recordResult(grant.getOrigin(), number, reply.error());
+          return reply;
+        });
+  }
+
+  private <T> CompletableFuture<T> runAdminCall(
+      String callName, Object details, Supplier<CompletableFuture<T>> call) {
+    requirePermission(Permission.ADMIN);
+    return services.auditLog().runCall(grant.getOrigin(), callName, details.toString(), call);
+  }
+
+  private void admitRepeatedAdminCall(String callName) {
+    requirePermission(Permission.ADMIN);
+    services.auditLog().recordRepeatedCall(grant.getOrigin(), callName);
+  }
+
+  private Caller getCaller() {
+    try {
+      return grant.getCaller();
+    } catch (TwofoldException e) {
+      throw recordRefusal(e);
     }
   }
 
@@ -163,21 +230,21 @@ public final class Session {
     if (!change.isAdditive()) {
       requireChangeToken(token);
     }
-    return services.cluster().changeSchema(change, token);
+    return runAdminCall(
+        "change_schema", change, () -> services.cluster().changeSchema(change, token));
   }
 
   public CompletableFuture<byte[]> exchangeBackupMessage(byte[] message) {
-    requirePermission(Permission.ADMIN);
+    admitRepeatedAdminCall("backup");
     return services.cluster().exchangeBackupMessage(message);
   }
 
   public CompletableFuture<Void> forgetResults(String id) {
-    requirePermission(Permission.ADMIN);
-    return services.cluster().forgetResults(id);
+    return runAdminCall("forget_results", id, () -> services.cluster().forgetResults(id));
   }
 
   public CompletableFuture<ImportStep.Response> runImportStep(ImportStep step) {
-    requirePermission(Permission.ADMIN);
+    admitRepeatedAdminCall("import " + step.getClass().getSimpleName());
     return services.cluster().runImportStep(step);
   }
 
@@ -185,19 +252,25 @@ public final class Session {
       ClusterChange change, @Nullable ChangeToken token) {
     requirePermission(Permission.ADMIN);
     requireChangeToken(token);
-    return services.cluster().changeCluster(change, token);
+    return runAdminCall(
+        "change_cluster", change, () -> services.cluster().changeCluster(change, token));
   }
 
   public CompletableFuture<ArchiveStatus> startArchive(
       String url, @Nullable String retention, @Nullable ChangeToken token) {
-    requirePermission(Permission.ADMIN);
-    return services.cluster().getArchive().startArchive(url, retention, token);
+    // A URL that the archive will refuse may have a password or a signed query.
+    String details = url.replaceAll("(?s)(?<=//).*@|\\?.*", "");
+    return runAdminCall(
+        "start_archive",
+        details,
+        () -> services.cluster().getArchive().startArchive(url, retention, token));
   }
 
   public CompletableFuture<ArchiveStatus> stopArchive(@Nullable ChangeToken token) {
     requirePermission(Permission.ADMIN);
     requireChangeToken(token);
-    return services.cluster().getArchive().stopArchive(token);
+    return runAdminCall(
+        "stop_archive", "", () -> services.cluster().getArchive().stopArchive(token));
   }
 
   public CompletableFuture<ArchiveStatus> getArchiveStatus() {
@@ -209,7 +282,7 @@ public final class Session {
    */
   public CompletableFuture<ArchiveVerification> verifyArchive(
       @Nullable String verificationId, boolean isDeep) {
-    requirePermission(Permission.ADMIN);
+    admitRepeatedAdminCall("verify_archive");
     ArchiveService archive = services.cluster().getArchive();
     return verificationId == null
         ? archive.verifyArchive(isDeep)
@@ -217,7 +290,9 @@ public final class Session {
   }
 
   public CompletableFuture<Catalog> getCatalog() {
-    return services.cluster().getCatalog();
+    Scope scope = getCaller().scope();
+    CompletableFuture<Catalog> catalog = services.cluster().getCatalog();
+    return scope == null ? catalog : catalog.thenApply(scope::filterCatalog);
   }
 
   public CompletableFuture<ClusterStatus> getStatus() {
@@ -225,19 +300,35 @@ public final class Session {
   }
 
   public CompletableFuture<ClusterStatus.ShardStatus> locate(ClusterService.Target target) {
+    Scope scope = getCaller().scope();
+    if (scope != null) {
+      try {
+        scope.requireTarget(target);
+      } catch (TwofoldException e) {
+        throw recordRefusal(e);
+      }
+    }
     return services.cluster().locate(target);
   }
 
   public CompletableFuture<Inspection> inspect() {
+    if (getCaller().scope() != null) {
+      throw recordRefusal(
+          TwofoldException.invalid(
+              ErrorCode.PERMISSION_DENIED,
+              "an inspection shows the keys of all stores, so it needs a token without a scope"));
+    }
     return services.cluster().inspect();
   }
 
   /** Throws an INVALID {@link TwofoldException} unless the caller has {@code required}. */
   public void requirePermission(Permission required) {
-    if (grant.getPermission().compareTo(required) < 0) {
-      throw TwofoldException.invalid(
-          ErrorCode.PERMISSION_DENIED,
-          "the call needs the right " + required + ", and the token has " + grant.getPermission());
+    Permission permission = getCaller().permission();
+    if (permission.compareTo(required) < 0) {
+      throw recordRefusal(
+          TwofoldException.invalid(
+              ErrorCode.PERMISSION_DENIED,
+              "the call needs the right " + required + ", and the token has " + permission));
     }
   }
 

@@ -9,6 +9,7 @@ import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteBudget.Priority;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 
 /** A call of a {@link Session}, which times it and limits its results. */
 public abstract class SessionCall extends ClientCall {
@@ -22,6 +23,7 @@ public abstract class SessionCall extends ClientCall {
   private final Session session;
   private final long startNanos;
   private int reservedResultBytes;
+  private UnaryOperator<Reply> replyFilter = UnaryOperator.identity();
 
   protected SessionCall(Session session, byte[] encodedRequest) {
     super(encodedRequest, session.memory);
@@ -37,8 +39,14 @@ public abstract class SessionCall extends ClientCall {
     session.start(this);
   }
 
+  /** Applies {@code filter} to the reply, unless that is a first commit without results. */
+  final void setReplyFilter(UnaryOperator<Reply> filter) {
+    replyFilter = filter;
+  }
+
   @Override
-  protected final void onReply(Reply reply) {
+  protected final void onReply(Reply unfilteredReply) {
+    Reply reply = replyFilter.apply(unfilteredReply);
     stopTimer();
     long byteCount = ResultSizes.estimateByteCount(reply);
     Reply limitedReply = byteCount == 0 ? reply : reserveResults(reply, byteCount);

@@ -19,14 +19,14 @@ public final class TokenAuthenticator implements Authenticator {
   private static final String SCHEME = "Bearer ";
 
   private final AtomicInteger version = new AtomicInteger();
-  private volatile Map<String, Permission> permissionsByTokenHash;
+  private volatile Map<String, Caller> callersByTokenHash;
 
-  public TokenAuthenticator(Map<String, Permission> permissionsByTokenHash) {
-    this.permissionsByTokenHash = Map.copyOf(permissionsByTokenHash);
+  public TokenAuthenticator(Map<String, Caller> callersByTokenHash) {
+    this.callersByTokenHash = Map.copyOf(callersByTokenHash);
   }
 
-  public void replaceTokens(Map<String, Permission> newPermissionsByTokenHash) {
-    permissionsByTokenHash = Map.copyOf(newPermissionsByTokenHash);
+  public void replaceTokens(Map<String, Caller> newCallersByTokenHash) {
+    callersByTokenHash = Map.copyOf(newCallersByTokenHash);
     version.incrementAndGet();
   }
 
@@ -46,17 +46,17 @@ public final class TokenAuthenticator implements Authenticator {
   }
 
   @Override
-  public Permission authenticate(@Nullable String authorization) {
+  public Caller authenticate(@Nullable String authorization) {
     if (authorization == null
         || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       throw TwofoldException.invalid(
           ErrorCode.UNAUTHENTICATED, "the call needs the header 'Authorization: Bearer TOKEN'");
     }
-    Permission permission =
-        permissionsByTokenHash.get(hashToken(authorization.substring(SCHEME.length()).strip()));
-    if (permission == null) {
+    Caller caller =
+        callersByTokenHash.get(hashToken(authorization.substring(SCHEME.length()).strip()));
+    if (caller == null) {
       throw TwofoldException.invalid(ErrorCode.UNAUTHENTICATED, "the token is not valid");
     }
-    return permission;
+    return caller;
   }
 }

@@ -2,6 +2,7 @@ package io.twofold.server.grpc;
 
 import io.grpc.Context;
 import io.grpc.Contexts;
+import io.grpc.Grpc;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.Metadata;
 import io.grpc.Server;
@@ -174,7 +175,10 @@ public final class GrpcServer implements AutoCloseable {
       Session session;
       try {
         session =
-            services.openSession(headers.get(AUTHORIZATION), CallMemory.CURRENT.get().reservation);
+            services.openSession(
+                headers.get(AUTHORIZATION),
+                String.valueOf(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)),
+                CallMemory.CURRENT.get().reservation);
       } catch (TwofoldException e) {
         return refuseCall(call, e);
       }

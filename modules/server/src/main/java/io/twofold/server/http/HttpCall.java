@@ -27,13 +27,14 @@ import org.jspecify.annotations.Nullable;
 record HttpCall(
     GuardedServices services,
     @Nullable String authorization,
+    String address,
     QueryStringDecoder uri,
     String name,
     byte[] body,
     RequestMemory memory) {
   /** Authenticates the caller, or throws {@link TwofoldException}. */
   Session openSession() {
-    return services.openSession(authorization, memory);
+    return services.openSession(authorization, address, memory);
   }
 
   /** Parses the body as JSON whatever its content type, so that plain {@code curl -d} works. */

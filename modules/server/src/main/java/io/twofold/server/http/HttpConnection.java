@@ -183,7 +183,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     } catch (TwofoldException e) {
       // Some routes need no token, but none of them takes a body.
       if (contentLength > 0 || HttpUtil.isTransferEncodingChunked(exchange.request)) {
-        exchange.refusal = Response.ofFailure(e);
+        exchange.refusal = routes.refuseRequest(getAddress(context), e);
       }
     }
     if (exchange.refusal != null) {
@@ -193,6 +193,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       context.writeAndFlush(
           new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
+  }
+
+  private static String getAddress(ChannelHandlerContext context) {
+    return String.valueOf(context.channel().remoteAddress());
   }
 
   private static void appendBody(Exchange exchange, HttpContent content) {
@@ -235,7 +239,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         exchange.refusal != null
             ? CompletableFuture.completedFuture(exchange.refusal)
             : largeRequests.start(
-                body.length, () -> routes.handle(exchange.request, body, exchange.memory));
+                body.length,
+                () -> routes.handle(exchange.request, getAddress(context), body, exchange.memory));
     response
         .thenAcceptAsync(result -> write(context, exchange, result), context.executor())
         .exceptionally(

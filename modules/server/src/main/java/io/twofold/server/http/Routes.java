@@ -19,6 +19,7 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.RequestMemory;
+import io.twofold.server.access.AuditLog;
 import io.twofold.server.access.GuardedServices;
 import io.twofold.server.access.IdentityCheck;
 import io.twofold.server.access.Permission;
@@ -192,6 +193,7 @@ final class Routes {
     add("POST", "/v1/archive/stop", ArchiveRoutes::stopArchive);
     add("POST", "/v1/archive/verify", ArchiveRoutes::verifyArchive);
     add("GET", "/health", Routes::getHealth);
+    add("GET", "/ready", this::getReadiness);
     add("GET", "/metrics", call -> scrapeMetrics(call, meters));
     Dashboard.loadResponsesByPath()
         .forEach((path, file) -> add("GET", path, _ -> CompletableFuture.completedFuture(file)));
@@ -203,15 +205,24 @@ final class Routes {
     services.authenticator().authenticate(request.headers().get(HttpHeaderNames.AUTHORIZATION));
   }
 
+  /** Returns the response to a request that {@link #authenticate} has refused. */
+  Response refuseRequest(String address, TwofoldException cause) {
+    return Response.ofFailure(
+        cause.getError().code() == ErrorCode.UNAUTHENTICATED
+            ? services.auditLog().recordRefusal(new AuditLog.Origin(null, address), cause)
+            : cause);
+  }
+
   /** Returns whether a request is a step of an interactive transaction. */
   static boolean hasHandle(HttpRequest request) {
     return STEP_PATH.matcher(request.uri()).lookingAt();
   }
 
   /** Returns a future that always completes normally. */
-  CompletableFuture<Response> handle(HttpRequest request, byte[] body, RequestMemory memory) {
+  CompletableFuture<Response> handle(
+      HttpRequest request, String address, byte[] body, RequestMemory memory) {
     return CompletableFuture.completedFuture(request)
-        .thenCompose(_ -> dispatch(request, body, memory))
+        .thenCompose(_ -> dispatch(request, address, body, memory))
         .exceptionally(Response::ofFailure)
         .thenApply(response -> response.withHeaders(identityCheck.getResponseHeaders()));
   }
@@ -221,7 +232,7 @@ final class Routes {
   }
 
   private CompletableFuture<Response> dispatch(
-      HttpRequest request, byte[] body, RequestMemory memory) {
+      HttpRequest request, String address, byte[] body, RequestMemory memory) {
     guard.check(request.headers());
     identityCheck.checkRequest(request.headers()::get, false);
     QueryStringDecoder uri = decodeUri(request.uri());
@@ -247,6 +258,7 @@ final class Routes {
         new HttpCall(
             services,
             request.headers().get(HttpHeaderNames.AUTHORIZATION),
+            address,
             uri,
             isNamed ? named.group(2) : "",
             body,
@@ -416,6 +428,24 @@ final class Routes {
         .thenApply(
             status ->
                 Response.ofJson(status.isHealthy() ? 200 : 503, StatusJson.encodeHealth(status)));
+  }
+
+  /** Unlike {@link #getHealth}, it is not affected by a shard that no node could serve either. */
+  private CompletableFuture<Response> getReadiness(HttpCall call) {
+    boolean isMember = identityCheck.history().get().historyId() != null;
+    return call.services()
+        .cluster()
+        .getStatus()
+        .thenApply(
+            status -> {
+              boolean isReady =
+                  isMember
+                      && !status.isFromRemovedNode()
+                      && !status.recovery().isSalvaged()
+                      && status.shards().stream().anyMatch(shard -> shard.leader() != null);
+              return Response.ofJson(
+                  isReady ? 200 : 503, RecordJson.encode(Map.of("ready", isReady)));
+            });
   }
 
   private static CompletableFuture<Response> scrapeMetrics(

@@ -40,7 +40,8 @@ final class HeaderMemoryTest {
               new Routes(
                   new OriginGuard("localhost", true),
                   new IdentityCheck(() -> new ServedHistory("cluster", "history", null, 1)),
-                  new GuardedServices(Authenticator.TRUST_ALL, null, null, null, budgets, null),
+                  new GuardedServices(
+                      Authenticator.TRUST_ALL, null, null, null, budgets, null, null),
                   meters),
               budgets));
 

@@ -31,7 +31,7 @@ class HttpTimeoutTest {
         new Routes(
             new OriginGuard("localhost", true),
             new IdentityCheck(() -> new ServedHistory("cluster", "history", null, 1)),
-            new GuardedServices(Authenticator.TRUST_ALL, null, null, null, budgets, null),
+            new GuardedServices(Authenticator.TRUST_ALL, null, null, null, budgets, null, null),
             meters);
     EmbeddedChannel channel = new EmbeddedChannel(HttpServer.createHandlers(routes, budgets));
 

@@ -1,0 +1,23 @@
+# Scoped tokens and the audit log
+
+A telemetry token could write invoices. Checking each operation's store is one loop over the request's bytes. The hard parts were the two paths that name no store.
+
+**Handles** are a shard, a term and a counter. A token that guesses one could commit half of another caller's transaction.
+
+| Option | Verdict |
+|---|---|
+| Sign the handle | Clients of 0.4.0 parse it, and the nodes share no secret that a token's holder lacks. |
+| The coordinator compares the transaction's stores with the scope | A foreign step can still enter before the owner has touched another store. |
+| `Begin` and each step carry an owner id (chosen) | 8 bytes on interactive requests, and nothing stored. |
+
+**Outcomes** keep results and error messages, but not their stores.
+
+| Option | Verdict |
+|---|---|
+| A space of ids for each token | Replacing a token would make each redelivery apply twice. |
+| Store the token or the stores in each outcome | Outcomes are already nearly half of the stored bytes. |
+| Withhold the values, except from a one-shot resend, whose fingerprint proves the same operations (chosen) | A scoped caller that loses the reply to an interactive commit loses its results too. |
+
+Deadlock messages name the other transactions' keys, which the first version missed.
+
+**The audit log** has two files, since with one a flood of refusals rotates the administrative calls away. The rate limit is for each token for the same reason.

@@ -10,6 +10,7 @@ import io.twofold.bench.load.Measurement;
 import io.twofold.bench.load.Outcome;
 import io.twofold.bench.load.Phase;
 import io.twofold.bench.load.Traffic;
+import io.twofold.bench.resources.DatabaseUsage;
 import io.twofold.bench.resources.ResourceMonitor;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.Role;
@@ -30,6 +31,7 @@ public final class BenchmarkRun {
   private final FleetTransactions transactions;
   private final LoadGenerator generator;
   private final List<ClusterStatus.NodeStatus> nodes;
+  private final List<ClusterStatus.DatabaseState> databases;
 
   public BenchmarkRun(
       BenchmarkOptions options,
@@ -39,7 +41,9 @@ public final class BenchmarkRun {
     this.options = options;
     this.target = target;
     this.progress = progress;
-    nodes = target.cluster().getStatus().join().nodes();
+    ClusterStatus status = target.cluster().getStatus().join();
+    nodes = status.nodes();
+    databases = status.listDatabases();
     Fleet.Options fleetOptions = options.toFleetOptions(layout);
     fleet = new Fleet(fleetOptions);
     ledger = new Ledger(fleet);
@@ -81,7 +85,12 @@ public final class BenchmarkRun {
 
     List<Long> resentCounts = new ArrayList<>();
     int seconds = phase.measuredSeconds();
-    ResourceMonitor resources = new ResourceMonitor(seconds, nodes, this::findProcess);
+    ResourceMonitor resources =
+        new ResourceMonitor(
+            seconds,
+            nodes,
+            this::findProcess,
+            new DatabaseUsage(seconds, databases, target.cluster()::getStatus));
     LoadGenerator.Observer sampler =
         new LoadGenerator.Observer() {
           @Override

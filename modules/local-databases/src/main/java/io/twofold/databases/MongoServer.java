@@ -47,6 +47,9 @@ public final class MongoServer extends ServerProcess {
             "--nounixsocket",
             "--replSet=" + MongoReplicaSet.NAME,
             "--oplogSize=1024",
+            // The default targets make eviction recompress each appended document again and again.
+            "--wiredTigerEngineConfigString=eviction_dirty_target=40,eviction_dirty_trigger=60,"
+                + "eviction_updates_target=30,eviction_updates_trigger=50",
             "--quiet",
             "--slowms=1000",
             "--setParameter=shutdownTimeoutMillisForSignaledShutdown=100");

@@ -30,8 +30,11 @@ final class BulkWrite {
     this.databaseName = databaseName;
   }
 
-  /** Adds an operation, which fails if {@code managed} has been dropped or replaced. */
-  void addCompareAndSet(ManagedCollection managed, Write write) {
+  /**
+   * Adds an operation, which fails if {@code managed} has been dropped or replaced. The caller
+   * compares the version, since a filter on more than the _id would double the server's work.
+   */
+  void addWrite(ManagedCollection managed, Write write) {
     String collection = managed.name();
     int index = namespaceIndexes.computeIfAbsent(collection, this::addNamespace).getValue();
     namespaces.get(index).asDocument().put("collectionUUID", managed.uuid());
@@ -42,7 +45,7 @@ final class BulkWrite {
           .put("document", createRecord(name, metadata, (MongoPatch.Replacement) write.patch()));
       return;
     }
-    BsonDocument filter = RecordFormat.encodeFilter(name, write.expectedVersion());
+    BsonDocument filter = new BsonDocument(RecordFormat.ID, new BsonString(name));
     if (write.version() == NO_RECORD) {
       addOperation("delete", collection).put("filter", filter);
     } else if (write.patch() == null) {

@@ -16,12 +16,15 @@ import io.twofold.document.store.DocumentKeys;
 import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.Registration.ManagedCollection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import org.bson.BsonArray;
+import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 import org.bson.BsonString;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
@@ -178,8 +181,12 @@ final class FlushSession {
   /** Returns the first write that has not changed exactly one document, or null. */
   private WriteResult.@Nullable Rejected runWrites(
       Map<Integer, ManagedCollection> collections, List<Write> writes) {
+    Write outdated = findOutdatedWrite(collections, writes);
+    if (outdated != null) {
+      return rejectAsForeign(collections, outdated);
+    }
     BulkWrite bulk = new BulkWrite(connection.database().getName());
-    writes.forEach(write -> bulk.addCompareAndSet(getCollection(collections, write), write));
+    writes.forEach(write -> bulk.addWrite(getCollection(collections, write), write));
     for (BsonValue value : ShardReader.getFirstBatch(runInSession(bulk))) {
       BsonDocument result = value.asDocument();
       Write write = writes.get(result.getNumber("idx").intValue());
@@ -187,15 +194,68 @@ final class FlushSession {
         return new WriteResult.Rejected(write, result.getString("errmsg").getValue());
       }
       if (result.getNumber("n").intValue() != 1) {
-        // The fence has matched, so no other leader has written the record.
-        foreignWriteLog.recordWrite(
-            getCollection(collections, write),
-            new BsonString(DocumentKeys.getName(write.key())),
-            requireNonNull(session.getOperationTime()));
-        return new WriteResult.Rejected(write, "another program has changed or deleted it");
+        return rejectAsForeign(collections, write);
       }
     }
     return null;
+  }
+
+  /**
+   * Returns a write whose record lacks its expected version, or null. The transaction's writes fail
+   * with a conflict if a record changes after this read, which has their snapshot.
+   */
+  private @Nullable Write findOutdatedWrite(
+      Map<Integer, ManagedCollection> collections, List<Write> writes) {
+    Map<ManagedCollection, Map<BsonValue, Write>> groups = new LinkedHashMap<>();
+    for (Write write : writes) {
+      if (write.expectedVersion() != NO_RECORD) {
+        groups
+            .computeIfAbsent(getCollection(collections, write), _ -> new LinkedHashMap<>())
+            .put(new BsonString(DocumentKeys.getName(write.key())), write);
+      }
+    }
+    for (Map.Entry<ManagedCollection, Map<BsonValue, Write>> group : groups.entrySet()) {
+      Map<BsonValue, Write> unmatched = group.getValue();
+      for (BsonValue record : readMetadata(group.getKey(), List.copyOf(unmatched.keySet()))) {
+        unmatched.computeIfPresent(
+            record.asDocument().get(RecordFormat.ID),
+            (_, write) ->
+                RecordFormat.hasVersion(record.asDocument(), write.expectedVersion())
+                    ? null
+                    : write);
+      }
+      if (!unmatched.isEmpty()) {
+        return unmatched.values().iterator().next();
+      }
+    }
+    return null;
+  }
+
+  private BsonArray readMetadata(ManagedCollection collection, List<BsonValue> ids) {
+    BsonDocument command =
+        new BsonDocument("find", new BsonString(collection.name()))
+            .append("collectionUUID", collection.uuid())
+            .append(
+                "filter",
+                new BsonDocument(RecordFormat.ID, new BsonDocument("$in", new BsonArray(ids))))
+            .append("hint", new BsonString("_id_"))
+            .append("projection", new BsonDocument(RecordFormat.METADATA, new BsonInt32(1)))
+            .append("batchSize", new BsonInt32(ids.size()))
+            .append("singleBatch", BsonBoolean.TRUE);
+    return ShardReader.getFirstBatch(
+        client
+            .getDatabase(connection.database().getName())
+            .runCommand(session, command, BsonDocument.class));
+  }
+
+  /** The fence has matched, so no other leader has written the record. */
+  private WriteResult.Rejected rejectAsForeign(
+      Map<Integer, ManagedCollection> collections, Write write) {
+    foreignWriteLog.recordWrite(
+        getCollection(collections, write),
+        new BsonString(DocumentKeys.getName(write.key())),
+        requireNonNull(session.getOperationTime()));
+    return new WriteResult.Rejected(write, "another program has changed or deleted it");
   }
 
   /** A commit on top of a foreign write would leave the log, and be lost in the repair. */

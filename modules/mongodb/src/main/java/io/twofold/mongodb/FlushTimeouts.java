@@ -15,7 +15,7 @@ final class FlushTimeouts {
   private static final long MAX_TIMEOUT_MS = 600_000;
 
   /** Several batches. */
-  private static final int MAX_KEY_COUNT = 1_000;
+  private static final int MAX_KEY_COUNT = 2_000;
 
   private final long initialTimeoutMs;
   private final SequencedMap<ByteKey, Long> timeoutsMs = new LinkedHashMap<>();

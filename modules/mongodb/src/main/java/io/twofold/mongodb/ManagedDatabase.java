@@ -61,6 +61,7 @@ final class ManagedDatabase {
 
   private final FencingTokens fences;
   private final AttachmentMarkers attachments;
+  private final EvictionCheck evictionCheck;
   private final ForeignWriteLog foreignWriteLog;
   private final ForeignWriteDetector detector;
   private final Map<Integer, FlushSession> flushSessions = new ConcurrentHashMap<>();
@@ -84,6 +85,7 @@ final class ManagedDatabase {
     this.replyPermits = ReadLimiter.createReplyPermits(memory);
     this.slowReplyPermits = ReadLimiter.createReplyPermits(memory);
     this.connection = connection;
+    this.evictionCheck = new EvictionCheck(connection);
     this.owner = owner;
     this.serverIndex = serverIndex;
     this.shardIndexes = shardIndexes;
@@ -141,6 +143,10 @@ final class ManagedDatabase {
     return connection;
   }
 
+  EvictionCheck getEvictionCheck() {
+    return evictionCheck;
+  }
+
   FencingTokens getFences() {
     return fences;
   }
@@ -189,10 +195,11 @@ final class ManagedDatabase {
     acceptancePublisher = publisher;
   }
 
-  /** Only the database's first shard publishes, so that the feed has no entry for each node. */
-  void publishAcceptances(int shardIndex) {
+  /** Only the first shard acts, so that each node adds no feed entry or warning of its own. */
+  void runPeriodicTasks(int shardIndex) {
     if (shardIndex == shardIndexes.get().getFirst()) {
       foreignWriteLog.publishAcceptances(acceptancePublisher);
+      evictionCheck.checkIfDue();
     }
   }
 

@@ -199,7 +199,7 @@ record MongoShard(
           database
               .getForeignWriteLog()
               .acknowledgeReport(requireNonNull(lastReport.get()), shard.index(), drainedIds);
-          database.publishAcceptances(shard.index());
+          database.runPeriodicTasks(shard.index());
           database.getDetector().refreshForeignWriteLog(registration);
           // Without a failure, the caller's next write creates the pending collections.
           Map<Integer, String> problems =

@@ -134,6 +134,13 @@ public final class MongoStore implements DocumentDatabases {
   }
 
   @Override
+  public List<String> listWarnings() {
+    return databases.stream()
+        .flatMap(database -> database.getEvictionCheck().listWarnings().stream())
+        .toList();
+  }
+
+  @Override
   public void setAcceptancePublisher(IntFunction<CompletableFuture<?>> publisher) {
     databases.forEach(database -> database.setAcceptancePublisher(publisher));
   }

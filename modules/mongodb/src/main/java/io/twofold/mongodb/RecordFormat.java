@@ -27,8 +27,10 @@ import org.bson.BsonBoolean;
 import org.bson.BsonDateTime;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
+import org.bson.BsonNumber;
 import org.bson.BsonString;
 import org.bson.BsonType;
+import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
 import org.bson.codecs.BsonDocumentCodec;
 import org.bson.codecs.EncoderContext;
@@ -51,7 +53,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordFormat {
   static final String ID = "_id";
   static final String METADATA = "_twofold";
-  static final String VERSION_PATH = METADATA + ".version";
+  private static final String VERSION_PATH = METADATA + ".version";
   static final String SHARD_PATH = METADATA + ".shard";
   private static final String WRITE_TIME = "writeTime";
   static final String ABSENT_PATH = METADATA + ".absent";
@@ -182,12 +184,13 @@ final class RecordFormat {
     return document.getByteBuffer().remaining();
   }
 
-  /** Returns the filter of a compare-and-set. */
-  static BsonDocument encodeFilter(String name, long version) {
-    BsonDocument filter = new BsonDocument(ID, new BsonString(name));
+  /** Returns whether {@code record}, or its projection to the metadata, has {@code version}. */
+  static boolean hasVersion(BsonDocument record, long version) {
+    BsonValue stored =
+        record.get(METADATA) instanceof BsonDocument metadata ? metadata.get("version") : null;
     return version == ATTACHED_VERSION
-        ? filter.append(VERSION_PATH, new BsonDocument("$exists", BsonBoolean.FALSE))
-        : filter.append(VERSION_PATH, new BsonInt64(version));
+        ? stored == null
+        : stored instanceof BsonNumber number && number.longValue() == version;
   }
 
   static BsonDocument encodeMetadata(long version, long writeTimeMs) {

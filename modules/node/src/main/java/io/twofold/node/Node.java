@@ -183,6 +183,7 @@ public final class Node implements AutoCloseable {
         databases.documents() == null ? null : databases.documents().apply(topology::getFoundingId);
     if (externalDocuments != null) {
       externalDocuments.setShardMapSource(context::getShardMap);
+      topology.getHealth().setDatabaseWarningSource(externalDocuments::listWarnings);
       storesByRole.put(Role.DOCUMENT, externalDocuments);
       fencesByRole.put(Role.DOCUMENT, new DocumentFences(externalDocuments, context.catalog()));
     }

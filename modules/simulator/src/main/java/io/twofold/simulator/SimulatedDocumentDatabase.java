@@ -49,6 +49,8 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
   private int failurePercent;
   private long lastSnapshotTime;
   private long fenceReadDurationMs;
+  private long readDurationMs;
+  private long writeDurationMs;
   private long snapshotReadDurationMs;
   private long lastSnapshotReadEndMs;
 
@@ -94,6 +96,16 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
   /** Delays the first call of each new leader. */
   public void setFenceReadDurationMs(long durationMs) {
     fenceReadDurationMs = durationMs;
+  }
+
+  /** Delays the result of each read of the latest state, which is executed at once. */
+  public void setReadDurationMs(long durationMs) {
+    readDurationMs = durationMs;
+  }
+
+  /** Delays the result of each batch that has writes, which is executed at once. */
+  public void setWriteDurationMs(long durationMs) {
+    writeDurationMs = durationMs;
   }
 
   /** Makes snapshot reads run one at a time, each for {@code durationMs}, as large decodings do. */
@@ -289,20 +301,24 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
     @Override
     public @Nullable EncodedPatch encodePatch(
         List<Edit> patch, int storedSize, @Nullable StoredDocument document) {
-      return document == null ? null : new NewBody(document.editBody(patch).read(""));
+      boolean discardsBody = !patch.isEmpty() && patch.getFirst().discardsBody();
+      StoredDocument base = document == null && discardsBody ? StoredDocument.MISSING : document;
+      return base == null ? null : new NewBody(base.editBody(patch).read(""));
     }
 
     @Override
     public CompletableFuture<Long> readFence(Catalog catalog) {
-      CompletableFuture<Long> fence = call(() -> history.getLast().fence());
-      return fenceReadDurationMs == 0 ? fence : delayResult(fenceReadDurationMs, () -> fence);
+      return delayResult(fenceReadDurationMs, () -> call(() -> history.getLast().fence()));
     }
 
     @Override
     public CompletableFuture<ReadResult> read(
         Catalog catalog, List<ByteKey> keys, long snapshotTime) {
       adoptDocuments(catalog);
-      if (snapshotTime == LATEST || snapshotReadDurationMs == 0) {
+      if (snapshotTime == LATEST) {
+        return delayResult(readDurationMs, () -> readDocuments(keys, snapshotTime));
+      }
+      if (snapshotReadDurationMs == 0) {
         return readDocuments(keys, snapshotTime);
       }
       lastSnapshotReadEndMs =
@@ -313,6 +329,9 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
 
     private <T> CompletableFuture<T> delayResult(
         long delayMs, Supplier<CompletableFuture<T>> call) {
+      if (delayMs == 0) {
+        return call.get();
+      }
       CompletableFuture<Boolean> delay = new CompletableFuture<>();
       world.schedule(delayMs, () -> delay.complete(true));
       return call.get().thenCombine(delay, (result, _) -> result);
@@ -334,6 +353,13 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
 
     @Override
     public CompletableFuture<WriteResult> write(
+        Catalog catalog, List<Write> writes, long minFence, long newFence) {
+      return delayResult(
+          writes.isEmpty() ? 0 : writeDurationMs,
+          () -> applyWrites(catalog, writes, minFence, newFence));
+    }
+
+    private CompletableFuture<WriteResult> applyWrites(
         Catalog catalog, List<Write> writes, long minFence, long newFence) {
       adoptDocuments(catalog);
       return call(

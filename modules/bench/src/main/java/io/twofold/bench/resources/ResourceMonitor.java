@@ -18,6 +18,7 @@ public final class ResourceMonitor implements AutoCloseable {
   private static final String GENERATOR = "generator";
 
   private final int seconds;
+  private final DatabaseUsage databases;
   private final List<ProcessMonitor> processes = new ArrayList<>();
   private final List<Long> writtenBytes = new ArrayList<>();
   private final List<Double> stealSeconds = new ArrayList<>();
@@ -26,7 +27,9 @@ public final class ResourceMonitor implements AutoCloseable {
   public ResourceMonitor(
       int seconds,
       List<ClusterStatus.NodeStatus> nodes,
-      Function<String, Optional<ProcessHandle>> processFinder) {
+      Function<String, Optional<ProcessHandle>> processFinder,
+      DatabaseUsage databases) {
+    this.databases = databases;
     this.seconds = seconds;
     processes.add(
         new ProcessMonitor(
@@ -55,6 +58,7 @@ public final class ResourceMonitor implements AutoCloseable {
   /** Takes the sample of a whole second, from 0 to the window's length, without blocking. */
   public void sample(int second) {
     processes.forEach(process -> process.requestSample(second == 0 || second == seconds));
+    databases.sample(second);
     writtenBytes.add(ProcFiles.readWrittenBytes());
     stealSeconds.add(ProcFiles.readStealSeconds());
   }
@@ -70,6 +74,7 @@ public final class ResourceMonitor implements AutoCloseable {
     Map<String, Object> report = new LinkedHashMap<>();
     putByRole(report, "cpu_microseconds_per_commit", Counter.CPU_SECONDS, 1e6 / commitCount);
     putByRole(report, "cpu_cores", Counter.CPU_SECONDS, 1.0 / seconds);
+    report.putAll(databases.summarize(commitCount));
     report.put("steal_core_seconds", round(stealSeconds.getLast() - stealSeconds.getFirst()));
     putByRole(report, "allocated_kib_per_commit", Counter.ALLOCATED_BYTES, 1 / commitCount / 1024);
     putByRole(report, "context_switches_per_commit", Counter.CONTEXT_SWITCHES, 1 / commitCount);
@@ -107,6 +112,7 @@ public final class ResourceMonitor implements AutoCloseable {
     }
     Map<String, Object> figures = new LinkedHashMap<>();
     figures.put("cpu_cores", round(totals.getOrDefault(Counter.CPU_SECONDS, 0.0)));
+    figures.putAll(databases.summarizeSecond(second));
     figures.put("steal_cores", round(stealSeconds.get(second + 1) - stealSeconds.get(second)));
     figures.put("disk_mib", (writtenBytes.get(second + 1) - writtenBytes.get(second)) >> 20);
     figures.put("elections", Math.round(totals.getOrDefault(Counter.ELECTIONS, 0.0)));

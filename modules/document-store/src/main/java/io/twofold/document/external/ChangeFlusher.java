@@ -26,6 +26,11 @@ import org.jspecify.annotations.Nullable;
  * gets the version of the last change, which tells any leader exactly which changes it lacks.
  */
 final class ChangeFlusher {
+  /** Unflushed edits occupy {@code buffer_budget}, so larger ones do not wait under load. */
+  private static final long MAX_DELAYED_BYTES = 256 << 10;
+
+  /** Each vote on a document encodes all of its unflushed edits again. */
+  private static final int MAX_DELAYED_CHANGE_COUNT = 16;
 
   private final ExternalDocumentStore store;
   private final DatabaseSession session;
@@ -33,6 +38,9 @@ final class ChangeFlusher {
   private final Set<ByteKey> flushingKeys = new HashSet<>();
   private Set<ByteKey> dueKeys = new LinkedHashSet<>();
   private long durableVersion;
+
+  /** The changes that have become due since the last {@link #flushDueKeys}. */
+  private int newChangeCount;
 
   /** When the last unflushed edit of each document became durable, or this leader recovered it. */
   private final Map<ByteKey, Long> writeTimesByKey = new HashMap<>();
@@ -50,7 +58,14 @@ final class ChangeFlusher {
       writeTimesByKey.put(change.key(), store.writeClock.getAsLong());
     }
     if (change.needsFlush()) {
-      scheduleFlush(change.key());
+      dueKeys.add(change.key());
+      // The other half of the batch is for keys whose previous flush was still running.
+      store.writeBehind.recordWrite(
+          ++newChangeCount > store.loop.getLimit(DatabaseSession.MAX_BATCH_COUNT) / 2);
+      if (changes.getPatchBytes() > MAX_DELAYED_BYTES
+          || changes.get(change.key()).size() > MAX_DELAYED_CHANGE_COUNT) {
+        store.writeBehind.requestPromptFlush();
+      }
     }
   }
 
@@ -62,6 +77,7 @@ final class ChangeFlusher {
   void flushDueKeys() {
     Set<ByteKey> keys = dueKeys;
     dueKeys = new LinkedHashSet<>();
+    newChangeCount = 0;
     for (ByteKey key : keys) {
       if (!store.problems.isBehindFailedWrite(key) && flushingKeys.add(key)) {
         session.read(key, false, state -> flush(key, state, false));

@@ -1,6 +1,5 @@
 package io.twofold.document.external;
 
-import io.twofold.document.external.DocumentDatabase.ReadResult;
 import io.twofold.document.external.DocumentDatabase.Write;
 import io.twofold.document.external.DocumentDatabase.WriteResult;
 import io.twofold.document.store.CollectionDirectory;
@@ -17,16 +16,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
- * One leader's calls to its database: a batch of reads and a batch of writes in turn, never two at
- * once, so that the cache receives each record's states in order.
+ * One leader's calls to its database: one batch of writes at a time, beside the calls of its {@link
+ * SessionReader}.
  *
  * <p>Each batch of writes is one transaction that also raises the shard's fence in the database. It
  * counts only once the shard's log has the new fence too. That gives three guarantees.
@@ -41,17 +36,16 @@ import java.util.stream.Collectors;
  */
 final class DatabaseSession {
   static final InternalLimit MAX_BATCH_COUNT =
-      new InternalLimit("document_database_batch_count", 250, 2);
+      new InternalLimit("document_database_batch_count", 500, 2);
   private static final int MAX_BATCH_BYTES = 4 << 20;
-  private static final InternalLimit MAX_WORKER_BODY_BYTES =
-      new InternalLimit("document_worker_body_bytes", 8 << 20, 1);
   private static final long HEARTBEAT_INTERVAL_MS = 1_000;
   private static final long CATALOG_POLL_INTERVAL_MS = 25;
 
-  /** A call costs the database as much as several writes in it, so a busy shard spaces them. */
-  private static final long MIN_BATCH_INTERVAL_MS = 10;
+  /** Batches that take longer shrink, so that an overloaded database still answers in time. */
+  private static final long SLOW_BATCH_MS = 500;
 
-  private static final long FOREIGN_WRITE_CHECK_INTERVAL_MS = 500;
+  /** Below this count, a batch's fixed cost would lower the throughput. */
+  private static final int MIN_SLOW_BATCH_COUNT = 50;
 
   static final long RETRY_DELAY_MS = 100;
 
@@ -76,10 +70,11 @@ final class DatabaseSession {
   private final CollectionDirectory collections;
   private final DatabaseHealth health;
   private final DataProblems problems;
-  private final Predicate<Integer> isDrained;
   private final DocumentFenceFormat fenceFormat;
   final FenceRange fence;
-  private final RecordCache cache;
+  final RecordCache cache;
+  final SessionCalls calls;
+  private final SessionReader reader;
   final ReadQueue reads;
   private final Deque<QueuedWrite> writes = new ArrayDeque<>();
   private List<Consumer<Outcome>> confirmations = new ArrayList<>();
@@ -87,25 +82,15 @@ final class DatabaseSession {
   private long lastVersion;
   private long snapshotTime = DatabaseView.NOT_READY;
   private long lastWriteMs;
-  private long lastRoundMs;
-  private long workerBodyBytes;
-  private long nextForeignWriteCheckMs = Long.MIN_VALUE;
-  private boolean hasConcurrentCallers;
 
   /** The catalog of the last committed write, which has created its collections. */
   private Catalog appliedCatalog = Catalog.EMPTY;
 
-  /** The collections in the last result of {@link #checkForeignWrites}. */
-  private final Set<Integer> reportedIds = new TreeSet<>();
-
-  /** Proves that no later leader had served a transaction at that result. */
-  private boolean hasRaisedFenceSinceReport;
-
   /** Halved after a failure, so that one write cannot fail the others for ever. */
   private int maxWriteCount;
 
-  /** Whether a call is running or scheduled. */
-  private boolean isBusy = true;
+  /** Whether a batch or a check of the fence is running or scheduled. */
+  private boolean isWriting = true;
 
   /** Whether the fence was raised since the start and since the last failure. */
   private boolean isVerified;
@@ -118,7 +103,6 @@ final class DatabaseSession {
       DataProblems problems,
       Consumer<byte[]> attachmentValidator,
       Predicate<Integer> isDrained) {
-    this.isDrained = isDrained;
     this.problems = problems;
     this.log = log;
     this.loop = log.loop();
@@ -132,6 +116,8 @@ final class DatabaseSession {
     this.cache = new RecordCache(log.getCache(), lastVersion);
     this.reads =
         new ReadQueue(loop, collections, problems, cache, attachmentValidator, this::scheduleCalls);
+    this.calls = new SessionCalls(loop, health, this::restart);
+    this.reader = new SessionReader(loop, this, database, collections, problems, isDrained);
   }
 
   void start() {
@@ -170,11 +156,11 @@ final class DatabaseSession {
 
   /** Counts a body that waits for the worker. Reads pause while those exceed their limit. */
   void retainBody(int byteCount) {
-    workerBodyBytes += byteCount;
+    reader.addWorkerBodyBytes(byteCount);
   }
 
   void releaseBody(int byteCount) {
-    workerBodyBytes -= byteCount;
+    reader.addWorkerBodyBytes(-byteCount);
     scheduleCalls();
   }
 
@@ -206,7 +192,7 @@ final class DatabaseSession {
         log,
         inherited -> {
           if (inherited != null && inherited.fence() == fence.getMin()) {
-            await(database.inheritFence(inherited), _ -> readFence());
+            calls.await(database.inheritFence(inherited), _ -> readFence());
           } else {
             readFence();
           }
@@ -214,12 +200,12 @@ final class DatabaseSession {
   }
 
   private void readFence() {
-    await(
+    calls.await(
         database.readFence(collections.getCatalog()),
         found -> {
           String mismatch = fence.findMismatch(found);
           if (mismatch == null) {
-            checkForeignWrites(this::sendWrites);
+            reader.checkForeignWrites(this::sendWrites);
           } else {
             health.recordFailure(mismatch);
             restart();
@@ -227,98 +213,72 @@ final class DatabaseSession {
         });
   }
 
-  private void checkForeignWrites(Runnable onChecked) {
-    Set<Integer> drainedIds =
-        hasRaisedFenceSinceReport
-            ? reportedIds.stream().filter(isDrained).collect(Collectors.toSet())
-            : Set.of();
-    hasRaisedFenceSinceReport = false;
-    reportedIds.clear();
-    await(
-        database.findForeignWrites(collections.getCatalog(), drainedIds),
-        found -> {
-          nextForeignWriteCheckMs = loop.nowMs() + FOREIGN_WRITE_CHECK_INTERVAL_MS;
-          reportedIds.addAll(found.stopped().keySet());
-          reportedIds.addAll(found.resuming().keySet());
-          if (problems.updateForeignWrites(found)) {
-            cache.invalidateAll();
-          }
-          onChecked.run();
-        });
+  boolean isVerified() {
+    return isVerified;
   }
 
-  private boolean canSendReads() {
-    return reads.getKeyCount() > 0 && workerBodyBytes <= loop.getLimit(MAX_WORKER_BODY_BYTES);
+  boolean isWriting() {
+    return isWriting;
   }
 
-  private boolean hasNewCatalog() {
+  long getLastVersion() {
+    return lastVersion;
+  }
+
+  Catalog getAppliedCatalog() {
+    return appliedCatalog;
+  }
+
+  List<ByteKey> getSentKeys() {
+    return sentWrites.stream().map(queued -> queued.write.key()).toList();
+  }
+
+  boolean hasNewCatalog() {
     return collections.getCatalog().version() > appliedCatalog.version();
   }
 
-  private void scheduleCalls() {
-    if (!isBusy
-        && (canSendReads() || !writes.isEmpty() || !confirmations.isEmpty() || hasNewCatalog())) {
-      isBusy = true;
-      long delayMs = hasConcurrentCallers ? lastRoundMs + MIN_BATCH_INTERVAL_MS - loop.nowMs() : 0;
-      if (delayMs > 0) {
-        loop.schedule(delayMs, this::sendReads);
-      } else {
-        loop.runAtIterationEnd(this::sendReads);
-      }
-    }
-  }
-
-  private void sendReads() {
-    if (loop.nowMs() >= nextForeignWriteCheckMs) {
-      checkForeignWrites(this::sendReads);
+  void scheduleCalls() {
+    if (!isVerified) {
       return;
     }
-    lastRoundMs = loop.nowMs();
-    hasConcurrentCallers = reads.getKeyCount() + writes.size() + confirmations.size() > 1;
-    List<ByteKey> keys = reads.selectKeys(loop.getLimit(MAX_BATCH_COUNT));
-    if (!canSendReads() || hasNewCatalog()) {
-      sendWrites();
-    } else {
-      await(
-          database.read(appliedCatalog, keys, DocumentDatabase.LATEST),
-          read -> onRead(keys, read),
-          problem -> keys.forEach(key -> problems.recordReadFailure(key, problem)));
+    boolean hasWaitingWrite =
+        !isWriting && (!writes.isEmpty() || !confirmations.isEmpty() || hasNewCatalog());
+    if (hasWaitingWrite && !reader.blocksWrites()) {
+      isWriting = true;
+      int generation = calls.getGeneration();
+      loop.runAtIterationEnd(
+          () -> {
+            if (calls.getGeneration() == generation) {
+              sendWrites();
+            }
+          });
     }
-  }
-
-  private void onRead(List<ByteKey> keys, ReadResult result) {
-    if (fence.findMismatch(result.fence()) != null) {
-      // A replaced primary may have answered, so only a linearizable read tells.
-      restart();
-      return;
-    }
-    if (problems.updateForeignWrites(result.foreignWrites())) {
-      cache.invalidateAll();
-    }
-    reads.completeReads(keys, result, lastVersion);
-    sendWrites();
+    reader.scheduleCall(hasWaitingWrite);
   }
 
   private void sendWrites() {
-    if (isVerified && writes.isEmpty() && confirmations.isEmpty() && !hasNewCatalog()) {
-      isBusy = false;
-      scheduleCalls();
-      return;
-    }
     Catalog catalog = collections.getCatalog();
     boolean includesWrites = isVerified && !writes.isEmpty();
     if (includesWrites || catalog.version() > appliedCatalog.version()) {
       // Nodes on an image from before these changes or this catalog must fail their fence check.
       fence.skipReserved();
     }
-    fence.issueNext(newFence -> sendBatch(catalog, newFence, includesWrites));
+    int generation = calls.getGeneration();
+    fence.issueNext(
+        newFence -> {
+          if (calls.getGeneration() == generation) {
+            sendBatch(catalog, newFence, includesWrites);
+          }
+        });
   }
 
   private void sendBatch(Catalog catalog, long newFence, boolean includesWrites) {
     sentWrites = includesWrites ? takeBatch() : List.of();
     int confirmationCount = confirmations.size();
     lastWriteMs = loop.nowMs();
-    await(
+    long checkCount = reader.onWriteSent(getSentKeys());
+    long cacheGeneration = cache.getGeneration();
+    calls.await(
         database.write(
             catalog,
             sentWrites.stream().map(QueuedWrite::write).toList(),
@@ -328,6 +288,8 @@ final class DatabaseSession {
           switch (result) {
             case WriteResult.Committed(long time) -> {
               appliedCatalog = catalog;
+              reader.onWriteCommitted(checkCount);
+              updateCache(cacheGeneration);
               onWritten(newFence, time, confirmationCount);
             }
             case WriteResult.Fenced _ -> restart();
@@ -353,8 +315,8 @@ final class DatabaseSession {
       }
     }
     sentWrites = List.of();
-    nextForeignWriteCheckMs = Long.MIN_VALUE;
-    isBusy = false;
+    reader.requestCheck();
+    isWriting = false;
     scheduleCalls();
   }
 
@@ -375,21 +337,29 @@ final class DatabaseSession {
     return batch;
   }
 
+  /** A foreign write that was reported since {@code generation} may be newer than the batch. */
+  private void updateCache(long generation) {
+    if (cache.getGeneration() == generation) {
+      sentWrites.forEach(
+          queued -> cache.put(queued.write.key(), queued.result, queued.write.patch() == null));
+    } else {
+      sentWrites.forEach(queued -> cache.invalidate(queued.write.key()));
+    }
+  }
+
   private void onWritten(long newFence, long commitTime, int confirmationCount) {
     List<QueuedWrite> batch = sentWrites;
     List<Consumer<Outcome>> confirmed = List.copyOf(confirmations.subList(0, confirmationCount));
     confirmations.subList(0, confirmationCount).clear();
-    batch.forEach(
-        queued -> cache.put(queued.write.key(), queued.result, queued.write.patch() == null));
-    maxWriteCount =
-        batch.isEmpty()
-            ? maxWriteCount
-            : Math.min(2 * maxWriteCount, loop.getLimit(MAX_BATCH_COUNT));
+    if (loop.nowMs() - lastWriteMs > SLOW_BATCH_MS && batch.size() > MIN_SLOW_BATCH_COUNT) {
+      maxWriteCount = Math.max(batch.size() / 2, MIN_SLOW_BATCH_COUNT);
+    } else if (!batch.isEmpty()) {
+      maxWriteCount = Math.min(2 * maxWriteCount, loop.getLimit(MAX_BATCH_COUNT));
+    }
     sentWrites = List.of();
     snapshotTime = commitTime;
-    hasRaisedFenceSinceReport = true;
     isVerified = true;
-    isBusy = false;
+    isWriting = false;
     health.recordSuccess();
     scheduleCalls();
     fence.advanceMin(
@@ -401,37 +371,17 @@ final class DatabaseSession {
   }
 
   /** Discards all that the fence has not confirmed, and then tries to raise the fence alone. */
-  private void restart() {
+  void restart() {
     List<Consumer<Outcome>> failed = confirmations;
     sentWrites.forEach(queued -> failed.add(queued.callback));
     confirmations = new ArrayList<>();
     sentWrites = List.of();
     isVerified = false;
+    isWriting = true;
+    reader.onCallsAbandoned();
     problems.recordRestart();
     cache.invalidateAll();
-    loop.schedule(RETRY_DELAY_MS, this::checkFence);
+    calls.abandonAll(() -> loop.schedule(RETRY_DELAY_MS, this::checkFence));
     failed.forEach(callback -> callback.accept(Outcome.UNKNOWN));
-  }
-
-  private <T> void await(CompletableFuture<T> call, Consumer<T> onResult) {
-    await(call, onResult, _ -> {});
-  }
-
-  private <T> void await(
-      CompletableFuture<T> call, Consumer<T> onResult, Consumer<String> onFailure) {
-    health.recordCallStart();
-    DatabaseCalls.await(
-        loop,
-        call,
-        result -> {
-          health.recordCallEnd();
-          onResult.accept(result);
-        },
-        problem -> {
-          health.recordCallEnd();
-          health.recordFailure(problem);
-          onFailure.accept(problem);
-          restart();
-        });
   }
 }

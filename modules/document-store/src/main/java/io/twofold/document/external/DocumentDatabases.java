@@ -3,6 +3,7 @@ package io.twofold.document.external;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.replication.external.ExternalStore;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -24,4 +25,9 @@ public interface DocumentDatabases extends ExternalStore {
    * call.
    */
   default void setShardMapSource(Supplier<ShardMap> source) {}
+
+  /** Returns the last known advice on the servers' settings, without contacting them. */
+  default List<String> listWarnings() {
+    return List.of();
+  }
 }

@@ -53,7 +53,7 @@ public final class ExternalDocumentStore
         ValueMapping.Provider,
         WriteBehind.Adapter {
   private static final RecordState UNREAD = RecordState.of(StoredDocument.MISSING);
-  private static final long FLUSH_DELAY_MS = 50;
+  private static final long MIN_FLUSH_DELAY_MS = 50;
   private static final long REPORT_INTERVAL_MS = 250;
   private static final long FENCE_POLL_INTERVAL_MS = 10;
 
@@ -106,7 +106,7 @@ public final class ExternalDocumentStore
     this.scanner = new KeyScanner(this, changes, collections);
     WriteBehind.Options options =
         new WriteBehind.Options(
-            FLUSH_DELAY_MS,
+            MIN_FLUSH_DELAY_MS,
             REPORT_INTERVAL_MS,
             loop.getLimit(DatabaseSession.MAX_BATCH_COUNT),
             DatabaseMonitor.LOADING_DOCUMENTS);

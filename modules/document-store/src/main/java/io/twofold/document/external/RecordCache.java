@@ -32,6 +32,11 @@ final class RecordCache {
     this.generation = firstGeneration;
   }
 
+  /** Changes with each {@link #invalidateAll}. */
+  long getGeneration() {
+    return generation;
+  }
+
   @Nullable RecordState find(ByteKey key) {
     byte[] entry = states.find(toCacheKey(key));
     if (entry == null || entry.length == 0) {

@@ -29,7 +29,7 @@ import java.util.TreeMap;
 /** Each document's changes that its database may lack, in memory and in the shard's log. */
 final class UnflushedChanges implements WriteBuffer {
   private static final InternalLimit MAX_CHANGE_COUNT =
-      new InternalLimit("unflushed_change_count", 4_000, 16);
+      new InternalLimit("unflushed_change_count", 8_000, 16);
   private static final long MAX_BYTES = 32 << 20;
   private static final byte[] OLDEST_WRITE_KEY = {DocumentFormat.FENCE_KEYSPACE, 1};
 
@@ -116,6 +116,10 @@ final class UnflushedChanges implements WriteBuffer {
             last ->
                 last.result().hasAttachment()
                     && DocumentKeys.getCollectionId(last.key()) == collectionId);
+  }
+
+  long getPatchBytes() {
+    return patchBytes;
   }
 
   boolean isEmpty() {

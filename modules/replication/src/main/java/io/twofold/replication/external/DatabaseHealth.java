@@ -39,8 +39,9 @@ public final class DatabaseHealth {
     return lastFailure == null && callStartMs < loop.nowMs() - DatabaseMonitor.SLOW_CALL_MS;
   }
 
-  public void recordCallStart() {
-    callStartMs = loop.nowMs();
+  /** {@code startMs} is the start of the oldest running call. */
+  public void recordCallStart(long startMs) {
+    callStartMs = startMs;
   }
 
   public void recordCallEnd() {

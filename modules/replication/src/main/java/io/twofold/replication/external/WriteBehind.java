@@ -3,7 +3,6 @@ package io.twofold.replication.external;
 import io.twofold.model.ClusterStatus.DatabaseState;
 import io.twofold.model.ClusterStatus.DatabaseState.Delay;
 import io.twofold.replication.ReplicatedStore;
-import io.twofold.runtime.Cancellable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,12 +39,13 @@ public final class WriteBehind {
   /**
    * The parameters of a store.
    *
-   * @param flushDelayMs for how long a write waits for others to share its batch
+   * @param minFlushDelayMs for how long a write on an idle shard waits for others to share its
+   *     batch
    * @param batchWriteCount how many writes one call takes
    * @param restoreMessage the problem to report while restored records are loaded
    */
   public record Options(
-      long flushDelayMs, long pollIntervalMs, int batchWriteCount, String restoreMessage) {}
+      long minFlushDelayMs, long pollIntervalMs, int batchWriteCount, String restoreMessage) {}
 
   private enum Phase {
     STARTING,
@@ -59,10 +59,10 @@ public final class WriteBehind {
   private final WriteBuffer buffer;
   private final FenceRange fence;
   private final DatabaseHealth health;
+  private final FlushTimer flushTimer;
 
   private DatabaseMonitor monitor = (_, _) -> {};
   private Phase phase = Phase.STARTING;
-  private @Nullable Cancellable flushTimer;
   private boolean isLagging;
 
   public WriteBehind(
@@ -78,13 +78,20 @@ public final class WriteBehind {
     this.buffer = buffer;
     this.fence = fence;
     this.health = health;
+    this.flushTimer = new FlushTimer(log.loop(), options.minFlushDelayMs(), this::flushNow);
   }
 
   /** Starts to poll the adapter and to report, until the leadership ends. */
   public void start(DatabaseMonitor stateMonitor) {
     monitor = stateMonitor;
     log.onClose(() -> monitor.report(log.shard(), null));
-    FlushCheck.registerHandler(log, fence::getMin, adapter::findFlushProblem);
+    FlushCheck.registerHandler(
+        log,
+        fence::getMin,
+        check -> {
+          requestPromptFlush();
+          return adapter.findFlushProblem(check);
+        });
     log.setDrainFlusher(
         () -> {
           if (adapter.isFlushed()) {
@@ -111,18 +118,26 @@ public final class WriteBehind {
     return phase == Phase.READY;
   }
 
-  /** Makes sure that a flush starts within the flush delay. */
-  public void requestFlush() {
-    if (flushTimer == null) {
-      flushTimer = log.loop().schedule(options.flushDelayMs(), this::flushNow);
+  /** Counts a new write, and schedules its flush. {@code isBatchFull} starts that at once. */
+  public void recordWrite(boolean isBatchFull) {
+    flushTimer.recordWrite();
+    if (isBatchFull) {
+      flushTimer.scheduleWithin(0);
     }
   }
 
+  /** Makes sure that a flush starts within a delay that depends on the load. */
+  public void requestFlush() {
+    flushTimer.scheduleByLoad();
+  }
+
+  /** Makes sure that a flush starts as soon as on an idle shard. */
+  public void requestPromptFlush() {
+    flushTimer.scheduleWithin(options.minFlushDelayMs());
+  }
+
   public void flushNow() {
-    if (flushTimer != null) {
-      flushTimer.cancel();
-      flushTimer = null;
-    }
+    flushTimer.cancel();
     adapter.startFlush();
   }
 

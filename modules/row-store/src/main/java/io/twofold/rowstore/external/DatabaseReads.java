@@ -181,7 +181,7 @@ final class DatabaseReads {
   private void scheduleBatch() {
     if (!isReading) {
       isReading = true;
-      health.recordCallStart();
+      health.recordCallStart(loop.nowMs());
       loop.runAtIterationEnd(this::sendBatch);
     }
   }

@@ -28,6 +28,10 @@ final class DirtyMemory {
     return budget.openAccount();
   }
 
+  boolean exceedsHalfOfShare(long shardBytes) {
+    return shardBytes > shardShareBytes / 2;
+  }
+
   /** Returns whether a shard may grow its dirty set to {@code shardBytes}. */
   boolean hasCapacity(long shardBytes) {
     return shardBytes <= shardShareBytes || budget.getFreeBytes() > 0;

@@ -121,6 +121,11 @@ final class DirtySet implements WriteBuffer {
     return memory.hasCapacity(byteCount + addedBytes);
   }
 
+  /** Returns whether a longer flush delay could make the node refuse writes. */
+  boolean isShortOfMemory() {
+    return memory.exceedsHalfOfShare(byteCount);
+  }
+
   boolean hasFullBatch() {
     return rows.size() >= MAX_BATCH_ROW_COUNT || byteCount >= MAX_BATCH_BYTES;
   }

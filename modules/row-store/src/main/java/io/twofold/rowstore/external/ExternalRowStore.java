@@ -33,7 +33,7 @@ final class ExternalRowStore extends ForwardingStore
     implements StoreRestrictions, WriteBehind.Adapter {
   private static final WriteBehind.Options OPTIONS =
       new WriteBehind.Options(
-          /* flushDelayMs= */ 100,
+          /* minFlushDelayMs= */ 100,
           /* pollIntervalMs= */ 100,
           DirtySet.MAX_BATCH_ROW_COUNT,
           DatabaseMonitor.LOADING_ROWS);
@@ -295,7 +295,10 @@ final class ExternalRowStore extends ForwardingStore
   private void writeRow(byte[] key, byte[] value) {
     flusher.logCatalogVersion();
     dirtySet.put(key, value);
-    writeBehind.requestFlush();
+    writeBehind.recordWrite(dirtySet.hasFullBatch() && !flusher.isBusy());
+    if (dirtySet.isShortOfMemory()) {
+      writeBehind.requestPromptFlush();
+    }
     cache.put(key, value);
     pinnedRows.onRowWritten(new ByteKey(key), value);
     reads.onRowWritten(key, value);

@@ -64,6 +64,11 @@ final class Flusher implements FenceRange.Format {
         .formatted(found, min);
   }
 
+  /** Returns whether a flush is running, or the last one has failed. */
+  boolean isBusy() {
+    return isFlushing || problem != null;
+  }
+
   boolean isLastBatchConfirmed() {
     return !isFlushing && fence.getMin() == fence.getMax();
   }

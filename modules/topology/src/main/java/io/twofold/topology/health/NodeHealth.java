@@ -37,6 +37,7 @@ public final class NodeHealth {
   private volatile boolean isShortOfSpace;
   private volatile Supplier<List<ExpiryProgress>> expiryReporter = List::of;
   private volatile List<String> credentialWarnings = List.of();
+  private volatile Supplier<List<String>> databaseWarningSource = List::of;
   private volatile Function<ShardId, CompletableFuture<?>> databaseProber =
       _ -> new CompletableFuture<>();
 
@@ -163,6 +164,10 @@ public final class NodeHealth {
     databaseProber = prober;
   }
 
+  public void setDatabaseWarningSource(Supplier<List<String>> source) {
+    databaseWarningSource = source;
+  }
+
   public void setExpiryReporter(Supplier<List<ExpiryProgress>> reporter) {
     expiryReporter = reporter;
   }
@@ -197,6 +202,7 @@ public final class NodeHealth {
   public Heartbeat createHeartbeat(
       long incarnation, long metadataVersion, List<String> otherWarnings) {
     List<String> warnings = new ArrayList<>(credentialWarnings);
+    warnings.addAll(databaseWarningSource.get());
     if (isShortOfSpace) {
       warnings.add("its disk is full: delete or drop data, or add space");
     }

@@ -52,7 +52,8 @@ class LocalCommandTest {
     assertThat(running.findValues("pid")).allMatch(JsonNode::isNumber);
 
     for (String workload :
-        List.of("checkin --untimed-ids", "mixed", "hot-depot", "exclusive", "deadlock")) {
+        List.of(
+            "checkin --untimed-ids", "mixed", "hot-depot", "hot-row", "exclusive", "deadlock")) {
       JsonNode report =
           runForJson("bench " + workload + " --rate 30 --duration 1 --warm-up 1 --vehicles 400");
       assertThat(report.get("audit_passed").asBoolean()).as(workload).isTrue();

@@ -33,6 +33,7 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TransactionError;
+import io.twofold.model.TransactionIds;
 import io.twofold.model.TransactionService;
 import io.twofold.model.TwofoldException;
 import java.time.Duration;
@@ -445,5 +446,15 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
       }
     }
     return false;
+  }
+
+  /**
+   * Returns {@code id} with a salt of four characters, such that all ids that are salted with
+   * {@code key} have the same coordinator shard, or few adjacent ones. Their writes of a busy row
+   * can then share a lock hold. The result depends only on the arguments, and keeps the id's time.
+   * Use it in place of {@code id} in every call, and salt every redelivery with the same key.
+   */
+  public static String saltId(String id, String key) {
+    return TransactionIds.saltId(id, key);
   }
 }

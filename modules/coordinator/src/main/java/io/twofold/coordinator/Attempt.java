@@ -13,8 +13,6 @@ import io.twofold.coordinator.admission.CreditGate;
 import io.twofold.coordinator.admission.CreditWindow;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
-import io.twofold.model.Role;
-import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ShardRouter.Availability;
 import io.twofold.runtime.ByteSlice;
@@ -22,17 +20,17 @@ import io.twofold.runtime.Invariants;
 import io.twofold.runtime.Message;
 import io.twofold.transaction.AttemptRef;
 import io.twofold.transaction.CommandResults;
+import io.twofold.transaction.MemberRejections;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantRequest.Mode;
 import io.twofold.transaction.ParticipantResponse;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Phase one: one execution of a transaction on its participants, in one or more steps.
  *
- * <p>A step goes to all of its participants in parallel, unless {@link Transaction#locksRowsFirst}.
+ * <p>A step goes to all of its participants in parallel, unless {@link Transaction#locksInOrder}.
  * Once all have answered, every participant that the attempt has read from confirms its locks (R12,
  * R13), and only then does the step end. Each of these two exchanges is a round.
  */
@@ -92,8 +90,8 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
   private @Nullable StepResults results;
   private @Nullable TransactionError rejection;
 
-  /** The indexes of a write group's members that any participant has rejected. */
-  private @Nullable BitSet rejectedMembers;
+  /** What all participants have rejected in a write group. */
+  private @Nullable MemberRejections rejectedMembers;
 
   Attempt(Transaction transaction, long sequence) {
     this.transaction = transaction;
@@ -417,10 +415,9 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
     requestNumber++;
     stageStartMs = coordinator.loop.nowMs();
     roundMonitor = null;
-    boolean locksRowsFirst = requestNumber == 1 && transaction.locksRowsFirst();
+    boolean locksInOrder = requestNumber == 1 && transaction.locksInOrder();
     for (int index = 0; index < participants.count(); index++) {
-      if (locksRowsFirst
-          && ShardId.fromCode(participants.getShardCode(index)).role() == Role.DOCUMENT) {
+      if (locksInOrder && !transaction.isLockedFirst(participants.getShardCode(index))) {
         participants.setFlag(index, POSTPONED, true);
       } else if (takesPartInRound(index)) {
         sendRequest(index);
@@ -533,20 +530,19 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
     }
   }
 
-  private void addRejectedMembers(TransactionError error, @Nullable BitSet members) {
+  private void addRejectedMembers(TransactionError error, @Nullable MemberRejections members) {
     if (rejectedMembers == null) {
-      rejectedMembers = new BitSet();
+      rejectedMembers = new MemberRejections();
     }
-    rejectedMembers.set(Math.max(0, error.operationIndex()));
+    rejectedMembers.addRejection(error, false);
     if (members != null) {
-      rejectedMembers.or(members);
+      rejectedMembers.addAll(members);
     }
   }
 
-  /** Returns whether a rejected group must run again without its member at {@code index}. */
-  boolean isMemberRejected(int index) {
-    // A rejection for the size of the results names no member.
-    return rejectedMembers == null || rejectedMembers.get(index);
+  /** Returns null unless a participant has rejected a member of a group. */
+  @Nullable MemberRejections getRejectedMembers() {
+    return rejectedMembers;
   }
 
   private void advanceIfAnswered() {
@@ -557,7 +553,9 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
       sendPostponedRequests();
       return;
     }
-    if (phase == Phase.CONFIRMING || (rejection != null && transaction.isGroupRunning())) {
+    // No client sees a rejection that may rest on another member's write.
+    if (phase == Phase.CONFIRMING
+        || (rejectedMembers != null && !rejectedMembers.hasIndependentError())) {
       finishStep();
       return;
     }

@@ -131,11 +131,12 @@ public final class Coordinator {
     table = new TransactionTable(loop, term);
     seenIds = new SeenIds(loop::getLimit);
     decisionLog = new DecisionLog(store, decisionGate, retentionPolicy, context.catalog());
-    writeGroups = new WriteGroups(loop, context.meters());
+
     deadlockHistory = new DeadlockHistory(loop);
     minCatalogVersion = new MinCatalogVersion(store, context.catalog());
     feed = new FeedLog(store, context.catalog(), feedPolicy);
     links = new ParticipantLinks(loop, context);
+
     preparedGauge = new PreparedAttemptGauge(context.meters(), store.shard());
     store.onClose(preparedGauge::close);
     resultMemory = context.budgets().replies().openAccount();
@@ -156,6 +157,7 @@ public final class Coordinator {
             context.settings().get(CoordinatorSettings.ADMISSION_WINDOW),
             context.settings().get(CoordinatorSettings.MAX_QUEUED_REQUESTS));
     maxRunningTransactions = context.settings().get(TransactionSettings.MAX_RUNNING_TRANSACTIONS);
+    writeGroups = new WriteGroups(loop, links, maxRunningTransactions, context.meters());
     fullRefusal = createRefusal("shard " + store.shard() + " has reached max_running_transactions");
     diskRefusal =
         createRefusal("the disk of shard " + store.shard() + " is full or cannot keep up");

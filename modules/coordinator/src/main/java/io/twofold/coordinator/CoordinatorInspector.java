@@ -88,8 +88,8 @@ final class CoordinatorInspector {
   }
 
   /**
-   * Counts, for each requested group leader, the writers of its document that no participant has
-   * named. The youngest of them also gets those that wait to start, or have started since.
+   * Counts, for each requested group leader, the writers of its key that no participant has named.
+   * The youngest of them also gets those that wait to start, or have started since.
    */
   private Map<Transaction, Integer> countDependents(Set<String> requestedAttempts) {
     Map<Transaction, Integer> counts = new HashMap<>();
@@ -97,7 +97,7 @@ final class CoordinatorInspector {
     Map<Integer, Integer> unnamedCountsByGroupKey = new HashMap<>();
     for (Attempt attempt : coordinator.table.listAttempts().toList()) {
       if (attempt.transaction instanceof OneShotTransaction leader && leader.isGroupLeader) {
-        int groupKey = leader.getWork().groupKey();
+        int groupKey = leader.groupKey;
         if (requestedAttempts.contains(attempt.attempt().toString())) {
           counts.put(leader, leader.countMembers());
           youngestByGroupKey.put(groupKey, leader);

@@ -5,7 +5,8 @@ import io.twofold.runtime.InternalLimit;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 
 /**
- * The documents whose one-shot transactions have recently been deadlock victims.
+ * The documents whose one-shot transactions, and the rows whose write groups, have recently been
+ * deadlock victims.
  *
  * <p>Once a row and a document both have a queue, nearly every request that locks them in parallel
  * stops both until it is aborted as a victim. So new requests need an order too, not only the
@@ -18,26 +19,26 @@ final class DeadlockHistory {
 
   private final EventLoop loop;
 
-  /** By {@link Work#getDocumentHash}, earliest first. */
+  /** By {@link Work#getDocumentHash} or the key of a row group, earliest first. */
   private final Int2LongLinkedOpenHashMap deadlockTimesMs = new Int2LongLinkedOpenHashMap();
 
   DeadlockHistory(EventLoop loop) {
     this.loop = loop;
   }
 
-  void recordVictim(Work work) {
-    if (work.getDocumentHash() != Work.NO_GROUP) {
-      deadlockTimesMs.putAndMoveToLast(work.getDocumentHash(), loop.nowMs());
+  void recordVictim(int key) {
+    if (key != Work.NO_GROUP) {
+      deadlockTimesMs.putAndMoveToLast(key, loop.nowMs());
       if (deadlockTimesMs.size() > loop.getLimit(MAX_DOCUMENT_COUNT)) {
         deadlockTimesMs.removeFirstLong();
       }
     }
   }
 
-  boolean hasRecentVictim(Work work) {
+  boolean hasRecentVictim(int key) {
     while (!deadlockTimesMs.isEmpty()) {
       if (loop.nowMs() - deadlockTimesMs.get(deadlockTimesMs.firstIntKey()) < RETENTION_MS) {
-        return deadlockTimesMs.containsKey(work.getDocumentHash());
+        return deadlockTimesMs.containsKey(key);
       }
       deadlockTimesMs.removeFirstLong();
     }

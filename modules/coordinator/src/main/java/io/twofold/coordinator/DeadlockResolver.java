@@ -57,7 +57,7 @@ final class DeadlockResolver {
       }
       PathMember member =
           new PathMember(
-              new Contender(holder.attempt(), attempt.transaction.startTimeMs),
+              new Contender(holder.attempt(), attempt.transaction.getDeadlockAgeTimeMs()),
               loop.nodeId(),
               attempt.getRequestNumber(),
               holder.blockedWaiterCount());

@@ -3,25 +3,18 @@ package io.twofold.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.coordinator.feed.FeedLog;
-import io.twofold.coordinator.outcome.Outcome;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
-import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A transaction that arrives whole, so that the coordinator can retry it by itself. */
 final class OneShotTransaction extends Transaction {
   private static final int MAX_RETRY_DELAY_MS = 20;
-
-  /** Exceeds the rounding error between the loop's clock and the Unix time. */
-  private static final int REJECTED_MEMBER_DELAY_MS = 2;
-
-  /** A group that has timed out runs again only with a deadline that is this much later. */
-  private static final int MIN_DEADLINE_EXTENSION_MS = 100;
 
   private static final TransactionError ROLLED_BACK =
       new TransactionError(
@@ -34,28 +27,35 @@ final class OneShotTransaction extends Transaction {
   /** The writes for the feed, which are complete once the commands have run. */
   private byte[] feedWrites;
 
-  /** The other transactions whose writes the attempt runs after this one's. */
-  private List<OneShotTransaction> members = List.of();
+  /** The group whose writes the attempt runs, this transaction's first, or null. */
+  private @Nullable GroupExecution group;
+
+  /** The key by which {@link WriteGroups} joins it with others. */
+  int groupKey;
 
   /** Whether {@link WriteGroups} holds later transactions back until this one ends. */
   boolean isGroupLeader;
 
+  /** Whether it does so for all of {@link Work#rowKeys}, since none is known to be contended. */
+  boolean leadsAllRows;
+
+  /** Whether it counts against the budget of row groups. */
+  boolean isRowMember;
+
   /**
    * Whether a rejection is likely. The commands then run in one step and prepare in a second, so
-   * that a rejection costs the busy document no replication round.
+   * that a rejection costs the busy key no replication round.
    */
-  private boolean preparesSeparately;
+  boolean preparesSeparately;
 
   /** Whether a group with this transaction has timed out in the lock queue of its document. */
-  private boolean hasGroupTimedOut;
+  boolean hasGroupTimedOut;
 
-  /**
-   * Whether such a group has timed out on a row, which must then be awaited without the document.
-   */
-  private boolean hasGroupTimedOutOnRow;
+  /** Whether a group has timed out on a row, which must then be awaited without a document. */
+  boolean hasGroupTimedOutOnRow;
 
-  /** The deadline of the running group that leaves each member time to run alone. */
-  private long groupDeadlineMs;
+  /** How often a group has rejected this transaction, or was refused for another member. */
+  int failedGroupCount;
 
   OneShotTransaction(Coordinator coordinator, Call call) {
     super(coordinator, call, call.getRequest().fingerprint());
@@ -70,6 +70,12 @@ final class OneShotTransaction extends Transaction {
     attempt.runStep(work, !preparesSeparately, getDeadlineMs());
   }
 
+  /** Runs a group that starts with this transaction. */
+  void runGroup(List<OneShotTransaction> members) {
+    group = new GroupExecution(members);
+    group.startStep();
+  }
+
   /** Refuses an idle transaction whose deadline has passed, and returns whether it has ended. */
   boolean endIfTimedOut() {
     if (!hasEnded() && coordinator.loop.nowMs() >= getDeadlineMs()) {
@@ -80,7 +86,7 @@ final class OneShotTransaction extends Transaction {
 
   /** Returns the number of other transactions that the attempt runs. */
   int countMembers() {
-    return countUnended(members);
+    return group == null ? 0 : countUnended(group.listFollowers());
   }
 
   static int countUnended(List<OneShotTransaction> transactions) {
@@ -95,28 +101,9 @@ final class OneShotTransaction extends Transaction {
     return requireNonNull(activeCall).deadlineMs;
   }
 
-  /**
-   * Runs a group that starts with this transaction. It leaves each member time to run alone, unless
-   * the wait is known to be for the document that all of them need.
-   */
-  void runGroup(List<OneShotTransaction> group) {
-    members = group.subList(1, group.size());
-    long deadlineMs =
-        group.stream().mapToLong(OneShotTransaction::getDeadlineMs).min().orElseThrow();
-    long nowMs = coordinator.loop.nowMs();
-    groupDeadlineMs = (nowMs + deadlineMs) / 2;
-    attempt.runStep(
-        Work.concatenate(group.stream().map(OneShotTransaction::getWork).toList()),
-        !preparesSeparately,
-        hasGroupTimedOut ? deadlineMs : groupDeadlineMs);
-  }
-
-  /** Only some members of a group may need a row. */
   @Override
   long getShardDeadlineMs(int shardCode, long stepDeadlineMs) {
-    return isGroupRunning() && ShardId.fromCode(shardCode).role() == Role.ROW
-        ? groupDeadlineMs
-        : stepDeadlineMs;
+    return group == null ? stepDeadlineMs : group.getShardDeadlineMs(shardCode, stepDeadlineMs);
   }
 
   /**
@@ -126,29 +113,22 @@ final class OneShotTransaction extends Transaction {
   void onTick() {
     super.onTick();
     if (attempt.isAwaitingParticipants()) {
-      endGroupLeadership();
+      coordinator.writeGroups.endLeadership(this);
     }
   }
 
-  /** Any members continue alone, since the cause may lie with one of them. */
+  /** Any other members continue without this transaction. */
   @Override
   void discardAttempt() {
     super.discardAttempt();
-    for (OneShotTransaction member : takeMembers()) {
-      member.runAfter(0);
+    if (group != null) {
+      coordinator.writeGroups.rerunApart(takeGroup().listFollowers(), 0);
     }
   }
 
   @Override
   boolean restartIfInvalidated() {
-    for (int index = 0; index < members.size(); index++) {
-      OneShotTransaction member = members.get(index);
-      if (member.hasEnded() || coordinator.decisionLog.isExpired(requireNonNull(member.key))) {
-        restart();
-        return true;
-      }
-    }
-    return false;
+    return group != null && group.restartIfInvalidated();
   }
 
   @Override
@@ -163,72 +143,49 @@ final class OneShotTransaction extends Transaction {
             commitTimeMs,
             work.catalogVersion(),
             feedWrites);
-    for (int index = 0; index < members.size(); index++) {
-      stamp = members.get(index).appendToFeed(commitTimeMs);
+    if (group != null) {
+      for (OneShotTransaction member : group.listFollowers()) {
+        stamp = member.appendToFeed(commitTimeMs);
+      }
     }
     return stamp;
   }
 
   @Override
   void onCommitLogged(long commitTimeMs) {
-    if (!members.isEmpty()) {
-      takeMembers().forEach(member -> member.commitAsGroupMember(commitTimeMs));
+    if (group != null) {
+      takeGroup().listFollowers().forEach(member -> member.commitAsGroupMember(commitTimeMs));
     }
   }
 
   /** The new attempt waits for credit, and holds no lock on the other participants meanwhile. */
   @Override
   void onCongested(TransactionError error) {
-    if (members.isEmpty()) {
+    if (group == null) {
       restart();
     } else {
-      coordinator.writeGroups.rerunTogether(replaceAttempt(), 0);
+      group.rerunTogether(0);
     }
   }
 
   @Override
   void onEnded() {
     coordinator.reads.removeIfRead(request);
-    endGroupLeadership();
-  }
-
-  private void endGroupLeadership() {
-    if (isGroupLeader) {
-      isGroupLeader = false;
-      coordinator.writeGroups.onLeaderEnded(work.groupKey());
-    }
+    coordinator.writeGroups.onEnded(this);
   }
 
   @Override
   boolean isGroupRunning() {
-    return !members.isEmpty();
+    return group != null;
   }
 
-  /**
-   * A rejection in a group may rest on other members' writes, so its cause runs again alone. It
-   * starts and queues behind the rest of the group, so that the two do not deadlock.
-   */
   @Override
   void onRejected(TransactionError error) {
-    if (members.isEmpty()) {
+    if (group == null) {
       super.onRejected(error);
-      return;
+    } else {
+      group.onRejected();
     }
-    Attempt rejected = attempt;
-    List<OneShotTransaction> group = replaceAttempt();
-    List<OneShotTransaction> remaining = new ArrayList<>();
-    for (int index = 0; index < group.size(); index++) {
-      OneShotTransaction member = group.get(index);
-      member.preparesSeparately = true;
-      if (rejected.isMemberRejected(index)) {
-        member.attempt.inheritQueuePosition(rejected, REJECTED_MEMBER_DELAY_MS);
-        member.runAfter(REJECTED_MEMBER_DELAY_MS);
-      } else {
-        member.attempt.inheritQueuePosition(rejected, 0);
-        remaining.add(member);
-      }
-    }
-    coordinator.loop.execute(() -> coordinator.writeGroups.rerunAfterRejection(remaining));
   }
 
   @Override
@@ -237,8 +194,23 @@ final class OneShotTransaction extends Transaction {
   }
 
   @Override
-  boolean locksRowsFirst() {
-    return hasGroupTimedOutOnRow || coordinator.deadlockHistory.hasRecentVictim(work);
+  boolean locksInOrder() {
+    return isRowGroupRunning()
+        ? requireNonNull(group).locksSharedRowFirst
+        : hasGroupTimedOutOnRow
+            || coordinator.deadlockHistory.hasRecentVictim(work.getDocumentHash());
+  }
+
+  @Override
+  boolean isLockedFirst(int shardCode) {
+    return isRowGroupRunning()
+        ? shardCode == work.getRowShardCode(groupKey)
+        : ShardId.fromCode(shardCode).role() != Role.DOCUMENT;
+  }
+
+  @Override
+  long getDeadlockAgeTimeMs() {
+    return group == null ? startTimeMs : startTimeMs - group.getAgeBonusMs();
   }
 
   @Override
@@ -269,7 +241,8 @@ final class OneShotTransaction extends Transaction {
 
   @Override
   void onStepSucceeded() {
-    if (attempt.getStepCount() == 1 && !collectOutput()) {
+    if (attempt.getStepCount() == 1
+        && !(group == null ? acceptResults(attempt.getResults()) : group.distributeResults())) {
       onRejected(FeedLog.OVERSIZE_WRITES);
     } else if (attempt.isLastStep()) {
       commit();
@@ -278,28 +251,8 @@ final class OneShotTransaction extends Transaction {
     }
   }
 
-  /** Gives this transaction and each member its results, and returns false if any is too large. */
-  private boolean collectOutput() {
-    if (members.isEmpty() || attempt.getResults().isEmpty()) {
-      for (int index = 0; index < members.size(); index++) {
-        members.get(index).acceptResults(List.of());
-      }
-      return acceptResults(attempt.getResults());
-    }
-    List<OneShotTransaction> group = new ArrayList<>(members);
-    group.addFirst(this);
-    List<List<ShardResult>> resultsByMember =
-        attempt.splitResults(group.stream().map(OneShotTransaction::getWork).toList());
-    for (int index = 0; index < group.size(); index++) {
-      List<ShardResult> memberResults = resultsByMember.get(index);
-      if (!Outcome.canStore(memberResults) || !group.get(index).acceptResults(memberResults)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private boolean acceptResults(List<ShardResult> shardResults) {
+  /** Takes the results of its own commands, and returns false if its feed entry is too large. */
+  boolean acceptResults(List<ShardResult> shardResults) {
     results = shardResults;
     if (FeedTemplate.isTemplate(work.feedWrites())) {
       StepOutput output = FeedTemplate.fillGaps(work.feedWrites(), shardResults);
@@ -309,51 +262,24 @@ final class OneShotTransaction extends Transaction {
     return feedWrites.length <= Limits.MAX_FEED_TRANSACTION_BYTES;
   }
 
-  /** Alone, each member would need its own turn in the queue that was too slow for all together. */
   @Override
   void onRefusedBy(ShardId participant, TransactionError error) {
-    if (isGroupRunning()
-        && participant.role() == Role.ROW
-        && error.code() == ErrorCode.LOCK_TIMEOUT) {
-      hasGroupTimedOutOnRow = true;
-      members.forEach(member -> member.hasGroupTimedOutOnRow = true);
-    }
-    if (members.isEmpty()
-        || participant.role() != Role.DOCUMENT
-        || (work.groupKey() & Work.MULTIPLE_DOCUMENTS_FLAG) != 0
-        || error.code() != ErrorCode.LOCK_TIMEOUT) {
+    if (group == null) {
       onRefused(error);
-      return;
+    } else {
+      group.onRefusedBy(participant, error);
     }
-    long refusedDeadlineMs = Math.max(attempt.getDeadlineMs(), coordinator.loop.nowMs());
-    List<OneShotTransaction> remaining = new ArrayList<>();
-    for (OneShotTransaction member : replaceAttempt()) {
-      if (member.hasEnded()) {
-        continue;
-      }
-      if (member.getDeadlineMs() >= refusedDeadlineMs + MIN_DEADLINE_EXTENSION_MS) {
-        member.hasGroupTimedOut = true;
-        remaining.add(member);
-      } else if (member.getDeadlineMs() > coordinator.loop.nowMs()) {
-        member.runAfter(0);
-      } else {
-        member.refuse(error);
-      }
-    }
-    coordinator.writeGroups.rerunTogether(remaining, 0);
   }
 
   /** Only the lock that was granted out of turn is at fault, so the rerun keeps its position. */
   @Override
   void onPreempted(TransactionError error) {
-    Attempt preempted = attempt;
-    if (members.isEmpty()) {
+    if (group == null) {
+      Attempt preempted = attempt;
       onRefused(error);
       attempt.inheritQueuePosition(preempted, 0);
     } else {
-      List<OneShotTransaction> group = replaceAttempt();
-      group.forEach(member -> member.attempt.inheritQueuePosition(preempted, 0));
-      coordinator.writeGroups.rerunTogether(group, 0);
+      group.onPreempted();
     }
   }
 
@@ -361,15 +287,12 @@ final class OneShotTransaction extends Transaction {
   void onRefused(TransactionError error) {
     coordinator.inspector.onRefused(this, error);
     if (error.code() == ErrorCode.DEADLOCK) {
-      coordinator.deadlockHistory.recordVictim(work);
+      coordinator.deadlockHistory.recordVictim(
+          isRowGroupRunning() ? groupKey : work.getDocumentHash());
     }
-    if (!members.isEmpty()) {
-      if (error.code() == ErrorCode.DEADLOCK) {
-        coordinator.writeGroups.rerunTogether(replaceAttempt(), getRetryDelayMs());
-        retryCount++;
-      } else {
-        restart();
-      }
+    if (group != null) {
+      group.onRefused(error, getRetryDelayMs());
+      retryCount++;
       return;
     }
     boolean isTransient = error.code() == ErrorCode.DEADLOCK || error.code() == ErrorCode.LOCK_LOST;
@@ -384,24 +307,19 @@ final class OneShotTransaction extends Transaction {
     restart();
   }
 
-  /** Aborts the attempt, and returns this transaction and any members, each idle or ended. */
-  private List<OneShotTransaction> replaceAttempt() {
-    List<OneShotTransaction> group = new ArrayList<>(takeMembers());
-    group.addFirst(this);
-    coordinator.retryCounter.increment();
-    // Attempt sequences break ties in lock queues, so all are renewed in arrival order.
-    for (OneShotTransaction member : group) {
-      if (!member.hasEnded()) {
-        member.discardAttempt();
-        member.attempt = coordinator.table.addAttempt(member);
-      }
+  /** Aborts the attempt, and leaves the transaction idle with a new one unless it has ended. */
+  void replaceAttempt() {
+    group = null;
+    if (!hasEnded()) {
+      discardAttempt();
+      attempt = coordinator.table.addAttempt(this);
     }
-    return group;
   }
 
-  /** Runs this transaction and any members again, each alone and in arrival order. */
   private void restart() {
-    replaceAttempt().forEach(member -> member.runAfter(getRetryDelayMs()));
+    coordinator.retryCounter.increment();
+    replaceAttempt();
+    runAfter(getRetryDelayMs());
     retryCount++;
   }
 
@@ -409,7 +327,7 @@ final class OneShotTransaction extends Transaction {
     return Math.min(retryCount, MAX_RETRY_DELAY_MS);
   }
 
-  private void runAfter(int delayMs) {
+  void runAfter(int delayMs) {
     Attempt idleAttempt = attempt;
     coordinator.loop.schedule(
         delayMs,
@@ -420,9 +338,13 @@ final class OneShotTransaction extends Transaction {
         });
   }
 
-  private List<OneShotTransaction> takeMembers() {
-    List<OneShotTransaction> taken = members;
-    members = List.of();
+  private GroupExecution takeGroup() {
+    GroupExecution taken = requireNonNull(group);
+    group = null;
     return taken;
+  }
+
+  private boolean isRowGroupRunning() {
+    return group != null && group.isRowGroup();
   }
 }

@@ -109,18 +109,24 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     }
   }
 
-  /**
-   * Returns whether the attempt runs several transactions, so that no client sees its rejection.
-   */
+  /** Returns whether the attempt runs several transactions. */
   boolean isGroupRunning() {
     return false;
   }
 
-  /**
-   * Returns whether the first step reaches its document shards only after its row shards answer.
-   */
-  boolean locksRowsFirst() {
+  /** Returns whether the first step reaches some shards only after the others have answered. */
+  boolean locksInOrder() {
     return false;
+  }
+
+  /** Returns whether a step that {@link #locksInOrder} starts with the shard. */
+  boolean isLockedFirst(int shardCode) {
+    return true;
+  }
+
+  /** Returns the start time by which the victim of a deadlock is chosen. */
+  long getDeadlockAgeTimeMs() {
+    return startTimeMs;
   }
 
   /** Returns whether the attempt loses its locks once it keeps a writer waiting. */
@@ -339,7 +345,7 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     finishCall(reply);
   }
 
-  private boolean endIfExpired() {
+  final boolean endIfExpired() {
     if (key == null || !coordinator.decisionLog.isExpired(key)) {
       return false;
     }

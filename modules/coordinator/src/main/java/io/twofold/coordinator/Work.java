@@ -5,6 +5,9 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
 import io.twofold.transaction.Command;
+import io.twofold.transaction.MemberIndex;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +25,8 @@ import java.util.TreeMap;
  *     names
  * @param groupKey equal for the requests that {@link WriteGroups} may join, if they {@link
  *     #canJoinGroup}
+ * @param rowKeys the shard code and group key of each row that a one-shot write locks exclusively,
+ *     by which it may join a group instead
  * @param feedWrites the writes as the change feed stores them; empty unless the catalog has a feed
  */
 public record Work(
@@ -31,6 +36,7 @@ public record Work(
     byte[] parts,
     List<Integer> storeIds,
     int groupKey,
+    long[] rowKeys,
     byte[] feedWrites)
     implements Message {
   public static final byte[] NO_FEED_WRITES = {};
@@ -39,6 +45,7 @@ public record Work(
   private static final byte[] OMITTED_FEED_WRITES = {0};
 
   public static final int NO_GROUP = 0;
+  public static final long[] NO_ROW_KEYS = {};
 
   /** The bit of a {@link #groupKey} whose requests write other documents after their shared one. */
   public static final int MULTIPLE_DOCUMENTS_FLAG = 1;
@@ -53,28 +60,39 @@ public record Work(
 
   public static Work createEmpty(long catalogVersion, byte[] fingerprint) {
     return new Work(
-        catalogVersion, fingerprint, false, new byte[0], List.of(), NO_GROUP, NO_FEED_WRITES);
+        catalogVersion,
+        fingerprint,
+        false,
+        new byte[0],
+        List.of(),
+        NO_GROUP,
+        NO_ROW_KEYS,
+        NO_FEED_WRITES);
   }
 
-  /**
-   * Joins works of one catalog version that only write. The operation index of each command is the
-   * index of its work.
-   */
+  /** Joins works of one catalog version. Each command gets a {@link MemberIndex}. */
   static Work concatenate(List<Work> works) {
     Map<Integer, List<Command>> commandsByShardCode = new TreeMap<>();
+    IntSet writtenShardCodes = new IntOpenHashSet();
     for (int index = 0; index < works.size(); index++) {
       for (PartCursor part = new PartCursor(works.get(index)); part.advance(); ) {
         List<Command> commands =
             commandsByShardCode.computeIfAbsent(part.shardCode(), _ -> new ArrayList<>());
+        if (part.writes()) {
+          writtenShardCodes.add(part.shardCode());
+        }
         for (Command command : Command.decodeList(part.readCommands())) {
-          commands.add(new Command(index, command.bytes()));
+          commands.add(
+              new Command(
+                  MemberIndex.encodeIndex(index, command.operationIndex()), command.bytes()));
         }
       }
     }
     ByteWriter writer = new ByteWriter();
     commandsByShardCode.forEach(
         (shardCode, commands) -> {
-          int offset = beginPart(writer, shardCode, true);
+          int offset =
+              beginPart(writer, shardCode, writtenShardCodes.contains(shardCode.intValue()));
           endPart(writer.writeList(commands, Command::encode), offset);
         });
     return new Work(
@@ -84,7 +102,26 @@ public record Work(
         writer.toByteArray(),
         List.of(),
         NO_GROUP,
+        NO_ROW_KEYS,
         NO_FEED_WRITES);
+  }
+
+  /** Returns an element of {@link #rowKeys}. No document group has its {@link #READS_FLAG}. */
+  public static long encodeRowKey(int shardCode, int keyHash) {
+    return (long) shardCode << Integer.SIZE | Integer.toUnsignedLong(keyHash | READS_FLAG);
+  }
+
+  /** Returns whether the key of a group is the low half of an element of {@link #rowKeys}. */
+  static boolean isRowGroupKey(int key) {
+    return (key & READS_FLAG) != 0;
+  }
+
+  /**
+   * Returns the code of the shard that has the row of {@code key}, which is in {@link #rowKeys}.
+   */
+  int getRowShardCode(int key) {
+    long rowKey = Arrays.stream(rowKeys).filter(each -> (int) each == key).findAny().orElseThrow();
+    return (int) (rowKey >>> Integer.SIZE);
   }
 
   /** Starts a part, and returns the argument for {@link #endPart}. */
@@ -97,13 +134,21 @@ public record Work(
   }
 
   public Work withStoreIds(List<Integer> newStoreIds) {
-    return new Work(catalogVersion, fingerprint, writes, parts, newStoreIds, groupKey, feedWrites);
+    return new Work(
+        catalogVersion, fingerprint, writes, parts, newStoreIds, groupKey, rowKeys, feedWrites);
   }
 
   /** Returns a copy that commits alone, and without an entry in the feed (R55). */
   public Work omitFromFeed() {
     return new Work(
-        catalogVersion, fingerprint, writes, parts, storeIds, NO_GROUP, OMITTED_FEED_WRITES);
+        catalogVersion,
+        fingerprint,
+        writes,
+        parts,
+        storeIds,
+        NO_GROUP,
+        NO_ROW_KEYS,
+        OMITTED_FEED_WRITES);
   }
 
   boolean isOmittedFromFeed() {
@@ -118,6 +163,7 @@ public record Work(
         && Arrays.equals(parts, other.parts)
         && storeIds.equals(other.storeIds)
         && groupKey == other.groupKey
+        && Arrays.equals(rowKeys, other.rowKeys)
         && Arrays.equals(feedWrites, other.feedWrites);
   }
 
@@ -156,7 +202,11 @@ public record Work(
         .writeShared(parts)
         .writeList(storeIds, (id, output) -> output.writeVarint(id))
         .writeInt(groupKey)
-        .writeShared(feedWrites);
+        .writeVarint(rowKeys.length);
+    for (long rowKey : rowKeys) {
+      writer.writeVarint(rowKey);
+    }
+    writer.writeShared(feedWrites);
   }
 
   static Work decode(ByteReader reader) {
@@ -167,6 +217,16 @@ public record Work(
         reader.readBytes(),
         reader.readList(ByteReader::readVarintAsInt),
         reader.readInt(),
+        decodeRowKeys(reader),
         reader.readBytes());
+  }
+
+  private static long[] decodeRowKeys(ByteReader reader) {
+    int count = Math.min(reader.readVarintAsInt(), reader.remaining());
+    long[] rowKeys = count == 0 ? NO_ROW_KEYS : new long[count];
+    for (int index = 0; index < count; index++) {
+      rowKeys[index] = reader.readVarint();
+    }
+    return rowKeys;
   }
 }

@@ -177,8 +177,11 @@ public final class ShardMap {
 
   /** Returns the shard of an encoded partition key. It allocates nothing. */
   public ShardId locateKey(Role role, byte[] key, int offset, int length) {
-    int slot = (int) (HASHER.hashBytesToLong(key, offset, length) & (SLOT_COUNT - 1));
-    return getTable(role).locateSlot(slot);
+    return getTable(role).locateSlot(computeSlot(key, offset, length));
+  }
+
+  static int computeSlot(byte[] key, int offset, int length) {
+    return (int) (HASHER.hashBytesToLong(key, offset, length) & (SLOT_COUNT - 1));
   }
 
   private SlotTable getTable(Role role) {

@@ -127,11 +127,13 @@ final class ColumnBinder {
     return entries;
   }
 
-  /** Validates the deltas of an add, and appends them to the command. */
-  static void encodeDeltas(TableLayout layout, ColumnsView deltas, BoundOperation bound) {
+  /** Validates and appends the deltas of an add, and returns whether they can use escrow. */
+  static boolean encodeDeltas(TableLayout layout, ColumnsView deltas, BoundOperation bound) {
     LongArrayList entries = bindValues(layout, "deltas", deltas, null, bound);
+    boolean hasFloat = false;
     for (int index = 0; index < entries.size(); index++) {
       Column column = getColumn(layout, entries.getLong(index));
+      hasFloat |= column.type() == ColumnType.FLOAT64;
       if (!column.type().isNumeric()) {
         throw createError(
             layout,
@@ -140,6 +142,7 @@ final class ColumnBinder {
       }
     }
     encodeValues(layout, deltas, entries, bound.commandWriter());
+    return !hasFloat;
   }
 
   static int getValueIndex(long entry) {

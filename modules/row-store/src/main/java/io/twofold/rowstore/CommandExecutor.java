@@ -49,6 +49,9 @@ final class CommandExecutor {
   private final CommandCursor lookahead = new CommandCursor();
   private final ByteSlice partitionKey = new ByteSlice();
 
+  /** The running command's lock if the attempt has not written its row, or else null. */
+  private @Nullable LockMode unwrittenLockMode;
+
   CommandExecutor(RowParticipant participant, StoreRestrictions restrictions) {
     this.participant = participant;
     this.store = participant.getStore();
@@ -91,10 +94,16 @@ final class CommandExecutor {
   }
 
   private byte @Nullable [] executeOrSkipCommand(RowBranch branch) throws Rejection {
+    unwrittenLockMode = null;
     try {
       return executeCommand(branch);
     } catch (Rejection rejection) {
-      if (branch.recordMemberRejection(rejection.toError(branch.getCommands().operationIndex()))) {
+      TransactionError error = rejection.toError(branch.getCommands().operationIndex());
+      // R103: other attempts' adds may make a group's escrow rejection false.
+      boolean isIndependent =
+          unwrittenLockMode != null
+              && (unwrittenLockMode != LockMode.ESCROW || error.code() != ErrorCode.BOUND_VIOLATED);
+      if (branch.recordMemberRejection(error, isIndependent)) {
         return NO_RESULT;
       }
       throw rejection;
@@ -199,6 +208,7 @@ final class CommandExecutor {
     if (hold.measureOwnRow() > ByteBudget.SMALL_BUFFER_BYTES) {
       participant.replaceExecutor();
     }
+    unwrittenLockMode = hold.isWriting() ? null : hold.getMode();
     int earlierChangeBytes = hold.measureChange();
     byte[] result =
         hold.getMode() == LockMode.ESCROW

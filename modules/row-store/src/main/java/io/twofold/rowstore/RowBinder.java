@@ -21,6 +21,7 @@ import io.twofold.rowstore.format.TableLayouts;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.transaction.BoundOperation;
+import io.twofold.transaction.BoundOperation.RowAccess;
 import io.twofold.transaction.OperationBinder;
 import io.twofold.transaction.ScanPage;
 import io.twofold.transaction.StaleCatalogException;
@@ -82,10 +83,14 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
             key.array(), partitionPrefixLength, catalog.getShardMap(foundingMap)));
     ByteWriter command = bound.commandWriter();
     if (operation.hasRules()) {
+      bound.setRowAccess(RowAccess.EXCLUSIVE, key);
       new RuleBinder(operation, layout, bound).bindOperation(key, catalog.hasFeed());
       return;
     }
+
+    boolean isShared = !operation.isWrite() && !operation.forUpdate();
     boolean fitsRow = false;
+    RowAccess access = isShared ? RowAccess.SHARED : RowAccess.EXCLUSIVE;
     switch (operation.kind()) {
       case GET ->
           command
@@ -99,12 +104,16 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
           fitsRow = bindWrite(operation, RowCommand.WriteKind.UPDATE, layout, key, bound);
       case ADD -> {
         command.writeEnum(RowCommand.Type.ADD).writeBytes(key);
-        ColumnBinder.encodeDeltas(layout, operation.values(), bound);
+        if (ColumnBinder.encodeDeltas(layout, operation.values(), bound)
+            && !addsToIndex(layout, command)) {
+          access = RowAccess.ESCROW;
+        }
       }
       case DELETE -> command.writeEnum(RowCommand.Type.DELETE).writeBytes(key);
       case CHECK -> bindCheck(operation, layout, key, bound);
       case SCAN -> throw new IllegalArgumentException("a scan has no row key");
     }
+    bound.setRowAccess(access, key);
     if (command.size() > Limits.MAX_ROW_BYTES && !fitsRow) {
       throw TwofoldException.invalid(
           ErrorCode.TOO_LARGE,
@@ -119,6 +128,11 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
       command.writeVarint(layout.getColumnCount());
       bound.fingerprintInputWriter().writeVarint(0);
     }
+  }
+
+  private static boolean addsToIndex(TableLayout layout, ByteWriter add) {
+    return !layout.getIndexes().isEmpty()
+        && layout.getIndexes().hasAnyColumn(new RowCommand().wrap(add.toByteArray()).getValues());
   }
 
   @Override

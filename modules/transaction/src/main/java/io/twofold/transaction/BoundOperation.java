@@ -1,5 +1,6 @@
 package io.twofold.transaction;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -14,7 +15,33 @@ public final class BoundOperation {
   private final ByteWriter scratch = new ByteWriter(256);
   private final LongArrayList scratchNumbers = new LongArrayList();
 
+  private RowAccess rowAccess = RowAccess.NONE;
+  private int rowKeyHash;
+
+  /** How an operation locks a single row. */
+  public enum RowAccess {
+    /** It names no single row. */
+    NONE,
+    SHARED,
+    ESCROW,
+    EXCLUSIVE
+  }
+
+  public void setRowAccess(RowAccess access, ByteWriter key) {
+    rowAccess = access;
+    rowKeyHash = Hashing.xxh3_64().hashBytesToInt(key.array(), 0, key.size());
+  }
+
+  public RowAccess getRowAccess() {
+    return rowAccess;
+  }
+
+  public int getRowKeyHash() {
+    return rowKeyHash;
+  }
+
   public void clear() {
+    rowAccess = RowAccess.NONE;
     command.truncate(0);
     fingerprintInput.truncate(0);
     shardCodes.clear();

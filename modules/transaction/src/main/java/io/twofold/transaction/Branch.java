@@ -9,7 +9,6 @@ import io.twofold.transaction.ParticipantRequest.Mode;
 import io.twofold.transaction.lock.Contender;
 import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.LockOwner;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -321,7 +320,7 @@ public abstract class Branch extends LockOwner implements AttemptRef {
         : CommandResults.listEmpty(resultCount);
   }
 
-  /** Returns whether the attempt is a write group's, whose rejections no client sees. */
+  /** Returns whether the attempt is a write group's, whose commands have a {@link MemberIndex}. */
   public final boolean isGroup() {
     return isGroup;
   }
@@ -330,17 +329,20 @@ public abstract class Branch extends LockOwner implements AttemptRef {
    * Records the rejection of a write group's member, so that one execution finds all of them. If
    * this returns true, the store completes the command without effect, and {@link
    * #completeExecution} rejects the request. Otherwise the store must call {@link #reject}.
+   *
+   * @param isIndependent whether the attempt has not written the command's key, and its lock keeps
+   *     the rejection true (R103)
    */
-  public final boolean recordMemberRejection(TransactionError rejection) {
+  public final boolean recordMemberRejection(TransactionError rejection, boolean isIndependent) {
     if (!isGroup || rejection.code() == ErrorCode.TOO_LARGE) {
       return false;
     }
     ReplyContent reply = getOrCreateContent();
     if (reply.rejectedMembers == null) {
       reply.rejection = rejection;
-      reply.rejectedMembers = new BitSet();
+      reply.rejectedMembers = new MemberRejections();
     }
-    reply.rejectedMembers.set(rejection.operationIndex());
+    reply.rejectedMembers.addRejection(rejection, isIndependent);
     return true;
   }
 

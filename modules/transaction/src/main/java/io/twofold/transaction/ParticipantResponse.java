@@ -8,7 +8,6 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +38,7 @@ public sealed interface ParticipantResponse extends AttemptMessage {
     boolean needsConfirmation;
     List<byte[]> results = List.of();
     @Nullable TransactionError rejection;
-    @Nullable BitSet rejectedMembers;
+    @Nullable MemberRejections rejectedMembers;
     long deferredBytes;
     long stamp;
     long logTerm;
@@ -95,7 +94,7 @@ public sealed interface ParticipantResponse extends AttemptMessage {
     }
 
     /** Returns the members that {@link Branch#recordMemberRejection} has recorded, or null. */
-    public @Nullable BitSet rejectedMembers() {
+    public @Nullable MemberRejections rejectedMembers() {
       return rejectedMembers;
     }
 
@@ -133,8 +132,7 @@ public sealed interface ParticipantResponse extends AttemptMessage {
       if (hasContent) {
         CommandResults.encode(results, writer)
             .writeOptional(rejection, ErrorCodec::encode)
-            .writeOptional(
-                rejectedMembers, (members, output) -> output.writeBytes(members.toByteArray()))
+            .writeOptional(rejectedMembers, MemberRejections::encode)
             .writeVarint(deferredBytes);
       } else {
         writer.writeVarint(results.size());
@@ -158,8 +156,7 @@ public sealed interface ParticipantResponse extends AttemptMessage {
               ? CommandResults.decode(reader)
               : CommandResults.listEmpty(reader.readVarintAsInt());
       rejection = hasContent ? reader.readOptional(ErrorCodec::decode) : null;
-      rejectedMembers =
-          hasContent ? reader.readOptional(input -> BitSet.valueOf(input.readBytes())) : null;
+      rejectedMembers = hasContent ? reader.readOptional(MemberRejections::decode) : null;
       deferredBytes = hasContent ? reader.readVarint() : 0;
       return this;
     }

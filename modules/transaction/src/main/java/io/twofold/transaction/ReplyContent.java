@@ -3,7 +3,6 @@ package io.twofold.transaction;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.Cancellable;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +21,7 @@ final class ReplyContent {
   long deferredBytes;
 
   @Nullable TransactionError rejection;
-  @Nullable BitSet rejectedMembers;
+  @Nullable MemberRejections rejectedMembers;
   @Nullable TransactionError refusal;
   @Nullable Cancellable expiry;
 

@@ -260,12 +260,23 @@ final class RequestRunner<A extends Branch> {
     }
     refusalCounter.increment();
     if (branch.isBusy()) {
-      branch.getOrCreateContent().refusal = error;
+      branch.getOrCreateContent().refusal = branch.isGroup ? addMemberIndex(branch, error) : error;
       reply(branch, State.REFUSED);
     }
     if (!branch.isPrepared) {
       abort(cast(branch));
     }
+  }
+
+  /**
+   * Names the command that is refused, if any, so that the group can continue without it (R104).
+   */
+  private TransactionError addMemberIndex(Branch branch, TransactionError error) {
+    CommandCursor commands =
+        branch.number == arrivingBranchNumber ? arrivingCommands : branch.copiedCommands;
+    return branch.getState() == State.EXECUTING && commands != null && commands.hasCommand()
+        ? new TransactionError(error.code(), error.message(), commands.operationIndex())
+        : error;
   }
 
   void commit(A branch, int senderNodeId, Commit request) {

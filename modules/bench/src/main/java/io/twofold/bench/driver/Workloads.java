@@ -2,6 +2,7 @@ package io.twofold.bench.driver;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.bench.fleet.Fleet;
 import io.twofold.bench.interfaces.InterfacesWorkload;
 import io.twofold.bench.neighbor.BulkRead;
 import io.twofold.bench.neighbor.DropTable;
@@ -14,6 +15,7 @@ import io.twofold.bench.neighbor.SnapshotReport;
 import io.twofold.bench.neighbor.SparseScan;
 import io.twofold.bench.neighbor.WriteBurst;
 import io.twofold.bench.workload.AgedWorkload;
+import io.twofold.bench.workload.ConditionalWorkload;
 import io.twofold.bench.workload.DeadlockWorkload;
 import io.twofold.bench.workload.ExclusiveWorkload;
 import io.twofold.bench.workload.FailoverWorkload;
@@ -38,6 +40,10 @@ public final class Workloads {
     FACTORIES.put(SoakWorkload.NAME, SoakWorkload::new);
     FACTORIES.put("aged", AgedWorkload::new);
     FACTORIES.put("hot-depot", HotDepotWorkload::new);
+    FACTORIES.put("conditional", () -> new ConditionalWorkload(Fleet.DepotLayout.EVEN, true));
+    FACTORIES.put("hot-row", () -> new ConditionalWorkload(Fleet.DepotLayout.SINGLE, true));
+    FACTORIES.put(
+        "hot-row-unsalted", () -> new ConditionalWorkload(Fleet.DepotLayout.SINGLE, false));
     FACTORIES.put("exclusive", ExclusiveWorkload::new);
     FACTORIES.put("deadlock", DeadlockWorkload::new);
     FACTORIES.put("overload", OverloadWorkload::new);

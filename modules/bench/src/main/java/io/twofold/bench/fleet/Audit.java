@@ -115,7 +115,11 @@ public final class Audit {
       String problem = totals.sequences.get(i) ? "stored but did not commit" : "committed but lost";
       addViolation(vehicle, "reading " + i + " is " + problem);
     }
-    compareCounter(vehicle, billing, FleetSchema.AMOUNT, totals.cents);
+    compareCounter(
+        vehicle,
+        billing,
+        FleetSchema.AMOUNT,
+        totals.cents + ledger.computeFeeCents(totals.readingCount));
     compareCounter(vehicle, billing, FleetSchema.READING_COUNT, totals.readingCount);
     compareCounter(vehicle, shift, FleetSchema.DISTANCE, totals.meters);
     readingCountByDepot.addAndGet(fleet.getDepot(vehicle), totals.readingCount);

@@ -31,7 +31,9 @@ public final class Fleet {
     /** The largest depot has four times the vehicles of the smallest. */
     UNEVEN,
     /** The busy vehicles share the first {@link #HOT_DEPOT_COUNT} depots. */
-    HOT;
+    HOT,
+    /** All vehicles share one depot. */
+    SINGLE;
 
     public static final int HOT_DEPOT_COUNT = 12;
   }
@@ -57,7 +59,10 @@ public final class Fleet {
     vehicleNumbers = new Permutation(options.vehicleCount, random);
     driverNumbers = new Permutation(options.vehicleCount, random);
     busyCount = (int) Math.ceil(options.vehicleCount * BUSY_FRACTION);
-    regularDepotCount = Math.ceilDiv(options.vehicleCount, VEHICLES_PER_DEPOT);
+    regularDepotCount =
+        options.layout == DepotLayout.SINGLE
+            ? 1
+            : Math.ceilDiv(options.vehicleCount, VEHICLES_PER_DEPOT);
   }
 
   /** Chooses a vehicle, half of the time among the busy 3%. */
@@ -84,6 +89,7 @@ public final class Fleet {
     int number = vehicleNumbers.apply(vehicle);
     return switch (options.layout) {
       case EVEN -> number / VEHICLES_PER_DEPOT;
+      case SINGLE -> 0;
       case UNEVEN ->
           (int) (regularDepotCount * (Math.pow(4, (double) number / getVehicleCount()) - 1) / 3);
       case HOT ->

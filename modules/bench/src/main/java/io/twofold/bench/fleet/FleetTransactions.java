@@ -13,6 +13,7 @@ import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Status;
+import io.twofold.model.TransactionIds;
 import io.twofold.model.TransactionService;
 import io.twofold.model.Value;
 import java.util.BitSet;
@@ -105,6 +106,29 @@ public final class FleetTransactions {
             reply -> {
               recordCheckIn(0, reading, reply);
               arrival.complete("flood", reply);
+            });
+  }
+
+  /** Sends a check-in of a random vehicle under {@link BusinessRules}. */
+  public void sendConditionalCheckIn(Arrival arrival, RandomGenerator random, boolean isSalted) {
+    int vehicle = choosers.get().chooseVehicle(random);
+    Reading reading = issueReading(vehicle);
+    String id = isSalted ? saltId(vehicle, reading) : reading.id();
+    service
+        .submit(createConditionalCheckIn(id, vehicle, reading, arrival.getRemainingMs()))
+        .thenAccept(new TimedCheckIn(arrival, id, vehicle, reading));
+  }
+
+  /** Sends an untimed check-in of one vehicle under {@link BusinessRules}. */
+  public CompletableFuture<Reply> submitConditionalCheckIn(int vehicle) {
+    Reading reading = issueReading(vehicle);
+    String id = saltId(vehicle, reading);
+    return service
+        .submit(createConditionalCheckIn(id, vehicle, reading, Arrival.TIMEOUT_MS))
+        .thenApply(
+            reply -> {
+              recordCheckIn(vehicle, new Reading(id, reading.sequence(), reading.bits()), reply);
+              return reply;
             });
   }
 
@@ -214,10 +238,28 @@ public final class FleetTransactions {
     return new Request.OneShot(reading.id(), listCheckInWrites(vehicle, reading, take), timeoutMs);
   }
 
+  private String saltId(int vehicle, Reading reading) {
+    return TransactionIds.saltId(
+        reading.id(), "depot-" + fleet.getDepotId(fleet.getDepot(vehicle)));
+  }
+
+  private Request createConditionalCheckIn(String id, int vehicle, Reading reading, int timeoutMs) {
+    Operation charge = BusinessRules.createCharge(fleet, vehicle, reading);
+    Operation take = BusinessRules.createStockTake(fleet, fleet.getDepot(vehicle));
+    return new Request.OneShot(id, listCheckInWrites(vehicle, reading, charge, take), timeoutMs);
+  }
+
   private List<Operation> listCheckInWrites(int vehicle, Reading reading, Operation depotWrite) {
-    return List.of(
+    Operation charge =
         new Operation.RowAdd(
-            schema.billing(), fleet.getBillingKey(vehicle), CHARGES.get(reading.getChargeCents())),
+            schema.billing(), fleet.getBillingKey(vehicle), CHARGES.get(reading.getChargeCents()));
+    return listCheckInWrites(vehicle, reading, charge, depotWrite);
+  }
+
+  private List<Operation> listCheckInWrites(
+      int vehicle, Reading reading, Operation billingWrite, Operation depotWrite) {
+    return List.of(
+        billingWrite,
         new Operation.RowAdd(
             schema.shifts(),
             fleet.getShiftKey(vehicle),
@@ -251,10 +293,14 @@ public final class FleetTransactions {
     private final int chargeCents;
 
     TimedCheckIn(Arrival arrival, int vehicle, Reading reading) {
+      this(arrival, reading.id(), vehicle, reading);
+    }
+
+    TimedCheckIn(Arrival arrival, String id, int vehicle, Reading reading) {
       measurement = arrival.measurement();
       scheduledNanos = arrival.scheduledNanos();
       this.vehicle = vehicle;
-      id = reading.id();
+      this.id = id;
       sequence = reading.sequence();
       chargeCents = reading.getChargeCents();
     }
@@ -302,8 +348,8 @@ public final class FleetTransactions {
     for (StoredReading reading : readings) {
       expectedCents += reading.chargeCents();
     }
-    long cents = FleetSchema.getCounter(results.getFirst(), AMOUNT);
     long count = FleetSchema.getCounter(results.getFirst(), READING_COUNT);
+    long cents = FleetSchema.getCounter(results.getFirst(), AMOUNT) - ledger.computeFeeCents(count);
     boolean isExact =
         earlier.isSettled() && vehicles.getCurrentTrip(vehicle) == earlier.currentTrip();
     long missingCount = count - earlier.readingCount() - readings.size();

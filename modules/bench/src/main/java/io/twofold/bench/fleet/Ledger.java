@@ -28,6 +28,7 @@ public final class Ledger {
   private final List<String> violations = new CopyOnWriteArrayList<>();
   private final AtomicLong violationCount = new AtomicLong();
   private volatile @Nullable ExpiryCutoff expiryCutoff;
+  private volatile boolean hasTariff;
 
   /** Learns, exactly once, whether a transaction applied. */
   public interface InDoubtResolution {
@@ -51,6 +52,15 @@ public final class Ledger {
     cutoff.takeSample();
     expiryCutoff = cutoff;
     return cutoff;
+  }
+
+  /** Has the audits expect the fees of {@link BusinessRules} in every billing row. */
+  public void expectTariff() {
+    hasTariff = true;
+  }
+
+  long computeFeeCents(long readingCount) {
+    return hasTariff ? BusinessRules.computeFeeCents(readingCount) : 0;
   }
 
   boolean mayHaveExpired(int vehicle, int sequence) {

@@ -16,6 +16,9 @@ public enum Outcome {
       return COMMITTED;
     }
     TransactionError error = reply.error();
-    return error != null && error.code() == ErrorCode.BOUND_VIOLATED ? REJECTED : FAILED;
+    return error != null
+            && (error.code() == ErrorCode.BOUND_VIOLATED || error.code() == ErrorCode.CHECK_FAILED)
+        ? REJECTED
+        : FAILED;
   }
 }

@@ -100,6 +100,21 @@ final class ActionGenerator {
         : List.of(drawSlotScan(index, group, 0), registers.filterGroup(group, 0));
   }
 
+  /** Draws transactions that all add to one counter by expression, some of them past its bounds. */
+  List<List<Action>> drawRowBurst() {
+    int index = drawKeyIndex();
+    List<List<Action>> burst = new ArrayList<>();
+    for (int count = random.nextInt(3, 9); count > 0; count--) {
+      List<Action> actions = random.nextBoolean() ? drawActions(false, false) : new ArrayList<>();
+      if (counters.isAvailable(index)) {
+        Action add = counters.add(index, random.nextInt(-8, 9), Counters.AddForm.EXPRESSION);
+        actions.add(random.nextBoolean() ? 0 : actions.size(), add);
+      }
+      burst.add(actions.isEmpty() ? drawAppends() : actions);
+    }
+    return burst;
+  }
+
   /** Draws a transaction whose outcome later reads reveal, even if its id has expired. */
   List<Action> drawAppends() {
     return Stream.generate(() -> lists.append(drawKeyIndex())).limit(2).toList();

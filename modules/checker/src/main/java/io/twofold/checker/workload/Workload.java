@@ -6,6 +6,7 @@ import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.ImportStep;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.TransactionIds;
 import io.twofold.model.TransactionService;
 import io.twofold.model.Value;
 import java.util.Collections;
@@ -200,7 +201,9 @@ public final class Workload {
     Runnable next = openClientTransaction();
     String id = session.createId();
     int percentile = session.drawInt(100);
-    if (percentile < 35) {
+    if (percentile < 2) {
+      startRowBurst(id, next);
+    } else if (percentile < 35) {
       new OneShotRun(session, id, generator.drawActions(false), false, next).start();
     } else if (percentile < 55) {
       new OneShotRun(session, null, generator.drawActions(true), false, next).start();
@@ -213,6 +216,16 @@ public final class Workload {
       new InteractiveRun(session, id, () -> generator.drawActions(false), next).start();
     } else {
       new InteractiveRun(session, null, () -> generator.drawActions(true), next).start();
+    }
+  }
+
+  /** Sends writes of one row to one coordinator shard at once, so that they form a write group. */
+  private void startRowBurst(String id, Runnable next) {
+    List<List<Action>> burst = generator.drawRowBurst();
+    for (int index = 0; index < burst.size(); index++) {
+      String saltedId = TransactionIds.saltId(id + "." + index, id);
+      Runnable onFinished = index == 0 ? next : openTransaction(() -> {});
+      new OneShotRun(session, saltedId, burst.get(index), false, onFinished).start();
     }
   }
 

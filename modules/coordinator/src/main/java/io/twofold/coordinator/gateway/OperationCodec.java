@@ -88,6 +88,7 @@ public final class OperationCodec {
     IntSet storeIds = isStep ? new IntLinkedOpenHashSet(4) : IntSet.of();
     IntList feedGaps = null;
     boolean onlyWrites = true;
+    boolean canJoinRowGroup = !isStep && arguments.isEmpty();
     int groupKey = Work.NO_GROUP;
     for (int index = 0; index < request.getOperationCount(); index++) {
       OperationView operation = request.readOperation(index);
@@ -95,6 +96,7 @@ public final class OperationCodec {
       bindOperation(operation, argument, index, catalog, builder.beginOperation());
       builder.endOperation(operation instanceof RowOperationView, operation.isWrite());
       onlyWrites &= operation.isWrite();
+      canJoinRowGroup &= operation.isWrite() || !isScan(operation);
       if (operation instanceof DocumentOperationView document) {
         int key = computeGroupKey(document);
         groupKey =
@@ -124,6 +126,7 @@ public final class OperationCodec {
         builder.build(
             catalog.version(),
             onlyWrites ? groupKey : groupKey | Work.READS_FLAG,
+            canJoinRowGroup,
             feedGaps == null ? feedBytes : FeedTemplate.encodeTemplate(feedGaps, feedBytes));
     return isStep ? work.withStoreIds(List.copyOf(storeIds)) : work;
   }
@@ -184,6 +187,13 @@ public final class OperationCodec {
     } catch (TwofoldException e) {
       throw e.withOperationIndex(index);
     }
+  }
+
+  private static boolean isScan(OperationView operation) {
+    return switch (operation) {
+      case RowOperationView row -> row.kind() == RowOperationView.Kind.SCAN;
+      case DocumentOperationView document -> document.kind() == DocumentOperationView.Kind.SCAN;
+    };
   }
 
   /** Writers of documents with equal group keys wait for each other, so collisions must be rare. */

@@ -45,6 +45,7 @@ final class WorkBuilder {
   /** For each command on each shard, from the highest bits: shard code, operation index, writes. */
   private final LongArrayList routes = new LongArrayList();
 
+  private final RowKeyCollector rowKeys = new RowKeyCollector();
   private long byteCount;
   private boolean writes;
 
@@ -61,6 +62,7 @@ final class WorkBuilder {
     builder.commandOffsets.clear();
     builder.commandOffsets.add(0);
     builder.routes.clear();
+    builder.rowKeys.clear();
     builder.byteCount = 0;
     builder.writes = false;
     return builder;
@@ -98,6 +100,7 @@ final class WorkBuilder {
     commandOffsets.add(commands.writeRaw(operation.commandWriter()).size());
     addFingerprintInput(isRowOperation, operation.fingerprintInputWriter());
     writes |= isWrite;
+    rowKeys.addOperation(operation);
   }
 
   /** Hashes a large meaning without copying it. */
@@ -121,7 +124,7 @@ final class WorkBuilder {
     return byteCount + (long) MAX_COMMAND_HEADER_BYTES * routes.size();
   }
 
-  Work build(long catalogVersion, int groupKey, byte[] feedWrites) {
+  Work build(long catalogVersion, int groupKey, boolean canJoinRowGroup, byte[] feedWrites) {
     if (byteCount > MAX_REUSED_BYTES) {
       // Each large buffer is freed before the next copy is allocated.
       operation = new BoundOperation();
@@ -157,6 +160,13 @@ final class WorkBuilder {
                 .get()
                 .toByteArray();
     return new Work(
-        catalogVersion, fingerprint, writes, parts.toByteArray(), List.of(), groupKey, feedWrites);
+        catalogVersion,
+        fingerprint,
+        writes,
+        parts.toByteArray(),
+        List.of(),
+        groupKey,
+        writes && canJoinRowGroup ? rowKeys.listExclusiveKeys() : Work.NO_ROW_KEYS,
+        feedWrites);
   }
 }

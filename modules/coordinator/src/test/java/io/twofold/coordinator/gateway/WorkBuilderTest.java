@@ -24,7 +24,7 @@ final class WorkBuilderTest {
       fingerprintInputs.writeBoolean(index % 2 == 0).writeBytes(fingerprintInput);
     }
 
-    assertThat(builder.build(1, Work.NO_GROUP, Work.NO_FEED_WRITES).fingerprint())
+    assertThat(builder.build(1, Work.NO_GROUP, false, Work.NO_FEED_WRITES).fingerprint())
         .isEqualTo(
             WorkBuilder.computeFingerprint(fingerprintInputs.array(), fingerprintInputs.size()));
   }

@@ -1,6 +1,7 @@
 package io.twofold.document.participant;
 
 import static io.twofold.document.store.DocumentStore.Consistency.POSSIBLY_STALE;
+import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.json.Draft;
 import io.twofold.document.json.EditCursor;
@@ -370,13 +371,20 @@ final class CommandRunner {
     String message = participant.describeKey(key) + " " + predicate;
     TransactionError rejection =
         new TransactionError(code, message, branch.getCommands().operationIndex());
-    if (branch.recordMemberRejection(rejection)) {
+    if (branch.isGroup()
+        && code != ErrorCode.TOO_LARGE
+        && branch.recordMemberRejection(rejection, !hasWritten(branch, key))) {
       branch.resolvedWrite = null;
       branch.writtenDocument = null;
       completeCommand(branch, CommandResults.EMPTY);
     } else {
       finish(branch, rejection);
     }
+  }
+
+  private boolean hasWritten(DocumentBranch branch, ByteKey key) {
+    return ((DocumentHold) requireNonNull(participant.lockTable().findHold(branch, key.bytes())))
+        .isWritten;
   }
 
   private void validateAndFinish(DocumentBranch branch) {

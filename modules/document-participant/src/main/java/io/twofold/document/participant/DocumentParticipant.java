@@ -16,6 +16,7 @@ import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.transaction.CommandCursor;
+import io.twofold.transaction.MemberIndex;
 import io.twofold.transaction.Participant;
 import io.twofold.transaction.ParticipantServer;
 import io.twofold.transaction.ParticipantStamp;
@@ -166,9 +167,12 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
     }
     CommandView command = new CommandView();
     ByteKey key = command.wrap(cursor.bytes()).copyKey();
-    for (int memberIndex = cursor.operationIndex(); cursor.hasCommand(); cursor.advance()) {
-      if (cursor.operationIndex() != memberIndex && command.wrap(cursor.bytes()).hasKey(key)) {
-        memberIndex = cursor.operationIndex();
+    for (int memberIndex = MemberIndex.decodeMember(cursor.operationIndex());
+        cursor.hasCommand();
+        cursor.advance()) {
+      int nextMemberIndex = MemberIndex.decodeMember(cursor.operationIndex());
+      if (nextMemberIndex != memberIndex && command.wrap(cursor.bytes()).hasKey(key)) {
+        memberIndex = nextMemberIndex;
         lockTable().getAwaitedKeys().add(key, loop.nowMs());
       }
     }

@@ -11,7 +11,7 @@ import io.twofold.document.store.PatchValidator;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.runtime.ByteKey;
-import io.twofold.transaction.ParticipantRequest.Mode;
+import io.twofold.transaction.MemberIndex;
 import io.twofold.transaction.ParticipantResponse.Executed;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,7 +78,7 @@ final class GroupValidationTest extends ParticipantFixture {
             put("a", "3"));
 
     assertThat(vote.rejection()).isNotNull();
-    assertThat(vote.rejection().operationIndex()).isOne();
+    assertThat(MemberIndex.decodeMember(vote.rejection().operationIndex())).isOne();
     assertThat(store.countIntents()).isZero();
   }
 
@@ -103,6 +103,6 @@ final class GroupValidationTest extends ParticipantFixture {
   }
 
   private Executed prepareGroup(Operation.DocumentOperation... members) {
-    return call(createRequest(Mode.PREPARE, members).setGroup(true), Executed.class);
+    return call(createGroupRequest(members), Executed.class);
   }
 }

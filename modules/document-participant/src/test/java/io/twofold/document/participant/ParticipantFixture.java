@@ -24,6 +24,7 @@ import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.Command;
 import io.twofold.transaction.CommitAcknowledger;
 import io.twofold.transaction.LockToken;
+import io.twofold.transaction.MemberIndex;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantRequest.Mode;
 import io.twofold.transaction.ParticipantResponse;
@@ -120,6 +121,18 @@ abstract class ParticipantFixture {
     return createRequest(createAttemptId(), 1, LockToken.NONE, mode, operations);
   }
 
+  /** Returns the request of a write group in which each member has one operation. */
+  final ParticipantRequest.Execute createGroupRequest(Operation.DocumentOperation... members) {
+    List<Command> commands = new ArrayList<>();
+    for (Operation.DocumentOperation member : members) {
+      commands.add(
+          new Command(
+              MemberIndex.encodeIndex(commands.size(), 0), binder.bind(member, catalog).command()));
+    }
+    return createRequest(createAttemptId(), 1, LockToken.NONE, Mode.PREPARE, commands)
+        .setGroup(true);
+  }
+
   final ParticipantRequest.Execute createRequest(
       AttemptId attempt,
       int requestNumber,
@@ -130,6 +143,11 @@ abstract class ParticipantFixture {
     for (Operation.DocumentOperation operation : operations) {
       commands.add(new Command(commands.size(), binder.bind(operation, catalog).command()));
     }
+    return createRequest(attempt, requestNumber, lockToken, mode, commands);
+  }
+
+  private ParticipantRequest.Execute createRequest(
+      AttemptId attempt, int requestNumber, long lockToken, Mode mode, List<Command> commands) {
     return new ParticipantRequest.Execute()
         .set(
             attempt,

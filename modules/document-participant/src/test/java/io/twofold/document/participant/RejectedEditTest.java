@@ -8,12 +8,14 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Operation;
 import io.twofold.model.Operation.DocumentOperation;
+import io.twofold.transaction.MemberRejections;
 import io.twofold.transaction.ParticipantRequest.Abort;
 import io.twofold.transaction.ParticipantRequest.Execute;
 import io.twofold.transaction.ParticipantRequest.Mode;
 import io.twofold.transaction.ParticipantResponse.Executed;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -32,8 +34,7 @@ final class RejectedEditTest extends ParticipantFixture {
   @Test
   void groupLoadsTheBodyOnceForAllRejectedMembers() {
     Execute group =
-        createRequest(
-            Mode.PREPARE,
+        createGroupRequest(
             appendTo("/n"),
             set("/new/n", "1"),
             set("/n/x/y", "1"),
@@ -42,9 +43,12 @@ final class RejectedEditTest extends ParticipantFixture {
             set("/items/1", "1"),
             set("/items/0", "1"));
 
-    Executed vote = call(group.setGroup(true), Executed.class);
+    MemberRejections rejections = call(group, Executed.class).rejectedMembers();
 
-    assertThat(vote.rejectedMembers().stream()).containsExactly(0, 2, 4, 5);
+    assertThat(IntStream.range(0, 7).filter(rejections::isRejected)).containsExactly(0, 2, 4, 5);
+    assertThat(
+            IntStream.range(0, 7).filter(member -> rejections.findIndependentError(member) != null))
+        .containsExactly(0);
     assertThat(store.bodyReadCount).isOne();
   }
 

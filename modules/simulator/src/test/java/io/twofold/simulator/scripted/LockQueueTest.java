@@ -20,6 +20,8 @@ final class LockQueueTest extends ScriptedCluster {
   @ParameterizedTest
   @EnumSource
   void thousandsOfWaitersAreRefusedEarlyOrServedAndDelayNoOtherKey(StoreKind kind) {
+    // In a write group the waiters would not reach the lock queue.
+    world.setLimits(limit -> limit.name().equals("group_member_bytes") ? 1 : limit.defaultValue());
     startCluster(kind, "lock_queue_limit=200");
     Tally neighbor = createTally(first.shard());
     String handle = beginWith(ID, first.readForUpdate());

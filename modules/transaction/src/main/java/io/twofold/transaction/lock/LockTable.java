@@ -179,6 +179,11 @@ public final class LockTable {
     return locks.find(LockIndex.hashKey(key, 0, key.length), key, 0, key.length) != null;
   }
 
+  public @Nullable Hold findHold(LockOwner owner, byte[] key) {
+    Lock lock = locks.find(LockIndex.hashKey(key, 0, key.length), key, 0, key.length);
+    return lock == null ? null : lock.findHold(owner);
+  }
+
   /** Returns the number of keys that have a holder or a waiter. */
   public int getLockCount() {
     return locks.size();

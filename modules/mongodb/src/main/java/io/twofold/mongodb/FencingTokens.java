@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 record FencingTokens(Supplier<MongoCollection<BsonDocument>> collection) {
   static final String FENCE = "fence";
+  static final String FENCE_ID = "fenceId";
   private static final String MIN_CATALOG_VERSION = "minCatalogVersion";
 
   /** The id of the session that last raised the fence, in which its leader flushes. */
@@ -46,22 +47,18 @@ record FencingTokens(Supplier<MongoCollection<BsonDocument>> collection) {
     return new BsonDocument(RecordFormat.ID, new BsonString(foundingId + "/" + shardIndex));
   }
 
-  /** Returns the stages of an aggregation that yields the fence, in a document without an _id. */
-  static BsonArray createReadStages(BsonDocument filter) {
+  /** Returns the stages of an aggregation that yields each fence in a document without an _id. */
+  static BsonArray createReadStages(BsonArray fenceIds) {
+    BsonDocument filter = new BsonDocument(RecordFormat.ID, new BsonDocument("$in", fenceIds));
     BsonDocument projection =
-        new BsonDocument(RecordFormat.ID, new BsonInt32(0)).append(FENCE, new BsonInt32(1));
+        new BsonDocument(RecordFormat.ID, new BsonInt32(0))
+            .append(FENCE, new BsonInt32(1))
+            .append(FENCE_ID, new BsonString("$" + RecordFormat.ID));
     return new BsonArray(
         List.of(new BsonDocument("$match", filter), new BsonDocument("$project", projection)));
   }
 
-  /** Returns the fence that {@link #createReadStages} has put at the end of {@code results}. */
-  static long decodeLast(BsonArray results) {
-    return results.isEmpty() || results.getLast().asDocument().containsKey(RecordFormat.ID)
-        ? MISSING
-        : decodeFence(results.getLast().asDocument());
-  }
-
-  private static long decodeFence(@Nullable BsonDocument document) {
+  static long decodeFence(@Nullable BsonDocument document) {
     return document == null ? MISSING : document.getNumber(FENCE).longValue();
   }
 

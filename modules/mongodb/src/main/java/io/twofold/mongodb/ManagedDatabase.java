@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -66,6 +67,7 @@ final class ManagedDatabase {
   private final ForeignWriteDetector detector;
   private final Map<Integer, FlushSession> flushSessions = new ConcurrentHashMap<>();
   private final Map<Integer, IndexRestrictions> indexesByCollectionId = new ConcurrentHashMap<>();
+  private final SharedReads sharedReads;
   private final Semaphore replyPermits;
   private final Semaphore slowReplyPermits;
   private final Map<Integer, ReadLimiter> slowReadLimiters = new ConcurrentHashMap<>();
@@ -81,7 +83,9 @@ final class ManagedDatabase {
       MongoStore.Owner owner,
       int serverIndex,
       Supplier<List<Integer>> shardIndexes,
-      MemoryPlan memory) {
+      MemoryPlan memory,
+      Executor executor) {
+    this.sharedReads = new SharedReads(executor);
     this.replyPermits = ReadLimiter.createReplyPermits(memory);
     this.slowReplyPermits = ReadLimiter.createReplyPermits(memory);
     this.connection = connection;
@@ -154,6 +158,10 @@ final class ManagedDatabase {
   FlushSession getFlushSession(int shardIndex) {
     return flushSessions.computeIfAbsent(
         shardIndex, _ -> new FlushSession(connection, foreignWriteLog));
+  }
+
+  SharedReads getSharedReads() {
+    return sharedReads;
   }
 
   ReadLimiter createReadLimiter() {

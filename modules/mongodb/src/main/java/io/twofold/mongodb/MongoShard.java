@@ -117,7 +117,7 @@ record MongoShard(
           Map<Integer, ManagedCollection> collections = getCollections(catalog, snapshotTime);
           return createReader(collections, snapshotTime)
               .read(
-                  getFenceFilter(),
+                  getFenceFilter().getString(RecordFormat.ID),
                   keys,
                   time -> awaitForeignWrites(catalog, collections, time, snapshotTime));
         });
@@ -268,6 +268,7 @@ record MongoShard(
         shard,
         shardMap,
         limiter,
+        snapshotTime == LATEST && minReadTimeoutMs == 0 ? database.getSharedReads() : null,
         snapshotTime,
         minReadTimeoutMs);
   }

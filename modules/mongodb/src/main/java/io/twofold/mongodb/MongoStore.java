@@ -52,7 +52,8 @@ public final class MongoStore implements DocumentDatabases {
       Supplier<List<Integer>> shardIndexes =
           () -> shardMapSource.get().listShardIndexesOnServer(Role.DOCUMENT, index, urls.size());
       MongoConnection connection = MongoConnection.open(urls.get(serverIndex));
-      databases.add(new ManagedDatabase(connection, owner, serverIndex, shardIndexes, memory));
+      databases.add(
+          new ManagedDatabase(connection, owner, serverIndex, shardIndexes, memory, executor));
     }
   }
 

@@ -42,6 +42,11 @@ final class ReadLimiter {
     return maxKeyCount;
   }
 
+  /** Returns the size of {@code keyCount} documents like those of the last read. */
+  long estimateBytes(int keyCount) {
+    return (long) keyCount * MAX_READ_BYTES / maxKeyCount;
+  }
+
   void recordRead(int keyCount, long byteCount) {
     long fittingCount = (long) MAX_READ_BYTES * keyCount / Math.max(1, byteCount);
     maxKeyCount = Math.clamp(fittingCount, 1, Integer.MAX_VALUE);

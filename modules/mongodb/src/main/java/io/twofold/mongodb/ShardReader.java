@@ -30,7 +30,6 @@ import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
-import org.bson.BsonInt64;
 import org.bson.BsonString;
 import org.bson.BsonTimestamp;
 import org.bson.BsonValue;
@@ -42,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  * comes from one server and is at most 16 MiB.
  *
  * @param collections by id
+ * @param sharedReads null for a snapshot, and for reads with a long timeout
  */
 record ShardReader(
     MongoConnection connection,
@@ -49,6 +49,7 @@ record ShardReader(
     ShardId shard,
     ShardMap shardMap,
     ReadLimiter limiter,
+    @Nullable SharedReads sharedReads,
     long snapshotTime,
     long minTimeoutMs) {
   private static final int MAX_SCANNED_KEYS = 10_000;
@@ -72,10 +73,7 @@ record ShardReader(
 
   /** {@code findForeignWrites} describes the collections that are stopped as of a cluster time. */
   ReadResult read(
-      BsonDocument fenceFilter,
-      List<ByteKey> keys,
-      LongFunction<Map<Integer, String>> findForeignWrites) {
-    BsonArray fenceStages = FencingTokens.createReadStages(fenceFilter);
+      BsonValue fenceId, List<ByteKey> keys, LongFunction<Map<Integer, String>> findForeignWrites) {
     Map<Integer, List<ByteKey>> keysByCollection = new LinkedHashMap<>();
     PartialRead read = new PartialRead();
     for (ByteKey key : keys.subList(0, Math.min(keys.size(), limiter.getMaxKeyCount()))) {
@@ -87,12 +85,16 @@ record ShardReader(
       }
     }
     if (keysByCollection.isEmpty()) {
-      BsonDocument reply = runQuery(0, createAggregation(Registration.COLLECTION, fenceStages, 0));
-      read.fence = FencingTokens.decodeLast(getFirstBatch(reply));
-      read.clusterTime = getReadTime(reply);
+      BsonArray stages = FencingTokens.createReadStages(new BsonArray(List.of(fenceId)));
+      FetchedRecords fetched =
+          FetchedRecords.decode(
+              runQuery(0, createAggregation(Registration.COLLECTION, stages, 1))
+                  .getDocument("cursor"));
+      read.fence = fetched.getFence(fenceId);
+      read.clusterTime = fetched.clusterTime();
     } else {
       for (List<ByteKey> group : keysByCollection.values()) {
-        if (!limiter.runRead(() -> readCollection(group, fenceStages, read))) {
+        if (!readCollection(group, fenceId, read)) {
           break;
         }
       }
@@ -105,37 +107,45 @@ record ShardReader(
         findForeignWrites.apply(read.clusterTime));
   }
 
-  private static long getReadTime(BsonDocument reply) {
-    return reply.getDocument("cursor").getTimestamp("atClusterTime").getValue();
-  }
-
   /**
    * Adds a prefix of one collection's {@code keys} to {@code read}, and returns whether that can
    * take more.
    */
-  private boolean readCollection(List<ByteKey> keys, BsonArray fenceStages, PartialRead read) {
-    List<ByteKey> prefix = new ArrayList<>(keys);
-    BsonDocument reply;
-    do {
-      reply = tryFetchRecords(prefix, fenceStages);
-    } while (reply == null);
-    BsonArray results = new BsonArray(List.copyOf(getFirstBatch(reply)));
-    long fence = FencingTokens.decodeLast(results);
+  private boolean readCollection(List<ByteKey> keys, BsonValue fenceId, PartialRead read) {
+    ManagedCollection collection =
+        requireNonNull(collections.get(DocumentKeys.getCollectionId(keys.getFirst())));
+    long expectedBytes = limiter.estimateBytes(keys.size());
+    FetchedRecords shared =
+        sharedReads == null || expectedBytes > SharedReads.MAX_REPLY_BYTES / 4
+            ? null
+            : sharedReads.fetch(
+                collection,
+                toIds(keys),
+                fenceId,
+                expectedBytes,
+                (ids, fenceIds) ->
+                    limiter.runRead(() -> fetchSmallRecords(collection, ids, fenceIds)));
+    if (shared != null) {
+      return addRecords(keys, shared, fenceId, read);
+    }
+    return limiter.runRead(
+        () -> {
+          List<ByteKey> prefix = new ArrayList<>(keys);
+          FetchedRecords fetched = fetchPrefix(collection, prefix, fenceId);
+          return addRecords(prefix, fetched, fenceId, read);
+        });
+  }
+
+  private boolean addRecords(
+      List<ByteKey> keys, FetchedRecords fetched, BsonValue fenceId, PartialRead read) {
+    long fence = fetched.getFence(fenceId);
     if (read.keyCount > 0 && fence != read.fence) {
       return false;
     }
     read.fence = fence;
-    read.clusterTime = Math.max(read.clusterTime, getReadTime(reply));
-    int collectionId = DocumentKeys.getCollectionId(keys.getFirst());
-    Map<ByteKey, RawBsonDocument> records = new HashMap<>();
-    for (BsonValue result : results) {
-      RawBsonDocument record = (RawBsonDocument) result;
-      if (record.containsKey(RecordFormat.ID)) {
-        records.put(toKey(collectionId, record), record);
-      }
-    }
-    for (ByteKey key : prefix) {
-      if (!tryAddRecord(key, records.get(key), read)) {
+    read.clusterTime = Math.max(read.clusterTime, fetched.clusterTime());
+    for (ByteKey key : keys) {
+      if (!tryAddRecord(key, fetched.records().get(toId(key)), read)) {
         return false;
       }
     }
@@ -158,36 +168,59 @@ record ShardReader(
     return true;
   }
 
-  /** Returns a reply with all records and the fence, or else shortens {@code keys}. */
-  private @Nullable BsonDocument tryFetchRecords(List<ByteKey> keys, BsonArray fenceStages) {
-    ManagedCollection collection =
-        requireNonNull(collections.get(DocumentKeys.getCollectionId(keys.getFirst())));
-    BsonDocument union =
-        new BsonDocument("coll", new BsonString(Registration.COLLECTION))
-            .append("pipeline", fenceStages);
-    List<BsonDocument> stages =
-        List.of(
-            new BsonDocument("$match", createIdQuery("$in", toIds(keys))),
-            new BsonDocument("$unionWith", union));
-    BsonDocument reply =
-        runQuery(
-            collection.startTime(),
-            createAggregation(collection.name(), new BsonArray(stages), keys.size())
-                .append("collectionUUID", collection.uuid()));
-    BsonInt64 cursorId = reply.getDocument("cursor").getInt64("id");
-    if (cursorId.getValue() != 0) {
-      connection.runCommand(
-          new BsonDocument("killCursors", new BsonString(collection.name()))
-              .append("cursors", new BsonArray(List.of(cursorId))));
+  private @Nullable FetchedRecords fetchSmallRecords(
+      ManagedCollection collection, BsonArray ids, BsonArray fenceIds) {
+    RawBsonDocument cursor = fetchFirstBatch(collection, ids, fenceIds);
+    return isExhausted(cursor) && RecordFormat.getSize(cursor) <= SharedReads.MAX_REPLY_BYTES
+        ? FetchedRecords.decode(cursor)
+        : null;
+  }
+
+  /** Shortens {@code keys} until one reply has their records and the fence. */
+  private FetchedRecords fetchPrefix(
+      ManagedCollection collection, List<ByteKey> keys, BsonValue fenceId) {
+    while (true) {
+      BsonDocument cursor =
+          fetchFirstBatch(collection, toIds(keys), new BsonArray(List.of(fenceId)));
+      if (isExhausted(cursor)) {
+        return FetchedRecords.decode(cursor);
+      }
       if (keys.size() == 1) {
         throw TwofoldException.unavailable(
             "document '%s' is too large to read".formatted(DocumentKeys.getName(keys.getFirst())));
       }
-      int count = Math.clamp(getFirstBatch(reply).size(), 1, keys.size() / 2);
+      int count = Math.clamp(cursor.getArray("firstBatch").size(), 1, keys.size() / 2);
       keys.subList(count, keys.size()).clear();
-      return null;
     }
-    return reply;
+  }
+
+  /** Returns the cursor of an aggregation, and closes it on the server. */
+  private RawBsonDocument fetchFirstBatch(
+      ManagedCollection collection, BsonArray ids, BsonArray fenceIds) {
+    BsonDocument union =
+        new BsonDocument("coll", new BsonString(Registration.COLLECTION))
+            .append("pipeline", FencingTokens.createReadStages(fenceIds));
+    List<BsonDocument> stages =
+        List.of(
+            new BsonDocument("$match", createIdQuery("$in", ids)),
+            new BsonDocument("$unionWith", union));
+    BsonDocument cursor =
+        runQuery(
+                collection.startTime(),
+                createAggregation(
+                        collection.name(), new BsonArray(stages), ids.size() + fenceIds.size())
+                    .append("collectionUUID", collection.uuid()))
+            .getDocument("cursor");
+    if (!isExhausted(cursor)) {
+      connection.runCommand(
+          new BsonDocument("killCursors", new BsonString(collection.name()))
+              .append("cursors", new BsonArray(List.of(cursor.getInt64("id")))));
+    }
+    return (RawBsonDocument) cursor;
+  }
+
+  private static boolean isExhausted(BsonDocument cursor) {
+    return cursor.getInt64("id").getValue() == 0;
   }
 
   /** Returns whether a collection can have keys from {@code fromKey} and below {@code toKey}. */
@@ -336,16 +369,20 @@ record ShardReader(
     return key;
   }
 
-  /** The first batch has room for the documents, the fence, and the end of the results. */
-  private static BsonDocument createAggregation(String collection, BsonArray stages, int keyCount) {
+  /** The first batch has room for the results and their end. */
+  private static BsonDocument createAggregation(
+      String collection, BsonArray stages, int resultCount) {
     return new BsonDocument("aggregate", new BsonString(collection))
         .append("pipeline", stages)
-        .append("cursor", new BsonDocument("batchSize", new BsonInt32(keyCount + 2)));
+        .append("cursor", new BsonDocument("batchSize", new BsonInt32(resultCount + 1)));
   }
 
   private static BsonArray toIds(List<ByteKey> keys) {
-    return new BsonArray(
-        keys.stream().map(key -> new BsonString(DocumentKeys.getName(key))).toList());
+    return new BsonArray(keys.stream().map(ShardReader::toId).toList());
+  }
+
+  private static BsonString toId(ByteKey key) {
+    return new BsonString(DocumentKeys.getName(key));
   }
 
   /**

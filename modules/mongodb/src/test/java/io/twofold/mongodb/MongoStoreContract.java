@@ -570,7 +570,8 @@ abstract class MongoStoreContract extends DocumentStoreContract {
               createOwner(1),
               0,
               () -> List.of(0),
-              MemoryPlan.createSimulated(Settings.DEFAULTS))
+              MemoryPlan.createSimulated(Settings.DEFAULTS),
+              Runnable::run)
           .applyCatalog(recreated);
     }
 

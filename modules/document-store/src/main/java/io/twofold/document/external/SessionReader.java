@@ -23,9 +23,6 @@ final class SessionReader {
   private static final InternalLimit MAX_WORKER_BODY_BYTES =
       new InternalLimit("document_worker_body_bytes", 8 << 20, 1);
 
-  /** A call costs the database as much as many keys in it, so a busy shard spaces them. */
-  private static final long MIN_READ_INTERVAL_MS = 5;
-
   private static final long CHECK_INTERVAL_MS = 500;
 
   private final EventLoop loop;
@@ -50,7 +47,6 @@ final class SessionReader {
   private boolean hasRaisedFenceSinceCheck;
 
   private long nextCheckMs = Long.MIN_VALUE;
-  private long nextReadMs;
   private long workerBodyBytes;
   private boolean isReadScheduled;
   private boolean isCalling;
@@ -92,12 +88,7 @@ final class SessionReader {
       }
     } else if (!isReadScheduled && canRead()) {
       isReadScheduled = true;
-      long delayMs = nextReadMs - loop.nowMs();
-      if (delayMs > 0) {
-        loop.schedule(delayMs, this::sendReads);
-      } else {
-        loop.runAtIterationEnd(this::sendReads);
-      }
+      loop.runAtIterationEnd(this::sendReads);
     }
   }
 
@@ -177,7 +168,6 @@ final class SessionReader {
       return;
     }
     isCalling = true;
-    nextReadMs = loop.nowMs() + (keys.size() > 1 ? MIN_READ_INTERVAL_MS : 0);
     overlappingKeys.clear();
     overlappingKeys.addAll(session.getSentKeys());
     long minFence = session.fence.getMin();

@@ -96,28 +96,33 @@ abstract class SstCheckpointWriter implements CheckpointWriter {
 
   @Override
   public void write(RecordType type, ByteSlice key, ByteSlice value) throws IOException {
-    addRecord(builder -> builder.add(type, key, value));
+    try {
+      getOrOpenFile().builder.add(type, key, value);
+    } catch (IOException e) {
+      throw RocksInstance.translateFileException(e);
+    }
+    finishFileIfFull();
   }
 
   @Override
   public void writeStreamed(RecordType type, ByteSlice key, ByteBuffer value) throws IOException {
-    addRecord(builder -> builder.addStreamed(type, key, value));
-  }
-
-  private interface RecordAdder {
-    void addTo(SstBuilder builder) throws IOException;
-  }
-
-  private void addRecord(RecordAdder adder) throws IOException {
     try {
-      if (openFile == null) {
-        openFile = new OpenFile();
-      }
-      adder.addTo(openFile.builder);
+      getOrOpenFile().builder.addStreamed(type, key, value);
     } catch (IOException e) {
       throw RocksInstance.translateFileException(e);
     }
-    if (openFile.builder.getRecordBytes() >= RocksOptions.TARGET_FILE_BYTES) {
+    finishFileIfFull();
+  }
+
+  private OpenFile getOrOpenFile() throws IOException {
+    if (openFile == null) {
+      openFile = new OpenFile();
+    }
+    return openFile;
+  }
+
+  private void finishFileIfFull() throws IOException {
+    if (openFile != null && openFile.builder.getRecordBytes() >= RocksOptions.TARGET_FILE_BYTES) {
       finishFile();
     }
   }

@@ -1,7 +1,6 @@
 package io.twofold.node.expiry;
 
 import io.twofold.runtime.EventLoop;
-import io.twofold.topology.Topology;
 
 /**
  * A shard's bounds of the Unix time: an upper one for write times (R82), and a lower one for
@@ -22,7 +21,7 @@ final class ExpiryClock {
   private static final long MAX_STEP_LAG_MS = 50;
 
   private final EventLoop loop;
-  private final Topology topology;
+  private final ClockMedians medians;
 
   /** The slewed time at {@link #slewedAtMs} of monotonic time, or 0 without a policy. */
   private long slewedTimeMs;
@@ -34,9 +33,9 @@ final class ExpiryClock {
 
   private long nextRefreshMs = Long.MIN_VALUE;
 
-  ExpiryClock(EventLoop loop, Topology topology) {
+  ExpiryClock(EventLoop loop, ClockMedians medians) {
     this.loop = loop;
-    this.topology = topology;
+    this.medians = medians;
   }
 
   long getSlewedTimeMs() {
@@ -53,7 +52,7 @@ final class ExpiryClock {
   void slewTime() {
     long elapsedMs = loop.nowMs() - slewedAtMs;
     long timeMs = getSlewedTimeMs();
-    long targetMs = Math.max(topology.getClusterTimeMs(), Math.min(timeMs, readUpperMedianMs()));
+    long targetMs = Math.max(getMedians().lowerMs(), Math.min(timeMs, readUpperMedianMs()));
     setSlewedTimeMs(
         Math.clamp(
             targetMs, timeMs - Math.min(elapsedMs / 2, MAX_STEP_LAG_MS), timeMs + elapsedMs));
@@ -61,7 +60,7 @@ final class ExpiryClock {
 
   /** Returns 0 while half of the nodes are unreachable. */
   long getEarliestTimeMs() {
-    return Math.min(topology.getClusterTimeMs(), getSlewedTimeMs());
+    return Math.min(getMedians().lowerMs(), getSlewedTimeMs());
   }
 
   long getWriteTimeMs() {
@@ -73,8 +72,17 @@ final class ExpiryClock {
     return nowMs + writeOffsetMs;
   }
 
+  /** Otherwise write times follow the local clock, which may be in a wrong minority. */
+  boolean hasUpperMedian() {
+    return getMedians().upperMs() != 0;
+  }
+
+  private ClockMedians.Sample getMedians() {
+    return medians.getSample(loop.nowMs());
+  }
+
   private long readUpperMedianMs() {
-    long medianMs = topology.getLatestClusterTimeMs();
+    long medianMs = getMedians().upperMs();
     long localMs = loop.wallClockMs();
     return medianMs == 0 ? localMs : Math.clamp(localMs, medianMs, medianMs + MAX_HEARTBEAT_AGE_MS);
   }

@@ -30,7 +30,7 @@ public final class ExpiryService {
 
   private static final int BATCH_TIMEOUT_MS = 2_000;
 
-  final Topology topology;
+  final ClockMedians medians;
   final ClusterContext context;
   final Counter scannedCounter;
   private final Gateway gateway;
@@ -42,7 +42,7 @@ public final class ExpiryService {
   record Report(List<ExpiryProgress> progress, long overdueMs) {}
 
   public ExpiryService(Topology topology, ClusterContext context, Gateway gateway) {
-    this.topology = topology;
+    this.medians = new ClockMedians(topology);
     this.context = context;
     this.gateway = gateway;
     MeterRegistry meters = context.meters();

@@ -41,7 +41,7 @@ final class ShardSweeper implements ShardExpiry {
   ShardSweeper(ExpiryService service, ReplicatedStore store) {
     this.service = service;
     this.store = store;
-    this.clock = new ExpiryClock(store.loop(), service.topology);
+    this.clock = new ExpiryClock(store.loop(), service.medians);
     this.history = new WriteTimeHistory(store.loop());
     this.savedAtMs = store.loop().nowMs();
   }
@@ -106,11 +106,8 @@ final class ShardSweeper implements ShardExpiry {
     } else if (history.isEmpty()) {
       return;
     }
-    // While the medians are unknown the clock is the local one, which may be in a wrong minority.
     boolean hasNewSegment =
-        !history.isEmpty()
-            && service.topology.getLatestClusterTimeMs() != 0
-            && history.followClock(clock.getWriteTimeMs());
+        !history.isEmpty() && clock.hasUpperMedian() && history.followClock(clock.getWriteTimeMs());
     long intervalMs = hasPolicy || hasIssuedWriteTime ? SAVE_INTERVAL_MS : IDLE_SAVE_INTERVAL_MS;
     if (hasNewSegment || store.loop().nowMs() - savedAtMs >= intervalMs) {
       saveState();

@@ -24,7 +24,7 @@ class NeighborWorkloadsTest {
         List.of(
             "hot-document",
             "write-burst",
-            "drop-table",
+            "drop-table", "index-build",
             "large-puts",
             "large-edit",
             "sparse-scan",

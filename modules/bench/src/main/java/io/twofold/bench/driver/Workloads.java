@@ -1,5 +1,7 @@
 package io.twofold.bench.driver;
 
+import io.twofold.bench.neighbor.IndexBuild;
+import io.twofold.bench.workload.IndexLookupWorkload;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.bench.fleet.Fleet;
@@ -45,6 +47,7 @@ public final class Workloads {
     FACTORIES.put(
         "hot-row-unsalted", () -> new ConditionalWorkload(Fleet.DepotLayout.SINGLE, false));
     FACTORIES.put("exclusive", ExclusiveWorkload::new);
+    FACTORIES.put("index-lookup", IndexLookupWorkload::new);
     FACTORIES.put("deadlock", DeadlockWorkload::new);
     FACTORIES.put("overload", OverloadWorkload::new);
     FACTORIES.put("failover", FailoverWorkload::new);
@@ -52,7 +55,8 @@ public final class Workloads {
     FACTORIES.put("hot-document", () -> new NeighborWorkload(new HotDocument()));
     FACTORIES.put("write-burst", () -> new NeighborWorkload(new WriteBurst()));
     FACTORIES.put("drop-table", () -> new NeighborWorkload(new DropTable()));
-    FACTORIES.put("large-puts", () -> new NeighborWorkload(new LargePuts()));
+    FACTORIES.put("index-build", () -> new NeighborWorkload(new IndexBuild()));
+FACTORIES.put("large-puts", () -> new NeighborWorkload(new LargePuts()));
     FACTORIES.put("large-edit", () -> new NeighborWorkload(new LargeEdit()));
     FACTORIES.put("sparse-scan", () -> new NeighborWorkload(new SparseScan()));
     FACTORIES.put("bulk-read", () -> new NeighborWorkload(new BulkRead()));

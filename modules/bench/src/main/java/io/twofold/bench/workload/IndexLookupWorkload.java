@@ -1,0 +1,37 @@
+package io.twofold.bench.workload;
+
+import java.util.ArrayList;
+import io.twofold.bench.BenchmarkRun;
+import io.twofold.bench.fleet.FleetLoader;
+import java.util.List;
+import io.twofold.bench.fleet.Plates;
+import io.twofold.bench.load.Traffic;
+/** Check-ins beside half as many lookups of a billing row by its plate. */
+public final class IndexLookupWorkload implements Workload {
+  private static final double LOOKUP_RATE = 0.5;
+
+  @Override
+  public void load(BenchmarkRun run, FleetLoader loader) {
+    Plates plates = createPlates(run);
+    plates.load(run.getTarget().cluster());
+    run.getTarget().cluster().changeSchema(plates.createIndexAddition()).join();
+  }
+
+  @Override
+  public List<Traffic> createTraffic(BenchmarkRun run) {
+    Plates plates = createPlates(run);
+    List<Traffic> traffic = new ArrayList<>(Workload.super.createTraffic(run));
+    traffic.add(
+        new Traffic(
+            LOOKUP_RATE,
+            (arrival, random) -> {
+              var _ = plates.lookUpVehicle(run.getFleet().chooseVehicle(random), arrival.getRemainingMs())
+                      .thenAccept(reply -> arrival.complete("lookup", reply));
+            }));
+    return traffic;
+  }
+
+  private static Plates createPlates(BenchmarkRun run) {
+    return new Plates(run.getFleet(), run.getLedger(), run.getTarget().transactions());
+  }
+}

@@ -24,7 +24,8 @@ class NeighborWorkloadsTest {
         List.of(
             "hot-document",
             "write-burst",
-            "drop-table", "index-build",
+            "drop-table",
+            "index-build",
             "large-puts",
             "large-edit",
             "sparse-scan",

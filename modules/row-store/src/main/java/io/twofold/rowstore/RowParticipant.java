@@ -19,6 +19,7 @@ import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.MemoryPool;
 import io.twofold.transaction.LockToken;
 import io.twofold.transaction.Participant;
 import io.twofold.transaction.ParticipantServer;
@@ -87,9 +88,15 @@ final class RowParticipant implements Participant<RowBranch> {
     this.rowMemory = new LockedRowMemory(store, context.budgets().participants());
     this.maxWriteBytes = context.budgets().getMaxWriteBytes();
     this.inheritedMemory = new InheritedMemory(store, context.budgets());
-    this.indexes = new ShardIndexes(this, restrictions, catalog, server.getBranches());
+    this.indexes =
+        new ShardIndexes(
+            this,
+            restrictions,
+            catalog,
+            server.getBranches(),
+            context.budgets().getBudget(MemoryPool.INDEX_FILTERS));
     this.executor = new CommandExecutor(this, restrictions);
-    this.applier = new WriteApplier(store, restrictions, indexes.getBuilder());
+    this.applier = new WriteApplier(store, restrictions, indexes);
     this.commitQueue = new CommitQueue(store, this::applyCommit);
     this.largeWrites = new LargeWriteQueue(store, context.budgets().largeWrites());
     this.prepareLog = new TransientLog(store, RowKeys.PREPARE_KEYSPACE);
@@ -284,7 +291,7 @@ final class RowParticipant implements Participant<RowBranch> {
   }
 
   private void refuseUnpreparedBranches(@Nullable Integer tableId, TransactionError error) {
-    indexes.getBuilder().cancelPage();
+    indexes.onReadsDropped();
     for (RowBranch branch : List.copyOf(server.getBranches())) {
       if (!branch.isPrepared() && (tableId == null || branch.usesTable(tableId))) {
         branch.refuse(error);
@@ -333,8 +340,7 @@ final class RowParticipant implements Participant<RowBranch> {
     branch.unpinRows(restrictions);
     // The buffer of the shared applier would keep a large row reachable.
     boolean isLarge = branch.writtenBytes > ByteBudget.SMALL_BUFFER_BYTES;
-    (isLarge ? new WriteApplier(store, restrictions, indexes.getBuilder()) : applier)
-        .applyWrites(branch);
+    (isLarge ? new WriteApplier(store, restrictions, indexes) : applier).applyWrites(branch);
     prepareLog.remove(branch.prepareHandle);
     endBranch(branch);
     branch.acknowledgeCommit();

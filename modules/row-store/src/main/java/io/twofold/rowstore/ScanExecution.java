@@ -7,6 +7,7 @@ import io.twofold.rowstore.format.TableLayout;
 import io.twofold.transaction.ScanPage;
 import io.twofold.transaction.ScannedRanges;
 import io.twofold.transaction.lock.LockMode;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,12 +101,21 @@ final class ScanExecution {
         return null;
       }
       isLocked = true;
-      if (page == null || commitCountAtRead != participant.getCommitCount()) {
+      if (isValueAbsent()) {
+        page = new ScanPage(List.of(), null);
+      } else if (page == null || commitCountAtRead != participant.getCommitCount()) {
         readPage();
         return null;
       }
     }
     return page;
+  }
+
+  private boolean isValueAbsent() {
+    return scan.isIndexScan()
+        && !scan.isRangeScan()
+        && !participant.getIndexes().mayContainValue(scan.key())
+        && !branch.isWritingIn(scan.fromKey(), scan.toKey());
   }
 
   private RowCommand.Scan getCoveredScan() {

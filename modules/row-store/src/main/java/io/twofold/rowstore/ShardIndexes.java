@@ -10,6 +10,7 @@ import io.twofold.rowstore.format.IndexLayouts;
 import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
+import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteKey;
 import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.LockMode;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -42,6 +44,11 @@ final class ShardIndexes {
   private final NavigableMap<ByteKey, IndexState> states = new TreeMap<>();
 
   private final Map<Integer, FollowedTable> tablesById = new HashMap<>();
+
+  /** By prefix, for the indexes in which a whole value was looked up. */
+  private final Map<ByteKey, ValueFilter> valueFilters = new HashMap<>();
+
+  private final ByteBudget filterBudget;
   private long followedCatalogVersion = -1;
 
   /** The version of a table's indexes, and the locks that lookups hold in earlier indexes. */
@@ -54,7 +61,9 @@ final class ShardIndexes {
       RowParticipant participant,
       StoreRestrictions restrictions,
       Supplier<Catalog> catalog,
-      Collection<RowBranch> branches) {
+      Collection<RowBranch> branches,
+      ByteBudget filterBudget) {
+    this.filterBudget = filterBudget;
     this.participant = participant;
     this.store = participant.getStore();
     this.catalog = catalog;
@@ -62,8 +71,28 @@ final class ShardIndexes {
     this.builder = new IndexBuilder(store, restrictions, this::writeState);
   }
 
-  IndexBuilder getBuilder() {
-    return builder;
+  void onEntryCommitted(byte[] entryKey, boolean isDeletion) {
+    builder.onEntryCommitted(entryKey);
+    ValueFilter filter =
+        isDeletion || valueFilters.isEmpty()
+            ? null
+            : valueFilters.get(new ByteKey(IndexKeys.toPrefix(entryKey)));
+    if (filter != null) {
+      filter.addEntry(entryKey);
+    }
+  }
+
+  void onReadsDropped() {
+    builder.cancelPage();
+  }
+
+  /** Returns false only if no committed entry has {@code valueKey}, whose index must be built. */
+  boolean mayContainValue(byte[] valueKey) {
+    return valueFilters
+        .computeIfAbsent(
+            new ByteKey(IndexKeys.toPrefix(valueKey)),
+            prefix -> new ValueFilter(store, prefix.bytes(), filterBudget))
+        .mayContainValue(valueKey);
   }
 
   void recover(Runnable onRecovered) {
@@ -73,6 +102,7 @@ final class ShardIndexes {
 
   /** Starts to build and delete entries. The shard must have recovered. */
   void start() {
+    store.onClose(() -> valueFilters.values().forEach(ValueFilter::close));
     new DroppedIndexCleaner(
             store, this::followCatalog, this::forgetIfDropped, this::listPrefixesInUse)
         .start();
@@ -216,6 +246,7 @@ final class ShardIndexes {
         // A successor whose catalog still lists the index would build it again.
         participant.getWrittenCatalogVersion().raise(catalog.get().version());
         states.remove(prefix);
+        Optional.ofNullable(valueFilters.remove(prefix)).ifPresent(ValueFilter::close);
         store.delete(IndexKeys.toStateKey(prefix.bytes()));
       }
     }

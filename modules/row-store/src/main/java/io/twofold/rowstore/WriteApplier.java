@@ -14,13 +14,13 @@ import io.twofold.transaction.lock.LockMode;
 final class WriteApplier {
   private final ReplicatedStore store;
   private final StoreRestrictions restrictions;
-  private final IndexBuilder indexBuilder;
+  private final ShardIndexes indexes;
   private final RowEditor editor = new RowEditor();
   private final ByteSlice keyView = new ByteSlice();
   private final ByteSlice rowView = new ByteSlice();
 
-  WriteApplier(ReplicatedStore store, StoreRestrictions restrictions, IndexBuilder indexBuilder) {
-    this.indexBuilder = indexBuilder;
+  WriteApplier(ReplicatedStore store, StoreRestrictions restrictions, ShardIndexes indexes) {
+    this.indexes = indexes;
     this.store = store;
     this.restrictions = restrictions;
   }
@@ -54,7 +54,7 @@ final class WriteApplier {
     Invariants.check(hold.getMode() == LockMode.EXCLUSIVE, "a write is applied under its lock");
     LockedRow row = hold.getRow();
     if (IndexKeys.isIndexKey(row.getKey())) {
-      indexBuilder.onEntryCommitted(row.getKey());
+      indexes.onEntryCommitted(row.getKey(), afterImage.length == 0);
     }
     if (afterImage.length == 0) {
       row.replace(null);

@@ -24,7 +24,9 @@ import io.twofold.transaction.ParticipantRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -76,6 +78,37 @@ class IndexTest {
     assertThat(page.rows())
         .map(row -> row.get("id") + "/" + row.get("total").asLong())
         .containsExactly(Value.of(1) + "/0", Value.of(3) + "/7", Value.of(4) + "/0");
+  }
+
+  /** R116. */
+  @Test
+  void lookupFindsEveryValueWhileItsFilterGrows() {
+    changeSchema(new SchemaChange.AddIndex("depots", NAME, List.of("total")));
+    LongFunction<Operation.RowScan> lookup =
+        total ->
+            new Operation.RowScan("depots", toColumns("total", total), NONE, NONE, 0, null)
+                .withIndex(NAME);
+    LongFunction<Operation.RowPut> put =
+        id ->
+            new Operation.RowPut("depots", toColumns("id", id), toColumns("stock", 0, "total", id));
+
+    for (long id = 0; id < 20_000; id += 1_000) {
+      Transaction writer =
+          shard
+              .begin()
+              .prepare(
+                  LongStream.range(id, id + 1_000)
+                      .mapToObj(put)
+                      .toArray(Operation.RowOperation[]::new));
+      shard.world.runFor(5_000); // Each put reads its old row.
+      writer.commit();
+      assertThat(listIds(lookup.apply(id))).containsExactly(id);
+      assertThat(listIds(lookup.apply(id / 2))).containsExactly(id / 2);
+      assertThat(listIds(lookup.apply(-1))).isEmpty();
+    }
+    Result ownPage = shard.begin().execute(put.apply(-1), lookup.apply(-1)).getResults().getLast();
+
+    assertThat(((Result.Rows) ownPage).rows()).hasSize(1);
   }
 
   @Test

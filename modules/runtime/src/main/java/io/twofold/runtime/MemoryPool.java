@@ -15,6 +15,8 @@ public enum MemoryPool {
   /** Committed rows that an external database lacks. */
   UNFLUSHED_ROWS("unflushed rows", Region.HELD, 1, 32),
 
+  /** The Bloom filters of secondary indexes. */
+  INDEX_FILTERS("index filters", Region.HELD, 1, 32),
   /** Large requests while they are parsed and bound. */
   DECODING("requests being decoded", Region.DRAINING, 3, 24),
   /** Large prepares and commits, as a record and as a log entry, until they are durable. */

@@ -1,7 +1,5 @@
 package io.twofold.bench.driver;
 
-import io.twofold.bench.neighbor.IndexBuild;
-import io.twofold.bench.workload.IndexLookupWorkload;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.bench.fleet.Fleet;
@@ -10,6 +8,7 @@ import io.twofold.bench.neighbor.BulkRead;
 import io.twofold.bench.neighbor.DropTable;
 import io.twofold.bench.neighbor.FeedConsumer;
 import io.twofold.bench.neighbor.HotDocument;
+import io.twofold.bench.neighbor.IndexBuild;
 import io.twofold.bench.neighbor.LargeEdit;
 import io.twofold.bench.neighbor.LargePuts;
 import io.twofold.bench.neighbor.NeighborWorkload;
@@ -22,6 +21,7 @@ import io.twofold.bench.workload.DeadlockWorkload;
 import io.twofold.bench.workload.ExclusiveWorkload;
 import io.twofold.bench.workload.FailoverWorkload;
 import io.twofold.bench.workload.HotDepotWorkload;
+import io.twofold.bench.workload.IndexLookupWorkload;
 import io.twofold.bench.workload.MixedWorkload;
 import io.twofold.bench.workload.OutageWorkload;
 import io.twofold.bench.workload.OverloadWorkload;
@@ -56,7 +56,7 @@ public final class Workloads {
     FACTORIES.put("write-burst", () -> new NeighborWorkload(new WriteBurst()));
     FACTORIES.put("drop-table", () -> new NeighborWorkload(new DropTable()));
     FACTORIES.put("index-build", () -> new NeighborWorkload(new IndexBuild()));
-FACTORIES.put("large-puts", () -> new NeighborWorkload(new LargePuts()));
+    FACTORIES.put("large-puts", () -> new NeighborWorkload(new LargePuts()));
     FACTORIES.put("large-edit", () -> new NeighborWorkload(new LargeEdit()));
     FACTORIES.put("sparse-scan", () -> new NeighborWorkload(new SparseScan()));
     FACTORIES.put("bulk-read", () -> new NeighborWorkload(new BulkRead()));

@@ -1,11 +1,12 @@
 package io.twofold.bench.workload;
 
-import java.util.ArrayList;
 import io.twofold.bench.BenchmarkRun;
 import io.twofold.bench.fleet.FleetLoader;
-import java.util.List;
 import io.twofold.bench.fleet.Plates;
 import io.twofold.bench.load.Traffic;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Check-ins beside half as many lookups of a billing row by its plate. */
 public final class IndexLookupWorkload implements Workload {
   private static final double LOOKUP_RATE = 0.5;
@@ -25,7 +26,9 @@ public final class IndexLookupWorkload implements Workload {
         new Traffic(
             LOOKUP_RATE,
             (arrival, random) -> {
-              var _ = plates.lookUpVehicle(run.getFleet().chooseVehicle(random), arrival.getRemainingMs())
+              var _ =
+                  plates
+                      .lookUpVehicle(run.getFleet().chooseVehicle(random), arrival.getRemainingMs())
                       .thenAccept(reply -> arrival.complete("lookup", reply));
             }));
     return traffic;

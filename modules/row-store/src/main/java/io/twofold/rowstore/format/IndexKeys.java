@@ -91,13 +91,18 @@ public final class IndexKeys {
         .toByteArray();
   }
 
-  public static byte[] toRowKey(byte[] entryKey) {
+  /** Returns the length of the value key with which {@code entryKey} starts. */
+  public static int getValueKeyLength(byte[] entryKey) {
     int end = entryKey.length - TRAILER_BYTES;
-    int length =
-        Byte.toUnsignedInt(entryKey[end]) << Byte.SIZE | Byte.toUnsignedInt(entryKey[end + 1]);
+    return end
+        - (Byte.toUnsignedInt(entryKey[end]) << Byte.SIZE | Byte.toUnsignedInt(entryKey[end + 1]));
+  }
+
+  public static byte[] toRowKey(byte[] entryKey) {
+    int offset = getValueKeyLength(entryKey);
     return new ByteWriter()
         .writeRaw(RowKeys.encodeTablePrefix(RowKeys.decodeTableId(entryKey)))
-        .writeRaw(entryKey, end - length, length)
+        .writeRaw(entryKey, offset, entryKey.length - TRAILER_BYTES - offset)
         .toByteArray();
   }
 

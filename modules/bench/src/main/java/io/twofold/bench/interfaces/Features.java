@@ -106,6 +106,19 @@ final class Features {
             "add_1000_decimals",
             FEW_CALLERS,
             (caller, random) -> addPrices(caller, random, LARGE_OPERATION_COUNT)),
+        new Feature(
+            "update_by_expression",
+            MANY_CALLERS,
+            (caller, random) -> updateRows(caller, List.of(chooseKey(random)))),
+        new Feature(
+            "update_one_busy_row_by_expression",
+            MANY_CALLERS,
+            (caller, _) -> updateRows(caller, List.of(getKey(0)))),
+        new Feature(
+            "update_100_rows_by_expression",
+            FEW_CALLERS,
+            (caller, random) ->
+                updateRows(caller, Stream.generate(() -> chooseKey(random)).limit(100).toList())),
         new Feature("interactive", MANY_CALLERS, this::runInteractive),
         new Feature(
             "get_1000_rows",
@@ -292,6 +305,18 @@ final class Features {
             .limit(LARGE_OPERATION_COUNT)
             .toList();
     return write(caller, adds, isApplied -> addedAmount.addAndGet(isApplied ? adds.size() : 0));
+  }
+
+  private Reply updateRows(Caller caller, List<Map<String, Value>> keys) {
+    Map<String, String> increment = Map.of(AMOUNT, "amount + step");
+    List<Operation> updates =
+        keys.stream()
+            .map(
+                key ->
+                    Operations.updateRowByExpressions(
+                        storeName, key, increment, columns("step", 1), "amount >= 0"))
+            .toList();
+    return write(caller, updates, isApplied -> addedAmount.addAndGet(isApplied ? keys.size() : 0));
   }
 
   private Reply append(Caller caller, String key) {

@@ -88,6 +88,10 @@ final class HttpJson {
       case Operation.RowScan scan ->
           json.put("op", "row.scan").put("limit", scan.limit()).put("reverse", scan.reverse());
       case Operation.RowAdd add -> addColumns(json.put("op", "row.add"), "deltas", add.deltas());
+      case Operation.RowExpressionUpdate update ->
+          addColumns(json.put("op", "row.update"), "parameters", update.parameters())
+              .putPOJO("expressions", update.expressions())
+              .put("condition", update.condition());
       case Operation.DocumentGet get ->
           json.put("op", "document.get").put("path", get.path()).putPOJO("slice", get.slice());
       case Operation.DocumentScan scan ->

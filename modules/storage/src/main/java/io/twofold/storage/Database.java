@@ -71,6 +71,9 @@ public interface Database extends AutoCloseable {
    */
   void reclaimSpace() throws IOException;
 
+  /** Keeps the number of files proportional to their size. May run beside a writer. */
+  default void mergeSmallFiles() throws IOException {}
+
   /** An estimate of what the files hold. */
   record Usage(long sizeBytes, long keyCount) {}
 

@@ -233,6 +233,11 @@ final class RocksDatabase implements Database {
   }
 
   @Override
+  public void mergeSmallFiles() throws IOException {
+    getCurrent().mergeSmallFiles();
+  }
+
+  @Override
   public Database.Usage getUsage() {
     return current.getUsage();
   }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.regex.Pattern;
@@ -44,6 +45,9 @@ final class RocksInstance {
   /** An opening that fails for lack of space leaves files behind, so none is tried below this. */
   private static final long MIN_OPENING_BYTES = 1 << 20;
 
+  /** A search for small files reads the metadata of all, so it awaits this many new ones. */
+  private static final int MIN_NEW_FILE_COUNT = 64;
+
   private static final Pattern FILE_NAME =
       Pattern.compile("CURRENT|(MANIFEST|OPTIONS)-\\d+|\\d+\\.[a-z]+");
 
@@ -60,6 +64,9 @@ final class RocksInstance {
   private volatile long sizeBytes;
 
   private volatile long keyCount;
+
+  /** The files that were ingested since the last {@link #mergeSmallFiles}. */
+  private final AtomicInteger newFileCount = new AtomicInteger();
 
   /** The sequence number up to which {@link #reclaimSpace} has nothing left to do. */
   private volatile long compactedSequence = -1;
@@ -226,6 +233,7 @@ final class RocksInstance {
           try (IngestExternalFileOptions ingestOptions = new IngestExternalFileOptions()) {
             rocksDb.ingestExternalFile(files, ingestOptions.setMoveFiles(true));
           }
+          newFileCount.addAndGet(files.size());
           measureSize();
           return true;
         });
@@ -254,6 +262,22 @@ final class RocksInstance {
 
   Database.Usage getUsage() {
     return new Database.Usage(sizeBytes, keyCount);
+  }
+
+  void mergeSmallFiles() throws IOException {
+    if (newFileCount.get() < MIN_NEW_FILE_COUNT) {
+      return;
+    }
+    newFileCount.set(0);
+    try {
+      for (SmallFiles group : callNative(() -> SmallFiles.listGroups(rocksDb))) {
+        callNative(() -> group.tryMerge(rocksDb));
+      }
+    } catch (IOException e) {
+      if (!closing) {
+        throw e;
+      }
+    }
   }
 
   boolean compactDeletions() throws IOException {

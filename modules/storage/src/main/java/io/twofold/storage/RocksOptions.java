@@ -2,6 +2,7 @@ package io.twofold.storage;
 
 import io.twofold.runtime.Settings;
 import io.twofold.storage.sst.SstBuilder;
+import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.BlockBasedTableConfig;
@@ -49,7 +50,7 @@ class RocksOptions implements AutoCloseable {
 
   static final int LEVEL0_MAX_FILE_COUNT = 64;
 
-  /** For one shard. Weeks of outcomes fill more files than this, which are almost never read. */
+  /** For one shard. A shard above 256 GiB has more files, most of which are rarely read. */
   private static final int MAX_OPEN_FILE_COUNT = 4096;
 
   /** Small, frequent write-backs leave the log's fdatasync no backlog to wait behind. */
@@ -75,6 +76,13 @@ class RocksOptions implements AutoCloseable {
 
   private static final long RATE_LIMIT_PERIOD_MICROS = 2_000;
 
+  /**
+   * The levels above 0 hold the six oldest runs, and the last element applies to all of them.
+   * Zstandard halves documents, for twice the CPU time of writing them (journal/stored-bytes.md).
+   */
+  private static final List<CompressionType> COMPRESSION_BY_LEVEL =
+      List.of(CompressionType.LZ4_COMPRESSION, CompressionType.ZSTD_COMPRESSION);
+
   private final Filter filter = new BloomFilter(10);
   private final MergeOperator appendOperator = new StringAppendOperator("");
   private final SstPartitionerFactory keyspacePartitioner = new SstPartitionerFixedPrefixFactory(1);
@@ -95,6 +103,7 @@ class RocksOptions implements AutoCloseable {
             .setMergeOperator(appendOperator)
             .setTableFormatConfig(createTableConfig())
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setCompressionPerLevel(COMPRESSION_BY_LEVEL)
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
             .setSstPartitionerFactory(keyspacePartitioner)
             .setTargetFileSizeBase(TARGET_FILE_BYTES)
@@ -124,6 +133,8 @@ class RocksOptions implements AutoCloseable {
     // Otherwise RocksDB rewrites each file of the last level just to clear its sequence numbers,
     // which doubles the writes of an ascending keyspace.
     properties.setProperty("bottommost_file_compaction_delay", "31536000");
+    // Zstandard's default level of 3 is slower, and made documents 4% larger.
+    properties.setProperty("compression_opts", "{level=1}");
     properties.setProperty(
         "compaction_options_universal",
         "{min_merge_width=%s;size_ratio=%s;max_read_amp=%s}"

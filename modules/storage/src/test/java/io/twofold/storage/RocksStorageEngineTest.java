@@ -19,10 +19,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -402,6 +402,24 @@ class RocksStorageEngineTest {
   }
 
   @Test
+  void compactionCompressesTextBetterThanACheckpoint() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    try (CheckpointWriter writer = database.beginUpdate(List.of(), false)) {
+      for (int index = 0; index < 100; index++) {
+        String text = Arrays.toString(random.ints(1_000, 0, 1_000).toArray());
+        writer.put(new byte[] {1, (byte) index}, text.getBytes(UTF_8));
+      }
+      writer.commit();
+    }
+    long checkpointBytes = database.getUsage().sizeBytes();
+    appendAndCommit(database.beginUpdate(List.of(), false), "a");
+
+    database.compactDeletions();
+
+    assertThat(database.getUsage().sizeBytes()).isLessThan(checkpointBytes * 6 / 10);
+  }
+
+  @Test
   void deletedDatabaseReopensEmpty() throws IOException {
     appendAndCommit(database.beginUpdate(List.of(), false), "a");
     database.close();
@@ -440,9 +458,12 @@ class RocksStorageEngineTest {
     return value == null ? null : new String(value, UTF_8);
   }
 
+  /** Reads only names, since RocksDB deletes obsolete files meanwhile. */
   private List<Path> findFiles(String namePart) throws IOException {
-    try (Stream<Path> files = Files.walk(directory)) {
-      return files.filter(file -> file.getFileName().toString().contains(namePart)).toList();
+    List<Path> paths = new ArrayList<>(List.of(directory));
+    for (int index = 0; index < paths.size(); index++) {
+      paths.addAll(Directories.list(paths.get(index)));
     }
+    return paths.stream().filter(file -> file.getFileName().toString().contains(namePart)).toList();
   }
 }

@@ -144,6 +144,16 @@ final class DiskTasks {
     write(resources.getCompactor(), task, _ -> onEnded.run(), onEnded);
   }
 
+  /** Runs {@link Database#mergeSmallFiles}, which a later call repeats if the disk is too full. */
+  void mergeSmallFiles(Database database) {
+    Task<Boolean> task =
+        () -> {
+          database.mergeSmallFiles();
+          return true;
+        };
+    write(resources.getCompactor(), task, _ -> {}, () -> {});
+  }
+
   /** Runs {@link Database#compactDeletions}. The result is false if the disk was too full. */
   void compactDeletions(Database database, Consumer<Boolean> callback) {
     write(

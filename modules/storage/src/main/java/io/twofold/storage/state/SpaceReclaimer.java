@@ -60,6 +60,7 @@ final class SpaceReclaimer {
   }
 
   void onCheckpointWritten() {
+    diskTasks.mergeSmallFiles(database);
     state = state == State.CHECKPOINT_STARTED ? State.CHECKPOINT_WRITTEN : state;
   }
 

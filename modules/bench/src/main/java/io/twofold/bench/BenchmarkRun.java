@@ -71,10 +71,19 @@ public final class BenchmarkRun {
 
   /** Sends unmeasured traffic for as long as a task runs. */
   public void runLoadDuring(double rate, List<Traffic> traffic, Runnable task) {
+    measureLoadDuring(new Phase(rate, 0, 0, traffic), (_, _) -> {}, task);
+  }
+
+  /** Runs {@code phase}, whatever its length, until {@code task} ends. Both start at once. */
+  public Measurement measureLoadDuring(
+      Phase phase, LoadGenerator.Observer observer, Runnable task) {
     CompletableFuture<Void> completion =
         CompletableFuture.runAsync(task, Thread.ofPlatform().daemon()::start);
-    generator.run(new Phase(rate, 0, Integer.MAX_VALUE, traffic), (_, _) -> {}, completion::isDone);
+    Phase endless =
+        new Phase(phase.rate(), phase.warmUpSeconds(), Integer.MAX_VALUE, phase.traffic());
+    Measurement measurement = generator.run(endless, observer, completion::isDone);
     completion.join();
+    return measurement;
   }
 
   public PhaseResult runPhase(Phase phase) {

@@ -10,9 +10,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param resentRequestCount the number of requests that the client has had to send again
  * @param processes null unless the nodes run on this machine
+ * @param operator null unless the cluster is temporary
  */
 public record BenchmarkTarget(
     TransactionService transactions,
     ClusterService cluster,
     LongSupplier resentRequestCount,
-    @Nullable NodeProcesses processes) {}
+    @Nullable NodeProcesses processes,
+    @Nullable ClusterOperator operator) {
+  public BenchmarkTarget(
+      TransactionService transactions,
+      ClusterService cluster,
+      LongSupplier resentRequestCount,
+      @Nullable NodeProcesses processes) {
+    this(transactions, cluster, resentRequestCount, processes, null);
+  }
+}

@@ -7,12 +7,15 @@ import io.twofold.bench.BenchmarkTarget;
 import io.twofold.bench.Reports;
 import io.twofold.bench.driver.Benchmark;
 import io.twofold.bench.driver.Workloads;
+import io.twofold.bench.maintenance.MaintenanceWorkload;
 import io.twofold.bench.workload.SoakWorkload;
 import io.twofold.client.TwofoldClient;
+import io.twofold.configuration.credentials.DatabaseUrls;
 import io.twofold.coordinator.CoordinatorSettings;
 import io.twofold.localcluster.LocalCluster;
 import io.twofold.localcluster.TemporaryCluster;
 import io.twofold.runtime.process.Ports;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.Map;
@@ -177,6 +180,14 @@ final class BenchCommand implements Callable<Integer> {
       layout.setDefaultSetting(CoordinatorSettings.OUTCOME_RETENTION, periodSeconds + "s");
       layout.setDefaultSetting(ArchiveSettings.BASE_INTERVAL, archivePeriod);
     }
+    boolean isMaintenance = options.workload().equals(MaintenanceWorkload.NAME);
+    if (isMaintenance) {
+      layout.setDefaultReplicas(5);
+      if (!layout.getDatabases().getUrls().equals(DatabaseUrls.NONE)) {
+        throw new IllegalArgumentException(
+            "maintenance needs the archive, and so the built-in stores");
+      }
+    }
     try (TemporaryCluster temporary =
             TemporaryCluster.start(
                 layout.createLayout(Ports::findRandomFreeRange).createTemporaryConfig(),
@@ -184,15 +195,21 @@ final class BenchCommand implements Callable<Integer> {
         TwofoldClient client = temporary.getCluster().connect()) {
       temporary.setKeepsLogs(true);
       sites.moveLeaders(client);
-      if (isSoak
+      // Only this directory is deleted after a failed run too.
+      Path archive = temporary.getDirectory().toAbsolutePath().resolve("data/archive");
+      if ((isSoak || isMaintenance)
           && !ClusterArchive.hasExternalDatabases(temporary.getCluster().getConfig().settings())) {
-        // Only this directory is deleted after a failed run too.
-        String url = temporary.getDirectory().resolve("data/archive").toString();
-        client.await(client.getArchive().startArchive(url, archivePeriod, null));
+        client.await(
+            client
+                .getArchive()
+                .startArchive(archive.toString(), isSoak ? archivePeriod : null, null));
       }
-      Map<String, Object> report = runBenchmark(options, client, temporary.getCluster());
-      temporary.setKeepsLogs(!Reports.hasPassedAudit(report));
-      return report;
+      try (LocalOperator operator = new LocalOperator(temporary.getCluster(), client, archive)) {
+        Map<String, Object> report =
+            new Benchmark(options, operator.createTarget(), System.err).execute();
+        temporary.setKeepsLogs(!Reports.hasPassedAudit(report));
+        return report;
+      }
     }
   }
 

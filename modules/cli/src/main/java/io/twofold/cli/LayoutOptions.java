@@ -86,6 +86,10 @@ public final class LayoutOptions {
     settings.putIfAbsent(setting.key(), value);
   }
 
+  void setDefaultReplicas(int count) {
+    replicas = Objects.requireNonNullElse(replicas, count);
+  }
+
   void setDefaultZones(List<String> defaultZones) {
     zones = Objects.requireNonNullElse(zones, defaultZones);
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.bench.fleet.Fleet;
 import io.twofold.bench.interfaces.InterfacesWorkload;
+import io.twofold.bench.maintenance.MaintenanceWorkload;
 import io.twofold.bench.neighbor.BulkRead;
 import io.twofold.bench.neighbor.DropTable;
 import io.twofold.bench.neighbor.FeedConsumer;
@@ -52,6 +53,7 @@ public final class Workloads {
     FACTORIES.put("overload", OverloadWorkload::new);
     FACTORIES.put("failover", FailoverWorkload::new);
     FACTORIES.put("outage", OutageWorkload::new);
+    FACTORIES.put(MaintenanceWorkload.NAME, MaintenanceWorkload::new);
     FACTORIES.put("hot-document", () -> new NeighborWorkload(new HotDocument()));
     FACTORIES.put("write-burst", () -> new NeighborWorkload(new WriteBurst()));
     FACTORIES.put("drop-table", () -> new NeighborWorkload(new DropTable()));

@@ -1,5 +1,6 @@
 package io.twofold.bench.fleet;
 
+import io.twofold.bench.load.Arrival;
 import io.twofold.bench.load.BulkRunner;
 import io.twofold.client.Operations;
 import io.twofold.model.ClusterService;
@@ -15,6 +16,7 @@ import io.twofold.model.Value;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** A plate in each vehicle's billing row, and its index. */
@@ -43,6 +45,18 @@ public record Plates(Fleet fleet, Ledger ledger, TransactionService service) {
                             new Operation.RowUpdate(
                                 table, fleet.getBillingKey(vehicle), getPlate(vehicle)))
                     .toList()));
+  }
+
+  public void loadWithIndex(ClusterService cluster) {
+    load(cluster);
+    cluster.changeSchema(createIndexAddition()).join();
+  }
+
+  /** Sends a timed lookup of a random vehicle. */
+  public void sendLookup(Arrival arrival, RandomGenerator random) {
+    var _ =
+        lookUpVehicle(fleet.chooseVehicle(random), arrival.getRemainingMs())
+            .thenAccept(reply -> arrival.complete("lookup", reply));
   }
 
   public SchemaChange createIndexAddition() {

@@ -13,24 +13,13 @@ public final class IndexLookupWorkload implements Workload {
 
   @Override
   public void load(BenchmarkRun run, FleetLoader loader) {
-    Plates plates = createPlates(run);
-    plates.load(run.getTarget().cluster());
-    run.getTarget().cluster().changeSchema(plates.createIndexAddition()).join();
+    createPlates(run).loadWithIndex(run.getTarget().cluster());
   }
 
   @Override
   public List<Traffic> createTraffic(BenchmarkRun run) {
-    Plates plates = createPlates(run);
     List<Traffic> traffic = new ArrayList<>(Workload.super.createTraffic(run));
-    traffic.add(
-        new Traffic(
-            LOOKUP_RATE,
-            (arrival, random) -> {
-              var _ =
-                  plates
-                      .lookUpVehicle(run.getFleet().chooseVehicle(random), arrival.getRemainingMs())
-                      .thenAccept(reply -> arrival.complete("lookup", reply));
-            }));
+    traffic.add(new Traffic(LOOKUP_RATE, createPlates(run)::sendLookup));
     return traffic;
   }
 

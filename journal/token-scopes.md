@@ -21,3 +21,8 @@ A telemetry token could write invoices. Checking each operation's store is one l
 Deadlock messages name the other transactions' keys, which the first version missed.
 
 **The audit log** has two files, since with one a flood of refusals rotates the administrative calls away. The rate limit is for each token for the same reason.
+
+**Alerts.** Prometheus 2.42 scraped nine local nodes on a 3 GiB volume. Nothing fired while they were healthy. A killed node and an archive directory replaced by a file fired
+`TwofoldNodeDown`, `TwofoldReplicaLost` and `TwofoldArchiveBehind` within 110 s, and a filled volume `TwofoldDiskLow` and `TwofoldShardFull` within 80 s. The archive's alert then went back to pending, presumably because a new metadata leader counts the lag afresh.
+
+**Replacing the authority** failed at first: gRPC's Java client keeps one trusted certificate for each subject, so the new authority needs another name.

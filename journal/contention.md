@@ -187,6 +187,16 @@ Only the confirmation could overlap the previous holder, by a ReadIndex that beg
 It was not built, because R12 confirms after the grant, and the earlier check is unsafe in general: a deposed leader can still apply a commit that is ordered after
 a write at its successor, and the reader would see one without the other. That seems to need a second key or an escrow holder, so a narrower rule may exist.
 
+### The slowdown of 0.4.0
+
+`exclusive` fell from up to 40,000/s in 0.3.0 to 30,000/s. The first guess was the pacing of busy loops, but that code had not changed. What had was R32: after a step's participant had confirmed
+its locks, the coordinator confirmed its own term, so every hold had a further quorum round trip. `ContentionExperiment EXCLUSIVE 1` shows it: 187 commits a second, against 211 in the table above.
+
+| Option | Verdict |
+|---|---|
+| Confirm the term when the step starts, and let the participant report that it has seen no newer catalog | Unsafe. An interactive transaction that is bound to the old catalog can carry a later write to that shard. |
+| The participant reports that its commands have run, and both confirmations proceed at once (R105) | Chosen: 205 a second, for one more message. The rest is that the step awaits the slower of two round trips. |
+
 ## The cost of an add
 
 Execute, prepare and commit of one `row.add` on a leader with a stub store, with the CPU cache overwritten

@@ -20,6 +20,7 @@ import io.twofold.runtime.Invariants;
 import io.twofold.runtime.Message;
 import io.twofold.transaction.AttemptRef;
 import io.twofold.transaction.CommandResults;
+import io.twofold.transaction.LockToken;
 import io.twofold.transaction.MemberRejections;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantRequest.Mode;
@@ -88,6 +89,7 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
 
   private @Nullable RoundMonitor roundMonitor;
   private @Nullable StepResults results;
+  private @Nullable TermConfirmation termConfirmation;
   private @Nullable TransactionError rejection;
 
   /** What all participants have rejected in a write group. */
@@ -199,6 +201,13 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
         if (waiting.requestNumber() == requestNumber && index != NOT_FOUND) {
           getWindow(index)
               .recordLockWait(participants.getSendSequence(index), coordinator.loop.nowMs());
+        }
+      }
+      case ParticipantResponse.Confirming confirming -> {
+        if (phase == Phase.EXECUTING
+            && confirming.requestNumber() == requestNumber
+            && termConfirmation == null) {
+          termConfirmation = new TermConfirmation(coordinator, confirming.lockToken());
         }
       }
       case ParticipantResponse.Preempt preempt -> {
@@ -411,6 +420,9 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
     phase = roundPhase;
     if (phase == Phase.CONFIRMING) {
       endedHoldCountAtConfirm = coordinator.decisionGate.getEndedHoldCount();
+      if (needsTermConfirmation()) {
+        getOrStartTermConfirmation();
+      }
     }
     requestNumber++;
     stageStartMs = coordinator.loop.nowMs();
@@ -496,6 +508,10 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
 
   private void onExecuted(int index, ParticipantResponse.Executed executed) {
     participants.setLockToken(index, executed.lockToken());
+    if (termConfirmation != null && termConfirmation.lockToken != executed.lockToken()) {
+      // R105: the request ran again on another leader, possibly after that confirmation.
+      termConfirmation = null;
+    }
     participantStamp = Math.max(participantStamp, executed.stamp());
     if (executed.voteTokenView().length() > 0) {
       participants.addVote(index, executed.voteTokenView());
@@ -587,20 +603,33 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
    * reads.
    */
   private void finishStep() {
-    if (transaction.key != null && (rejection != null || transaction.isCommitting())) {
+    if (!needsTermConfirmation()) {
       reportStep();
       return;
     }
     phase = Phase.CONFIRMING_TERM;
-    coordinator.confirmTerm(
-        () -> {
-          if (phase == Phase.CONFIRMING_TERM) {
-            reportStep();
-          }
-        });
+    getOrStartTermConfirmation()
+        .runWhenConfirmed(
+            () -> {
+              if (phase == Phase.CONFIRMING_TERM) {
+                reportStep();
+              }
+            });
+  }
+
+  private boolean needsTermConfirmation() {
+    return transaction.key == null || (rejection == null && !transaction.isCommitting());
+  }
+
+  private TermConfirmation getOrStartTermConfirmation() {
+    if (termConfirmation == null) {
+      termConfirmation = new TermConfirmation(coordinator, LockToken.NONE);
+    }
+    return termConfirmation;
   }
 
   private void reportStep() {
+    termConfirmation = null;
     phase = Phase.IDLE;
     // A step that succeeds again after a cut has already collected its results.
     if (results != null && !work.isEmpty()) {

@@ -271,6 +271,20 @@ public sealed interface ParticipantResponse extends AttemptMessage {
     }
   }
 
+  /**
+   * Says that the commands of a step on a single shard have run, and that their confirmation has
+   * begun. The coordinator can confirm its term meanwhile (R105).
+   */
+  record Confirming(AttemptId attempt, ShardId participant, int requestNumber, long lockToken)
+      implements ParticipantResponse, Immutable {
+    private static final int TYPE = 9;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      encodeHeader(TYPE, writer).writeVarint(requestNumber).writeLong(lockToken);
+    }
+  }
+
   /** Answers a CreditProbe: no request up to {@code sendSequence} is still in a message queue. */
   record Credit(AttemptId attempt, ShardId participant, int sendSequence, boolean isCongested)
       implements ParticipantResponse, Immutable {
@@ -322,6 +336,8 @@ public sealed interface ParticipantResponse extends AttemptMessage {
         case Credit.TYPE ->
             new Credit(attempt, participant, reader.readInt(), reader.readBoolean());
         case Waiting.TYPE -> new Waiting(attempt, participant, reader.readVarintAsInt());
+        case Confirming.TYPE ->
+            new Confirming(attempt, participant, reader.readVarintAsInt(), reader.readLong());
         case Preempt.TYPE -> new Preempt(attempt, participant, ErrorCodec.decode(reader));
         default -> throw new DecodingException("unknown participant response type " + type);
       };

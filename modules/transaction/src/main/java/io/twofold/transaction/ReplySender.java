@@ -73,6 +73,13 @@ final class ReplySender<A extends Branch> {
         new ParticipantResponse.Waiting(branch.attempt(), shard, branch.requestNumber));
   }
 
+  void sendConfirming(Branch branch) {
+    send(
+        branch.coordinatorNodeId,
+        new ParticipantResponse.Confirming(
+            branch.attempt(), shard, branch.requestNumber, branch.lockToken));
+  }
+
   void sendPreempt(int nodeId, AttemptRef attempt, TransactionError error) {
     send(nodeId, new ParticipantResponse.Preempt(attempt.attempt(), shard, error));
   }

@@ -151,6 +151,9 @@ final class RequestRunner<A extends Branch> {
     }
     if (!branch.isDistributed) {
       branch.setState(State.CONFIRMING_EXECUTION);
+      if (!branch.isCommitting) {
+        replies.sendConfirming(branch);
+      }
       participant.confirm(cast(branch));
     } else if (branch.isPrepareRequested && isComplete) {
       branch.setState(State.PREPARING);

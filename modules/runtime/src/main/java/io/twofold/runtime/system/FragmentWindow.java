@@ -48,6 +48,12 @@ final class FragmentWindow {
   /** Each delayed byte lowers {@link #burstLimitBytes} by this many. */
   private static final int BURST_LIMIT_DECAY_FACTOR = 4;
 
+  /** The time constant of the unfragmented traffic's rate. It outlasts a collector pause. */
+  private static final double TRAFFIC_DECAY_NS = MILLISECONDS.toNanos(250);
+
+  /** The unfragmented traffic of this long a pause may follow it at once, in fragments. */
+  private static final long COVERED_PAUSE_NS = 4 * SAMPLING_INTERVAL_NS;
+
   private record Sample(long timeNs, int byteCount) {}
 
   /** Whether the receiver's {@link FragmentAssembler} waits for memory. */
@@ -61,10 +67,8 @@ final class FragmentWindow {
   /** The largest limit that the rate within {@link #BURST_INTERVAL_NS} can justify. */
   private long burstLimitBytes = INITIAL_BURST_LIMIT_BYTES;
 
-  private final SlidingSum unfragmentedBytes = new SlidingSum();
-
-  /** The unfragmented bytes of the last round trip and two sampling intervals. */
-  private long recentUnfragmentedBytes;
+  private double unfragmentedBytesPerNs;
+  private long unfragmentedTimeNs;
 
   private int unacknowledgedBytes;
   private int limitBytes = MIN_BYTES;
@@ -112,12 +116,13 @@ final class FragmentWindow {
 
   /**
    * Counts the runs of a frame that bypass the window; {@code byteCount} may be 0. The window is as
-   * large as that traffic, which would otherwise queue behind each of its rare larger runs.
+   * large as that traffic, which would otherwise queue behind each of its rare larger runs, and
+   * after each pause of a loop, when all of its runs are large.
    */
   void onUnfragmentedRunsSent(int byteCount, long nowNs) {
-    recentUnfragmentedBytes =
-        unfragmentedBytes.addSample(
-            new Sample(nowNs, byteCount), getMinRoundTripNs() + 2 * SAMPLING_INTERVAL_NS);
+    double retainedShare = Math.exp((unfragmentedTimeNs - nowNs) / TRAFFIC_DECAY_NS);
+    unfragmentedBytesPerNs = unfragmentedBytesPerNs * retainedShare + byteCount / TRAFFIC_DECAY_NS;
+    unfragmentedTimeNs = nowNs;
   }
 
   /** Returns about how many bytes of fragments the next frame may have. */
@@ -126,7 +131,8 @@ final class FragmentWindow {
       limitBytes = MIN_BYTES;
       frameBytes = MIN_FRAME_BYTES;
     }
-    return frameBytes;
+    return Math.clamp(
+        estimateUnfragmentedBytes(SAMPLING_INTERVAL_NS / 2), frameBytes, Fragments.FRAGMENT_BYTES);
   }
 
   /** Counts a frame with fragment runs of {@code byteCount} bytes. */
@@ -171,7 +177,12 @@ final class FragmentWindow {
     return Math.min(
         MAX_BYTES,
         Math.max(
-            recentUnfragmentedBytes, MIN_BYTES_PER_MS * NANOSECONDS.toMillis(getMinRoundTripNs())));
+            estimateUnfragmentedBytes(getMinRoundTripNs() + COVERED_PAUSE_NS),
+            MIN_BYTES_PER_MS * NANOSECONDS.toMillis(getMinRoundTripNs())));
+  }
+
+  private long estimateUnfragmentedBytes(long durationNs) {
+    return (long) (unfragmentedBytesPerNs * durationNs);
   }
 
   /** Returns 0 before the first acknowledgement. */

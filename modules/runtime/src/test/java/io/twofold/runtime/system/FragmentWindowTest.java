@@ -112,6 +112,20 @@ class FragmentWindowTest {
   }
 
   @Test
+  void backlogOfACollectorPauseLeavesAtOnceInFewFrames() {
+    int bytesPerMs = 20_000;
+    for (int elapsedMs = 0; elapsedMs < 2_000; elapsedMs++) {
+      window.onUnfragmentedRunsSent(bytesPerMs, nowNs);
+      advanceTime(MILLISECONDS.toNanos(1));
+    }
+    advanceTime(MILLISECONDS.toNanos(30));
+    window.onUnfragmentedRunsSent(0, nowNs);
+
+    assertThat(sendMessage(30 * bytesPerMs, 10_000, 3)).isZero();
+    assertThat(acknowledgements).hasSizeLessThan(10);
+  }
+
+  @Test
   void transferAfterAPauseOnALongLinkDoesNotRelyOnTheEarlierBandwidth() {
     transferFor(2, 1_000, 60);
     advanceTime(SECONDS.toNanos(1));

@@ -13,6 +13,7 @@ import io.twofold.runtime.process.Signal;
 import io.twofold.runtime.process.Waiting;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
+import io.twofold.topology.TopologySettings;
 import io.twofold.topology.identity.BootstrapRequest;
 import java.io.Closeable;
 import java.io.IOException;
@@ -306,7 +307,11 @@ public final class LocalCluster implements NodeProcesses {
     MachineSize machine = MachineSize.detect();
     int nodeCount = config.nodes().size();
     List<String> nodeOptions = new ArrayList<>();
-    nodeOptions.add("--loops=" + machine.getLoopCount(nodeCount));
+    nodeOptions.add(
+        "--loops="
+            + (hasExternalDocuments(nodeName)
+                ? machine.getExternalDocumentLoopCount(nodeCount)
+                : machine.getLoopCount(nodeCount)));
     nodeOptions.add("--blocked-peers-file=" + getNode(nodeName).getBlockedPeersFile().path());
     if (exitsWithThisProcess) {
       nodeOptions.add("--exit-with-process=" + ProcessHandle.current().pid());
@@ -316,6 +321,12 @@ public final class LocalCluster implements NodeProcesses {
             installationsByNode.getOrDefault(nodeName, Installation.CURRENT),
             machine.listJavaOptions(nodeCount),
             nodeOptions);
+  }
+
+  private boolean hasExternalDocuments(String nodeName) {
+    return config.settings().get(TopologySettings.DOCUMENT_STORE_SERVERS) > 0
+        && config.nodes().stream()
+            .anyMatch(node -> node.name().equals(nodeName) && node.roles().contains(Role.DOCUMENT));
   }
 
   @Override

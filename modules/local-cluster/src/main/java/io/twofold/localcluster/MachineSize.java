@@ -47,6 +47,14 @@ public record MachineSize(int coreCount, long memoryBytes) {
     return Math.clamp(Math.round(share), 1, MAX_LOOP_COUNT);
   }
 
+  /** A node that converts documents for MongoDB needs twice the time of one that stores them. */
+  int getExternalDocumentLoopCount(int nodeCount) {
+    int count = getLoopCount(nodeCount);
+    return count == 1 || nodeCount == 1 || System.getenv(LOOP_COUNT_VARIABLE) != null
+        ? count
+        : Math.min(2 * count, MAX_LOOP_COUNT);
+  }
+
   /** Gives each coordinator node's loops one leader each. */
   public int getCoordinatorShardCount(int coordinatorNodeCount) {
     return coordinatorNodeCount * getLoopCount(Math.max(1, 3 * coordinatorNodeCount));

@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
@@ -69,6 +71,7 @@ final class ForeignWriteDetector {
   }
 
   private final MongoConnection connection;
+  private final Executor executor;
   private final Supplier<MongoCollection<BsonDocument>> metadata;
   private final ForeignWriteLog foreignWriteLog;
   private final Runnable onDefinitionChanged;
@@ -91,7 +94,8 @@ final class ForeignWriteDetector {
   /** The event that the cursor has returned after a full batch, and that starts the next one. */
   private @Nullable ChangeStreamDocument<BsonDocument> deferredEvent;
 
-  private long lastSaveNanos = System.nanoTime() - SAVE_INTERVAL_NANOS;
+  private CompletableFuture<?> lastSave = CompletableFuture.allOf();
+  private volatile long lastSaveNanos = System.nanoTime() - SAVE_INTERVAL_NANOS;
 
   /** Grows while the stream times out, since it reports no progress through a long oplog. */
   private int timeoutFactor = 1;
@@ -104,7 +108,9 @@ final class ForeignWriteDetector {
       MongoConnection connection,
       ForeignWriteLog foreignWriteLog,
       Runnable onDefinitionChanged,
-      Consumer<Registration> onIndexesChanged) {
+      Consumer<Registration> onIndexesChanged,
+      Executor executor) {
+    this.executor = executor;
     this.onIndexesChanged = onIndexesChanged;
     this.onDefinitionChanged = onDefinitionChanged;
     this.connection = connection;
@@ -332,9 +338,13 @@ final class ForeignWriteDetector {
   private void advancePosition(Position end) {
     position = end;
     lastChecked = end;
-    if (timeoutFactor > 1 || System.nanoTime() - lastSaveNanos > SAVE_INTERVAL_NANOS) {
-      // Reads wait for this write, and its loss only repeats a part of the stream.
-      savePosition(end, WriteConcern.W1.withJournal(false));
+    // The loss of a saved position only repeats a part of the stream.
+    Runnable save = () -> savePosition(end, WriteConcern.W1.withJournal(false));
+    if (timeoutFactor > 1) {
+      save.run();
+    } else if (System.nanoTime() - lastSaveNanos > SAVE_INTERVAL_NANOS && lastSave.isDone()) {
+      // Reads wait for this poll, and the server queues a write behind the flushes.
+      lastSave = CompletableFuture.runAsync(save, executor);
     }
     if (timeoutFactor > 1 || lastFlush != null) {
       // The next cursor has the normal timeout, and omits the new leader's session.

@@ -98,7 +98,7 @@ final class ManagedDatabase {
         new ForeignWriteLog(() -> Registration.getCollection(connection), shardIndexes);
     this.detector =
         new ForeignWriteDetector(
-            connection, foreignWriteLog, () -> verified = null, this::reloadIndexes);
+            connection, foreignWriteLog, () -> verified = null, this::reloadIndexes, executor);
     this.attachments = new AttachmentMarkers(() -> Registration.getCollection(connection));
     this.fences = new FencingTokens(() -> Registration.getCollection(connection));
   }

@@ -1,5 +1,7 @@
 package io.twofold.mongodb;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.StoredDocument;
 import io.twofold.document.json.Edit;
@@ -7,10 +9,10 @@ import io.twofold.document.json.EditException;
 import io.twofold.document.json.JsonPointers;
 import io.twofold.model.ErrorCode;
 import io.twofold.mongodb.bson.JsonToBson;
+import io.twofold.mongodb.bson.PlainJson;
+import java.util.ArrayList;
 import java.util.List;
-import org.bson.BsonArray;
 import org.bson.BsonDocument;
-import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 sealed interface MongoPatch extends DocumentDatabase.EncodedPatch {
   /** An array index takes up to this many more bytes than the first one does. */
   int MAX_EXTRA_INDEX_BYTES = 6;
+
+  int EMPTY_CONTAINER_BYTES = 5;
 
   /** Appends to one array, which needs no read of the body. */
   record Push(String field, RawBsonDocument each, int storedSize, int requestSize)
@@ -43,6 +47,10 @@ sealed interface MongoPatch extends DocumentDatabase.EncodedPatch {
     if (body == null) {
       return new Replacement(RecordFormat.toBytes(new BsonDocument()), 0);
     }
+    if (body[0] == '{' && PlainJson.isPlain(body)) {
+      byte[] fields = PlainJson.encodeObject(body);
+      return new Replacement(fields, fields.length);
+    }
     FieldEncoder encoder = new FieldEncoder(RecordFormat.VALUE, body.length);
     JsonToBson.streamValue(body, encoder);
     byte[] fields = encoder.finishDocument();
@@ -61,32 +69,49 @@ sealed interface MongoPatch extends DocumentDatabase.EncodedPatch {
     if (tokens.isEmpty() || !RecordFormat.isFieldName(tokens.getFirst())) {
       return null;
     }
-    FieldEncoder values = new FieldEncoder("$each", 0);
-    values.startArray();
+    List<byte[]> values = new ArrayList<>(patch.size());
     for (Edit edit : patch) {
       if (!(edit instanceof Edit.Append append) || !append.path().equals(path)) {
         return null;
       }
-      JsonToBson.streamValue(append.value(), values);
+      values.add(append.value());
     }
-    values.endArray();
-    BsonValue emptyBody = new BsonArray();
-    for (String token : tokens.reversed()) {
+    byte[] each = tryEncodeEach(values);
+    int emptyBodySize = EMPTY_CONTAINER_BYTES;
+    for (String token : tokens) {
       if (!isPlainName(token)) {
         return null;
       }
-      emptyBody = new BsonDocument(token, emptyBody);
+      // An element has a type byte, and a zero byte after its name.
+      emptyBodySize += EMPTY_CONTAINER_BYTES + 2 + token.getBytes(UTF_8).length;
     }
-    byte[] each = values.finishDocument();
     if (each == null) {
       return null;
     }
     int baseSize =
-        storedSize > 0 ? storedSize : RecordFormat.toBytes(emptyBody.asDocument()).length;
+        storedSize > 0 ? storedSize : emptyBodySize;
     long size = (long) baseSize + each.length + (long) MAX_EXTRA_INDEX_BYTES * patch.size();
-    return size <= RecordFormat.MAX_BODY_SIZE && values.hasOnlyPlainNames()
+    return size <= RecordFormat.MAX_BODY_SIZE
         ? new Push(String.join(".", tokens), new RawBsonDocument(each), (int) size, each.length)
         : null;
+  }
+
+  /** Returns null if the values are too large, or have a name that an update would interpret. */
+  private static byte @Nullable [] tryEncodeEach(List<byte[]> values) {
+    long textBytes = 0;
+    boolean isPlain = true;
+    for (byte[] value : values) {
+      textBytes += value.length;
+      isPlain = isPlain && textBytes <= PlainJson.MAX_BYTES && PlainJson.isPlain(value);
+    }
+    if (isPlain) {
+      return PlainJson.encodeArrayField("$each", values, (int) textBytes);
+    }
+    FieldEncoder encoder = new FieldEncoder("$each", 0);
+    encoder.startArray();
+    values.forEach(value -> JsonToBson.streamValue(value, encoder));
+    encoder.endArray();
+    return encoder.hasOnlyPlainNames() ? encoder.finishDocument() : null;
   }
 
   /** Returns whether update operators treat {@code name} as nothing but a name. */

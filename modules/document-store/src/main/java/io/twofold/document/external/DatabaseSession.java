@@ -18,6 +18,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * One leader's calls to its database: one batch of writes at a time, beside the calls of its {@link
@@ -229,10 +230,6 @@ final class DatabaseSession {
     return appliedCatalog;
   }
 
-  List<ByteKey> getSentKeys() {
-    return sentWrites.stream().map(queued -> queued.write.key()).toList();
-  }
-
   boolean hasNewCatalog() {
     return collections.getCatalog().version() > appliedCatalog.version();
   }
@@ -276,7 +273,7 @@ final class DatabaseSession {
     sentWrites = includesWrites ? takeBatch() : List.of();
     int confirmationCount = confirmations.size();
     lastWriteMs = loop.nowMs();
-    long checkCount = reader.onWriteSent(getSentKeys());
+    long checkCount = reader.onWriteSent(sentWrites.stream().map(queued -> queued.write.key()).collect(Collectors.toSet()));
     long cacheGeneration = cache.getGeneration();
     calls.await(
         database.write(
@@ -315,7 +312,7 @@ final class DatabaseSession {
       }
     }
     sentWrites = List.of();
-    reader.requestCheck();
+    reader.onWriteRejected();
     isWriting = false;
     scheduleCalls();
   }

@@ -6,7 +6,6 @@ import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -39,7 +38,10 @@ final class SessionReader {
   private final Set<Integer> reportedIds = new TreeSet<>();
 
   /** The keys of each write that has overlapped the running read. */
-  private final Set<ByteKey> overlappingKeys = new HashSet<>();
+  private final List<Set<ByteKey>> overlappingBatches = new ArrayList<>();
+
+  /** The keys of the last write that was sent, until it commits or is rejected. */
+  private Set<ByteKey> sentKeys = Set.of();
 
   private long checkCount;
 
@@ -98,18 +100,22 @@ final class SessionReader {
   }
 
   /** Returns the argument for {@link #onWriteCommitted}. */
-  long onWriteSent(List<ByteKey> keys) {
+  long onWriteSent(Set<ByteKey> keys) {
+    sentKeys = keys;
     if (isCalling) {
-      overlappingKeys.addAll(keys);
+      overlappingBatches.add(keys);
     }
     return checkCount;
   }
 
   void onWriteCommitted(long checkCountAtSend) {
+    sentKeys = Set.of();
     hasRaisedFenceSinceCheck = checkCountAtSend == checkCount;
   }
 
-  void requestCheck() {
+  /** The cause may be a foreign write, so a check precedes the next call. */
+  void onWriteRejected() {
+    sentKeys = Set.of();
     nextCheckMs = Long.MIN_VALUE;
   }
 
@@ -126,8 +132,9 @@ final class SessionReader {
     hasRaisedFenceSinceCheck = false;
     reportedIds.clear();
     checkCount++;
+    overlappingBatches.clear();
     isCalling = true;
-    requestCheck();
+    nextCheckMs = Long.MIN_VALUE;
     calls.await(
         database.findForeignWrites(collections.getCatalog(), drainedIds),
         found -> {
@@ -168,8 +175,8 @@ final class SessionReader {
       return;
     }
     isCalling = true;
-    overlappingKeys.clear();
-    overlappingKeys.addAll(session.getSentKeys());
+    overlappingBatches.clear();
+    overlappingBatches.add(sentKeys);
     long minFence = session.fence.getMin();
     calls.await(
         database.read(session.getAppliedCatalog(), keys, DocumentDatabase.LATEST),
@@ -190,12 +197,21 @@ final class SessionReader {
     boolean hasOutdatedKey =
         currentKeys.removeIf(
             key ->
-                overlappingKeys.contains(key)
+                isOverlapped(key)
                     && !hasCachedVersion(key, result.documents().get(key)));
     reads.completeReads(currentKeys, result, session.getLastVersion());
     needsExclusiveRead = hasOutdatedKey;
     isCalling = false;
     session.scheduleCalls();
+  }
+
+  private boolean isOverlapped(ByteKey key) {
+    for (Set<ByteKey> batch : overlappingBatches) {
+      if (batch.contains(key)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean hasCachedVersion(ByteKey key, @Nullable StoredDocument document) {

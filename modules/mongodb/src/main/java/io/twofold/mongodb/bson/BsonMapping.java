@@ -23,7 +23,9 @@ public enum BsonMapping implements ValueMapping {
 
   @Override
   public byte[] normalize(byte[] value) {
-    return BsonToJson.formatStream(sink -> JsonToBson.streamValue(value, sink), value.length);
+    return PlainJson.isPlain(value)
+        ? value
+        : BsonToJson.formatStream(sink -> JsonToBson.streamValue(value, sink), value.length);
   }
 
   @Override
@@ -82,6 +84,9 @@ public enum BsonMapping implements ValueMapping {
 
   /** Refuses a binary whose content the server could reject (R9). Returns the invalid dates. */
   private static Set<String> validateWrittenValue(byte[] text) {
+    if (PlainJson.isPlain(text)) {
+      return Set.of();
+    }
     return JsonToBson.streamValue(
         text,
         new ValueVisitor(

@@ -12,6 +12,12 @@ import org.bson.Document;
 
 /** One member of a {@link MongoReplicaSet}. */
 public final class MongoServer extends ServerProcess {
+  private static final String ENGINE_OPTION = "--wiredTigerEngineConfigString=";
+
+  /** The default targets make eviction recompress each appended document again and again. */
+  private static final String EVICTION_TARGETS =
+      "eviction_dirty_target=40,eviction_dirty_trigger=60,eviction_updates_target=30,eviction_updates_trigger=50";
+
   private final List<String> options;
 
   MongoServer(Path directory, int port, List<String> options) {
@@ -47,13 +53,14 @@ public final class MongoServer extends ServerProcess {
             "--nounixsocket",
             "--replSet=" + MongoReplicaSet.NAME,
             "--oplogSize=1024",
-            // The default targets make eviction recompress each appended document again and again.
-            "--wiredTigerEngineConfigString=eviction_dirty_target=40,eviction_dirty_trigger=60,"
-                + "eviction_updates_target=30,eviction_updates_trigger=50",
             "--quiet",
             "--slowms=1000",
             "--setParameter=shutdownTimeoutMillisForSignaledShutdown=100");
-    return Stream.concat(command, options.stream()).toList();
+    boolean hasEngineOption = options.stream().anyMatch(option -> option.startsWith(ENGINE_OPTION));
+    return Stream.concat(
+            Stream.concat(command, options.stream()),
+            hasEngineOption ? Stream.empty() : Stream.of(ENGINE_OPTION + EVICTION_TARGETS))
+        .toList();
   }
 
   @Override

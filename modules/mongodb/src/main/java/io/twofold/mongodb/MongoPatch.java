@@ -88,8 +88,7 @@ sealed interface MongoPatch extends DocumentDatabase.EncodedPatch {
     if (each == null) {
       return null;
     }
-    int baseSize =
-        storedSize > 0 ? storedSize : emptyBodySize;
+    int baseSize = storedSize > 0 ? storedSize : emptyBodySize;
     long size = (long) baseSize + each.length + (long) MAX_EXTRA_INDEX_BYTES * patch.size();
     return size <= RecordFormat.MAX_BODY_SIZE
         ? new Push(String.join(".", tokens), new RawBsonDocument(each), (int) size, each.length)

@@ -18,8 +18,21 @@ class PlainJsonTest {
       List.of("a", "b", "id", "0", "x y", "a$", "e", "$date", "_id", "a.b", "", "é", "\\u0000");
   private static final List<String> SCALARS =
       List.of(
-          "true", "false", "null", "1e5", "1.5E-3", "2147483647", "2147483648", "-2147483648",
-          "-2147483649", "\"\"", "\"$a.b:/<~\"", "\"1e5\"", "\"\\\"\"", "\"é\"", "\"\u007f\"");
+          "true",
+          "false",
+          "null",
+          "1e5",
+          "1.5E-3",
+          "2147483647",
+          "2147483648",
+          "-2147483648",
+          "-2147483649",
+          "\"\"",
+          "\"$a.b:/<~\"",
+          "\"1e5\"",
+          "\"\\\"\"",
+          "\"é\"",
+          "\"\u007f\"");
 
   private final SplittableRandom random = new SplittableRandom(1);
 
@@ -70,7 +83,9 @@ class PlainJsonTest {
   private String drawNumber() {
     return (random.nextBoolean() ? "-" : "")
         + (random.nextInt(3) == 0 ? "0" : random.nextInt(1, 10) + drawDigits(random.nextInt(14)))
-        + (random.nextInt(4) == 0 ? "" : "." + drawDigits(random.nextInt(1, 1 + random.nextInt(1, 14))));
+        + (random.nextInt(4) == 0
+            ? ""
+            : "." + drawDigits(random.nextInt(1, 1 + random.nextInt(1, 14))));
   }
 
   private String drawDigits(int count) {

@@ -273,7 +273,9 @@ final class DatabaseSession {
     sentWrites = includesWrites ? takeBatch() : List.of();
     int confirmationCount = confirmations.size();
     lastWriteMs = loop.nowMs();
-    long checkCount = reader.onWriteSent(sentWrites.stream().map(queued -> queued.write.key()).collect(Collectors.toSet()));
+    long checkCount =
+        reader.onWriteSent(
+            sentWrites.stream().map(queued -> queued.write.key()).collect(Collectors.toSet()));
     long cacheGeneration = cache.getGeneration();
     calls.await(
         database.write(

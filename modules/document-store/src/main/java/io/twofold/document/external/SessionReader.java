@@ -196,9 +196,7 @@ final class SessionReader {
     List<ByteKey> currentKeys = new ArrayList<>(keys);
     boolean hasOutdatedKey =
         currentKeys.removeIf(
-            key ->
-                isOverlapped(key)
-                    && !hasCachedVersion(key, result.documents().get(key)));
+            key -> isOverlapped(key) && !hasCachedVersion(key, result.documents().get(key)));
     reads.completeReads(currentKeys, result, session.getLastVersion());
     needsExclusiveRead = hasOutdatedKey;
     isCalling = false;

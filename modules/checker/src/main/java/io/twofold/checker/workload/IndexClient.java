@@ -12,14 +12,16 @@ import java.util.function.Consumer;
 /** Adds and drops an index while others write its table, and records each read that it serves. */
 final class IndexClient {
   private static final String NAME = "changing";
-  private static final int MAX_CHANGE_DELAY_MS = 1_500;
+  
   private static final int MAX_READ_DELAY_MS = 100;
 
   private final Session session;
   private final ActionGenerator generator;
   private final Consumer<SchemaChange> changeSender;
+ private final int maxLifetimeMs;
 
-  IndexClient(Session session, ActionGenerator generator, Consumer<SchemaChange> changeSender) {
+  IndexClient(Session session, ActionGenerator generator, Consumer<SchemaChange> changeSender, int maxLifetimeMs) {
+ this.maxLifetimeMs = maxLifetimeMs;
     this.session = session;
     this.generator = generator;
     this.changeSender = changeSender;
@@ -36,6 +38,7 @@ final class IndexClient {
   void start() {
     sendChange(true);
     readIndex();
+ new SnapshotClient(session, () -> generator.drawIndexComparison(NAME), "COMMITTED.on_changing_index_snapshot").scheduleOpen();
   }
 
   private void sendChange(boolean isAddition) {
@@ -46,7 +49,7 @@ final class IndexClient {
         isAddition
             ? new SchemaChange.AddIndex(RowRegister.TABLE, NAME, RowRegister.SLOT_INDEX.columns())
             : new SchemaChange.DropIndex(RowRegister.TABLE, NAME));
-    int maxDelayMs = isAddition ? MAX_CHANGE_DELAY_MS : MAX_CHANGE_DELAY_MS / 5;
+    int maxDelayMs = isAddition ? maxLifetimeMs : maxLifetimeMs / 5;
     session.schedule(session.drawInt(maxDelayMs), () -> sendChange(!isAddition));
   }
 

@@ -1,5 +1,6 @@
 package io.twofold.checker.workload;
 
+import java.util.function.Supplier;
 import io.twofold.checker.Transaction;
 import io.twofold.model.Request;
 import java.util.Iterator;
@@ -16,11 +17,14 @@ final class SnapshotClient {
   private static final int MAX_READ_COUNT = 12;
 
   private final Session session;
-  private final ActionGenerator generator;
+  private final Supplier<List<Action>> readSupplier;
+ private final String counterName;
 
-  SnapshotClient(Session session, ActionGenerator generator) {
+  /** {@code counterName} counts the successful reads among the replies. */
+ SnapshotClient(Session session, Supplier<List<Action>> readSupplier, String counterName) {
     this.session = session;
-    this.generator = generator;
+    this.readSupplier = readSupplier;
+ this.counterName = counterName;
   }
 
   void scheduleOpen() {
@@ -32,7 +36,7 @@ final class SnapshotClient {
   private void openSnapshot() {
     // Drawn first, so that they name no counter that is created after the snapshot.
     List<List<Action>> reads =
-        Stream.generate(generator::drawSnapshotReads)
+        Stream.generate(readSupplier)
             .limit(1 + session.drawInt(MAX_READ_COUNT))
             .toList();
     TransactionRecorder recorder = new TransactionRecorder(session, null);
@@ -64,8 +68,8 @@ final class SnapshotClient {
         reply -> {
           if (reply.isCommitted()) {
             recorder.addSnapshotReads(actions, reply);
-            session.replyCounts().merge("COMMITTED.on_snapshot", 1L, Long::sum);
-          } else if (!Session.isRetryable(reply)) {
+            session.replyCounts().merge(counterName, 1L, Long::sum);
+          } else if (!Session.isRetryable(reply) && !IndexClient.isIndexAbsent(reply)) {
             session.reportReply("a read has no condition", request, reply);
           }
           session.schedule(

@@ -44,7 +44,7 @@ public record Verification(
     int rate,
     WorkloadOptions workloadOptions,
     PrintStream progress) {
-  private static final int INDEX_CHANGE_TIMEOUT_SECONDS = 5;
+  private static final int MAX_INDEX_LIFETIME_MS = 15_000;
   private static final int VEHICLES_PER_RATE = 10;
   private static final double DUPLICATE_RATE = 0.2;
   private static final long FINISH_TIMEOUT_SECONDS = 120;
@@ -132,8 +132,7 @@ public record Verification(
     workload.startIndexChanges(
         change -> {
           var _ =
-              client.changeSchema(change).orTimeout(INDEX_CHANGE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-        });
+              client.changeSchema(change).orTimeout(MAX_INDEX_LIFETIME_MS, TimeUnit.MILLISECONDS); }, MAX_INDEX_LIFETIME_MS);
     expiry.forEach(ExpiryWorkload::start);
     Settings settings = cluster.getConfig().settings();
     detachments.start(

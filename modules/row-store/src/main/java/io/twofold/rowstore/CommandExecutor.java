@@ -10,8 +10,6 @@ import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteSlice;
-import io.twofold.runtime.ByteWriter;
-import io.twofold.transaction.Branch;
 import io.twofold.transaction.CommandCursor;
 import io.twofold.transaction.CommandResults;
 import io.twofold.transaction.ExecutionBudget;
@@ -43,6 +41,7 @@ final class CommandExecutor {
   private final EscrowAdd escrowAdd = new EscrowAdd(command);
   private final RowEvaluator evaluator = new RowEvaluator();
   private final IndexWriter indexWriter;
+  private final RowLoader loader;
   private final RowEditor editor = new RowEditor();
   private final ExecutionBudget budget = new ExecutionBudget();
   private final RuleEvaluator ruleEvaluator = new RuleEvaluator(evaluator, budget);
@@ -58,6 +57,7 @@ final class CommandExecutor {
     this.restrictions = restrictions;
     this.lockTable = participant.getLockTable();
     this.rowMemory = participant.getRowMemory();
+    this.loader = new RowLoader(participant, restrictions, editor);
     this.indexWriter = new IndexWriter(participant);
   }
 
@@ -85,7 +85,7 @@ final class CommandExecutor {
     } catch (Rejection rejection) {
       TransactionError error = rejection.toError(commands.operationIndex());
       // The rejected command keeps its lock and its row (R12).
-      if (error.code() == ErrorCode.TOO_LARGE || reserveLockedBytes(branch)) {
+      if (error.code() == ErrorCode.TOO_LARGE || RowLoader.reserveLockedBytes(branch)) {
         branch.reject(error);
       }
       return;
@@ -116,25 +116,11 @@ final class CommandExecutor {
     requireWithinLimit(branch.getResultBytes(), Limits.MAX_RESULT_BYTES, "results");
     requireWithinLimit(branch.writtenBytes, Limits.MAX_REQUEST_BYTES, "written rows");
 
-    if (!reserveLockedBytes(branch)) {
+    if (!RowLoader.reserveLockedBytes(branch)) {
       return false;
     }
     branch.completeCommand(isKept ? result : NO_RESULT);
     return true;
-  }
-
-  private static long measureLockedBytes(RowBranch branch) {
-    return branch.loadedBytes + (long) Branch.BYTES_PER_LOCK * branch.getHoldCount();
-  }
-
-  /** Returns false if that has ended the request for lack of memory. */
-  private static boolean reserveLockedBytes(RowBranch branch) {
-    long missingBytes =
-        measureLockedBytes(branch)
-            + branch.changeBytes
-            + branch.paddingBytes
-            - branch.getDataBytes();
-    return missingBytes <= 0 || branch.reserveData(missingBytes);
   }
 
   private boolean usesSeveralModes(CommandCursor commands) {
@@ -196,12 +182,12 @@ final class CommandExecutor {
       return null;
     }
     RowHold hold = acquireLocks(branch, layout);
-    if (hold == null || !unloadOutdatedRow(branch, layout, hold)) {
+    if (hold == null || !loader.unloadOutdatedRow(branch, layout, hold)) {
       return null;
     }
     // The old row tells which index entries a put or delete changes.
     boolean needsRow = command.needsRow() || !layout.getIndexes().isEmpty();
-    if (needsRow && hold.afterImage == null && !loadRow(branch, hold, command.getKey())) {
+    if (needsRow && hold.afterImage == null && !loader.loadRow(branch, hold, command.getKey())) {
       return null;
     }
     budget.addExaminedBytes(hold.measureOwnRow());
@@ -221,23 +207,6 @@ final class CommandExecutor {
       }
     }
     return result;
-  }
-
-  /**
-   * Returns false while earlier adds keep a row that accepted rows may have replaced. If those
-   * abort, an add to that row would overwrite the accepted one, so it waits for them.
-   */
-  private boolean unloadOutdatedRow(RowBranch branch, TableLayout layout, RowHold hold) {
-    LockedRow row = hold.getRow();
-    row.unloadIfOlder(layout.getAlteredVersion(), hold);
-    if (row.predatesAttachment(layout.getAttachedVersion())
-        && restrictions.mayAcceptForeignRows()) {
-      if (lockTable.acquire(branch, row.getKey(), LockMode.EXCLUSIVE, branch) == null) {
-        return false;
-      }
-      row.unloadIfOlder(layout.getAlteredVersion(), hold);
-    }
-    return true;
   }
 
   /** Locks the command's key. A write first takes the intention locks that scans conflict with. */
@@ -262,45 +231,6 @@ final class CommandExecutor {
             && layout.getIndexes().hasAnyColumn(command.getValues());
     LockMode mode = isUpgraded || addsToIndex ? LockMode.EXCLUSIVE : command.getLockMode();
     return (RowHold) lockTable.acquire(branch, key, mode, branch);
-  }
-
-  /** Returns whether the row is in memory. If not, the branch continues once it is. */
-  private boolean loadRow(RowBranch branch, RowHold hold, ByteSlice key) {
-    LockedRow row = hold.getRow();
-    if (row.isLoaded()) {
-      return true;
-    }
-    ByteWriter buffer = editor.clearOutput();
-    switch (store.readFromMemory(key, buffer)) {
-      case PRESENT -> acceptRow(branch, hold, buffer.toByteArray());
-      case ABSENT -> acceptRow(branch, hold, null);
-      case UNKNOWN -> readRow(branch, hold);
-    }
-    row.cacheHint = store.getCacheHint();
-    return row.isLoaded();
-  }
-
-  private void readRow(RowBranch branch, RowHold hold) {
-    LockedRow row = hold.getRow();
-    store.getIfNeeded(
-        row.getKey(),
-        branch::isActive,
-        storedRow -> {
-          if (!branch.isActive()) {
-            return;
-          }
-          acceptRow(branch, hold, storedRow);
-          if (branch.isWaitingForRow) {
-            branch.isWaitingForRow = false;
-            branch.run();
-          }
-        });
-    branch.isWaitingForRow = !row.isLoaded();
-  }
-
-  private static void acceptRow(RowBranch branch, RowHold hold, byte @Nullable [] storedRow) {
-    hold.getRow().load(storedRow);
-    branch.addLoadedBytes(hold, RowHold.estimateHeapBytes(storedRow));
   }
 
   /** Runs a command under a shared or exclusive lock. */
@@ -412,22 +342,13 @@ final class CommandExecutor {
       return null;
     }
     branch.runningScan = execution;
-    ScanPage page = execution.advance(key -> loadIndexedRow(branch, layout, key));
+    ScanPage page = execution.advance(loader);
     if (page == null) {
       return null;
     }
     branch.runningScan = null;
     return new RowResult(Math.max(scan.columnCount(), layout.getColumnCount()), page.toBytes())
         .toBytes();
-  }
-
-  private @Nullable RowHold loadIndexedRow(RowBranch branch, TableLayout layout, byte[] key) {
-    RowHold hold = (RowHold) lockTable.acquire(branch, key, LockMode.SHARED, branch);
-    boolean isLoaded =
-        hold != null
-            && unloadOutdatedRow(branch, layout, hold)
-            && (hold.afterImage != null || loadRow(branch, hold, ByteSlice.of(key)));
-    return isLoaded && reserveLockedBytes(branch) ? hold : null;
   }
 
   private void requireWithinLimit(long byteCount, long limit, String subject) throws Rejection {

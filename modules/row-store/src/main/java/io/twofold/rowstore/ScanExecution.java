@@ -18,11 +18,6 @@ import org.jspecify.annotations.Nullable;
  * has committed by the time it has the lock. An index scan then locks and reads each entry's row.
  */
 final class ScanExecution {
-  /** Locks a row shared and loads it. */
-  interface RowLoader {
-    /** Returns null if the branch must wait or has ended. */
-    @Nullable RowHold loadRow(byte[] key);
-  }
 
   private final RowParticipant participant;
   private final RowBranch branch;
@@ -68,7 +63,7 @@ final class ScanExecution {
     IndexPage rows = indexPage != null ? indexPage : new IndexPage(layout, scan, lockedPage);
     indexPage = rows;
     for (byte[] rowKey; (rowKey = rows.findNextRowKey()) != null; ) {
-      RowHold hold = loader.loadRow(rowKey);
+      RowHold hold = loader.loadIndexedRow(branch, layout, rowKey);
       if (hold == null) {
         return null;
       }

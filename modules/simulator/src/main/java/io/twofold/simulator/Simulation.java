@@ -56,7 +56,7 @@ public final class Simulation {
   private static final int FINAL_OUTCOME_TIMEOUT_MS = 5_000;
   private static final long CLEANUP_TIMEOUT_MS = 5_000;
   private static final int MAX_INDEX_LIFETIME_MS = 1_500;
-private static final long STATUS_PROPAGATION_MS = 300;
+  private static final long STATUS_PROPAGATION_MS = 300;
   private static final String PROBE_COLLECTION = "progress_probe";
 
   private final SimulatedWorld world;
@@ -143,7 +143,9 @@ private static final long STATUS_PROPAGATION_MS = 300;
     if (world.random().nextInt(3) == 0) {
       workload.startIndexChanges(
           change -> {
-            var _ = cluster.callGateway(service -> service.changeSchema(change)); }, MAX_INDEX_LIFETIME_MS);
+            var _ = cluster.callGateway(service -> service.changeSchema(change));
+          },
+          MAX_INDEX_LIFETIME_MS);
     }
     upgrades.startAtRandom(scenario.durationMs());
     for (int round = 0; round < scenario.roundCount(); round++) {

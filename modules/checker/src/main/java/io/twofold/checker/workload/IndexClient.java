@@ -12,16 +12,20 @@ import java.util.function.Consumer;
 /** Adds and drops an index while others write its table, and records each read that it serves. */
 final class IndexClient {
   private static final String NAME = "changing";
-  
+
   private static final int MAX_READ_DELAY_MS = 100;
 
   private final Session session;
   private final ActionGenerator generator;
   private final Consumer<SchemaChange> changeSender;
- private final int maxLifetimeMs;
+  private final int maxLifetimeMs;
 
-  IndexClient(Session session, ActionGenerator generator, Consumer<SchemaChange> changeSender, int maxLifetimeMs) {
- this.maxLifetimeMs = maxLifetimeMs;
+  IndexClient(
+      Session session,
+      ActionGenerator generator,
+      Consumer<SchemaChange> changeSender,
+      int maxLifetimeMs) {
+    this.maxLifetimeMs = maxLifetimeMs;
     this.session = session;
     this.generator = generator;
     this.changeSender = changeSender;
@@ -38,7 +42,11 @@ final class IndexClient {
   void start() {
     sendChange(true);
     readIndex();
- new SnapshotClient(session, () -> generator.drawIndexComparison(NAME), "COMMITTED.on_changing_index_snapshot").scheduleOpen();
+    new SnapshotClient(
+            session,
+            () -> generator.drawIndexComparison(NAME),
+            "COMMITTED.on_changing_index_snapshot")
+        .scheduleOpen();
   }
 
   private void sendChange(boolean isAddition) {

@@ -1,10 +1,10 @@
 package io.twofold.checker.workload;
 
-import java.util.function.Supplier;
 import io.twofold.checker.Transaction;
 import io.twofold.model.Request;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -18,13 +18,13 @@ final class SnapshotClient {
 
   private final Session session;
   private final Supplier<List<Action>> readSupplier;
- private final String counterName;
+  private final String counterName;
 
   /** {@code counterName} counts the successful reads among the replies. */
- SnapshotClient(Session session, Supplier<List<Action>> readSupplier, String counterName) {
+  SnapshotClient(Session session, Supplier<List<Action>> readSupplier, String counterName) {
     this.session = session;
     this.readSupplier = readSupplier;
- this.counterName = counterName;
+    this.counterName = counterName;
   }
 
   void scheduleOpen() {
@@ -36,9 +36,7 @@ final class SnapshotClient {
   private void openSnapshot() {
     // Drawn first, so that they name no counter that is created after the snapshot.
     List<List<Action>> reads =
-        Stream.generate(readSupplier)
-            .limit(1 + session.drawInt(MAX_READ_COUNT))
-            .toList();
+        Stream.generate(readSupplier).limit(1 + session.drawInt(MAX_READ_COUNT)).toList();
     TransactionRecorder recorder = new TransactionRecorder(session, null);
     session.send(
         new Request.OpenSnapshot(session.timeoutMs()),

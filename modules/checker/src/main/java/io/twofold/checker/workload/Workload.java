@@ -109,7 +109,7 @@ public final class Workload {
    * Adds, reads and drops an index until the end.
    *
    * @param changeSender sends a change, which may fail
- * @param maxLifetimeMs bounds the time from an addition to its drop
+   * @param maxLifetimeMs bounds the time from an addition to its drop
    */
   public void startIndexChanges(Consumer<SchemaChange> changeSender, int maxLifetimeMs) {
     scheduler.schedule(0, new IndexClient(session, generator, changeSender, maxLifetimeMs)::start);
@@ -122,7 +122,8 @@ public final class Workload {
         () -> {
           counters.createRows(options.keyCount());
           for (int i = 0; i < SNAPSHOT_CLIENT_COUNT; i++) {
-            new SnapshotClient(session, generator::drawSnapshotReads, "COMMITTED.on_snapshot").scheduleOpen();
+            new SnapshotClient(session, generator::drawSnapshotReads, "COMMITTED.on_snapshot")
+                .scheduleOpen();
           }
           for (int i = 0; i < options.clientCount(); i++) {
             scheduleTransaction();

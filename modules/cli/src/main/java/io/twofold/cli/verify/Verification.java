@@ -132,7 +132,9 @@ public record Verification(
     workload.startIndexChanges(
         change -> {
           var _ =
-              client.changeSchema(change).orTimeout(MAX_INDEX_LIFETIME_MS, TimeUnit.MILLISECONDS); }, MAX_INDEX_LIFETIME_MS);
+              client.changeSchema(change).orTimeout(MAX_INDEX_LIFETIME_MS, TimeUnit.MILLISECONDS);
+        },
+        MAX_INDEX_LIFETIME_MS);
     expiry.forEach(ExpiryWorkload::start);
     Settings settings = cluster.getConfig().settings();
     detachments.start(

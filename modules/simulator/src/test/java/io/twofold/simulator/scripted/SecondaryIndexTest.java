@@ -107,8 +107,9 @@ final class SecondaryIndexTest extends SplittableCluster {
     waitFor(addition);
 
     assertThat(listIds(null)).isEqualTo(EXPECTED_IDS);
-    assertThat(call(new Request.ReadSnapshot(snapshot, List.of(ALL), 0)).error().code())
-        .isEqualTo(ErrorCode.SNAPSHOT_LOST);
+    Reply refusal = call(new Request.ReadSnapshot(snapshot, List.of(ALL), 0));
+    assertThat(refusal.status()).isEqualTo(Status.RETRY);
+    assertThat(refusal.error().code()).isEqualTo(ErrorCode.SNAPSHOT_LOST);
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
+import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.ReplicatedStore;
@@ -316,6 +317,10 @@ final class ViewReader {
           try {
             return read.evaluator().evaluate(page.entries(), page.resumeKey());
           } catch (TwofoldException e) {
+            // An operation index would make it a rejection.
+            if (e.getStatus() != Status.ABORTED) {
+              throw e;
+            }
             throw new TwofoldException(
                 e.getStatus(),
                 new TransactionError(

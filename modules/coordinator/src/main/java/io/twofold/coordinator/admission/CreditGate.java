@@ -29,6 +29,14 @@ public final class CreditGate {
   /** The node's backlog includes the waiters that their participant serves in this time. */
   private static final int BACKLOG_HORIZON_MS = 500;
 
+  /**
+   * How many waiters may move on to another participant's queue for each answer and each tick.
+   * While all windows are full, each credit would otherwise move a whole queue.
+   */
+  private static final int MAX_MOVES_PER_ANSWER = 2;
+
+  private static final int MAX_MOVES_PER_TICK = 32;
+
   /** An attempt that waits for credit. Its origin time and sequence never change. */
   public interface Waiter {
     /** Returns the Unix time at which the transaction was first requested. A resend keeps it. */
@@ -47,6 +55,9 @@ public final class CreditGate {
     /** The most waiters of {@link #queue} that count toward the node's backlog. */
     int maxBacklogCount;
 
+    /** The replies of about the last {@link #BACKLOG_HORIZON_MS}, as a decaying sum. */
+    double recentReplyCount;
+
     ParticipantState(int initialLimit) {
       window = new CreditWindow(initialLimit);
     }
@@ -60,6 +71,7 @@ public final class CreditGate {
   private final List<ParticipantState> statesByShardCode = new ArrayList<>();
   private int backlogCount;
   private long lastTickMs;
+  private long enqueueCount;
 
   /** {@code initialCreditCount} is divided among the participants of each role. */
   public CreditGate(
@@ -95,6 +107,7 @@ public final class CreditGate {
       ParticipantState state = getState(part.shardCode());
       if (!state.window.hasCredit(part.writes())) {
         state.queue.add(waiter, part.writes());
+        enqueueCount++;
         backlogCount += state.queue.size() <= state.maxBacklogCount ? 1 : 0;
         return part.shardCode();
       }
@@ -146,8 +159,13 @@ public final class CreditGate {
 
   /** Passes the free credit of a participant on to its waiters. */
   public void resumeWaiters(int shardCode) {
+    resumeWaiters(shardCode, MAX_MOVES_PER_ANSWER);
+  }
+
+  private void resumeWaiters(int shardCode, int maxMoveCount) {
     ParticipantState state = getState(shardCode);
-    while (state.queue.size() > 0 && state.window.hasCredit(false)) {
+    long maxEnqueueCount = enqueueCount + maxMoveCount;
+    while (state.queue.size() > 0 && state.window.hasCredit(false) && enqueueCount < maxEnqueueCount) {
       Waiter next = state.queue.findNext(!state.window.isCongested(), wallClock.getAsLong());
       if (next == null) {
         return;
@@ -160,23 +178,25 @@ public final class CreditGate {
   public void onTick() {
     long nowMs = links.nowMs();
     int backlogShare = Math.ceilDiv(maxQueuedRequests, links.getParticipants().size());
-    backlogCount = 0;
+    double decayFactor = Math.max(0, 1 - (double) (nowMs - lastTickMs) / BACKLOG_HORIZON_MS);
     for (ShardId participant : links.getParticipants()) {
       int shardCode = participant.code();
       ParticipantState state = getState(shardCode);
       CreditWindow window = state.window;
       if (links.hasLeaderChangedSince(shardCode, lastTickMs + 1)) {
         window.recordLeaderChange();
-        resumeWaiters(shardCode);
       }
+      resumeWaiters(shardCode, MAX_MOVES_PER_TICK);
       if (window.startProbeIfDue(nowMs, timeoutMs -> links.scaleTimeoutMs(shardCode, timeoutMs))) {
         links.send(
             shardCode,
             new ParticipantRequest.CreditProbe(probeSender, window.getLastSentSequence()));
       }
-      long servedCount =
-          (long) window.takeReplyCount() * BACKLOG_HORIZON_MS / Math.max(1, nowMs - lastTickMs);
-      state.maxBacklogCount = (int) Math.min(servedCount, backlogShare);
+      state.recentReplyCount = state.recentReplyCount * decayFactor + window.takeReplyCount();
+      state.maxBacklogCount = (int) Math.min(state.recentReplyCount, backlogShare);
+    }
+    backlogCount = 0;
+    for (ParticipantState state : statesByShardCode) {
       backlogCount += Math.min(state.queue.size(), state.maxBacklogCount);
     }
     lastTickMs = nowMs;

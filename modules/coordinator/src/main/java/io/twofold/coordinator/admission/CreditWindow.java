@@ -35,6 +35,7 @@ public final class CreditWindow {
   /** After this long without an answer to its probes, a participant has no credit. */
   private static final int MAX_SILENCE_MS = 2_000;
 
+  private final int initialLimit;
   private double limit;
   private long baseDelayMs = Integer.MAX_VALUE;
 
@@ -77,6 +78,7 @@ public final class CreditWindow {
   private long lastProbeMs;
 
   CreditWindow(int initialLimit) {
+    this.initialLimit = initialLimit;
     limit = initialLimit;
   }
 
@@ -265,7 +267,7 @@ public final class CreditWindow {
     baseDelayMs = isUnloaded ? delayMs : Math.min(baseDelayMs, delayMs);
     double targetMs = getTargetMs();
     double estimate = estimateLimit(delayMs);
-    if (delayMs <= targetMs) {
+    if (delayMs <= targetMs || estimate > limit) {
       limit =
           Math.clamp(estimate, limit, (nowMs < slowGrowthEndMs ? SLOW_GROWTH_FACTOR : 2) * limit);
     } else if (lastDelayMs > targetMs) {
@@ -282,8 +284,18 @@ public final class CreditWindow {
     return BASE_DELAY_FACTOR * (double) baseDelayMs + TARGET_QUEUE_MS;
   }
 
+  /**
+   * Only a long queue takes the limit below the initial one. A shorter delay is often that of busy
+   * processors, which small windows do not shorten, and the smallest window limits all others.
+   */
   private double estimateLimit(long delayMs) {
-    return sampleInFlightCount * getTargetMs() / (double) Math.max(1, delayMs);
+    double ratePerMs = sampleInFlightCount / (double) Math.max(1, delayMs);
+    double longTargetMs = BASE_DELAY_FACTOR * (double) baseDelayMs + LONG_QUEUE_MS;
+    double floor = ratePerMs * longTargetMs;
+    if (delayMs <= longTargetMs) {
+      floor = Math.max(floor, limit);
+    }
+    return Math.max(ratePerMs * getTargetMs(), Math.min(floor, initialLimit));
   }
 
   private int countInFlight() {

@@ -39,6 +39,20 @@ Simulated commits in 10 s with 4,000 retrying callers, one seed, from `OverloadG
 | A silent participant keeps its unused credit | After 10 s without an answer, a burst of 500 still took its locks on the other shards. | Ten unanswered probes withdraw the credit, and any answer restores the whole window. |
 | A probe is a `Confirm` of no attempt, every 200 ms | 51 messages on a saturated link in place of one, and a test that held confirmations failed. | `CreditProbe` is a message of its own, and its interval scales with the link's timeouts. |
 
+## A stall after outages
+
+`bench outage --fault pause` found what the simulator, which has no cost of computation, could not. On 32 cores, in two runs of three, a sixth of the check-ins stalled until the load ended, beside idle cores.
+On four cores at 4,000/s the backlog grew in all of four runs. Traces there showed 18,000 waiters on one coordinator shard, and windows of 4 beside others of 100.
+
+| Cause | Change |
+|---|---|
+| A queue exists only while its window is full, so a resumed waiter nearly always lacked the credit of another participant. By the code, each credit then moved a whole queue to other queues. | At most two waiters move for each answer. The unused credit then admits the waiters of other queues. |
+| Busy processors delay all participants alike. Windows shrank without shortening that delay, and the smallest limited every transaction. | Only a queue of over 500 ms takes a window below its initial size. |
+| The backlog counted the replies of the last tick, which were often none. | A decaying sum over 500 ms. |
+
+The three were changed together. A first guess, that too few waiters counted toward the backlog, was wrong: with the whole share counted, three runs of three still collapsed.
+A floor of 500 ms of the rate, whatever the delay, cut the goodput of slow stores from 1,200 to 433. Letting a resumed waiter skip the other windows was rejected without a trial, since it floods a slow shard.
+
 ## The client
 
 The client has no window of calls in flight, because waiters for one lock or one slow shard would fill it. Its window stays the node's `request_limit`, which counts only requests that have not started, and now begins at 1,024 in place of 16,384.

@@ -14,6 +14,9 @@ public final class CreditWindow {
   private static final double BASE_DELAY_FACTOR = 1.5;
   private static final int MIN_LIMIT = 4;
 
+  /** A window below its initial limit grows until the queue exceeds the target by this much. */
+  private static final int SMALL_WINDOW_EXTRA_QUEUE_MS = 150;
+
   /**
    * For this long after congestion, a window grows by {@link #SLOW_GROWTH_FACTOR} for each sample.
    */
@@ -290,12 +293,12 @@ public final class CreditWindow {
    */
   private double estimateLimit(long delayMs) {
     double ratePerMs = sampleInFlightCount / (double) Math.max(1, delayMs);
-    double longTargetMs = BASE_DELAY_FACTOR * (double) baseDelayMs + LONG_QUEUE_MS;
-    double floor = ratePerMs * longTargetMs;
-    if (delayMs <= longTargetMs) {
-      floor = Math.max(floor, limit);
+    double estimate = ratePerMs * getTargetMs();
+    if (delayMs > BASE_DELAY_FACTOR * (double) baseDelayMs + LONG_QUEUE_MS) {
+      return estimate;
     }
-    return Math.max(ratePerMs * getTargetMs(), Math.min(floor, initialLimit));
+    double floor = Math.max(limit, estimate + ratePerMs * SMALL_WINDOW_EXTRA_QUEUE_MS);
+    return Math.max(estimate, Math.min(floor, initialLimit));
   }
 
   private int countInFlight() {

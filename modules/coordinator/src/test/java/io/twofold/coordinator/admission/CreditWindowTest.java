@@ -26,6 +26,16 @@ final class CreditWindowTest {
   }
 
   @Test
+  void moderateDelayLeavesTheInitialLimit() {
+    runRound(1);
+    for (int round = 0; round < 10; round++) {
+      runRound(400);
+    }
+
+    assertThat(fillWindow()).isEqualTo(32);
+  }
+
+  @Test
   void lockWaitsReturnTheirCreditAndKeepTheWindow() {
     runRound(10);
     int earlierCount = fillWindow();

@@ -1,0 +1,84 @@
+package io.twofold.simulator.scripted;
+
+import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Status;
+import io.twofold.replication.Endpoint;
+import io.twofold.simulation.Interceptor;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A transaction that lacks credit waits without locks, and so delays no other (R70, R73). */
+final class CreditTest extends ScriptedCluster {
+  private static final int PROMPT_REPLY_MS = 50;
+
+  @Test
+  void flushLagWithholdsTheCreditOfWritersUntilTheDatabaseCatchesUp() {
+    startCluster(StoreKind.DOCUMENTS, "document_store_servers=1");
+    Tally row = createTallyInOtherStore();
+    cluster.getDocumentDatabase().setWriteDurationMs(1_800);
+    commit(
+        IntStream.range(0, 8_000)
+            .mapToObj(index -> new Operation.DocumentPut(StoreKind.COLLECTION, "k" + index, "{}"))
+            .toArray(Operation[]::new));
+    world.runFor(3_300);
+
+    CompletableFuture<Reply> writer = submit(ID, row.increment(), first.increment());
+    world.runFor(200);
+
+    assertThat(writer).isNotDone();
+    assertCommitsPromptly(row.readForUpdate(), first.read());
+    cluster.getDocumentDatabase().setWriteDurationMs(0);
+    assertThat(waitFor(writer).status()).isEqualTo(Status.COMMITTED);
+    assertThat(readCounts(row, first)).containsExactly(1L, 1L);
+  }
+
+  @Test
+  void waitersForAFullWindowLockNothingOnOtherShards() {
+    startCluster(StoreKind.DOCUMENTS, "admission_window=8");
+    Tally row = createTallyInOtherStore();
+    Interceptor requests = holdRequestsOfFirstShard();
+    List<CompletableFuture<Reply>> replies =
+        Stream.generate(() -> submit(createId(), first.read())).limit(500).toList();
+    world.runFor(PROMPT_REPLY_MS);
+
+    assertWriterWaitsWithoutLocks(row, requests);
+    assertThat(replies.stream().map(this::waitFor)).allMatch(Reply::isCommitted);
+  }
+
+  @Test
+  void waitersForASilentShardLockNothingOnOtherShards() {
+    startCluster(StoreKind.DOCUMENTS);
+    Tally row = createTallyInOtherStore();
+    Interceptor requests = holdRequestsOfFirstShard();
+    submit(createId(), first.read());
+    world.runFor(2_500);
+
+    assertWriterWaitsWithoutLocks(row, requests);
+  }
+
+  private Interceptor holdRequestsOfFirstShard() {
+    return network.hold(Messages.matchEndpoint(Endpoint.PARTICIPANT, first.shard()));
+  }
+
+  private void assertWriterWaitsWithoutLocks(Tally row, Interceptor requests) {
+    CompletableFuture<Reply> writer = submit(ID, row.increment(), first.increment());
+    world.runFor(PROMPT_REPLY_MS);
+
+    assertCommitsPromptly(row.readForUpdate(), second.increment());
+    assertThat(writer).isNotDone();
+    requests.release();
+    assertThat(waitFor(writer).status()).isEqualTo(Status.COMMITTED);
+  }
+
+  private void assertCommitsPromptly(Operation... operations) {
+    CompletableFuture<Reply> reply = submit(createId(), operations);
+    world.runFor(PROMPT_REPLY_MS);
+    assertThat(reply).isCompletedWithValueMatching(Reply::isCommitted);
+  }
+}

@@ -39,6 +39,16 @@ Simulated commits in 10 s with 4,000 retrying callers, one seed, from `OverloadG
 | A silent participant keeps its unused credit | After 10 s without an answer, a burst of 500 still took its locks on the other shards. | Ten unanswered probes withdraw the credit, and any answer restores the whole window. |
 | A probe is a `Confirm` of no attempt, every 200 ms | 51 messages on a saturated link in place of one, and a test that held confirmations failed. | `CreditProbe` is a message of its own, and its interval scales with the link's timeouts. |
 
+On 32 cores, in three alternating runs against the commit before the credits, and before the changes of the next section:
+
+| Workload | Before | Credits |
+|---|---|---|
+| `checkin`, 250,000/s: µs of CPU for each commit | 77, 65, 69 | 68, 70, 66 |
+| The same: p99, ms | 48, 29, 31 | 30, not kept, 46 |
+| `overload`, 600,000/s offered for 10 s: commits a second | 333,000; 349,000; 359,000 | 201,000; 341,000; 329,000 |
+| `outage`, pause at 40,000/s: recovery, resolve and backlog, s | | Over 8, 0.13, 11.4; 3.8, 0.13, 8.0; over 8, 0.17, 10.3 |
+| `outage`, kill, one run | | 17.6, 5.8, 21.7. The first commit took 5 s. |
+
 ## A stall after outages
 
 `bench outage --fault pause` found what the simulator, which has no cost of computation, could not. On 32 cores, in two runs of three, a sixth of the check-ins stalled until the load ended, beside idle cores.
@@ -50,7 +60,7 @@ On four cores at 4,000/s the backlog grew in all of four runs. Traces there show
 | Busy processors delay all participants alike. Windows shrank without shortening that delay, and the smallest limited every transaction. | Only a queue of over 500 ms takes a window below its initial size. |
 | The backlog counted the replies of the last tick, which were often none. | A decaying sum over 500 ms. |
 
-The three were changed together. A first guess, that too few waiters counted toward the backlog, was wrong: with the whole share counted, three runs of three still collapsed.
+The three were changed together. Afterwards the backlog on four cores drained in 17, 26 and 20 s, the first two with the rejected floor below. A first guess, that too few waiters counted toward the backlog, was wrong: with the whole share counted, three runs of three still collapsed.
 A floor of 500 ms of the rate, whatever the delay, cut the goodput of slow stores from 1,200 to 433. Letting a resumed waiter skip the other windows was rejected without a trial, since it floods a slow shard.
 
 ## The client

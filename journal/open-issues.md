@@ -15,7 +15,6 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A token bucket of over 64 KiB limits the nodes' links to about 10 Mbit/s. | `recheck2-core-3` |
 | Dozens of schema changes run at once on megabytes of schemas. | `recheck-schemas-8` |
 | All nodes restart under load, or nodes are short of CPU, while thousands of callers retry. | Entries 5, 17, 22 |
-| A total outage leaves a backlog of retries at tens of thousands of transactions a second. | Entry 4 |
 | A cluster of many machines is overloaded or grown near its capacity, or loses a coordinator or a disk on slow machines. | Entries 16, 21, 25, 26 |
 | Another program drops or replaces a managed MongoDB collection. | Entry 23, `recheck8-db-3` |
 | A stopped MongoDB collection has over 32 MiB of unflushed commits on one shard. | `recheck8-db-4` |

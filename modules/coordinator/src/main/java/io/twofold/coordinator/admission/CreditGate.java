@@ -165,7 +165,9 @@ public final class CreditGate {
   private void resumeWaiters(int shardCode, int maxMoveCount) {
     ParticipantState state = getState(shardCode);
     long maxEnqueueCount = enqueueCount + maxMoveCount;
-    while (state.queue.size() > 0 && state.window.hasCredit(false) && enqueueCount < maxEnqueueCount) {
+    while (state.queue.size() > 0
+        && state.window.hasCredit(false)
+        && enqueueCount < maxEnqueueCount) {
       Waiter next = state.queue.findNext(!state.window.isCongested(), wallClock.getAsLong());
       if (next == null) {
         return;

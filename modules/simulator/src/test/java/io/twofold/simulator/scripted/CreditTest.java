@@ -1,6 +1,5 @@
 package io.twofold.simulator.scripted;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.Operation;
@@ -10,6 +9,7 @@ import io.twofold.replication.Endpoint;
 import io.twofold.simulation.Interceptor;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 

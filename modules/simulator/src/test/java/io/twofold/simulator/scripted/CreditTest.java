@@ -6,7 +6,10 @@ import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Status;
 import io.twofold.replication.Endpoint;
+import io.twofold.simulation.Envelope;
 import io.twofold.simulation.Interceptor;
+import io.twofold.transaction.ParticipantRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -27,11 +30,16 @@ final class CreditTest extends ScriptedCluster {
             .mapToObj(index -> new Operation.DocumentPut(StoreKind.COLLECTION, "k" + index, "{}"))
             .toArray(Operation[]::new));
     world.runFor(3_300);
+    List<Envelope> prepares = new ArrayList<>();
+    network.drop(
+        Messages.matchRequests(ParticipantRequest.Execute.class, first.shard())
+            .and(envelope -> !prepares.add(envelope)));
 
     CompletableFuture<Reply> writer = submit(ID, row.increment(), first.increment());
     world.runFor(200);
 
     assertThat(writer).isNotDone();
+    assertThat(prepares).as("only the prepare that was refused").hasSize(1);
     assertCommitsPromptly(row.readForUpdate(), first.read());
     cluster.getDocumentDatabase().setWriteDurationMs(0);
     assertThat(waitFor(writer).status()).isEqualTo(Status.COMMITTED);

@@ -22,9 +22,9 @@ public record MachineSize(int coreCount, long memoryBytes) {
   private static final String LOOP_COUNT_VARIABLE = "TWOFOLD_NODE_LOOPS";
 
   /**
-   * On a shared machine, sockets, storage and clients need the other cores (journal/threads.md).
+   * On a shared machine, sockets, storage and clients need the other cores (journal/saturation.md).
    */
-  private static final double LOOP_CORE_FRACTION = 0.6;
+  private static final double LOOP_CORE_FRACTION = 0.8;
 
   private static final int MAX_LOOP_COUNT = 16;
   private static final long MAX_HEAP_MIB = 2 << 10;

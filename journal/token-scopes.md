@@ -18,7 +18,7 @@ A telemetry token could write invoices. Checking each operation's store is one l
 | Store the token or the stores in each outcome | Outcomes are already nearly half of the stored bytes. |
 | Withhold the values, except from a one-shot resend, whose fingerprint proves the same operations (chosen) | A scoped caller that loses the reply to an interactive commit loses its results too. |
 
-Deadlock messages name the other transactions' keys, which the first version missed.
+Deadlock messages name the other transactions' keys, which the first version missed. The second trusted a reply's `duplicate` flag, but the handle of an aborted attempt gets its message without that flag, as an independent test showed. Steps now get no messages.
 
 **The audit log** has two files, since with one a flood of refusals rotates the administrative calls away. The rate limit is for each token for the same reason.
 

@@ -172,6 +172,23 @@ class TokenScopeTest {
   }
 
   @Test
+  void handleOfAnotherTokensAbortedTransactionShowsNoMessage() {
+    String handle = admin.call(new Request.Begin("aborted", 0, null)).handle();
+    List<Operation> append = List.of(Operations.appendToDocument("invoices", SECRET, "/a", "1"));
+    assertThat(admin.submit(new Request.Execute(handle, 1, append, 0)).join().toString())
+        .contains("ABORTED", SECRET);
+
+    for (Request request :
+        List.of(
+            new Request.Execute(handle, 1, List.of(OWN_WRITE), 0),
+            new Request.Commit(handle, 0, List.of(), 0),
+            new Request.Rollback(handle),
+            new Request.Abandon(handle))) {
+      assertThat(scoped.submit(request).join().toString()).as("%s", request).doesNotContain(SECRET);
+    }
+  }
+
+  @Test
   void feedHasOnlyTheScopesWritesAndSchemaChanges() {
     String cursor = admin.getFeed().enable();
     admin.transact("feed-foreign", SECRET_WRITE);

@@ -61,35 +61,31 @@ public record Scope(long ownerId, Set<StoreName> stores) {
   }
 
   /** Removes what a reply to a request of {@code kind} may show of other stores. */
-  Reply filterReply(RequestView.Kind kind, Reply reply) {
+  Reply filterReply(RequestView.Kind kind, int operationCount, Reply reply) {
     TransactionError error = reply.error();
-    // A cycle's message names the keys of other transactions, and a handle may be another token's.
-    if (error != null
-        && (error.code() == ErrorCode.DEADLOCK
-            || (error.code() == ErrorCode.LOCK_TIMEOUT && kind != RequestView.Kind.TRANSACT))) {
-      return Reply.ofError(reply.id(), reply.status(), omitMessage(error));
-    }
     return switch (kind) {
-      // A one-shot request gets only the outcome of the same operations.
-      case TRANSACT, OPEN_SNAPSHOT, CLOSE_SNAPSHOT -> reply;
+      // A one-shot request gets only the outcome of the same operations, but a cycle has others.
+      case TRANSACT, OPEN_SNAPSHOT, CLOSE_SNAPSHOT ->
+          error != null && error.code() == ErrorCode.DEADLOCK ? omitDetails(reply, true) : reply;
       case FEED -> filterFeedPage(reply);
-      case RESOLVE, GET_OUTCOME -> omitDetails(reply);
-      case BEGIN, EXECUTE, COMMIT, ROLLBACK, ABANDON ->
-          reply.duplicate() ? omitDetails(reply) : reply;
+      case BEGIN, RESOLVE, GET_OUTCOME -> omitDetails(reply, false);
+      // Once an attempt has ended, nothing records which token began it.
+      case EXECUTE, COMMIT, ROLLBACK, ABANDON ->
+          omitDetails(reply, !reply.duplicate() && reply.results().size() == operationCount);
     };
   }
 
   /** An outcome does not record the stores from which its results and its message come. */
-  private static Reply omitDetails(Reply reply) {
+  private static Reply omitDetails(Reply reply, boolean keepsResults) {
     TransactionError error = reply.error();
-    boolean hasValues = !reply.results().stream().allMatch(Result.NONE::equals);
+    boolean omitsResults = !keepsResults && !reply.results().stream().allMatch(Result.NONE::equals);
     return new Reply(
         reply.id(),
         reply.status(),
-        hasValues ? List.of() : reply.results(),
-        error == null || reply.status() != Status.ABORTED ? error : omitMessage(error),
+        omitsResults ? List.of() : reply.results(),
+        error == null || reply.status() == Status.INVALID ? error : omitMessage(error),
         reply.duplicate(),
-        reply.resultsOmitted() || hasValues,
+        reply.resultsOmitted() || omitsResults,
         reply.handle(),
         reply.outcome(),
         reply.commitTime(),

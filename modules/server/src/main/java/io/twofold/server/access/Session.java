@@ -136,11 +136,12 @@ public final class Session {
   private boolean applyScope(SessionCall call, Scope scope) {
     RequestView request = RequestView.open(call.getEncodedRequest());
     RequestView.Kind kind = request.kind();
+    int operationCount = request.getOperationCount();
     call.setOwnerId(scope.ownerId());
     call.setReplyFilter(
         reply -> {
           recordIfDenied(reply);
-          return scope.filterReply(kind, reply);
+          return scope.filterReply(kind, operationCount, reply);
         });
     try {
       scope.requireOperations(request);

@@ -155,7 +155,8 @@ public final class SchemaProtos {
             .setType(Proto.Column.Type.valueOf(column.type().name()))
             .setNullable(column.nullable())
             .setPrecision(column.precision())
-            .setScale(column.scale());
+            .setScale(column.scale())
+            .setMaxLength(column.maxLength());
     Optional.ofNullable(column.defaultValue()).map(encoder).ifPresent(proto::setDefaultValue);
     Optional.ofNullable(column.min()).map(encoder).ifPresent(proto::setMin);
     Optional.ofNullable(column.max()).map(encoder).ifPresent(proto::setMax);
@@ -270,6 +271,7 @@ public final class SchemaProtos {
         marker.apply(ValueWire.fromProto(proto.getMin())),
         marker.apply(ValueWire.fromProto(proto.getMax())),
         proto.getPrecision(),
-        proto.getScale());
+        proto.getScale(),
+        proto.getMaxLength());
   }
 }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param min the inclusive lower bound of a numeric, timestamp or date column
  * @param precision the digits of a decimal, from 1 to 18; 0 for any other type
  * @param scale the digits of a decimal that follow the point
+ * @param maxLength the most code points of a string, or 0 for no limit
  */
 public record Column(
     String name,
@@ -25,8 +26,12 @@ public record Column(
     @Nullable Value min,
     @Nullable Value max,
     int precision,
-    int scale) {
+    int scale,
+    int maxLength) {
   private static final int MAX_PRECISION = 18;
+
+  /** That of PostgreSQL's {@code varchar}. */
+  private static final int MAX_LENGTH_LIMIT = 10_485_760;
 
   public Column {
     Catalog.requireValidName(name, "column");
@@ -55,6 +60,17 @@ public record Column(
           ErrorCode.MALFORMED,
           "column %s of type %s cannot have min or max".formatted(name, type.getLabel()));
     }
+    if (maxLength < 0 || maxLength > (type == ColumnType.STRING ? MAX_LENGTH_LIMIT : 0)) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED,
+          "column %s of type %s has max_length %d; only a string has one, from 1 to %d"
+              .formatted(name, type.getLabel(), maxLength, MAX_LENGTH_LIMIT));
+    }
+    if (exceedsLength(defaultValue, maxLength)) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED,
+          "the default of column %s exceeds its max_length of %d".formatted(name, maxLength));
+    }
     if (measureContent(defaultValue) > Limits.MAX_DEFAULT_VALUE_BYTES) {
       throw TwofoldException.invalid(
           ErrorCode.TOO_LARGE,
@@ -68,6 +84,19 @@ public record Column(
       throw TwofoldException.invalid(
           ErrorCode.MALFORMED, "column " + name + " must have min <= default <= max");
     }
+  }
+
+  /** Creates a column without a maximum length. */
+  public Column(
+      String name,
+      ColumnType type,
+      boolean nullable,
+      @Nullable Value defaultValue,
+      @Nullable Value min,
+      @Nullable Value max,
+      int precision,
+      int scale) {
+    this(name, type, nullable, defaultValue, min, max, precision, scale, 0);
   }
 
   /** Creates a column of any type but decimal. */
@@ -113,36 +142,48 @@ public record Column(
   }
 
   public Column withName(String newName) {
-    return ofStored(newName, type, nullable, defaultValue, min, max, precision, scale);
+    return ofStored(newName, type, nullable, defaultValue, min, max, precision, scale)
+        .withMaxLength(maxLength);
   }
 
   public Column withNullable() {
-    return ofStored(name, type, true, defaultValue, min, max, precision, scale);
+    return ofStored(name, type, true, defaultValue, min, max, precision, scale)
+        .withMaxLength(maxLength);
   }
 
   public Column withDefault(Value value) {
-    return ofStored(name, type, nullable, convertNew(value), min, max, precision, scale);
+    return ofStored(name, type, nullable, convertNew(value), min, max, precision, scale)
+        .withMaxLength(maxLength);
   }
 
   public Column withMin(Value value) {
-    return ofStored(name, type, nullable, defaultValue, convertNew(value), max, precision, scale);
+    return ofStored(name, type, nullable, defaultValue, convertNew(value), max, precision, scale)
+        .withMaxLength(maxLength);
   }
 
   public Column withMax(Value value) {
-    return ofStored(name, type, nullable, defaultValue, min, convertNew(value), precision, scale);
+    return ofStored(name, type, nullable, defaultValue, min, convertNew(value), precision, scale)
+        .withMaxLength(maxLength);
   }
 
   /** Replaces each bound that is not null. {@link Value#NULL} removes a bound. */
   Column withBounds(@Nullable Value newMin, @Nullable Value newMax) {
     return ofStored(
-        name,
-        type,
-        nullable,
-        defaultValue,
-        newMin == null ? min : convertNew(newMin),
-        newMax == null ? max : convertNew(newMax),
-        precision,
-        scale);
+            name,
+            type,
+            nullable,
+            defaultValue,
+            newMin == null ? min : convertNew(newMin),
+            newMax == null ? max : convertNew(newMax),
+            precision,
+            scale)
+        .withMaxLength(maxLength);
+  }
+
+  public Column withMaxLength(int length) {
+    return length == maxLength
+        ? this
+        : new Column(name, type, nullable, defaultValue, min, max, precision, scale, length);
   }
 
   /** Returns the type's label, with a decimal's precision and scale. */
@@ -202,14 +243,28 @@ public record Column(
     return getBounds().contains(value);
   }
 
+  /** Returns why {@code value} is too long for this column, or null. */
+  public @Nullable String findLengthError(Value value) {
+    return exceedsLength(value, maxLength)
+        ? "the string exceeds the max_length of %d characters".formatted(maxLength)
+        : null;
+  }
+
+  private static boolean exceedsLength(@Nullable Value value, int maxLength) {
+    return maxLength > 0
+        && value instanceof Value.Text text
+        && text.value().codePointCount(0, text.value().length()) > maxLength;
+  }
+
   Bounds getBounds() {
     return new Bounds(min, max);
   }
 
-  /** Returns whether every value within the bounds of {@code other} is within these. */
+  /** Returns whether every value within the bounds and length of {@code other} is within these. */
   public boolean isAsWideAs(Column other) {
     return (min == null || (other.min != null && isOrdered(min, other.min)))
-        && (max == null || (other.max != null && isOrdered(other.max, max)));
+        && (max == null || (other.max != null && isOrdered(other.max, max)))
+        && (maxLength == 0 || (other.maxLength > 0 && other.maxLength <= maxLength));
   }
 
   /** Returns the length of a string or bytes default, and 0 for any other. */

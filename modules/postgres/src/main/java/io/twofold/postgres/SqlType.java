@@ -39,8 +39,11 @@ final class SqlType {
     };
   }
 
-  /** Returns {@link #getName} with a decimal's precision and scale. */
+  /** Returns {@link #getName} with a decimal's precision and scale, or a string's length. */
   static String formatType(Column column) {
+    if (column.maxLength() > 0) {
+      return "varchar(%d)".formatted(column.maxLength());
+    }
     return column.type() == ColumnType.DECIMAL
         ? "numeric(%s, %s)".formatted(column.precision(), column.scale())
         : getName(column);

@@ -72,6 +72,12 @@ final class TableInspector {
             SELECT FROM pg_attribute JOIN pg_constraint ON conrelid = attrelid AND contype = 'p'
             WHERE attrelid = t.oid AND attnum = ANY (indkey) AND attnum <> ALL (conkey)
               AND attlen < 0 AND atttypid <> 'numeric'::regtype)
+            AND (amname = 'btree' AND (
+              SELECT 2600 >= sum(24 + CASE
+                WHEN attlen >= 0 OR atttypid = 'numeric'::regtype THEN 0
+                WHEN atttypid = 'varchar'::regtype AND atttypmod > 0 THEN 4 * (atttypmod - 4)
+                ELSE 2600 END)
+              FROM unnest(indkey) k JOIN pg_attribute ON attrelid = t.oid AND attnum = k)) IS NOT TRUE
             THEN 'would reject a value of over 2,700 bytes, which a hash index would not'
           END AS defect
         FROM t JOIN pg_index ON indrelid = t.oid JOIN pg_class i ON i.oid = indexrelid
@@ -100,6 +106,8 @@ final class TableInspector {
       Pattern.compile("(?:true|false|NULL|[\\d.]+|(?:'[^']*')+)(?:::[a-z ]+)?");
 
   private static final Pattern DECIMAL_TYPE = Pattern.compile("numeric\\((\\d+),(\\d+)\\)");
+
+  private static final Pattern VARCHAR_TYPE = Pattern.compile("character varying\\((\\d+)\\)");
 
   private final SqlSession session;
   private final String qualifiedName;
@@ -161,7 +169,7 @@ final class TableInspector {
         violations.add("column %s is NOT NULL only in PostgreSQL".formatted(column.name()));
       } else if (!widest.isAsWideAs(column)) {
         violations.add(
-            "the bounds of column %s exceed those of a CHECK constraint, or of its type smallint or integer"
+            "the bounds of column %s exceed those of a CHECK constraint, or of its type smallint, integer or varchar"
                 .formatted(column.name()));
       }
     }
@@ -268,7 +276,9 @@ final class TableInspector {
   private Column addDefault(Column column, SqlColumn stored) throws SQLException {
     String expression = stored.defaultExpression();
     if (expression != null && CONSTANT.matcher(expression).matches()) {
-      String sql = "SELECT (%s)::%s".formatted(expression, SqlType.formatType(column));
+      // A cast to varchar(n) would truncate.
+      String sql =
+          "SELECT (%s)::%s".formatted(expression, SqlType.formatType(column.withMaxLength(0)));
       return session
           .query(sql, row -> Optional.ofNullable(SqlType.readValue(row, 1, column)))
           .getFirst()
@@ -295,6 +305,10 @@ final class TableInspector {
     if (decimal.matches()) {
       return Column.ofDecimal(
           name, Integer.parseInt(decimal.group(1)), Integer.parseInt(decimal.group(2)));
+    }
+    Matcher varchar = VARCHAR_TYPE.matcher(stored.type());
+    if (varchar.matches()) {
+      return Column.of(name, ColumnType.STRING).withMaxLength(Integer.parseInt(varchar.group(1)));
     }
     return switch (stored.type().replace("timestamp(6)", "timestamp")) {
       case "bigint" -> Column.of(name, ColumnType.INT64);

@@ -112,7 +112,10 @@ class AttachTableTest extends TestServer {
         CREATE UNLOGGED TABLE t (id int PRIMARY KEY) | UNLOGGED
         CREATE TABLE t (id int PRIMARY KEY DEFERRABLE) | DEFERRABLE
         CREATE TABLE t (id int PRIMARY KEY, a jsonb, b real) | type jsonb; column b has the unsupported type real
-        CREATE TABLE t (id int PRIMARY KEY, a varchar(9)) | altered to text
+        CREATE TABLE t (id int PRIMARY KEY, a char(9)) | altered to text
+        CREATE TABLE t (id int PRIMARY KEY, a varchar(1) DEFAULT 'ab') | exceeds its max_length of 1
+        CREATE TABLE t (id int PRIMARY KEY, a varchar(645)); CREATE INDEX i ON t (a) | index i would reject
+        CREATE TABLE t (id int PRIMARY KEY, a varchar(400)); CREATE INDEX i ON t (a, a) | index i would reject
         CREATE TABLE t (id int PRIMARY KEY, a numeric) | type numeric
         CREATE TABLE t (id int PRIMARY KEY, a numeric(19, 2)) | precision from 1 to 18
         CREATE TABLE t (id int PRIMARY KEY, a timestamptz(3)) | timestamp(3)

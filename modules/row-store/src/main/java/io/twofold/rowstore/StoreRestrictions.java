@@ -68,6 +68,6 @@ public interface StoreRestrictions {
 
   /** Returns why a row cannot be stored exactly, or null. Asked before the vote (R9). */
   default @Nullable String findValidationError(TableLayout layout, byte[] key, byte[] row) {
-    return null;
+    return layout.findLengthError(key, row);
   }
 }

@@ -103,14 +103,15 @@ public record ExportDirectory(Path path) {
         .map(
             column ->
                 Column.ofStored(
-                    column.name(),
-                    column.type(),
-                    column.nullable(),
-                    column.defaultValue(),
-                    null,
-                    null,
-                    column.precision(),
-                    column.scale()))
+                        column.name(),
+                        column.type(),
+                        column.nullable(),
+                        column.defaultValue(),
+                        null,
+                        null,
+                        column.precision(),
+                        column.scale())
+                    .withMaxLength(column.maxLength()))
         .toList();
   }
 

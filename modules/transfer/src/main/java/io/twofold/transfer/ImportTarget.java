@@ -151,6 +151,11 @@ public sealed interface ImportTarget {
                   ErrorCode.BOUND_VIOLATED,
                   "value %s is outside the bounds of column %s".formatted(value.describe(), name));
             }
+            String lengthError = column.findLengthError(value);
+            if (lengthError != null) {
+              throw TwofoldException.invalid(
+                  ErrorCode.TYPE_MISMATCH, "column %s: %s".formatted(name, lengthError));
+            }
             limits.checkValue(column, value);
             (keyNames.contains(name) ? key : values).put(name, normalized);
           });

@@ -145,6 +145,11 @@ public final class TableCommand {
           @Nullable String min,
       @Option(names = "--max", paramLabel = "VALUE", description = "The inclusive upper bound.")
           @Nullable String max,
+      @Option(
+              names = "--max-length",
+              paramLabel = "N",
+              description = "The most characters of a string.")
+          int maxLength,
       @Mixin AdminOptions options) {
     Matcher decimal = DECIMAL_TYPE.matcher(typeLabel);
     boolean hasArguments = decimal.matches();
@@ -158,7 +163,8 @@ public final class TableCommand {
             parseValue("--min", type, min),
             parseValue("--max", type, max),
             hasArguments ? Integer.parseInt(decimal.group(1)) : precision,
-            hasArguments && decimal.group(2) != null ? Integer.parseInt(decimal.group(2)) : scale);
+            hasArguments && decimal.group(2) != null ? Integer.parseInt(decimal.group(2)) : scale,
+            maxLength);
     changeColumn(options, new SchemaChange.AddColumn(tableName, column));
   }
 
@@ -312,7 +318,8 @@ public final class TableCommand {
       String keyKind = schema.clusteringKey().contains(column.name()) ? "clustering" : "";
       text.addRow(
           column.name(),
-          column.describeType(),
+          column.describeType()
+              + (column.maxLength() > 0 ? ", max_length " + column.maxLength() : ""),
           schema.partitionKey().contains(column.name()) ? "partition" : keyKind,
           column.nullable() ? "yes" : "no",
           formatValue(column.defaultValue()),

@@ -281,7 +281,7 @@ final class ExternalRowStore extends ForwardingStore
             .formatted(column.getKey(), layout.describeKey(key), validationError);
       }
     }
-    return null;
+    return StoreRestrictions.super.findValidationError(layout, key, row);
   }
 
   long getDirtyBytes() {

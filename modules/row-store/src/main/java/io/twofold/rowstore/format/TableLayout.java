@@ -57,6 +57,7 @@ public final class TableLayout {
   private final int rowOverheadBytes;
   private final int rowExpansionBytes;
   private final IndexLayouts indexes;
+  private final List<Column> lengthLimitedColumns;
 
   public TableLayout(Catalog.Table table) {
     this.table = table;
@@ -70,6 +71,8 @@ public final class TableLayout {
         keyColumns.add(requireNonNull(columns.remove(name)));
       }
     }
+    this.lengthLimitedColumns =
+        schema.columns().stream().filter(column -> column.maxLength() > 0).toList();
     this.valueIndexes = table.mapValueIndexes();
     this.storedIndexes =
         schema.columns().stream().mapToInt(column -> findStoredIndex(column.name())).toArray();
@@ -293,6 +296,21 @@ public final class TableLayout {
    */
   public Map<String, Value> viewColumns(byte[] key, byte[] row, int columnCount) {
     return new RowColumns(this, key, row, columnCount);
+  }
+
+  /** Returns why a string of the key or the row exceeds its column's length, or null. */
+  public @Nullable String findLengthError(byte[] key, byte[] row) {
+    if (lengthLimitedColumns.isEmpty()) {
+      return null;
+    }
+    Map<String, Value> values = new HashMap<>(viewColumns(key, row, getColumnCount()));
+    for (Column column : lengthLimitedColumns) {
+      String error = column.findLengthError(values.getOrDefault(column.name(), Value.NULL));
+      if (error != null) {
+        return "column %s of %s: %s".formatted(column.name(), describeKey(key), error);
+      }
+    }
+    return null;
   }
 
   List<Map.Entry<String, Value>> decodeEntries(byte[] key, byte[] row, int columnCount) {

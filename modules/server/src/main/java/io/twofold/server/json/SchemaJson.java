@@ -50,7 +50,16 @@ public final class SchemaJson {
     JsonFields fields =
         input
             .asObject()
-            .allowOnly("name", "type", "precision", "scale", "nullable", "default", "min", "max");
+            .allowOnly(
+                "name",
+                "type",
+                "precision",
+                "scale",
+                "max_length",
+                "nullable",
+                "default",
+                "min",
+                "max");
     ColumnType type = parseType(fields.getString("type"));
     Function<String, @Nullable Value> reader =
         name ->
@@ -67,7 +76,8 @@ public final class SchemaJson {
         reader.apply("min"),
         reader.apply("max"),
         fields.getIntOrZero("precision"),
-        fields.getIntOrZero("scale"));
+        fields.getIntOrZero("scale"),
+        fields.getIntOrZero("max_length"));
   }
 
   /** Reads either a new name or new bounds, in which null removes a bound. */
@@ -238,6 +248,9 @@ public final class SchemaJson {
           if (column.type() == ColumnType.DECIMAL) {
             json.writeNumberField("precision", column.precision());
             json.writeNumberField("scale", column.scale());
+          }
+          if (column.maxLength() > 0) {
+            json.writeNumberField("max_length", column.maxLength());
           }
           if (column.nullable()) {
             json.writeBooleanField("nullable", true);

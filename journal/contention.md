@@ -197,6 +197,10 @@ its locks, the coordinator confirmed its own term, so every hold had a further q
 | Confirm the term when the step starts, and let the participant report that it has seen no newer catalog | Unsafe. An interactive transaction that is bound to the old catalog can carry a later write to that shard. |
 | The participant reports that its commands have run, and both confirmations proceed at once (R105) | Chosen: 205 a second, for one more message. The rest is that the step awaits the slower of two round trips. |
 
+R105 was not enough. On 32 idle cores, `bench exclusive --rate 40000 --duration 15` still committed 31,400/s and failed 11%, on only 13 cores. So the first guess was half right: the pacing had not changed,
+but each of a hold's dozen messages waits for a batch. With `batch_interval_us=500` and `network_interval_us=200`, a quarter of the defaults, it committed everything at a p99 of 65 ms on 15 cores.
+Check-ins need the long batches, so a node now shortens them only while most of its steps are interactive. Lock waits would be the more exact signal, but the document nodes, which are on the holder's path, see none.
+
 ## The cost of an add
 
 Execute, prepare and commit of one `row.add` on a leader with a stub store, with the CPU cache overwritten

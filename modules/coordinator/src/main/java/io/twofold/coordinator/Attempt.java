@@ -122,6 +122,7 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
     releaseResults();
     this.work = work;
     stepCount++;
+    coordinator.loop.recordStep(stepCount == 1 && transaction.isCommitting());
     this.isLastStep = isLastStep;
     this.deadlineMs = deadlineMs;
     this.catalogVersion = Math.max(catalogVersion, work.catalogVersion());

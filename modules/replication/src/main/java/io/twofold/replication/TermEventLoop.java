@@ -163,4 +163,9 @@ final class TermEventLoop implements EventLoop {
       }
     };
   }
+
+  @Override
+  public void recordStep(boolean isOnlyStep) {
+    loop.recordStep(isOnlyStep);
+  }
 }

@@ -90,4 +90,10 @@ public interface EventLoop extends Executor {
   default Cancellable scheduleRepeating(long intervalMs, Runnable task) {
     return new RepeatingTimer(this, intervalMs, task);
   }
+
+  /**
+   * Counts a step of a transaction. One that is not its only step holds locks through twice as many
+   * messages, so a node with many such steps collects shorter batches.
+   */
+  default void recordStep(boolean isOnlyStep) {}
 }

@@ -105,6 +105,7 @@ final class RequestRunner<A extends Branch> {
     branch.isPrepareRequested = request.mode() == Mode.PREPARE;
     branch.isPreemptible = request.isPreemptible();
     branch.isCommitting = request.isCommitting();
+    loop.recordStep(request.isCommitting() && request.requestNumber() == 1);
     branch.isGroup = request.isGroup();
     branch.isWaitReported = request.isWaitReported;
     branch.catalogVersion = request.catalogVersion();

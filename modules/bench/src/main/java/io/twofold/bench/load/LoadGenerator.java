@@ -55,7 +55,11 @@ public final class LoadGenerator {
     long windowStartNanos = startNanos + TimeUnit.SECONDS.toNanos(phase.warmUpSeconds());
     Measurement measurement =
         new Measurement(windowStartNanos, phase.measuredSeconds(), depotCount, observer);
-    int threadCount = (int) Math.ceil(phase.getTotalRate() / RATE_PER_THREAD);
+    double relativeCost =
+        phase.traffic().stream()
+            .mapToDouble(each -> each.relativeRate() * each.relativeCost())
+            .sum();
+    int threadCount = (int) Math.ceil(phase.rate() * relativeCost / RATE_PER_THREAD);
     List<CompletableFuture<Void>> senders = new ArrayList<>();
     for (int i = 0; i < threadCount; i++) {
       long seed = seeds.nextLong();

@@ -30,6 +30,9 @@ import java.util.stream.IntStream;
  * @param isSalted whether each id is salted with its depot
  */
 public record ConditionalWorkload(Fleet.DepotLayout layout, boolean isSalted) implements Workload {
+  /** A salt takes 256 hashes on average. */
+  private static final int SEND_COST = 4;
+
   private static final int INITIAL_RESERVE = 100;
   private static final int BURST_COUNT = 2_000;
   private static final int AVAILABLE_STOCK = 500;
@@ -55,7 +58,9 @@ public record ConditionalWorkload(Fleet.DepotLayout layout, boolean isSalted) im
     FleetTransactions transactions = run.getTransactions();
     return List.of(
         new Traffic(
-            1, (arrival, random) -> transactions.sendConditionalCheckIn(arrival, random, isSalted)),
+            1,
+            (arrival, random) -> transactions.sendConditionalCheckIn(arrival, random, isSalted),
+            SEND_COST),
         new Traffic(READ_RATE, transactions::sendComparingRead));
   }
 

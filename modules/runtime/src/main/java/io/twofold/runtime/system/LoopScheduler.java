@@ -17,6 +17,8 @@ final class LoopScheduler {
   private final LoopBalancer balancer;
   private final long[] loopBusyNsAtWindowStart;
   private long socketBusyNsAtWindowStart;
+  private long stepCountAtWindowStart;
+  private long interactiveStepCountAtWindowStart;
   private long windowStartNs = LoopThread.readClockNs();
   private volatile int threadCount;
 
@@ -89,6 +91,19 @@ final class LoopScheduler {
     windowStartNs = nowNs;
     threadCount = balancer.getThreadCount();
     assignLoops();
+    updateInteractiveFraction();
+  }
+
+  private void updateInteractiveFraction() {
+    long stepCount = loops.stream().mapToLong(SystemEventLoop::getStepCount).sum();
+    long interactiveStepCount =
+        loops.stream().mapToLong(SystemEventLoop::getInteractiveStepCount).sum();
+    double fraction =
+        (double) (interactiveStepCount - interactiveStepCountAtWindowStart)
+            / Math.max(1, stepCount - stepCountAtWindowStart);
+    stepCountAtWindowStart = stepCount;
+    interactiveStepCountAtWindowStart = interactiveStepCount;
+    threads.forEach(thread -> thread.pacer.setInteractiveFraction(fraction));
   }
 
   private void assignLoops() {

@@ -15,6 +15,12 @@ final class Pacer {
 
   private static final double FULLY_SCALED_CPU_PERCENT = 80;
 
+  /** Between these fractions of interactive steps, intervals shrink to the smallest scale. */
+  private static final double UNSCALED_INTERACTIVE_FRACTION = 0.2;
+
+  private static final double FULLY_SCALED_INTERACTIVE_FRACTION = 0.6;
+  private static final double MIN_INTERACTIVE_SCALE = 0.2;
+
   private final double unpacedLoad;
   private final double fullyPacedLoad;
 
@@ -22,6 +28,7 @@ final class Pacer {
   private long windowBusyNs;
   private volatile double pace;
   private volatile double scale = 1;
+  private volatile double interactiveScale = 1;
 
   Pacer(double unpacedLoad, double fullyPacedLoad, long nowNs) {
     this.unpacedLoad = unpacedLoad;
@@ -31,7 +38,7 @@ final class Pacer {
 
   /** Returns the multiple of the configured interval that applies now. Thread-safe. */
   double getPace() {
-    return pace * scale;
+    return pace * scale * interactiveScale;
   }
 
   /** A machine that runs out of cores trades latency for fewer wake-ups. Thread-safe. */
@@ -39,6 +46,14 @@ final class Pacer {
     double excess =
         (cpuPercent - UNSCALED_CPU_PERCENT) / (FULLY_SCALED_CPU_PERCENT - UNSCALED_CPU_PERCENT);
     scale = 1 + (maxScale - 1) * Math.clamp(excess, 0, 1);
+  }
+
+  /** A key serves one interactive transaction for each dozen waits of a message. Thread-safe. */
+  void setInteractiveFraction(double fraction) {
+    double excess =
+        (fraction - UNSCALED_INTERACTIVE_FRACTION)
+            / (FULLY_SCALED_INTERACTIVE_FRACTION - UNSCALED_INTERACTIVE_FRACTION);
+    interactiveScale = 1 - (1 - MIN_INTERACTIVE_SCALE) * Math.clamp(excess, 0, 1);
   }
 
   void recordIteration(long busyNs, long nowNs) {

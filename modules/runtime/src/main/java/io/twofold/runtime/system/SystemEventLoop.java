@@ -55,6 +55,8 @@ final class SystemEventLoop implements EventLoop {
   private final RandomGenerator random = new SplittableRandom(SECURE_RANDOM.nextLong());
 
   private final AtomicLong busyNs = new AtomicLong();
+  private final AtomicLong stepCount = new AtomicLong();
+  private final AtomicLong interactiveStepCount = new AtomicLong();
   private long nowMs = readClockMs();
   private final TimerWheel timers = new TimerWheel(nowMs);
 
@@ -177,6 +179,24 @@ final class SystemEventLoop implements EventLoop {
 
   Inbox getInbox(MessageHandler handler) {
     return handler instanceof UrgentHandler ? urgentInbox : inbox;
+  }
+
+  @Override
+  public void recordStep(boolean isOnlyStep) {
+    stepCount.lazySet(stepCount.get() + 1);
+    if (!isOnlyStep) {
+      interactiveStepCount.lazySet(interactiveStepCount.get() + 1);
+    }
+  }
+
+  /** Thread-safe. */
+  long getStepCount() {
+    return stepCount.get();
+  }
+
+  /** Thread-safe. */
+  long getInteractiveStepCount() {
+    return interactiveStepCount.get();
   }
 
   /** Returns the time spent in finished iterations. Thread-safe. */

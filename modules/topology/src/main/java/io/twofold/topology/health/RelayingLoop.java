@@ -94,4 +94,9 @@ final class RelayingLoop implements EventLoop {
   public int getLimit(InternalLimit limit) {
     return loop.getLimit(limit);
   }
+
+  @Override
+  public void recordStep(boolean isOnlyStep) {
+    loop.recordStep(isOnlyStep);
+  }
 }

@@ -38,3 +38,31 @@ Both were found by reasoning, and each now has a test.
 - The index id was part of the request's fingerprint, so a resend after a rebuild or an import would have got ID_CONFLICT. The fingerprint has the name instead.
 
 Truncating long values would have spared the limit of 1,024 bytes, but breaks the order of the columns that follow.
+
+## The fan-out
+
+These figures are from four shared cores, with one node of each role and one replica, so only their ratios mean something. The workload is `bench index-lookup`.
+
+| Change | Load | Result |
+|---|---|---|
+| First version, 16 shards | 5,000 check-ins and 2,500 lookups a second | 1.42 cores on the row node; lookup p50 19 ms, p99 305 ms |
+| A Bloom filter of each index's values (R116) | The same | 0.95 cores; p50 7.9 ms, p99 31 ms |
+| 16 shards | 600 and 300 a second | Lookup p50 6.7 ms; 1.35 cores on the coordinator and row nodes |
+| 128 shards | The same | p50 12.9 ms; 1.70 cores |
+| 16 shards | 3,000 and 1,500 a second | p50 9.2 ms; 1.62 cores |
+| 128 shards | The same | **Collapse**: under 3 check-ins a second, in two runs |
+| 128 shards, moves weighted by their width | The same | 2,941 check-ins and 1,300 lookups a second, overloaded, on 2.46 cores |
+
+A scan is a trip to a worker and a RocksDB iterator, and 15 of 16 found nothing. A stored marker for each value would have made that a point read, but needs a count or a sweep
+to be deleted, and a split copies it to both halves. The filter has no stored format.
+
+I took the collapse for the fan-out's cost, but the row node was idle. The profile had 86% of the coordinator in `CreditGate.resumeWaiters`: each of a lookup's 128 answers let two waiters move
+to another participant's queue, and each move visited 128 participants. A move now counts in proportion to its width.
+
+A lookup still costs three messages on every shard. That suits 16 shards. At 128, a high rate of lookups needs a global index behind the same API, or an index that starts with the partition key.
+
+The checker's snapshot reads of a changing index found one bug: the refusal of an unbuilt index reached the client as ABORTED.
+
+## Unique indexes
+
+Not built. A write would need a probe on every shard beside its own command, and the build a search for duplicates. The stored definition reserves a field, and the entries need no change.

@@ -37,6 +37,9 @@ public final class CreditGate {
 
   private static final int MAX_MOVES_PER_TICK = 32;
 
+  /** A move visits every participant of its attempt, and counts once for each so many of them. */
+  private static final int PARTICIPANTS_PER_MOVE = 4;
+
   /** An attempt that waits for credit. Its origin time and sequence never change. */
   public interface Waiter {
     /** Returns the Unix time at which the transaction was first requested. A resend keeps it. */
@@ -73,6 +76,9 @@ public final class CreditGate {
   private long lastTickMs;
   private long enqueueCount;
 
+  /** The moves that wide attempts have made beyond their allowance, which later answers repay. */
+  private long moveDebt;
+
   /** {@code initialCreditCount} is divided among the participants of each role. */
   public CreditGate(
       ParticipantLinks links,
@@ -107,8 +113,8 @@ public final class CreditGate {
       ParticipantState state = getState(part.shardCode());
       if (!state.window.hasCredit(part.writes())) {
         state.queue.add(waiter, part.writes());
-        enqueueCount++;
         backlogCount += state.queue.size() <= state.maxBacklogCount ? 1 : 0;
+        enqueueCount += Math.max(1, countParticipants(work) / PARTICIPANTS_PER_MOVE);
         return part.shardCode();
       }
     }
@@ -159,7 +165,21 @@ public final class CreditGate {
 
   /** Passes the free credit of a participant on to its waiters. */
   public void resumeWaiters(int shardCode) {
-    resumeWaiters(shardCode, MAX_MOVES_PER_ANSWER);
+    if (moveDebt >= MAX_MOVES_PER_ANSWER) {
+      moveDebt -= MAX_MOVES_PER_ANSWER;
+    } else {
+      long allowedCount = enqueueCount + MAX_MOVES_PER_ANSWER;
+      resumeWaiters(shardCode, MAX_MOVES_PER_ANSWER);
+      moveDebt += Math.max(0, enqueueCount - allowedCount);
+    }
+  }
+
+  private static int countParticipants(Work work) {
+    int count = 0;
+    for (PartCursor part = new PartCursor(work); part.advance(); ) {
+      count++;
+    }
+    return count;
   }
 
   private void resumeWaiters(int shardCode, int maxMoveCount) {

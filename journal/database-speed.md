@@ -39,6 +39,24 @@ On four shared cores, planning a patch took 38% of a loop's samples: each readin
 Keeping the vote's plan for the commit would save two of those, but must be invalidated with the cache. `PlainJson` needs no state and brought planning to 16%.
 A local document node with MongoDB also gets twice the loops.
 
+The same runs at `9e357d50`, which has those changes and others outside the stores. The first had 32 core-seconds of steal, and the others under 3:
+
+| Offered/s | Committed/s | p50 ms | p99 ms | Flush lag s | Cores: document nodes, mongod, postgres |
+|--:|--:|--:|--:|--:|---|
+| 40,000 | 39,968 | 21 | 53 | 0.5 | 5.9, 6.5, 1.3 |
+| 60,000 | 62,683 | 29 | 1,589 | 4.1, falling to 0.5 | 6.6, 9.1, 1.9 |
+| 80,000 | 73,689 | 184 | 4,817 | 5.3 | 6.9, 8.9, 2.2 |
+
+At 60,000/s a backlog from the warm-up lasted 7 s into the window. The other 8 seconds had a p99 of 47 to 130 ms.
+The loops' long iterations fell from 41 to 7 s at 40,000/s, but the highest rate did not rise: mongod stayed at 9 cores, or 120 µs for each check-in, with the flush lag at its limit. Why it used no more cores is unknown.
+At that cost, 80,000/s needs 10 cores. A p99 of 25 ms needs most check-ins to skip both databases' reads, which a run this short does not allow.
+
+## Overload
+
+Offered 80,000/s, the cluster kept committing 74,000/s. A sudden loss of capacity is still bad. On four shared cores at 2,500/s, four busy loops on mongod's core left it 0.1 cores.
+Commits fell to zero within 6 s, calls timed out, and the lag grew for all 40 s. Admission stops only after 3 s of lag, and by then the backlog is half a minute or more of the remaining capacity.
+With 14 busy loops, the code before these changes did the same. A limit on the backlog that follows the measured flush rate was not tried.
+
 JFR's method tracing of a record class gave `NoSuchFieldError` and then crashed JDK 25.0.3, so the stages of a read were not timed.
 
 ## Not built

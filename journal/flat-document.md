@@ -69,7 +69,7 @@ A profile of real processes at 340,000/s gave the document nodes 11.9 us on thei
 or 110 us each: 65 in RocksDB, and the rest in wake-ups, in applying and indexing the leader's batches for the lookup, and in walking the memtable's chain twice. Folding the edits into JSON took only 4 us, and the
 confirmation 2. Nearly every read missed the cache, because an append dropped the cached body.
 
-**An append now extends the cached body.** [An estimate](flat-storage.md#not-built) had promised 30% fewer reads. It assumed that a trip enters the cache when it is read, but it enters when it is created.
+**An append now extends the cached body.** [An estimate](flat-storage.md) had promised 30% fewer reads. It assumed that a trip enters the cache when it is read, but it enters when it is created.
 `ApplyBenchmark DOCUMENTS 400000 75`, one run of each side by side, in nanoseconds of one node for each check-in:
 
 | Seconds | Disk reads a second | Readers | Loop |

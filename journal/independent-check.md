@@ -79,7 +79,7 @@ Each run had a virtual machine of 8 cores, with nine nodes and the load on it.
 | 9201 | `26b7a97` | Defaults | 18 | 470,452 | 65,765 | 0 |
 | 9501 | `35ac674` | Defaults | 15 | 401,318 | 53,454 | 0 |
 
-A first run of seed 9201 stalled in the script. A node refused its log after a flipped bit, as [documented](../docs/operations/cluster.md#damaged-data),
+A first run of seed 9201 stalled in the script. A node refused its log after a flipped bit, as [documented](../docs/operations/disks.md#damaged-data),
 and the script waited for it. The script now requires that message, empties the directory and restarts the node.
 
 | `verify --duration 400` seed | Code | Rate | Transactions | Faults | Violations |

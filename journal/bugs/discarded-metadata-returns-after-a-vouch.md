@@ -10,7 +10,7 @@ The tester saw it in 4 of 4 runs, and not if the lost history had no schema chan
 Every node adopts that copy, and `MetadataService.onRequest` writes it over the register ([an earlier fix](vouch-revived-moved-replicas.md) assumed that this is safe).
 The two histories also gave the same id to different collections.
 
-**Fix.** The high bits of a version hold an [epoch](../../docs/internals/replication.md#copied-directories-and-host-moves) that follows from the leader's term, and every vouch raises it.
+**Fix.** The high bits of a version hold an [epoch](../../docs/internals/old-disks.md#copied-directories-and-host-moves) that follows from the leader's term, and every vouch raises it.
 The leader accepts no change before it has skipped to its epoch, so a returning copy is either a successor of the register or lower.
 It skips once all shards serve or all members are reachable, since only a silent shard can hold data under the discarded ids.
 A node ignores the leaders of a later epoch until it has adopted that metadata, so its gateway cannot write under a reused id.

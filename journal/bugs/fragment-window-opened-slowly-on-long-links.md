@@ -1,6 +1,6 @@
 # The fragment window opened slowly on links with a long round trip
 
-A regression from [pacing bulk data](../../docs/internals/replication.md#slow-links), found when that fix was rechecked.
+A regression from [pacing bulk data](../../docs/internals/leadership.md#slow-links), found when that fix was rechecked.
 
 | Round trip of 60 ms | 0.3.0 | Before | After |
 |---|---|---|---|

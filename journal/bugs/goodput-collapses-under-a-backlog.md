@@ -54,7 +54,7 @@ A database that only took 700 ms for each call caused no collapse, because its b
 
 ## Fix
 
-Each coordinator shard has a `CongestionWindow` for each participant, which [limits its queue](../../docs/operations/scaling.md#overload) and postpones resends to it. It acts only after a request has timed out
+Each coordinator shard has a `CongestionWindow` for each participant, which [limits its queue](../../docs/operations/overload.md) and postpones resends to it. It acts only after a request has timed out
 unanswered and a probe has then waited 500 ms. The probe is a `Confirm` for an attempt that does not exist, so no message format changes.
 
 In the simulator, commits in successive periods of 10 s from the start of the backlog (measured while congestion lasted 2 s after its last sign, instead of 5 s):

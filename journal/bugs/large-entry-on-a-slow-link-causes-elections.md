@@ -23,7 +23,7 @@ The times after the fix are those of the transfer to both followers. In the runs
 - By reading, timers assumed 16 to 32 Mbit/s or ignored sizes. Resends multiplied the queued requests, replies and snapshot chunks. A chunk or backup page
   that took over 10 s, a feed page over 3 s and a catalog over 300 ms could never arrive in time.
 
-**Fix.** See [slow links](../../docs/internals/replication.md#slow-links). The window follows the measured delivery rate, and covers every batch over 16 KiB. Votes, replies and an extra
+**Fix.** See [slow links](../../docs/internals/leadership.md#slow-links). The window follows the measured delivery rate, and covers every batch over 16 KiB. Votes, replies and an extra
 heartbeat overtake queued appends. Timeouts for lost messages are extended while a link is saturated. Every node counts a shard's stall across terms.
 
 At 10 Mbit/s these also completed without an election: 60 puts of 100 kB from 20 clients, a transaction of 4.8 MB over six shards, a put and a get of 15 MB,

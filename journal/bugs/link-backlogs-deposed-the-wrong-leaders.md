@@ -1,6 +1,6 @@
 # Link backlogs deposed too few leaders, or too many
 
-**Names:** `recheck-links-1`, a regression from [pacing bulk data](../../docs/internals/replication.md#slow-links), and `recheck-links-3`. **Found by** a tester of the fixes.
+**Names:** `recheck-links-1`, a regression from [pacing bulk data](../../docs/internals/leadership.md#slow-links), and `recheck-links-3`. **Found by** a tester of the fixes.
 
 | Three nodes behind a proxy | Before | After |
 |---|---|---|

@@ -24,7 +24,7 @@ has [25 bits for the term](vouches-exhausted-the-terms.md).
 **A voter that is further ahead than the step.** After an earlier vouch that no running node knew, the returning voter had the higher term, and was elected.
 Its copy of the metadata had the higher epoch too. On three processes, a table created after the second vouch was UNKNOWN_TABLE.
 The first leader after a vouch now logs a configuration with the incarnations that it knows. The highest is the log's
-[generation](../../docs/internals/replication.md#copied-directories-and-host-moves), which orders the two histories without using terms. An epoch of the metadata begins with its time.
+[generation](../../docs/internals/old-disks.md#copied-directories-and-host-moves), which orders the two histories without using terms. An epoch of the metadata begins with its time.
 
 **Tests.** `DivergenceTest.commitsAfterAVouchSurviveTermsThatOnlyTheSilentVoterKnows`, `commitIndexOfADivergedReplicaAcknowledgesNoEntryOfTheLeader` and
 `commitsAfterASecondWrongVouchSurviveTheHigherTermOfTheFirst`, `SelfHealingTest.eachVouchContinuesAboveTheTermsThatTheGatewayKnows`, and

@@ -14,7 +14,7 @@ Tried `dev.cel:cel` 0.15.0 with `amount_cents + (reading_count < 1000 ? price : 
 | The literal `1234567890123456.78` | 1.2345678901234568E15, already in the parsed tree |
 | Dependencies | 18 jars, 8 MB |
 
-It is fast enough, but not exact, and its parser alone loses a literal's cents too. So `transaction.expression` has its own parser and evaluator. Their speed is not measured yet.
+It is fast enough, but not exact, and its parser alone loses a literal's cents too. So `transaction.expression` has its own parser and evaluator. 
 
 ## What failed
 

@@ -31,3 +31,11 @@ they are refused. Running them alone would put a thousand single holds in front 
 Each shard queues its own group. Two waiting groups of hundreds of members almost always share some other key, and deadlock. After its first deadlock a row's group therefore
 takes the row's shard first. A group that does so counts as older than one that does not, so that the shard which has not learned yet is the victim.
 The queue still has a group from each shard, which only the salt removes. Routing by a tag in the id was rejected, because existing ids of that form would have lost their outcomes.
+
+## Measured
+
+One row at 40,000/s on 32 idle cores, one run each: p99 19 ms with the salt, also with 36 coordinator shards, and 99 ms without it on the default shards.
+Without the lock order, the unsalted case of `RowGroupTest` on 36 shards misses its bound of 1 s.
+
+The first run of `conditional` at 200,000/s committed 130,000/s, with every failure in the generator: its one sending thread needed over 7 µs for each check-in. The salt's 256 hashes are the probable cause; it was not profiled.
+That workload now gets four threads. A range of 1,024 slots would quarter the cost, but more than half of such ranges would span two of 36 shards.

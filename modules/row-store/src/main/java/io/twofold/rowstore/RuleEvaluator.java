@@ -2,6 +2,7 @@ package io.twofold.rowstore;
 
 import io.twofold.api.wire.FeedWire;
 import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Operation;
@@ -18,6 +19,7 @@ import io.twofold.transaction.ExecutionBudget;
 import io.twofold.transaction.expression.BoundExpression;
 import io.twofold.transaction.expression.EvaluationException;
 import io.twofold.transaction.expression.Evaluator;
+import java.math.BigDecimal;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -156,6 +158,16 @@ final class RuleEvaluator {
     if (result instanceof Value.Null && !column.nullable()) {
       throw new EvaluationException(
           ErrorCode.TYPE_MISMATCH, "column " + column.name() + " cannot be null");
+    }
+    if (column.type() == ColumnType.INT64
+        && result instanceof Value.Decimal(BigDecimal number)
+        && number.stripTrailingZeros().scale() <= 0) {
+      try {
+        return Value.of(number.longValueExact());
+      } catch (ArithmeticException _) {
+        throw new EvaluationException(
+            ErrorCode.BOUND_VIOLATED, "column " + column.name() + " would overflow int64");
+      }
     }
     try {
       column.requireWritable(result);

@@ -62,6 +62,32 @@ class RowGroupTest extends ScriptedCluster {
     assertThat(world.getCounter(GROUPED)).isGreaterThanOrEqualTo(COUNT - 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "math.round(count * 1.19),,119",
+    "count * 1.195,TYPE_MISMATCH,100",
+    "count * 1e19,BOUND_VIOLATED,100"
+  })
+  void integerColumnTakesOnlyAWholeDecimal(
+      String expression, ErrorCode expectedCode, long expectedCount) {
+    startWithStock(100);
+
+    Reply reply =
+        waitFor(
+            submit(
+                ID,
+                new Operation.RowExpressionUpdate(
+                    StoreKind.TABLE,
+                    getKey(first),
+                    Map.of(),
+                    Map.of("count", expression),
+                    Map.of(),
+                    null)));
+
+    assertThat(reply.isCommitted() ? null : reply.error().code()).isEqualTo(expectedCode);
+    assertThat(readCounts(first)).containsExactly(expectedCount);
+  }
+
   @Test
   void plainAddsJoinNoGroup() {
     startWithStock(COUNT);

@@ -3,7 +3,7 @@
 **Problem.** One detector, on the leader of coordinator shard 0, received the lock waits of the whole cluster. Its hosts stalled on 96 machines,
 and no cycle was broken while that shard had no leader. It also never saw a wait for an inherited intent.
 
-**Decision.** Probes follow the wait-for edges, as in Chandy, Misra and Haas. [Locking](../docs/internals/locking.md#deadlocks) has the steps.
+**Decision.** Probes follow the wait-for edges, as in Chandy, Misra and Haas. [Locking](../docs/internals/lock-queues.md#deadlocks) has the steps.
 
 | Choice | Rejected option | Reason |
 |---|---|---|

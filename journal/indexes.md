@@ -63,6 +63,22 @@ A lookup still costs three messages on every shard. That suits 16 shards. At 128
 
 The checker's snapshot reads of a changing index found one bug: the refusal of an unbuilt index reached the client as ABORTED.
 
+## On 32 idle cores
+
+`479c4ee2`, 16 row shards, three replicas, 2,000,000 vehicles and 40,000 check-ins a second for 15 s. Nothing failed, and every audit passed.
+
+| Workload | Lookup p50, p99 (ms) | Check-in p50, p99 (ms) | Cores | Steal (core-seconds) |
+|---|---|---|--:|--:|
+| `index-lookup`, 20,000 a second | 15.7, 34.3 | 12.3, 28.8 | 13.5 | 10.0 |
+| | 17.7, 29.7 | 12.6, 21.5 | 11.6 | 0.2 |
+| | 16.9, 26.9 | 12.2, 20.2 | 11.3 | 0.1 |
+| `index-build`, two builds of 7.9 to 9.0 s | | 8.6, 39.2 | 11.9 | 0.2 |
+| | | 8.4, 48.1 | 12.1 | 0.5 |
+| | | 8.7, 36.9 | 12.5 | 0.4 |
+
+The lookups miss their p99 of 20 ms, with two thirds of the cores idle. The median is already 17 ms, and a plain read's is 10 ms. My untested guess is the batch interval: a lookup waits for the slowest
+of 16 shards twice, to execute and to confirm.
+
 ## Unique indexes
 
 Not built. A write would need a probe on every shard beside its own command, and the build a search for duplicates. The stored definition reserves a field, and the entries need no change.

@@ -31,7 +31,9 @@ public final class Transfer {
   /** The number of the client's previous transfer, or -1. */
   final int previous;
 
-  /** Whether the client aborts the first id, and commits under a derived one (docs/ids.md). */
+  /**
+   * Whether the client aborts the first id, and commits under a derived one (docs/guide/ids.md).
+   */
   final boolean abortsFirstId;
 
   final Moment started;

@@ -39,7 +39,7 @@ So the gain at 400,000/s is probably overstated.
 
 **The fragment window outlasts a pause.** Its lower bound was the unfragmented traffic of the last 24 ms, which is none after a collector pause. All runs are large just then,
 so the backlog started from 16 KiB, in frames of 4 KiB that were each acknowledged. The bound now follows a mean over 250 ms. In `FragmentWindowTest` the backlog of 30 ms leaves at once.
-The hint was that each of four phases without fragmented runs followed a slower phase or a backlog, and three of them ended it. The change was not timed by itself.
+The hint was three phases without fragmented runs, each after one with a p99 of 400 to 715 ms: they had 52, 57 and 106 ms. The change was not timed by itself.
 
 **Smaller ones,** from the profile on four cores and not timed apart: the medians of the clocks once for a node and not for each shard (0.2 µs), and no lambda for each SST record (320 bytes).
 

@@ -55,6 +55,7 @@ One run at 350,000/s switched variants every 4 s, twice over. A variant that cau
 | Appliers, checkpoints and compilers on six cores | p50 67 to 206 ms, after a collapsed phase |
 | `SCHED_IDLE` for the same threads | With three loops, p99 97 and 119 ms. With two, no change. |
 | Uncompressed log entries, which would save 3.7% of the CPU time | Collapsed in all four phases |
+| A heap of 3.5 GiB in place of 2, in alternating runs with 13 to 24 core-seconds of steal | 25 pauses against 41, but p99 268 and 103 ms against 112 and 243, for 1.6 GiB more on each node |
 | Half or twice the intervals of sockets and syncs | p50 within 5 ms, and cores within one |
 
 ## Open
@@ -62,4 +63,6 @@ One run at 350,000/s switched variants every 4 s, twice over. A variant that cau
 - At 350,000/s a second without a pause on a document node, and with a short one in the generator, has a p99 of about 40 ms. The others have 46 to 78 ms. The pauses last 5 to 17 ms.
 - At 40,000/s the loops take 5.0 cores and the 15,000 syncs a second take 1.8. Longer intervals would trade one target for the other.
   About a third of a document shard's Raft entries there should hold only commits, and could wait for the next prepare. I estimate 3%, and did not build it.
-- Four of six runs in one series had 97 to 229 core-seconds of steal. They measure only the host, and included the only run with five replicas.
+- Four of six runs in one series had 97 to 229 core-seconds of steal. They measure only the host.
+- Three loops, which also mean nine coordinator shards, may cost time at 40,000/s. One run had a p99 of 21 ms on 10.8 cores, and one with two loops 16 ms on 9.3. Their commits and hosts differed.
+- Five replicas at 200,000/s took 25 cores. The run began with a backlog, and its last three seconds had a p99 of 44 to 55 ms.

@@ -1,5 +1,6 @@
 package io.twofold.cli;
 
+import io.twofold.client.Operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -71,9 +72,46 @@ class CrashCompatibilityTest {
     assertClusterRecovers();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.5.0, false", "0.5.0, true"})
+  void splitClusterWithAnIndexOpensAndItsArchiveRestores(String release, boolean isRestored)
+      throws IOException {
+    extractArchive(Path.of("src/test/fixtures", release, "archived-cluster.zip"));
+    if (isRestored) {
+      Directories.deleteRecursively(directory.resolve("data"));
+      // A restored cluster starts a new feed.
+      Files.delete(directory.resolve("feed-cursor"));
+      for (int nodeId = 0; nodeId < 3; nodeId++) {
+        CommandRun.run(
+                "restore",
+                "--archive=" + directory.resolve("archive"),
+                "--config=" + directory.resolve("cluster.yaml"),
+                "--name=node-" + nodeId)
+            .assertSuccess();
+      }
+    }
+
+    assertClusterRecovers();
+
+    try (RelocatedCluster cluster = new RelocatedCluster(directory)) {
+      ClusterStatus status = cluster.waitUntil(ClusterStatus::isHealthy);
+      assertThat(status.splits().completed()).hasSize(3);
+      assertThat(status.expiry()).hasSize(1);
+      Map<String, Value> sum = Map.of("sum", Value.of(sumNumbersOfRow(1)));
+      Reply lookup = commitWithRetry(cluster, null, Operations.lookUpRows("totals", "by_sum", sum, 0, null));
+      assertThat(((Result.Rows) lookup.results().getFirst()).rows())
+          .singleElement()
+          .satisfies(row -> assertThat(row).containsEntry("id", Value.of(1)));
+    }
+  }
+
+  private static long sumNumbersOfRow(int id) {
+    return IntStream.rangeClosed(1, TRANSACTION_COUNT).filter(n -> n % ROW_COUNT == id).sum();
+  }
+
   /** With {@code direct}, the database has intents. With {@code deferred}, it lacks commits. */
   @ParameterizedTest
-  @CsvSource({"0.2.0, direct", "0.2.0, deferred", "0.3.0, deferred", "0.4.0, deferred"})
+  @CsvSource({"0.2.0, direct", "0.2.0, deferred", "0.3.0, deferred", "0.4.0, deferred", "0.5.0, deferred"})
   @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
   void clusterOnMongodbMigratesFromEitherWriteMode(String release, String mode) throws IOException {
     extractArchive(Path.of("src/test/fixtures", release, "crashed-mongodb-" + mode + ".zip"));

@@ -66,3 +66,8 @@ One run at 350,000/s switched variants every 4 s, twice over. A variant that cau
 - Four of six runs in one series had 97 to 229 core-seconds of steal. They measure only the host.
 - Three loops, which also mean nine coordinator shards, may cost time at 40,000/s. One run had a p99 of 21 ms on 10.8 cores, and one with two loops 16 ms on 9.3. Their commits and hosts differed.
 - Five replicas at 200,000/s took 25 cores. The run began with a backlog, and its last three seconds had a p99 of 44 to 55 ms.
+
+## Three loops at 40,000/s
+
+Three alternating runs at `4f8d4a1e` settled this. The third loop costs 1.5 to 2.2 ms of p99 and 0.3 to 0.9 cores, and with two loops this release equals 0.4.0.
+Three stay the default, since two are saturated first. They did not raise the commits under twice the load, though: 328,000 to 353,000/s against 330,000 to 397,000 in 0.4.0.

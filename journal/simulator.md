@@ -167,3 +167,11 @@ Limiting the faults to one area found in 33,000 seeds what the full mix had not 
 Seed 9911397 at `e04f81d9` timed out "until every key can be locked and read". The first guess was a leaked lock, but the trace showed all keys read after 7 s.
 The other 23 s went to 600 feed pages, each answered in about 35 ms: that seed draws hops of up to 10 ms, and pages of 256 bytes, which hold one transaction.
 `verify` already leaves out the seconds in which the replay advances, and the simulator now uses the same countdown. The 30 s are unchanged, and the whole replay is bounded by 120 s. Seeds with full pages keep 30 s for both together.
+
+## Three failures in 8,000 seeds at `479c4ee2`
+
+The 4,000 seeds at `de0cb66e` and the 4,000 at `6fe5bc08` had all passed. None of these three is fixed.
+
+- 340002105 and 340007171 grow one replica to three under load, with messages of 256 bytes and hops of up to 10 ms. The new replicas do not reach the leader in 30 s.
+  From the code, an entry above the message size waits for its acknowledgement, so they get one for each round trip while the only voter waits for nobody. No experiment has confirmed that.
+- In 340007082 an fsync failure that was armed before the repair fires 2.4 s after it. The reboot then waits 3 s for the database's lease, which passes the 5 s bound.

@@ -1,6 +1,5 @@
 package io.twofold.cli;
 
-import io.twofold.client.Operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
+import io.twofold.client.Operations;
 import io.twofold.configuration.credentials.DatabaseUrls;
 import io.twofold.databases.MongoReplicaSet;
 import io.twofold.model.ClusterStatus;
@@ -98,7 +98,8 @@ class CrashCompatibilityTest {
       assertThat(status.splits().completed()).hasSize(3);
       assertThat(status.expiry()).hasSize(1);
       Map<String, Value> sum = Map.of("sum", Value.of(sumNumbersOfRow(1)));
-      Reply lookup = commitWithRetry(cluster, null, Operations.lookUpRows("totals", "by_sum", sum, 0, null));
+      Reply lookup =
+          commitWithRetry(cluster, null, Operations.lookUpRows("totals", "by_sum", sum, 0, null));
       assertThat(((Result.Rows) lookup.results().getFirst()).rows())
           .singleElement()
           .satisfies(row -> assertThat(row).containsEntry("id", Value.of(1)));
@@ -111,7 +112,13 @@ class CrashCompatibilityTest {
 
   /** With {@code direct}, the database has intents. With {@code deferred}, it lacks commits. */
   @ParameterizedTest
-  @CsvSource({"0.2.0, direct", "0.2.0, deferred", "0.3.0, deferred", "0.4.0, deferred", "0.5.0, deferred"})
+  @CsvSource({
+    "0.2.0, direct",
+    "0.2.0, deferred",
+    "0.3.0, deferred",
+    "0.4.0, deferred",
+    "0.5.0, deferred"
+  })
   @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
   void clusterOnMongodbMigratesFromEitherWriteMode(String release, String mode) throws IOException {
     extractArchive(Path.of("src/test/fixtures", release, "crashed-mongodb-" + mode + ".zip"));

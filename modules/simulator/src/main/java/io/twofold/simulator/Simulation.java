@@ -241,8 +241,8 @@ public final class Simulation {
   }
 
   /**
-   * Is 0 unless all holders of a database's lease have rebooted and that database has failed since.
-   * R56 then forbids its use for longer than {@link #FINAL_OUTCOME_TIMEOUT_MS}.
+   * Is 0 unless a database has failed and nobody has renewed its lease since, as after a reboot of
+   * all holders. R56 then forbids its use for longer than {@link #FINAL_OUTCOME_TIMEOUT_MS}.
    */
   private long getRemainingLeaseDelayMs() {
     return Stream.concat(

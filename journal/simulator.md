@@ -175,3 +175,5 @@ The 4,000 seeds at `de0cb66e` and the 4,000 at `6fe5bc08` had all passed. None o
 - 340002105 and 340007171 grow one replica to three under load, with messages of 256 bytes and hops of up to 10 ms. The new replicas do not reach the leader in 30 s.
   From the code, an entry above the message size waits for its acknowledgement, so they get one for each round trip while the only voter waits for nobody. No experiment has confirmed that.
 - In 340007082 an fsync failure that was armed before the repair fires 2.4 s after it. The reboot then waits 3 s for the database's lease, which passes the 5 s bound.
+
+At `d1ccde97`, 7,999 of 8,000 passed. In 350007377 a coordinator's split stayed pending after 17 drain timeouts, under long lock queues. It is not fixed either.

@@ -12,7 +12,22 @@ public enum Feature {
   DEPENDENCY_LOGGING(5),
 
   /** The cluster version rises only by finalization (R76). */
-  ROLLING_UPGRADE(5);
+  ROLLING_UPGRADE(5),
+
+  /** An index rejects a second record with the same values. */
+  UNIQUE_INDEXES(6),
+
+  /** A table's rows refer to rows of another table. */
+  FOREIGN_KEYS(6),
+
+  /** The column types, constraints and defaults of ordinary PostgreSQL schemas. */
+  COLUMN_TYPES(6),
+
+  /** Indexes on document paths. */
+  DOCUMENT_INDEXES(6),
+
+  /** MongoDB collections whose ids are not strings. */
+  DOCUMENT_KEY_TYPES(6);
 
   private final int version;
 

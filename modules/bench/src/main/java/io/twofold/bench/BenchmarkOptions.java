@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param startAt when the warm-up begins, which aligns generators; null for as soon as possible
  * @param fault the fault of the failover workload
  * @param faultNode the node or zone that suffers it, or null for the first coordinator node
- * @param featurePattern selects the features of the interfaces workload by a part of their name
+ * @param featurePattern selects the features of interfaces, or the events of maintenance, by a part
+ *     of their name
  */
 public record BenchmarkOptions(
     String workload,

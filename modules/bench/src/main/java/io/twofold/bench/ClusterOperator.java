@@ -5,6 +5,12 @@ public interface ClusterOperator {
   /** Returns the processes of the present members. */
   NodeProcesses getProcesses();
 
+  /** Returns whether the nodes started with the previous release, and so can be upgraded. */
+  boolean hasPreviousRelease();
+
+  /** Selects the previous or the current release for a node's next start. */
+  void selectRelease(String nodeName, boolean isPrevious);
+
   /** Starts and adds one node of each role. */
   void addNodes();
 

@@ -12,6 +12,7 @@ import io.twofold.bench.workload.SoakWorkload;
 import io.twofold.client.TwofoldClient;
 import io.twofold.configuration.credentials.DatabaseUrls;
 import io.twofold.coordinator.CoordinatorSettings;
+import io.twofold.localcluster.Installation;
 import io.twofold.localcluster.LocalCluster;
 import io.twofold.localcluster.TemporaryCluster;
 import io.twofold.runtime.process.Ports;
@@ -107,10 +108,17 @@ final class BenchCommand implements Callable<Integer> {
   private @Nullable String faultNode;
 
   @Option(
-      names = "--features",
+      names = {"--features", "--events"},
       paramLabel = "REGEX",
-      description = "For interfaces: only the features whose name contains a match.")
+      description = "For interfaces and maintenance: only those whose name contains a match.")
   private Pattern featurePattern = Pattern.compile("");
+
+  @Option(
+      names = "--previous-release",
+      paramLabel = "DIR",
+      description =
+          "Start with the unpacked release in DIR. maintenance then upgrades, rolls a third of the nodes back, upgrades them again and finalizes.")
+  private @Nullable Path previousRelease;
 
   @Mixin private OutputOption output;
   @Mixin private LayoutOptions layout;
@@ -128,15 +136,15 @@ final class BenchCommand implements Callable<Integer> {
     BenchmarkOptions options = createOptions();
     Map<String, Object> report;
     if (clusterOption.isGiven()) {
-      if (sites.isGiven()) {
+      if (sites.isGiven() || previousRelease != null) {
         throw new IllegalArgumentException(
-            "--sites needs a temporary cluster; omit --dir and --connect");
+            "--sites and --previous-release need a temporary cluster; omit --dir and --connect");
       }
       try (TwofoldClient client = clusterOption.connect()) {
         report = runBenchmark(options, client, clusterOption.findLocalCluster().orElse(null));
       }
     } else {
-      report = runOnTemporaryCluster(options, layout, sites);
+      report = runOnTemporaryCluster(options, layout, sites, Installation.select(previousRelease));
     }
     if (!output.isJson()) {
       report.remove(Reports.HISTOGRAM);
@@ -171,7 +179,10 @@ final class BenchCommand implements Callable<Integer> {
 
   /** Runs a benchmark on a new cluster, which is deleted unless the run fails. */
   static Map<String, Object> runOnTemporaryCluster(
-      BenchmarkOptions options, LayoutOptions layout, SitesOption sites) {
+      BenchmarkOptions options,
+      LayoutOptions layout,
+      SitesOption sites,
+      Installation installation) {
     sites.configureLayout(layout);
     boolean isSoak = options.workload().equals(SoakWorkload.NAME);
     int periodSeconds = SoakWorkload.getPeriodSeconds(options);
@@ -191,7 +202,8 @@ final class BenchCommand implements Callable<Integer> {
     try (TemporaryCluster temporary =
             TemporaryCluster.start(
                 layout.createLayout(Ports::findRandomFreeRange).createTemporaryConfig(),
-                layout.getDatabases().getUrls());
+                layout.getDatabases().getUrls(),
+                installation);
         TwofoldClient client = temporary.getCluster().connect()) {
       temporary.setKeepsLogs(true);
       sites.moveLeaders(client);
@@ -204,7 +216,8 @@ final class BenchCommand implements Callable<Integer> {
                 .getArchive()
                 .startArchive(archive.toString(), isSoak ? archivePeriod : null, null));
       }
-      try (LocalOperator operator = new LocalOperator(temporary.getCluster(), client, archive)) {
+      try (LocalOperator operator =
+          new LocalOperator(temporary.getCluster(), client, archive, installation)) {
         Map<String, Object> report =
             new Benchmark(options, operator.createTarget(), System.err).execute();
         temporary.setKeepsLogs(!Reports.hasPassedAudit(report));

@@ -2,6 +2,7 @@ package io.twofold.cli;
 
 import io.twofold.bench.BenchmarkOptions;
 import io.twofold.bench.Reports;
+import io.twofold.localcluster.Installation;
 import io.twofold.localcluster.MachineSize;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -44,7 +45,8 @@ final class DemoCommand implements Callable<Integer> {
                 rate * VEHICLES_PER_CHECK_IN_PER_SECOND,
                 System.nanoTime()),
             layout,
-            new SitesOption());
+            new SitesOption(),
+            Installation.CURRENT);
     boolean passed = Reports.hasPassedAudit(report);
     if (output.isJson() || !passed) {
       output.print(report);

@@ -9,6 +9,7 @@ import io.twofold.bench.NodeProcesses;
 import io.twofold.cli.archive.ArchiveRestore;
 import io.twofold.client.TwofoldClient;
 import io.twofold.configuration.CommandException;
+import io.twofold.localcluster.Installation;
 import io.twofold.localcluster.LocalCluster;
 import io.twofold.model.ClusterStatus;
 import io.twofold.runtime.system.SystemRuntime;
@@ -28,12 +29,18 @@ final class LocalOperator implements ClusterOperator, AutoCloseable {
 
   private final ClusterConfig foundingConfig;
   private final Path archiveDirectory;
+  private final Installation firstInstallation;
   private volatile LocalCluster cluster;
   private volatile TwofoldClient client;
   private boolean isRestored;
 
   /** The restored cluster goes beside {@code archiveDirectory}. */
-  LocalOperator(LocalCluster cluster, TwofoldClient client, Path archiveDirectory) {
+  LocalOperator(
+      LocalCluster cluster,
+      TwofoldClient client,
+      Path archiveDirectory,
+      Installation firstInstallation) {
+    this.firstInstallation = firstInstallation;
     this.foundingConfig = cluster.getConfig();
     this.archiveDirectory = archiveDirectory;
     this.cluster = cluster;
@@ -52,6 +59,16 @@ final class LocalOperator implements ClusterOperator, AutoCloseable {
   @Override
   public NodeProcesses getProcesses() {
     return cluster;
+  }
+
+  @Override
+  public boolean hasPreviousRelease() {
+    return !firstInstallation.equals(Installation.CURRENT);
+  }
+
+  @Override
+  public void selectRelease(String nodeName, boolean isPrevious) {
+    cluster.setInstallation(nodeName, isPrevious ? firstInstallation : Installation.CURRENT);
   }
 
   @Override

@@ -136,7 +136,8 @@ final class VerifyCommand implements Callable<Integer> {
       throws IOException {
     int checkedRestoreCount = requireNonNullElse(restoreCount, urls.isEmpty() ? 1 : 0);
     try (TemporaryCluster temporary =
-            TemporaryCluster.start(layout.createTemporaryConfig(), urls, getFirstInstallation());
+            TemporaryCluster.start(
+                layout.createTemporaryConfig(), urls, Installation.select(previousRelease));
         ArchiveCheck archive = checkedRestoreCount < 1 ? null : startArchive(temporary)) {
       temporary.setKeepsLogs(true);
       LocalCluster cluster = temporary.getCluster();
@@ -168,18 +169,13 @@ final class VerifyCommand implements Callable<Integer> {
     }
   }
 
-  private Installation getFirstInstallation() {
-    return previousRelease == null
-        ? Installation.CURRENT
-        : Installation.ofDirectory(previousRelease);
-  }
-
   private Runnable planFaults(FaultInjector injector, List<Fault> kinds) {
     Duration duration = Duration.ofSeconds(durationSeconds);
     if (previousRelease == null) {
       return () -> injector.injectRandomFaults(kinds, duration);
     }
-    RollingUpgrade upgrade = new RollingUpgrade(injector, getFirstInstallation(), seed, System.err);
+    RollingUpgrade upgrade =
+        new RollingUpgrade(injector, Installation.select(previousRelease), seed, System.err);
     return () -> upgrade.runPhases(kinds, duration);
   }
 

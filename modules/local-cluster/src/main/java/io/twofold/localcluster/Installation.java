@@ -5,14 +5,18 @@ import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A build with which a local node can start. */
 public record Installation(String classPath) {
   public static final Installation CURRENT =
       new Installation(System.getProperty("java.class.path"));
 
-  /** Returns the build in {@code directory}, an unpacked release archive. */
-  public static Installation ofDirectory(Path directory) {
+  /** Returns the build in {@code directory}, an unpacked release archive, or for null this one. */
+  public static Installation select(@Nullable Path directory) {
+    if (directory == null) {
+      return CURRENT;
+    }
     Path library = directory.toAbsolutePath().resolve("lib");
     if (!Files.isRegularFile(library.resolve("twofold-cli.jar"))) {
       throw new CommandException(

@@ -25,10 +25,6 @@ public final class TemporaryCluster implements AutoCloseable {
   }
 
   /** Returns once every shard serves. */
-  public static TemporaryCluster start(ClusterConfig config, DatabaseUrls urls) {
-    return start(config, urls, Installation.CURRENT);
-  }
-
   public static TemporaryCluster start(
       ClusterConfig config, DatabaseUrls urls, Installation installation) {
     ConfigFile.validate(config);

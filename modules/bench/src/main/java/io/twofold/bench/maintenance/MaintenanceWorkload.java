@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Check-ins beside the archive, expiry, the feed and an index, through planned events and losses,
@@ -93,18 +94,12 @@ public final class MaintenanceWorkload implements Workload {
   private static void runEvents(BenchmarkRun run, EventTimeline timeline) {
     ClusterOperator operator = getOperator(run);
     ClusterService cluster = run.getTarget().cluster();
-    runPlannedEvent(
-        run,
-        timeline,
-        "rolling_restart",
-        () -> {
-          for (String name : run.listNodeNames()) {
-            run.getProgress().println(">>> restart " + name);
-            operator.getProcesses().stop(name);
-            operator.getProcesses().start(name);
-            operator.awaitSettled();
-          }
-        });
+    if (operator.hasPreviousRelease()) {
+      runPlannedEvent(run, timeline, "rolling_upgrade", () -> upgradeCluster(run));
+    } else {
+      runPlannedEvent(
+          run, timeline, "rolling_restart", () -> restartNodes(run, run.listNodeNames(), false));
+    }
     runPlannedEvent(run, timeline, "more_nodes", operator::addNodes);
     runPlannedEvent(
         run,
@@ -146,14 +141,51 @@ public final class MaintenanceWorkload implements Workload {
     timeline.runSteadyInterval();
   }
 
+  /** Upgrades all nodes, rolls every third one back and forward again, and finalizes. */
+  private static void upgradeCluster(BenchmarkRun run) {
+    List<String> names = run.listNodeNames();
+    List<String> rolledBackNames =
+        IntStream.range(0, names.size())
+            .filter(index -> index % 3 == 0)
+            .mapToObj(names::get)
+            .toList();
+    restartNodes(run, names, false);
+    restartNodes(run, rolledBackNames, true);
+    restartNodes(run, rolledBackNames, false);
+    run.getProgress().println(">>> finalize");
+    run.getTarget().cluster().changeCluster(new ClusterChange.Finalize()).join();
+  }
+
+  private static void restartNodes(
+      BenchmarkRun run, List<String> names, boolean usesPreviousRelease) {
+    ClusterOperator operator = getOperator(run);
+    for (String name : names) {
+      run.getProgress().println((usesPreviousRelease ? ">>> roll back " : ">>> restart ") + name);
+      operator.getProcesses().stop(name);
+      operator.selectRelease(name, usesPreviousRelease);
+      operator.getProcesses().start(name);
+      operator.awaitSettled();
+    }
+  }
+
+  private static boolean isSelected(BenchmarkRun run, String eventName) {
+    return run.getOptions().featurePattern().matcher(eventName).find();
+  }
+
   private static void runPlannedEvent(
       BenchmarkRun run, EventTimeline timeline, String name, Runnable action) {
+    if (!isSelected(run, name)) {
+      return;
+    }
     timeline.runSteadyInterval();
     timeline.runEvent(name, true, 1, () -> runAndSettle(run, action));
   }
 
   private static void runLoss(
       BenchmarkRun run, EventTimeline timeline, String name, Runnable fault, Runnable repair) {
+    if (!isSelected(run, name)) {
+      return;
+    }
     timeline.runSteadyInterval();
     timeline.runEvent(name, false, LOSS_SECONDS, fault);
     timeline.runEvent(name + "_repair", false, 1, () -> runAndSettle(run, repair));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twofold.checker.workload.WorkloadOptions;
 import io.twofold.cli.TestClusters;
 import io.twofold.configuration.credentials.DatabaseUrls;
+import io.twofold.localcluster.Installation;
 import io.twofold.localcluster.LocalCluster;
 import io.twofold.localcluster.TemporaryCluster;
 import java.util.List;
@@ -47,7 +48,8 @@ class CrashRecoveryTest {
 
   private static void assertNoViolation(BiConsumer<LocalCluster, FaultInjector> injectFaults) {
     try (TemporaryCluster temporary =
-        TemporaryCluster.start(TestClusters.createCombinedConfig(), DatabaseUrls.NONE)) {
+        TemporaryCluster.start(
+            TestClusters.createCombinedConfig(), DatabaseUrls.NONE, Installation.CURRENT)) {
       temporary.setKeepsLogs(true);
       LocalCluster cluster = temporary.getCluster();
       FaultInjector injector =

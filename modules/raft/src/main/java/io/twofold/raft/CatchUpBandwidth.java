@@ -28,17 +28,13 @@ public final class CatchUpBandwidth {
     transferCountsByNodeId.merge(nodeId, -1, Integer::sum);
   }
 
-  /** Counts entries for {@code nodeId}, unless {@code maxBytes} of them are counted already. */
-  synchronized boolean tryReserveEntries(int nodeId, long byteCount, int maxBytes) {
-    boolean isPermitted = entryBytesByNodeId.getOrDefault(nodeId, 0L) < maxBytes;
-    if (isPermitted) {
-      entryBytesByNodeId.merge(nodeId, byteCount, Long::sum);
-    }
-    return isPermitted;
+  /** Returns the size of the large entries that are in memory for {@code nodeId}. */
+  synchronized long getEntryBytes(int nodeId) {
+    return entryBytesByNodeId.getOrDefault(nodeId, 0L);
   }
 
-  synchronized void releaseEntries(int nodeId, long byteCount) {
-    entryBytesByNodeId.merge(nodeId, -byteCount, Long::sum);
+  synchronized void addEntryBytes(int nodeId, long byteCount) {
+    entryBytesByNodeId.merge(nodeId, byteCount, Long::sum);
   }
 
   void addConsumers(int count) {

@@ -7,8 +7,6 @@ import io.twofold.raft.RaftMessage.SnapshotReply;
 import io.twofold.raft.log.LogEntry;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
-import io.twofold.runtime.MemoryPool;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,15 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class Replicator {
   private static final InternalLimit MAX_MESSAGE_BYTES =
       new InternalLimit("raft_message_bytes", 1 << 20, 256);
-  private static final InternalLimit MAX_IN_FLIGHT_BYTES =
-      new InternalLimit("raft_in_flight_bytes", 8 << 20, 16 << 10);
-
-  /** For each node and peer: the fragmented appends that are being read or await their reply. */
-  private static final InternalLimit MAX_LARGE_APPEND_BYTES =
-      InternalLimit.ofPlan(
-          "raft_large_append_bytes",
-          plan -> plan.getCapacityBytes(MemoryPool.LOG_BACKLOG),
-          4 << 10);
 
   /** The most committed data that a peer with critical disk space gets to restore a quorum. */
   private static final long MAX_CRITICAL_BACKLOG_BYTES = 8 << 20;
@@ -44,8 +33,6 @@ final class Replicator {
     SENDING_SNAPSHOT
   }
 
-  private record InFlight(long lastIndex, int byteCount) {}
-
   private final ReplicaState state;
   private final StateMachine stateMachine;
   private final ReadIndexQueue reads;
@@ -56,18 +43,8 @@ final class Replicator {
 
   private final Throttle throttle;
 
-  /** The unacknowledged appends in index order. Empty unless the mode is PIPELINING. */
-  private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
-
-  /** The sum over {@link #inFlight}. It exceeds its limit by at most one message. */
-  private long inFlightBytes;
-
-  /**
-   * While the last of {@link #inFlight} is fragmented, the position that it follows. Other messages
-   * overtake that append. So no entries are sent, and heartbeats name this position, since the peer
-   * would reject a later one.
-   */
-  private @Nullable LogPosition positionBeforeFragments;
+  /** Empty unless the mode is PIPELINING. */
+  private final AppendWindow window;
 
   private int ticksSinceFragments;
 
@@ -110,9 +87,6 @@ final class Replicator {
   /** At most one read of the log is pending, and no entry is sent meanwhile. */
   private boolean readingLog;
 
-  /** This replicator's part of {@link #MAX_LARGE_APPEND_BYTES}. */
-  private long reservedBytes;
-
   /** Once set, a pending read of the log sends nothing. */
   private boolean stopped;
 
@@ -123,6 +97,7 @@ final class Replicator {
     this.nodeId = nodeId;
     this.session = state.loop.random().nextLong();
     this.throttle = new Throttle(state);
+    this.window = new AppendWindow(state, nodeId);
     this.nextIndex = state.log.getLastIndex() + 1;
     this.commitIndexAtLastTick = state.getCommitIndex();
     onConfigurationChange();
@@ -230,8 +205,8 @@ final class Replicator {
     if (snapshotSender != null) {
       snapshotSender.onTick();
     }
-    if (positionBeforeFragments != null && ++ticksSinceFragments >= state.timing.electionTicks()) {
-      // This arrives after the fragmented append, so the peer rejects it only if that was lost.
+    if (window.getPositionBeforeFragments() != null && ++ticksSinceFragments >= state.timing.electionTicks()) {
+      // This arrives after the fragmented appends, so the peer rejects it only if one was lost.
       sendFragmentedAppend(List.of());
     }
     sendEntries();
@@ -298,20 +273,14 @@ final class Replicator {
   void stop() {
     stopped = true;
     // The read of a removed group never calls back.
-    readingLog = false;
+    endRead();
     throttle.close();
     enterMode(Mode.SEARCHING);
   }
 
   private void acknowledge(long index) {
     matchIndex = Math.max(matchIndex, index);
-    while (!inFlight.isEmpty() && inFlight.getFirst().lastIndex <= matchIndex) {
-      inFlightBytes -= inFlight.removeFirst().byteCount;
-    }
-    if (inFlight.isEmpty()) {
-      positionBeforeFragments = null;
-      releaseUnusedBytes();
-    }
+    window.removeAppends(matchIndex);
     boolean prefersSnapshot = suspended && mode == Mode.SENDING_SNAPSHOT;
     if (mode != Mode.PIPELINING && !prefersSnapshot && matchIndex >= getPreviousIndex()) {
       enterMode(Mode.PIPELINING);
@@ -367,10 +336,7 @@ final class Replicator {
 
   private void enterMode(Mode next) {
     mode = next;
-    inFlight.clear();
-    inFlightBytes = 0;
-    positionBeforeFragments = null;
-    releaseUnusedBytes();
+    window.removeAppends(Long.MAX_VALUE);
     if (snapshotSender != null) {
       snapshotSender.close();
       snapshotSender = null;
@@ -380,16 +346,15 @@ final class Replicator {
   private void sendEntries() {
     while (isPipelining()
         && !readingLog
-        && positionBeforeFragments == null
         && nextIndex <= getLastSendableIndex()
-        && inFlightBytes < state.loop.getLimit(MAX_IN_FLIGHT_BYTES)) {
+        && window.isOpen(getLastSendableIndex())) {
       if (nextIndex <= state.log.getBaseIndex()) {
         search(nextIndex);
         return;
       }
       long maxBytes =
           isLagging()
-              ? throttle.requestBytes(inFlightBytes)
+              ? throttle.requestBytes(window.getInFlightBytes())
               : state.loop.getLimit(MAX_MESSAGE_BYTES);
       if (maxBytes <= 0) {
         return;
@@ -400,7 +365,8 @@ final class Replicator {
         readLog(messageBytes);
         return;
       }
-      if (!tryReserveBytes(ReplicaState.sumSizes(entries))) {
+      if (!window.hasMemoryFor(ReplicaState.sumSizes(entries))) {
+        // The next tick or reply tries again.
         return;
       }
       sendBatch(entries);
@@ -445,68 +411,51 @@ final class Replicator {
     return byteCount;
   }
 
-  /** If this fails, the next tick or reply tries again. */
-  private boolean tryReserveBytes(long byteCount) {
-    if (!state.needsFragments(byteCount)) {
-      return true;
-    }
-    boolean isReserved =
-        state.catchUpBandwidth.tryReserveEntries(
-            nodeId, byteCount, state.loop.getLimit(MAX_LARGE_APPEND_BYTES));
-    reservedBytes += isReserved ? byteCount : 0;
-    return isReserved;
-  }
-
-  private void releaseUnusedBytes() {
-    if (reservedBytes > 0 && !readingLog && positionBeforeFragments == null) {
-      state.catchUpBandwidth.releaseEntries(nodeId, reservedBytes);
-      reservedBytes = 0;
-    }
-  }
-
   private void readLog(int maxBytes) {
-    if (!tryReserveBytes(estimateReadBytes(maxBytes))) {
+    long byteCount = estimateReadBytes(maxBytes);
+    if (!window.hasMemoryFor(byteCount)) {
       return;
     }
+    window.setReadBytes(byteCount);
     readingLog = true;
     state.log.read(
         nextIndex,
         maxBytes,
         entries -> {
-          readingLog = false;
+          endRead();
           if (stopped || !isPipelining() || entries.isEmpty()) {
-            releaseUnusedBytes();
             return;
           }
           if (entries.getFirst().index() == nextIndex && nextIndex > state.log.getBaseIndex()) {
             sendBatch(entries.stream().limit(getLastSendableIndex() - nextIndex + 1).toList());
           }
-          releaseUnusedBytes();
           sendEntries();
         });
+  }
+
+  private void endRead() {
+    readingLog = false;
+    window.setReadBytes(0);
   }
 
   /** Sends the entries that begin at the next index. */
   private void sendBatch(List<LogEntry> entries) {
     int byteCount = ReplicaState.sumSizes(entries);
-    if (state.needsFragments(byteCount)) {
-      positionBeforeFragments = getPreviousPosition();
+    LogPosition previous = getPreviousPosition();
+    if (window.addAppend(previous, entries.size(), byteCount)) {
       sendFragmentedAppend(entries);
     } else {
-      sendAppend(getPreviousPosition(), entries);
+      sendAppend(previous, entries);
     }
     if (isLagging()) {
       throttle.consume(byteCount);
     }
     nextIndex += entries.size();
-    inFlight.add(new InFlight(nextIndex - 1, byteCount));
-    inFlightBytes += byteCount;
   }
 
   private void sendHeartbeat() {
-    sendAppend(
-        positionBeforeFragments == null ? getPreviousPosition() : positionBeforeFragments,
-        List.of());
+    LogPosition previous = window.getPositionBeforeFragments();
+    sendAppend(previous == null ? getPreviousPosition() : previous, List.of());
   }
 
   private void sendAppend(LogPosition previous, List<LogEntry> entries) {

@@ -9,6 +9,8 @@ import io.twofold.runtime.Settings;
 import io.twofold.simulation.Envelope;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulation.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.Test;
 /** Entries that exceed {@link Message#MAX_ORDERED_BYTES}. */
 class LargeEntryTest {
   private static final int ENTRY_BYTES = 2 * Message.MAX_ORDERED_BYTES.smallValue();
+  private static final int STREAM_ENTRY_COUNT = 200;
 
   private final RaftCluster cluster =
       new RaftCluster(
@@ -43,6 +46,38 @@ class LargeEntryTest {
 
     assertThat(cluster.getCommittedCommands()).endsWith(first, large, last);
     assertThat(appends.messages()).hasSize(2);
+  }
+
+  @Test
+  void streamOfLargeEntriesIsPipelined() {
+    cluster.network.setLatencyUs(10_000, 10_000);
+    Interceptor appends = cluster.network.record(LargeEntryTest::hasLargeEntry);
+    List<Long> commands = new ArrayList<>();
+    for (int index = 0; index < STREAM_ENTRY_COUNT; index++) {
+      commands.add(cluster.propose(1, ENTRY_BYTES));
+      commands.add(cluster.propose(1));
+      cluster.world.runFor(2);
+    }
+
+    cluster.world.runFor(300);
+
+    assertThat(cluster.getCommittedCommands()).containsSequence(commands);
+    assertThat(appends.messages()).hasSize(2 * STREAM_ENTRY_COUNT);
+    assertThat(cluster.catchUpBandwidth.getEntryBytes(2)).isZero();
+  }
+
+  @Test
+  void entryThatIsLostWithinAStreamIsResent() {
+    Interceptor lostAppends = cluster.network.hold(LargeEntryTest::hasLargeEntry);
+    long first = cluster.propose(1, ENTRY_BYTES);
+    cluster.waitUntil("both appends are lost", () -> lostAppends.messages().size() == 2);
+    lostAppends.cancel();
+    long second = cluster.propose(1, ENTRY_BYTES);
+
+    awaitApplied(second);
+
+    assertThat(cluster.getCommittedCommands()).endsWith(first, second);
+    assertThat(cluster.getCounter("elections.won")).isOne();
   }
 
   @Test
@@ -119,7 +154,7 @@ class LargeEntryTest {
                     : limit.defaultValue());
     retaining.commit(1);
     retaining.awaitConvergence();
-    retaining.catchUpBandwidth.tryReserveEntries(3, Integer.MAX_VALUE, 1);
+    retaining.catchUpBandwidth.addEntryBytes(3, Integer.MAX_VALUE);
     retaining.getNode(3).crash(POWER_LOSS);
     long command = retaining.propose(1, 8 << 10);
     retaining.world.runFor(2_000);
@@ -127,12 +162,12 @@ class LargeEntryTest {
     retaining.world.runFor(5_000);
     assertThat(retaining.getStateMachine(3).getCommands()).doesNotContain(command);
 
-    retaining.catchUpBandwidth.releaseEntries(3, Integer.MAX_VALUE);
+    retaining.catchUpBandwidth.addEntryBytes(3, -Integer.MAX_VALUE);
 
     retaining.awaitConvergence();
     retaining.world.runFor(100);
     assertThat(retaining.getStateMachine(3).getCommands()).contains(command);
-    assertThat(retaining.catchUpBandwidth.tryReserveEntries(3, 1, 1)).isTrue();
+    assertThat(retaining.catchUpBandwidth.getEntryBytes(3)).isZero();
   }
 
   @Test

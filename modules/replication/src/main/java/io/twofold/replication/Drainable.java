@@ -5,7 +5,7 @@ public interface Drainable {
   /** Ends the unprepared attempts and refuses new ones, or admits them again. */
   void setDraining(boolean isDraining);
 
-  boolean hasAttempts();
+  int getAttemptCount();
 
   /** Asks the coordinators to end each prepared attempt that still waits for another shard. */
   void preemptAttempts();

@@ -75,6 +75,7 @@ final class FaultInjector {
     List.copyOf(pendingRepairs).forEach(this::runRepair);
     for (Host host : cluster.hosts()) {
       host.machine().disk().clearFaults();
+      host.engine().clearFaults();
       host.machine().start();
     }
     disks.forgetReplacedDisks();

@@ -13,10 +13,11 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** One process's views of the simulated databases, which need its lease as the real adapters do. */
-record LeasedDatabases(NodeLease.Registry leases) {
+record LeasedDatabases(NodeLease.Registry leases, BooleanSupplier isProcessRunning) {
   private static final Set<String> LEASED_ROW_METHOD_NAMES =
       Set.of("inspectTables", "write", "applyCatalog");
 
@@ -33,7 +34,7 @@ record LeasedDatabases(NodeLease.Registry leases) {
     if (!(database instanceof SimulatedRowDatabase simulated)) {
       return database;
     }
-    NodeLease lease = leases.addLease(database.getName(), simulated.getLeaseStore());
+    NodeLease lease = leases.addLease(database.getName(), simulated.getLeaseStore().openConnection(isProcessRunning));
     return createProxy(
         RowDatabase.class,
         (_, method, arguments) -> {
@@ -53,7 +54,7 @@ record LeasedDatabases(NodeLease.Registry leases) {
     if (!(databases instanceof SimulatedDocumentDatabase simulated)) {
       return databases;
     }
-    NodeLease lease = leases.addLease("simulated://documents", simulated.getLeaseStore());
+    NodeLease lease = leases.addLease("simulated://documents", simulated.getLeaseStore().openConnection(isProcessRunning));
     return createProxy(
         DocumentDatabases.class,
         (_, method, arguments) -> {

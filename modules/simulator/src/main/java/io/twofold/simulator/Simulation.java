@@ -221,9 +221,7 @@ public final class Simulation {
         () -> workload.getOpenTransactionCount() == 0 || history.isDone();
     if (!world.tryRunUntil(FINAL_OUTCOME_TIMEOUT_MS, hasFinalOutcomes)) {
       world.runUntil(
-          "every transaction has a final outcome, beyond the first 5 s",
-          getRemainingLeaseDelayMs(),
-          hasFinalOutcomes);
+          "every transaction has a final outcome", awaitDelayedLeases(), hasFinalOutcomes);
     }
     if (world.random().nextInt(4) == 0) {
       timeline.log("POWER LOSS on all nodes");
@@ -241,16 +239,27 @@ public final class Simulation {
   }
 
   /**
-   * Is 0 unless a database has failed and nobody has renewed its lease since, as after a reboot of
-   * all holders. R56 then forbids its use for longer than {@link #FINAL_OUTCOME_TIMEOUT_MS}.
+   * Runs while R56 forbids the use of a database because of a failed call, and returns the time
+   * that then remains for final outcomes: as much as after an ordinary lease timeout, or else 0.
    */
-  private long getRemainingLeaseDelayMs() {
+  private long awaitDelayedLeases() {
+    if (!isLeaseDelayed()) {
+      return 0;
+    }
+    long extensionMs = NodeLease.TIMEOUT_AFTER_FAILURE.minus(NodeLease.TIMEOUT).toMillis();
+    long startMs = world.nowMs();
+    timeline.count("lease.extended_timeout");
+    var _ = world.tryRunUntil(extensionMs, () -> !isLeaseDelayed());
+    return Math.min(
+        FINAL_OUTCOME_TIMEOUT_MS - NodeLease.TIMEOUT.toMillis(),
+        Math.max(0, startMs + extensionMs - world.nowMs()));
+  }
+
+  private boolean isLeaseDelayed() {
     return Stream.concat(
-                cluster.listRowDatabases().stream().map(SimulatedRowDatabase::getLeaseStore),
-                Stream.of(cluster.getDocumentDatabase().getLeaseStore()))
-            .anyMatch(SimulatedLeaseStore::hasFailedSinceLastRenewal)
-        ? NodeLease.TIMEOUT_AFTER_FAILURE.minus(NodeLease.TIMEOUT).toMillis()
-        : 0;
+            cluster.listRowDatabases().stream().map(SimulatedRowDatabase::getLeaseStore),
+            Stream.of(cluster.getDocumentDatabase().getLeaseStore()))
+        .anyMatch(SimulatedLeaseStore::isExtendedTimeoutPending);
   }
 
   private void checkHistory(History history) {

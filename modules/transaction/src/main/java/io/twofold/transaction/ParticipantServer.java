@@ -132,8 +132,8 @@ public final class ParticipantServer<A extends Branch> implements Drainable {
   }
 
   @Override
-  public boolean hasAttempts() {
-    return branches.size() > 0;
+  public int getAttemptCount() {
+    return branches.size();
   }
 
   @Override

@@ -5,7 +5,6 @@ import io.twofold.model.Role;
 import io.twofold.replication.Drainable;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.rowstore.format.RowKeys;
-import io.twofold.runtime.Cancellable;
 import io.twofold.storage.KeyRange;
 import java.util.function.BooleanSupplier;
 
@@ -24,6 +23,8 @@ final class Drain {
   private final BooleanSupplier flusher;
   private final Runnable onDrained;
   private long preemptionTimeMs;
+  private int minAttemptCount;
+  private long progressTimeMs;
   private boolean isCancelled;
 
   private Drain(
@@ -36,20 +37,33 @@ final class Drain {
   }
 
   /** Has {@code participant} refuse new work until the drain is cancelled. */
-  static Cancellable start(
+  static Drain start(
       ReplicatedStore store, Drainable participant, BooleanSupplier flusher, Runnable onDrained) {
     Drain drain = new Drain(store, participant, flusher, onDrained);
     participant.setDraining(true);
+    drain.minAttemptCount = participant.getAttemptCount();
+    drain.progressTimeMs = store.loop().nowMs();
     drain.pollAttempts();
-    return () -> {
-      drain.isCancelled = true;
-      participant.setDraining(false);
-    };
+    return drain;
+  }
+
+  /** Returns the time since the start, or since the number of attempts last fell. */
+  long getStallDurationMs() {
+    return store.loop().nowMs() - progressTimeMs;
+  }
+
+  void cancel() {
+    isCancelled = true;
+    participant.setDraining(false);
   }
 
   private void pollAttempts() {
     if (isCancelled) {
       return;
+    }
+    if (participant.getAttemptCount() < minAttemptCount) {
+      minAttemptCount = participant.getAttemptCount();
+      progressTimeMs = store.loop().nowMs();
     }
     if (!isIdle()) {
       if (store.loop().nowMs() >= preemptionTimeMs) {
@@ -81,6 +95,6 @@ final class Drain {
   }
 
   private boolean isIdle() {
-    return flusher.getAsBoolean() && !participant.hasAttempts();
+    return flusher.getAsBoolean() && participant.getAttemptCount() == 0;
   }
 }

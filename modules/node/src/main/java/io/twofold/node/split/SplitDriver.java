@@ -12,7 +12,6 @@ import io.twofold.replication.LocalReplica;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.Seal;
 import io.twofold.replication.ShardRouter;
-import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.RpcClient;
 import io.twofold.topology.Topology;
@@ -189,16 +188,25 @@ final class SplitDriver {
                 DRAIN_TIMEOUT_MS + DRAIN_TIMEOUT_STEP_MS * (earlierDrainCount + drainCount));
         drainCount++;
         nextDrainMs = Long.MAX_VALUE;
-        Cancellable drain =
+        Drain drain =
             Drain.start(store, participant, replica.getForks()::tryFlushDatabase, this::logSeal);
-        loop.schedule(
-            drainTimeoutMs,
-            () -> {
-              drain.cancel();
-              nextDrainMs = loop.nowMs() + RETRY_DELAY_MS;
-              context.meters().counter("twofold.split.drain.timeouts").increment();
-            });
+        loop.schedule(drainTimeoutMs, () -> cancelIfStalled(drain, drainTimeoutMs));
       }
+    }
+
+    /**
+     * The first drain may have met a passing backlog. Later ones continue while attempts end, since
+     * a saturated shard would refill its backlog before each retry.
+     */
+    private void cancelIfStalled(Drain drain, long timeoutMs) {
+      long remainingMs = timeoutMs - drain.getStallDurationMs();
+      if (earlierDrainCount + drainCount > 1 && remainingMs > 0) {
+        loop.schedule(remainingMs, () -> cancelIfStalled(drain, timeoutMs));
+        return;
+      }
+      drain.cancel();
+      nextDrainMs = loop.nowMs() + RETRY_DELAY_MS;
+      context.meters().counter("twofold.split.drain.timeouts").increment();
     }
 
     private void logSeal() {

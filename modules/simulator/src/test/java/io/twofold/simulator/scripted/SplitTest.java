@@ -323,4 +323,30 @@ final class SplitTest extends SplittableCluster {
     assertThat(world.getCounter("twofold.split.drain.timeouts")).isPositive();
     assertThat(countSeals()).isEqualTo(1);
   }
+
+  /** R62. The shard stages one intent at a time, so 16 writers keep a backlog of about 1 s. */
+  @Test
+  void saturatedShardIsSealedInItsSecondDrain() {
+    startWithParent(StoreKind.DOCUMENTS, "document_inline_size=64B");
+    List<Tally> tallies = Stream.generate(() -> findAbsentTally(parent)).limit(16).toList();
+    network.setLatencyUs(4_000, 4_000);
+    tallies.forEach(this::writeLargeDocumentUntilSeal);
+    world.runFor(1_000);
+
+    runUntilSeal(parent);
+
+    assertThat(world.getCounter("twofold.split.drain.timeouts")).isOne();
+    awaitSplits(1);
+  }
+
+  private void writeLargeDocumentUntilSeal(Tally tally) {
+    if (countSeals() == 0) {
+      Operation put =
+          new Operation.DocumentPut(
+              StoreKind.COLLECTION, Long.toString(tally.key()), '"' + "x".repeat(400) + '"');
+      var _ =
+          submit(createId(), put)
+              .thenRun(() -> world.schedule(1, () -> writeLargeDocumentUntilSeal(tally)));
+    }
+  }
 }

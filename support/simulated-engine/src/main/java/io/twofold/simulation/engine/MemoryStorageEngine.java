@@ -111,6 +111,11 @@ public final class MemoryStorageEngine implements StorageEngine {
     nextCommitFails = true;
   }
 
+  /** Cancels a failure of {@link #failNextCommit} that no commit has triggered. */
+  public void clearFaults() {
+    nextCommitFails = false;
+  }
+
   @Override
   public Database openDatabase(String name) throws IOException {
     if (openingLacksSpace) {

@@ -205,7 +205,8 @@ final class Replicator {
     if (snapshotSender != null) {
       snapshotSender.onTick();
     }
-    if (window.getPositionBeforeFragments() != null && ++ticksSinceFragments >= state.timing.electionTicks()) {
+    if (window.getPositionBeforeFragments() != null
+        && ++ticksSinceFragments >= state.timing.electionTicks()) {
       // This arrives after the fragmented appends, so the peer rejects it only if one was lost.
       sendFragmentedAppend(List.of());
     }

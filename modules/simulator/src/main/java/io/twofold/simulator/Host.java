@@ -187,7 +187,10 @@ public final class Host implements MachineLoad {
     try {
       NodeLeases leases =
           new NodeLeases(runtime, world.getNode(id()).getBootId(), () -> 1_000 * world.nowUs());
-      ExternalDatabases leased = new LeasedDatabases(leases, () -> machine.isRunning() && machine.runtime().equals(runtime)).wrapDatabases(databases);
+      ExternalDatabases leased =
+          new LeasedDatabases(
+                  leases, () -> machine.isRunning() && machine.runtime().equals(runtime))
+              .wrapDatabases(databases);
       node = Node.start(runtime, engine, leased, _ -> objectStore, clusterConfig, this);
       leases.startRenewal(node);
     } catch (IOException e) {

@@ -34,7 +34,9 @@ record LeasedDatabases(NodeLease.Registry leases, BooleanSupplier isProcessRunni
     if (!(database instanceof SimulatedRowDatabase simulated)) {
       return database;
     }
-    NodeLease lease = leases.addLease(database.getName(), simulated.getLeaseStore().openConnection(isProcessRunning));
+    NodeLease lease =
+        leases.addLease(
+            database.getName(), simulated.getLeaseStore().openConnection(isProcessRunning));
     return createProxy(
         RowDatabase.class,
         (_, method, arguments) -> {
@@ -54,7 +56,9 @@ record LeasedDatabases(NodeLease.Registry leases, BooleanSupplier isProcessRunni
     if (!(databases instanceof SimulatedDocumentDatabase simulated)) {
       return databases;
     }
-    NodeLease lease = leases.addLease("simulated://documents", simulated.getLeaseStore().openConnection(isProcessRunning));
+    NodeLease lease =
+        leases.addLease(
+            "simulated://documents", simulated.getLeaseStore().openConnection(isProcessRunning));
     return createProxy(
         DocumentDatabases.class,
         (_, method, arguments) -> {

@@ -20,6 +20,7 @@ import io.twofold.runtime.system.JvmMemory;
 import io.twofold.runtime.system.SystemRuntime;
 import io.twofold.server.ApiServer;
 import io.twofold.server.ServerOptions;
+import io.twofold.server.trace.OtlpTracer;
 import io.twofold.storage.Directories;
 import io.twofold.storage.RocksStorageEngine;
 import io.twofold.storage.StorageSettings;
@@ -46,7 +47,8 @@ record NodeProcess(
     Node node,
     ApiServer server,
     ClusterMetrics clusterMetrics,
-    @Nullable NodeCredentials credentials)
+    @Nullable NodeCredentials credentials,
+    @Nullable OtlpTracer tracer)
     implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
@@ -65,6 +67,7 @@ record NodeProcess(
       Path dataDirectory,
       int loopCount)
       throws IOException {
+    OtlpTracer tracer = OtlpTracer.startIfConfigured(self.name());
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     JvmMetrics.bindTo(meters);
     SystemRuntime.Options options =
@@ -117,6 +120,9 @@ record NodeProcess(
             security.archiveStores(),
             config,
             load);
+    if (tracer != null) {
+      node.setTracer(tracer);
+    }
     leases.startRenewal(node);
     AuditFiles.openFiles(dataDirectory);
     ApiServer server =
@@ -142,7 +148,8 @@ record NodeProcess(
         node,
         server,
         new ClusterMetrics(meters, node.cluster(), self.name(), dataDirectory),
-        security.credentials());
+        security.credentials(),
+        tracer);
   }
 
   static ExternalDatabases createDatabases(
@@ -205,6 +212,9 @@ record NodeProcess(
     runtime.close();
     node.close();
     engine.close();
+    if (tracer != null) {
+      tracer.close();
+    }
     LOG.info("node stopped");
   }
 

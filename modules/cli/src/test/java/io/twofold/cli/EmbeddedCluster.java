@@ -81,6 +81,10 @@ final class EmbeddedCluster implements AutoCloseable {
     return process.node().cluster();
   }
 
+  List<NodeProcess> listProcesses() {
+    return processes;
+  }
+
   EventLoop getFirstLoop() {
     return process.runtime().loops().getFirst();
   }

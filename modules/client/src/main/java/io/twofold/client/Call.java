@@ -69,10 +69,18 @@ final class Call extends CompletableFuture<Reply> {
   private @Nullable TransactionError lastError;
 
   /** Encodes a request, or throws an INVALID {@link TwofoldException}. */
-  Call(Request request, @Nullable String id, int shardIndex, Duration defaultTimeout) {
+  Call(
+      Request request,
+      @Nullable String id,
+      int shardIndex,
+      Duration defaultTimeout,
+      @Nullable String traceParent) {
     this.id = id;
     this.shardIndex = shardIndex;
     encodedRequest = RequestWire.encode(request);
+    if (traceParent != null) {
+      encodedRequest = RequestWire.addTraceParent(encodedRequest, traceParent);
+    }
     if (encodedRequest.length > Limits.MAX_REQUEST_BYTES) {
       throw TwofoldException.invalid(
           ErrorCode.TOO_LARGE,

@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ public final class ClientBuilder {
   private final List<String> addresses;
   private Duration timeout = Duration.ofSeconds(10);
   private boolean resend = true;
+  private Supplier<@Nullable String> traceParents = () -> null;
   private int ioThreads = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
   private int maxInFlight = 65_536;
 
@@ -104,6 +106,16 @@ public final class ClientBuilder {
   }
 
   /**
+   * Sets the source of each request's W3C trace context, which is called on the thread that submits
+   * the request. Nodes export the stages of sampled transactions. Null, an invalid value and an
+   * unsampled one send nothing. Nodes of release 0.5.0 refuse a sampled request as INVALID.
+   */
+  public ClientBuilder traceParents(Supplier<@Nullable String> traceParents) {
+    this.traceParents = traceParents;
+    return this;
+  }
+
+  /**
    * Waits until a node answers.
    *
    * @throws TwofoldException if none does within the timeout
@@ -121,7 +133,8 @@ public final class ClientBuilder {
             maxBurstInFlight,
             credentials,
             headers,
-            new IdentityInterceptor()));
+            new IdentityInterceptor(),
+            traceParents));
   }
 
   private static void require(boolean condition, String message) {

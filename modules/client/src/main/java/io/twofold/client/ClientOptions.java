@@ -4,6 +4,8 @@ import io.grpc.ChannelCredentials;
 import io.grpc.Metadata;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What {@link ClientBuilder} collects. It is never printed, because {@code headers} has the token.
@@ -17,4 +19,5 @@ record ClientOptions(
     int maxBurstInFlight,
     ChannelCredentials credentials,
     Metadata headers,
-    IdentityInterceptor identityInterceptor) {}
+    IdentityInterceptor identityInterceptor,
+    Supplier<@Nullable String> traceParents) {}

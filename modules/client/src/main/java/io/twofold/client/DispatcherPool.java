@@ -2,6 +2,7 @@ package io.twofold.client;
 
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.twofold.api.Requests;
+import io.twofold.api.TraceParents;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.Handle;
 import io.twofold.model.Reply;
@@ -138,10 +139,12 @@ final class DispatcherPool {
   }
 
   private Call createCall(Request request) {
+    String traceParent = TraceParents.selectSampled(options.traceParents().get());
     String handleText = Requests.getHandle(request);
     if (handleText != null) {
       Handle handle = Handle.parse(handleText);
-      return new Call(request, handle.id(), handle.coordinatorShard(), options.timeout());
+      return new Call(
+          request, handle.id(), handle.coordinatorShard(), options.timeout(), traceParent);
     }
     // Any node can run a request without an id. Following a shard's route lets it share a batch.
     String id = Requests.getId(request);
@@ -149,7 +152,7 @@ final class DispatcherPool {
         id == null
             ? ThreadLocalRandom.current().nextInt(shardMap.getShardCount(Role.COORDINATOR))
             : shardMap.locateId(id).index();
-    return new Call(request, id, shardIndex, options.timeout());
+    return new Call(request, id, shardIndex, options.timeout(), traceParent);
   }
 
   private Dispatcher chooseDispatcher(Call call, int permitCount) {

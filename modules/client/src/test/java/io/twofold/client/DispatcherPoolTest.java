@@ -59,6 +59,7 @@ class DispatcherPoolTest {
         100,
         InsecureChannelCredentials.create(),
         new Metadata(),
-        new IdentityInterceptor());
+        new IdentityInterceptor(),
+        () -> null);
   }
 }

@@ -57,6 +57,7 @@ final class UnaryCallerTest {
         1,
         InsecureChannelCredentials.create(),
         new Metadata(),
-        new IdentityInterceptor());
+        new IdentityInterceptor(),
+        () -> null);
   }
 }

@@ -87,6 +87,7 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
   /** When its wait for credit, its latest round or its decision began. */
   private long stageStartMs;
 
+  private @Nullable TracedCalls tracedCalls;
   private @Nullable RoundMonitor roundMonitor;
   private @Nullable StepResults results;
   private @Nullable TermConfirmation termConfirmation;
@@ -121,6 +122,7 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
     Invariants.check(phase == Phase.IDLE, "an attempt runs one step at a time");
     releaseResults();
     this.work = work;
+    tracedCalls = transaction.listTracedCalls();
     stepCount++;
     coordinator.loop.recordStep(stepCount == 1 && transaction.isCommitting());
     this.isLastStep = isLastStep;
@@ -267,6 +269,10 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
   void onCommitted() {
     if (isPreparing) {
       recordStage(StageTimers.Stage.DECISION);
+      if (tracedCalls != null) {
+        tracedCalls.recordStage(
+            "decision", attempt().getCoordinator(), coordinator.loop.nowMs() - stageStartMs);
+      }
     }
     if (participants.getVoteCount() < participants.count()) {
       for (int index = 0; index < participants.count(); index++) {
@@ -394,6 +400,9 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
       isStepConfirmed = false;
       stepStartTimeMs = coordinator.getWallClockMs();
       stepStartLoopTimeMs = coordinator.loop.nowMs();
+      if (tracedCalls != null && partCount > 0) {
+        tracedCalls.recordAdmission(attempt().getCoordinator(), stepStartLoopTimeMs);
+      }
       startRound(Phase.EXECUTING);
     }
   }
@@ -514,6 +523,12 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
       termConfirmation = null;
     }
     participantStamp = Math.max(participantStamp, executed.stamp());
+    if (tracedCalls != null) {
+      tracedCalls.recordResponse(
+          executed.participant(),
+          executed.voteTokenView().length() > 0,
+          coordinator.loop.nowMs() - stageStartMs);
+    }
     if (executed.voteTokenView().length() > 0) {
       participants.addVote(index, executed.voteTokenView());
       if (StageTimers.isSampled(sequence)) {

@@ -2,6 +2,7 @@ package io.twofold.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.coordinator.trace.StageTrace;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Status;
 import io.twofold.runtime.Invariants;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public abstract class Call {
   private @Nullable CoordinatorRequest request;
   private long arrivalTimeMs;
+  private @Nullable StageTrace trace;
 
   /** The key of the id's outcome. */
   byte @Nullable [] key;
@@ -43,6 +45,15 @@ public abstract class Call {
 
   public final void setRequest(CoordinatorRequest newRequest) {
     request = newRequest;
+  }
+
+  /** Returns null unless the request is sampled. */
+  public final @Nullable StageTrace getTrace() {
+    return trace;
+  }
+
+  public final void setTrace(StageTrace newTrace) {
+    trace = newTrace;
   }
 
   /** Returns when the request's timeout began, on the clock of the coordinator's loop. */

@@ -93,6 +93,17 @@ final class OneShotTransaction extends Transaction {
     return (int) transactions.stream().filter(transaction -> !transaction.hasEnded()).count();
   }
 
+  @Override
+  @Nullable TracedCalls listTracedCalls() {
+    TracedCalls calls = super.listTracedCalls();
+    if (group != null) {
+      for (OneShotTransaction follower : group.listFollowers()) {
+        calls = TracedCalls.addIfSampled(follower.activeCall, calls);
+      }
+    }
+    return calls;
+  }
+
   Work getWork() {
     return work;
   }

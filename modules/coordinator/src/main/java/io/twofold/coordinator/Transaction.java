@@ -380,4 +380,9 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     coordinator.table.releaseId(this);
     onEnded();
   }
+
+  /** Returns the sampled calls that the attempt's next step runs, or null. */
+  @Nullable TracedCalls listTracedCalls() {
+    return TracedCalls.addIfSampled(activeCall, null);
+  }
 }

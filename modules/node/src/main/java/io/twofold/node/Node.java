@@ -10,6 +10,7 @@ import io.twofold.coordinator.feed.FeedShards;
 import io.twofold.coordinator.gateway.CallService;
 import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.coordinator.gateway.OperationCodec;
+import io.twofold.coordinator.trace.Tracer;
 import io.twofold.document.external.DocumentDatabases;
 import io.twofold.document.external.DocumentFences;
 import io.twofold.document.participant.DocumentBinder;
@@ -316,6 +317,11 @@ public final class Node implements AutoCloseable {
 
   public CallService transactions() {
     return gateway;
+  }
+
+  /** See {@link Gateway#setTracer}. */
+  public void setTracer(Tracer tracer) {
+    gateway.setTracer(tracer);
   }
 
   Topology getTopology() {

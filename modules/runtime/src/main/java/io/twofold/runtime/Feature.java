@@ -14,6 +14,9 @@ public enum Feature {
   /** The cluster version rises only by finalization (R76). */
   ROLLING_UPGRADE(5),
 
+  /** A forwarded request that is sampled ends with its trace context. */
+  TRACING(6),
+
   /** An index rejects a second record with the same values. */
   UNIQUE_INDEXES(6),
 

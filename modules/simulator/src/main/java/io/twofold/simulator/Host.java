@@ -192,6 +192,7 @@ public final class Host implements MachineLoad {
                   leases, () -> machine.isRunning() && machine.runtime().equals(runtime))
               .wrapDatabases(databases);
       node = Node.start(runtime, engine, leased, _ -> objectStore, clusterConfig, this);
+      node.setTracer(new SimulatedTracer());
       leases.startRenewal(node);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -1,6 +1,7 @@
 package io.twofold.simulator;
 
 import io.twofold.checker.workload.Scheduler;
+import io.twofold.coordinator.gateway.CallService;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
@@ -13,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Takes each request to a random coordinator node, which may be paused, isolated or stale. */
 final class SimulatedClient implements TransactionService, Scheduler {
+  private static final int TRACE_INTERVAL = 8;
+
   private final SimulatedCluster cluster;
   private final SimulatedWorld world;
   private final Timeline timeline;
@@ -34,10 +37,9 @@ final class SimulatedClient implements TransactionService, Scheduler {
     Host gateway = gateways.get(world.random().nextInt(gateways.size()));
     long requestNumber = requestCount++;
     timeline.log("request %d to %s: %s", requestNumber, gateway, request);
-    return gateway
-        .node()
-        .transactions()
-        .submit(request)
+    CallService service = gateway.node().transactions();
+    boolean isSampled = requestNumber % TRACE_INTERVAL == 0 && !(request instanceof Request.Begin);
+    return (isSampled ? SimulatedTracer.submitSampled(service, request) : service.submit(request))
         .thenApply(
             reply -> {
               timeline.log("reply %d: %s", requestNumber, reply);

@@ -1,6 +1,7 @@
 package io.twofold.api.wire;
 
 import io.twofold.api.Requests;
+import io.twofold.api.TraceParents;
 import io.twofold.api.v1.Proto;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
@@ -60,6 +61,7 @@ public final class RequestView {
   private int leaseMs;
   private @Nullable String fingerprint;
   private @Nullable String snapshot;
+  private @Nullable String traceParent;
   private @Nullable Request feedRequest;
 
   /** The position of each operation's tag. */
@@ -134,6 +136,11 @@ public final class RequestView {
 
   public @Nullable String fingerprint() {
     return fingerprint;
+  }
+
+  /** Returns null unless the request is sampled. */
+  public @Nullable String traceParent() {
+    return traceParent;
   }
 
   public int getByteCount() {
@@ -228,6 +235,7 @@ public final class RequestView {
     leaseMs = 0;
     fingerprint = null;
     snapshot = null;
+    traceParent = null;
     operationCount = 0;
     reader.wrap(bytes, 0, bytes.length);
     int field = reader.readKind("Request");
@@ -259,6 +267,8 @@ public final class RequestView {
         case RequestWire.LEASE_MS -> leaseMs = reader.readInt();
         case RequestWire.FINGERPRINT -> fingerprint = reader.readString();
         case RequestWire.SNAPSHOT -> snapshot = reader.readToken();
+        case RequestWire.TRACE_PARENT ->
+            traceParent = TraceParents.selectSampled(reader.readString());
         default -> throw reader.createUnknownFieldException("the request");
       }
       fieldMask |= 1 << field;

@@ -19,6 +19,7 @@ import io.twofold.model.Request;
 import io.twofold.model.TwofoldException;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The message {@code Request}. The messages of its kinds number their fields alike. */
 public final class RequestWire {
@@ -30,6 +31,7 @@ public final class RequestWire {
   static final int LEASE_MS = 6;
   static final int FINGERPRINT = 7;
   static final int SNAPSHOT = 8;
+  static final int TRACE_PARENT = 9;
 
   private static final ThreadLocal<WireWriter> WRITERS =
       ThreadLocal.withInitial(() -> new WireWriter(512, 4096));
@@ -93,6 +95,21 @@ public final class RequestWire {
 
   /** Returns an encoded transaction or step with another {@code timeout_ms}. */
   public static byte[] replaceTimeout(byte[] encodedRequest, int timeoutMs) {
+    // The last value of a repeated scalar field counts.
+    return appendField(encodedRequest, writer -> writer.writeVarint(TIMEOUT_MS, timeoutMs));
+  }
+
+  /**
+   * Returns a copy with {@code traceParent}, or the request itself if its kind has no such field.
+   */
+  public static byte[] addTraceParent(byte[] encodedRequest, String traceParent) {
+    return WireFormat.getTagFieldNumber(encodedRequest[0] & 0x7F)
+            > Proto.Request.COMMIT_FIELD_NUMBER
+        ? encodedRequest
+        : appendField(encodedRequest, writer -> writer.writeString(TRACE_PARENT, traceParent));
+  }
+
+  private static byte[] appendField(byte[] encodedRequest, Consumer<WireWriter> fieldWriter) {
     return WireReader.decode(
         encodedRequest,
         reader -> {
@@ -100,8 +117,7 @@ public final class RequestWire {
           int start = writer.beginMessage(reader.nextField());
           int length = reader.skipMessage();
           writer.writeFields(encodedRequest, encodedRequest.length - length, length);
-          // The last value of a repeated scalar field counts.
-          writer.writeVarint(TIMEOUT_MS, timeoutMs);
+          fieldWriter.accept(writer);
           writer.endMessage(start);
           return writer.toByteArray();
         });

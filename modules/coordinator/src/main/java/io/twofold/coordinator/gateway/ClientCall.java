@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.api.wire.RequestView;
 import io.twofold.coordinator.CoordinatorReply;
+import io.twofold.coordinator.trace.StageTrace;
+import io.twofold.coordinator.trace.Tracer;
 import io.twofold.model.Catalog;
 import io.twofold.model.ExpiryPolicy;
 import io.twofold.model.ImportRecord;
@@ -11,6 +13,7 @@ import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Status;
+import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteBudget.Priority;
 import io.twofold.runtime.MemoryPlan;
@@ -34,6 +37,7 @@ public abstract class ClientCall extends RoutedCall {
   private long ownerId;
   private int queuedMs;
   private boolean isAnswered;
+  private Tracer.@Nullable RequestSpan span;
 
   /** The reservation that the port has opened, or else null until the call needs one. */
   private @Nullable RequestMemory memory;
@@ -103,6 +107,11 @@ public abstract class ClientCall extends RoutedCall {
     onReply(new Reply(id, Status.COMMITTED, results, null, false, false, null, null));
   }
 
+  /** Returns the sampled trace context of the call's HTTP or gRPC headers, or null. */
+  protected @Nullable String getHeaderTraceParent() {
+    return null;
+  }
+
   /** Runs the task that decodes small results. A call with a thread of its own spares the loop. */
   protected void runDecoder(Runnable decoder) {
     decoder.run();
@@ -167,6 +176,7 @@ public abstract class ClientCall extends RoutedCall {
   public final void complete(Reply reply) {
     if (!isAnswered) {
       isAnswered = true;
+      endSpan(reply.id(), reply.status(), reply.error());
       releaseExpansion();
       onReply(reply);
       releaseResults();
@@ -176,9 +186,28 @@ public abstract class ClientCall extends RoutedCall {
   final void completeWithCommit() {
     if (!isAnswered) {
       isAnswered = true;
+      endSpan(id, Status.COMMITTED, null);
       releaseExpansion();
       releaseResults();
       onCommit();
+    }
+  }
+
+  final void startSpanIfSampled(Tracer tracer, RequestView request) {
+    String traceParent =
+        request.traceParent() != null ? request.traceParent() : getHeaderTraceParent();
+    if (traceParent != null) {
+      span = tracer.startRequest(traceParent, request.kind());
+      String stageParent = span.getTraceParent();
+      if (stageParent != null) {
+        setTrace(new StageTrace(tracer, stageParent));
+      }
+    }
+  }
+
+  private void endSpan(@Nullable String replyId, Status status, @Nullable TransactionError error) {
+    if (span != null) {
+      span.end(replyId, status, error == null ? null : error.code());
     }
   }
 

@@ -4,6 +4,8 @@ import io.twofold.coordinator.Coordinator;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.coordinator.CoordinatorSettings;
+import io.twofold.coordinator.trace.StageTrace;
+import io.twofold.coordinator.trace.Tracer;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
@@ -38,6 +40,7 @@ final class CoordinatorRouter {
   private final AtomicReferenceArray<@Nullable LocalLeader> localLeaders;
   private final AtomicInteger forwardedCount = new AtomicInteger();
   private final int maxForwardedCount;
+  private volatile @Nullable Tracer tracer;
 
   /** Confined to the loop that receives forwarded requests. */
   private final TransitDelays transitDelays = new TransitDelays();
@@ -90,6 +93,14 @@ final class CoordinatorRouter {
     return indexes;
   }
 
+  @Nullable Tracer getTracer() {
+    return tracer;
+  }
+
+  void setTracer(Tracer newTracer) {
+    tracer = newTracer;
+  }
+
   boolean isSaturated() {
     return backlog.isHalfFull();
   }
@@ -110,8 +121,7 @@ final class CoordinatorRouter {
     Forwarder forwarder = forwarders.get(shard.index() % forwarders.size());
     LocalLeader leader = localLeaders.get(shard.index());
     if (leader == null) {
-      forwardWithinLimit(
-          forwarder, shard, call.shardMapVersion, call.getRequest(), call::onCoordinatorReply);
+      forwardWithinLimit(forwarder, shard, call);
     } else {
       call.setFallback(forwarder, shard);
       leader.submit(call, 0);
@@ -119,14 +129,9 @@ final class CoordinatorRouter {
   }
 
   /** Refuses new transactions while the node forwards as many requests as one shard may run. */
-  private void forwardWithinLimit(
-      Forwarder forwarder,
-      ShardId shard,
-      long shardMapVersion,
-      CoordinatorRequest request,
-      Consumer<CoordinatorReply> responder) {
-    if (request.startsTransaction() && forwardedCount.get() >= maxForwardedCount) {
-      responder.accept(
+  private void forwardWithinLimit(Forwarder forwarder, ShardId shard, RoutedCall call) {
+    if (call.getRequest().startsTransaction() && forwardedCount.get() >= maxForwardedCount) {
+      call.onCoordinatorReply(
           CoordinatorReply.ofError(
               Status.RETRY,
               ErrorCode.OVERLOADED,
@@ -136,11 +141,10 @@ final class CoordinatorRouter {
     forwardedCount.incrementAndGet();
     forwarder.forward(
         shard,
-        shardMapVersion,
-        request,
+        call,
         reply -> {
           forwardedCount.decrementAndGet();
-          responder.accept(reply);
+          call.onCoordinatorReply(reply);
         });
   }
 
@@ -208,6 +212,10 @@ final class CoordinatorRouter {
                       responder.accept(reply);
                     }));
     call.shardMapVersion = shardMapVersion;
+    Tracer currentTracer = tracer;
+    if (currentTracer != null && reader.hasRemaining()) {
+      call.setTrace(new StageTrace(currentTracer, reader.readString()));
+    }
     leader.submit(call, transitMs);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.coordinator.Coordinator;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
+import io.twofold.coordinator.trace.StageTrace;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
@@ -12,6 +13,7 @@ import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Feature;
 import io.twofold.runtime.RpcClient;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,25 +62,16 @@ final class Forwarder {
   }
 
   /** Forwards a request that has just arrived. Callable from any thread. */
-  void forward(
-      ShardId shard,
-      long shardMapVersion,
-      CoordinatorRequest request,
-      Consumer<CoordinatorReply> responder) {
+  void forward(ShardId shard, RoutedCall call, Consumer<CoordinatorReply> responder) {
     long arrivalTimeMs = loop.readClockMs();
-    loop.execute(
-        () -> new Delivery(shard, shardMapVersion, request, arrivalTimeMs, 0, responder).poll());
+    loop.execute(() -> new Delivery(shard, call, arrivalTimeMs, 0, responder).poll());
   }
 
   /** Like {@link #forward}, for a request that a leader on this node has not answered. */
-  void resend(
-      ShardId shard,
-      long shardMapVersion,
-      CoordinatorRequest request,
-      long arrivalTimeMs,
-      Consumer<CoordinatorReply> responder) {
+  void resend(ShardId shard, RoutedCall call) {
     loop.execute(
-        () -> new Delivery(shard, shardMapVersion, request, arrivalTimeMs, 1, responder).poll());
+        () ->
+            new Delivery(shard, call, call.getArrivalTimeMs(), 1, call::onCoordinatorReply).poll());
   }
 
   private final class Delivery {
@@ -87,6 +80,7 @@ final class Forwarder {
     private final ShardId shard;
     private final long shardMapVersion;
     private final CoordinatorRequest request;
+    private final @Nullable StageTrace trace;
     private final Consumer<CoordinatorReply> responder;
     private final long deadlineMs;
 
@@ -109,14 +103,14 @@ final class Forwarder {
 
     Delivery(
         ShardId shard,
-        long shardMapVersion,
-        CoordinatorRequest request,
+        RoutedCall call,
         long arrivalTimeMs,
         int sendCount,
         Consumer<CoordinatorReply> responder) {
       this.shard = shard;
-      this.shardMapVersion = shardMapVersion;
-      this.request = request;
+      this.shardMapVersion = call.shardMapVersion;
+      this.request = call.getRequest();
+      this.trace = Feature.TRACING.isEnabledAt(loop.getClusterVersion()) ? call.getTrace() : null;
       this.sendCount = sendCount;
       this.responder = responder;
       this.deadlineMs = arrivalTimeMs + request.timeoutMs() + GRACE_MS;
@@ -174,14 +168,18 @@ final class Forwarder {
           rpcClient.startCall(
               nodeId,
               leaderAddress,
-              writer ->
-                  copy.encode(
-                      writer
-                          .writeVarint(shard.index())
-                          .writeVarint(shardMapVersion)
-                          .writeVarint(loop.nodeId())
-                          .writeLong(clockId)
-                          .writeInt(sendTimeMs)),
+              writer -> {
+                copy.encode(
+                    writer
+                        .writeVarint(shard.index())
+                        .writeVarint(shardMapVersion)
+                        .writeVarint(loop.nodeId())
+                        .writeLong(clockId)
+                        .writeInt(sendTimeMs));
+                if (trace != null) {
+                  writer.writeString(trace.traceParent());
+                }
+              },
               maxDeadlineMs - loop.nowMs(),
               response -> {
                 if (response != null) {

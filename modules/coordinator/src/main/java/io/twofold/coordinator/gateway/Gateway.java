@@ -9,6 +9,7 @@ import io.twofold.coordinator.Coordinator;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.coordinator.outcome.Retention;
+import io.twofold.coordinator.trace.Tracer;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ExpiryPolicy;
@@ -95,6 +96,10 @@ public final class Gateway implements CallService {
     RequestView request;
     try {
       request = call.openRequest();
+      Tracer tracer = router.getTracer();
+      if (tracer != null) {
+        call.startSpanIfSampled(tracer, request);
+      }
       if (request.isAboutSnapshotOrFeed()) {
         snapshotsAndFeed
             .submit(request.toRequest(), call.getEncodedRequest())
@@ -106,6 +111,11 @@ public final class Gateway implements CallService {
       return;
     }
     runner.start(call, request);
+  }
+
+  /** Exports the sampled requests that this node receives or coordinates from now on. */
+  public void setTracer(Tracer tracer) {
+    router.setTracer(tracer);
   }
 
   @Override

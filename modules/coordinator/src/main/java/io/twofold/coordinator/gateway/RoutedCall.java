@@ -39,8 +39,7 @@ abstract class RoutedCall extends Call {
   @Override
   protected final void onLeaderReply(CoordinatorReply reply) {
     if (fallback != null && reply.redelivery() == CoordinatorReply.Redelivery.RESEND) {
-      fallback.resend(
-          shard, shardMapVersion, getRequest(), getArrivalTimeMs(), this::onCoordinatorReply);
+      fallback.resend(shard, this);
     } else {
       onCoordinatorReply(reply);
     }

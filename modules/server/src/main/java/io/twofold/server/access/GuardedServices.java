@@ -1,5 +1,6 @@
 package io.twofold.server.access;
 
+import io.twofold.api.TraceParents;
 import io.twofold.coordinator.gateway.CallService;
 import io.twofold.model.ClusterService;
 import io.twofold.model.TwofoldException;
@@ -22,9 +23,18 @@ public record GuardedServices(
    * @param address the caller's socket address
    * @param memory the reservation of the caller's exchange or gRPC call
    */
-  public Session openSession(@Nullable String authorization, String address, RequestMemory memory) {
+  public Session openSession(
+      @Nullable String authorization,
+      @Nullable String traceParent,
+      String address,
+      RequestMemory memory) {
     try {
-      return new Session(this, new Grant(authenticator, authorization, address), memory, null);
+      return new Session(
+          this,
+          new Grant(authenticator, authorization, address),
+          TraceParents.selectSampled(traceParent),
+          memory,
+          null);
     } catch (TwofoldException e) {
       throw auditLog.recordRefusal(new AuditLog.Origin(null, address), e);
     }

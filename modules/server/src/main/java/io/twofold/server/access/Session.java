@@ -47,13 +47,18 @@ public final class Session {
   /** For transactions that share one reply, the size of their results so far. */
   final @Nullable AtomicLong batchBytes;
 
+  /** The sampled trace context of the exchange's headers, or null. */
+  final @Nullable String traceParent;
+
   Session(
       GuardedServices services,
       Grant grant,
+      @Nullable String traceParent,
       RequestMemory memory,
       @Nullable AtomicLong batchBytes) {
     this.services = services;
     this.grant = grant;
+    this.traceParent = traceParent;
     this.memory = memory;
     this.batchBytes = batchBytes;
   }
@@ -212,7 +217,7 @@ public final class Session {
     if (!memory.reply().tryReserve(replyBytes, ByteBudget.Priority.ofSize(replyBytes))) {
       throw Refusals.createOverloadError(false, memory.reply().getBudget().describeShortage());
     }
-    Session batchSession = new Session(services, grant, memory, new AtomicLong());
+    Session batchSession = new Session(services, grant, traceParent, memory, new AtomicLong());
     List<CompletableFuture<Reply>> replies =
         transactions.stream()
             .map(transaction -> submitter.apply(batchSession, transaction))

@@ -10,6 +10,7 @@ import io.twofold.runtime.ByteBudget.Priority;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** A call of a {@link Session}, which times it and limits its results. */
 public abstract class SessionCall extends ClientCall {
@@ -42,6 +43,11 @@ public abstract class SessionCall extends ClientCall {
   /** Applies {@code filter} to the reply, unless that is a first commit without results. */
   final void setReplyFilter(UnaryOperator<Reply> filter) {
     replyFilter = filter;
+  }
+
+  @Override
+  protected final @Nullable String getHeaderTraceParent() {
+    return session.traceParent;
   }
 
   @Override

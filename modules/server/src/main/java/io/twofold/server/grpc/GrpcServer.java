@@ -24,6 +24,7 @@ import io.grpc.util.AdvancedTlsX509KeyManager;
 import io.grpc.util.CertificateUtils;
 import io.twofold.api.Batcher;
 import io.twofold.api.GrpcErrors;
+import io.twofold.api.TraceParents;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.system.NodeCertificate;
 import io.twofold.server.ServerOptions;
@@ -45,6 +46,8 @@ import org.jspecify.annotations.Nullable;
 public final class GrpcServer implements AutoCloseable {
   static final Context.Key<Session> SESSION = Context.key("session");
 
+  private static final Metadata.Key<String> TRACE_PARENT =
+      Metadata.Key.of(TraceParents.HEADER, Metadata.ASCII_STRING_MARSHALLER);
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
   private static final int MAX_IO_THREADS = 8;
@@ -177,6 +180,10 @@ public final class GrpcServer implements AutoCloseable {
         session =
             services.openSession(
                 headers.get(AUTHORIZATION),
+                // A stream outlives any trace, so only its requests' own fields count.
+                call.getMethodDescriptor().getType().clientSendsOneMessage()
+                    ? headers.get(TRACE_PARENT)
+                    : null,
                 String.valueOf(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)),
                 CallMemory.CURRENT.get().reservation);
       } catch (TwofoldException e) {

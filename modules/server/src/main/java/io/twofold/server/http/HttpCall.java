@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 record HttpCall(
     GuardedServices services,
     @Nullable String authorization,
+    @Nullable String traceParent,
     String address,
     QueryStringDecoder uri,
     String name,
@@ -34,7 +35,7 @@ record HttpCall(
     RequestMemory memory) {
   /** Authenticates the caller, or throws {@link TwofoldException}. */
   Session openSession() {
-    return services.openSession(authorization, address, memory);
+    return services.openSession(authorization, traceParent, address, memory);
   }
 
   /** Parses the body as JSON whatever its content type, so that plain {@code curl -d} works. */

@@ -7,6 +7,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.twofold.api.TraceParents;
 import io.twofold.model.Catalog;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
@@ -258,6 +259,7 @@ final class Routes {
         new HttpCall(
             services,
             request.headers().get(HttpHeaderNames.AUTHORIZATION),
+            request.headers().get(TraceParents.HEADER),
             address,
             uri,
             isNamed ? named.group(2) : "",

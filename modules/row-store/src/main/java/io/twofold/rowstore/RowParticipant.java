@@ -10,6 +10,7 @@ import io.twofold.replication.LargeWriteQueue;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardExpiry;
 import io.twofold.replication.TransientLog;
+import io.twofold.replication.index.WrittenCatalogVersion;
 import io.twofold.rowstore.format.IndexKeys;
 import io.twofold.rowstore.format.IndexLayout;
 import io.twofold.rowstore.format.RowKeys;
@@ -74,7 +75,8 @@ final class RowParticipant implements Participant<RowBranch> {
     this.catalog = context.catalog();
     this.expiry = context.expiryFactory().apply(store);
     expiry.loadState(() -> {});
-    this.writtenCatalogVersion = new WrittenCatalogVersion(store, catalog);
+    this.writtenCatalogVersion =
+        new WrittenCatalogVersion(store, RowKeys.CATALOG_VERSION_KEYSPACE, catalog);
     this.server =
         new ParticipantServer<>(
             store.loop(),

@@ -4,6 +4,9 @@ import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.index.DroppedIndexCleaner;
+import io.twofold.replication.index.IndexBuilder;
+import io.twofold.replication.index.IndexStates;
 import io.twofold.rowstore.format.IndexKeys;
 import io.twofold.rowstore.format.IndexLayout;
 import io.twofold.rowstore.format.IndexLayouts;
@@ -20,10 +23,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -32,16 +33,14 @@ import org.jspecify.annotations.Nullable;
 /** Follows the catalog's secondary indexes on one shard, for one term. */
 final class ShardIndexes {
   private static final int POLL_INTERVAL_MS = 50;
-  private static final int STATE_PAGE_COUNT = 1_000;
 
   private final RowParticipant participant;
   private final ReplicatedStore store;
   private final Supplier<Catalog> catalog;
   private final Collection<RowBranch> branches;
   private final IndexBuilder builder;
-
-  /** The stored states, by index prefix. */
-  private final NavigableMap<ByteKey, IndexState> states = new TreeMap<>();
+  private final IndexStates states;
+  private final StoreRestrictions restrictions;
 
   private final Map<Integer, FollowedTable> tablesById = new HashMap<>();
 
@@ -68,7 +67,9 @@ final class ShardIndexes {
     this.store = participant.getStore();
     this.catalog = catalog;
     this.branches = branches;
-    this.builder = new IndexBuilder(store, restrictions, this::writeState);
+    this.restrictions = restrictions;
+    this.states = new IndexStates(store, IndexKeys.KEYSPACES);
+    this.builder = new IndexBuilder(store, states);
   }
 
   void onEntryCommitted(byte[] entryKey, boolean isDeletion) {
@@ -96,15 +97,18 @@ final class ShardIndexes {
   }
 
   void recover(Runnable onRecovered) {
-    store.excludeFromCache(RowKeys.INDEX_KEYSPACE);
-    readStates(new byte[] {RowKeys.INDEX_STATE_KEYSPACE}, onRecovered);
+    states.recover(onRecovered);
   }
 
   /** Starts to build and delete entries. The shard must have recovered. */
   void start() {
     store.onClose(() -> valueFilters.values().forEach(ValueFilter::close));
     new DroppedIndexCleaner(
-            store, this::followCatalog, this::forgetIfDropped, this::listPrefixesInUse)
+            store,
+            IndexKeys.KEYSPACES,
+            this::followCatalog,
+            this::forgetIfDropped,
+            this::listPrefixesInUse)
         .start();
     store
         .loop()
@@ -160,44 +164,15 @@ final class ShardIndexes {
     if (index == null) {
       return new TransactionError(ErrorCode.LOCK_LOST, "an index of the transaction was dropped");
     }
-    if (isBuilt(index)) {
+    if (states.isBuilt(index.getPrefix())) {
       return null;
     }
-    String blockage = builder.findBlockage(index);
+    String blockage = builder.findBlockage(index.getPrefix());
     if (blockage != null) {
       throw new Rejection(ErrorCode.TOO_LARGE, blockage);
     }
     return new TransactionError(
         ErrorCode.UNAVAILABLE, "shard " + store.shard() + " is building " + index.describe());
-  }
-
-  private boolean isBuilt(IndexLayout index) {
-    IndexState state = states.get(new ByteKey(index.getPrefix()));
-    return state != null && state.isBuilt();
-  }
-
-  private void readStates(byte[] fromKey, Runnable onRead) {
-    store.scan(
-        fromKey,
-        new byte[] {RowKeys.INDEX_STATE_KEYSPACE + 1},
-        STATE_PAGE_COUNT,
-        Integer.MAX_VALUE,
-        records -> {
-          for (ReplicatedStore.Entry record : records) {
-            states.put(
-                new ByteKey(IndexKeys.toPrefix(record.key())), IndexState.decode(record.value()));
-          }
-          if (records.size() < STATE_PAGE_COUNT) {
-            onRead.run();
-          } else {
-            readStates(KeyCodec.getSuccessor(records.getLast().key()), onRead);
-          }
-        });
-  }
-
-  private void writeState(byte[] prefix, IndexState state) {
-    states.put(new ByteKey(prefix), state);
-    store.put(IndexKeys.toStateKey(prefix), state.toBytes());
   }
 
   private Catalog followCatalog() {
@@ -228,11 +203,10 @@ final class ShardIndexes {
     // A snapshot whose catalog still lists a dropped index must not find it built.
     forgetIndexes(prefix -> RowKeys.decodeTableId(prefix) == tableId && indexes.isDropped(prefix));
     for (IndexLayout index : indexes.getAll()) {
-      IndexState state = states.get(new ByteKey(index.getPrefix()));
-      byte[] nextRowKey = state == null ? layout.getPrefix().bytes() : state.nextRowKey();
-      if (nextRowKey != null) {
-        builder.addBuild(index, nextRowKey, listWriters(layout));
-      }
+      builder.addBuild(
+          index.getPrefix(),
+          layout.getPrefix().bytes(),
+          () -> new RowIndexSource(store, restrictions, index, listWriters(layout)));
     }
     followed = new FollowedTable(indexes.getVersion(), listDroppedLocks(tableId, indexes));
     tablesById.put(tableId, followed);
@@ -241,15 +215,13 @@ final class ShardIndexes {
 
   private void forgetIndexes(Predicate<byte[]> prefixFilter) {
     builder.removeBuilds(prefixFilter);
-    for (ByteKey prefix : List.copyOf(states.keySet())) {
-      if (prefixFilter.test(prefix.bytes())) {
-        // A successor whose catalog still lists the index would build it again.
-        participant.getWrittenCatalogVersion().raise(catalog.get().version());
-        states.remove(prefix);
-        Optional.ofNullable(valueFilters.remove(prefix)).ifPresent(ValueFilter::close);
-        store.delete(IndexKeys.toStateKey(prefix.bytes()));
-      }
-    }
+    states.deleteStates(
+        prefixFilter,
+        prefix -> {
+          // A successor whose catalog still lists the index would build it again.
+          participant.getWrittenCatalogVersion().raise(catalog.get().version());
+          Optional.ofNullable(valueFilters.remove(prefix)).ifPresent(ValueFilter::close);
+        });
   }
 
   /** Deletes the state first, so that no view has a built index without its entries. */

@@ -6,6 +6,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
+import io.twofold.replication.index.IndexState;
 import io.twofold.rowstore.format.IndexKeys;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.transaction.CommandResults;

@@ -116,7 +116,7 @@ final class RowShardFixture implements ShardRouter {
             .toList());
   }
 
-  /** Returns all durable keys except that of {@link WrittenCatalogVersion}. */
+  /** Returns all durable keys except that of {@code WrittenCatalogVersion}. */
   List<ByteKey> listDataKeys() {
     return durableData.keySet().stream()
         .filter(key -> key.bytes()[0] != RowKeys.CATALOG_VERSION_KEYSPACE)

@@ -2,6 +2,8 @@ package io.twofold.rowstore.format;
 
 import io.twofold.model.Limits;
 import io.twofold.model.Value;
+import io.twofold.replication.index.IndexBuilder;
+import io.twofold.replication.index.IndexKeyspaces;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 
@@ -14,8 +16,12 @@ import io.twofold.runtime.ByteWriter;
  * without the index's definition. Prefixes and value keys are also lock keys.
  */
 public final class IndexKeys {
-  /** The format version of an entry is its whole value. */
-  private static final byte[] ENTRY_VALUE = {1};
+  public static final IndexKeyspaces KEYSPACES =
+      new IndexKeyspaces(
+          RowKeys.INDEX_KEYSPACE,
+          RowKeys.INDEX_STATE_KEYSPACE,
+          IndexKeys::toPrefix,
+          IndexKeys::getEnd);
 
   private static final int NULL_MARKER = 0;
   private static final int VALUE_MARKER = 1;
@@ -26,7 +32,7 @@ public final class IndexKeys {
 
   /** The result must not be modified. */
   public static byte[] getEntryValue() {
-    return ENTRY_VALUE;
+    return IndexBuilder.getEntryValue();
   }
 
   public static boolean isIndexKey(byte[] key) {
@@ -61,9 +67,7 @@ public final class IndexKeys {
 
   /** Returns the key of the record that says how far the index of {@code key} is built. */
   public static byte[] toStateKey(byte[] key) {
-    byte[] stateKey = toPrefix(key);
-    stateKey[0] = RowKeys.INDEX_STATE_KEYSPACE;
-    return stateKey;
+    return KEYSPACES.toStateKey(key);
   }
 
   /** Appends a stored value. Null precedes all others. */

@@ -1,44 +1,44 @@
-package io.twofold.rowstore;
+package io.twofold.replication.index;
 
 import io.twofold.model.Catalog;
 import io.twofold.replication.ReplicatedStore;
-import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import java.util.function.Supplier;
 
 /**
  * The newest catalog version that a write to this shard was bound to. A new leader serves only once
- * its node has that version, since it would otherwise omit an added column's value, or show a
- * dropped column's erased value as null.
+ * its node has that version, since it would otherwise omit an added column's value, show a dropped
+ * column's erased value as null, or maintain other indexes.
  */
-final class WrittenCatalogVersion {
-  private static final byte[] KEY = {RowKeys.CATALOG_VERSION_KEYSPACE};
+public final class WrittenCatalogVersion {
   private static final int POLL_INTERVAL_MS = 10;
 
   private final ReplicatedStore store;
+  private final byte[] key;
   private final Supplier<Catalog> catalog;
   private long version;
 
-  WrittenCatalogVersion(ReplicatedStore store, Supplier<Catalog> catalog) {
+  public WrittenCatalogVersion(ReplicatedStore store, byte keyspace, Supplier<Catalog> catalog) {
+    this.key = new byte[] {keyspace};
     this.store = store;
     this.catalog = catalog;
   }
 
-  /** Runs {@code onCurrent} once the node's catalog is no older than any row. */
-  void recover(Runnable onCurrent) {
+  /** Runs {@code onCurrent} once the node's catalog is no older than any record. */
+  public void recover(Runnable onCurrent) {
     store.get(
-        KEY,
+        key,
         value -> {
           version = value == null ? 0 : new ByteReader(value).readVarint();
           awaitCatalog(onCurrent);
         });
   }
 
-  void raise(long newVersion) {
+  public void raise(long newVersion) {
     if (newVersion > version) {
       version = newVersion;
-      store.put(KEY, new ByteWriter().writeVarint(version).toByteArray());
+      store.put(key, new ByteWriter().writeVarint(version).toByteArray());
     }
   }
 

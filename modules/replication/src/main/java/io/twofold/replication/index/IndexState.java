@@ -1,4 +1,4 @@
-package io.twofold.rowstore;
+package io.twofold.replication.index;
 
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far a shard has built an index. One without a record has not started.
  *
- * @param nextRowKey the lowest key of a row that may lack its entry, or null if none does
+ * @param nextRowKey the lowest key of a row or document that may lack its entry, or null if none does
  */
-record IndexState(byte @Nullable [] nextRowKey) implements Message {
+public record IndexState(byte @Nullable [] nextRowKey) implements Message {
   private static final int FORMAT_VERSION = 1;
 
-  static IndexState decode(byte[] value) {
+  public static IndexState decode(byte[] value) {
     ByteReader reader = new ByteReader(value);
     int version = reader.readByte();
     if (version != FORMAT_VERSION) {
@@ -23,7 +23,7 @@ record IndexState(byte @Nullable [] nextRowKey) implements Message {
     return new IndexState(reader.readOptional(ByteReader::readBytes));
   }
 
-  boolean isBuilt() {
+  public boolean isBuilt() {
     return nextRowKey == null;
   }
 

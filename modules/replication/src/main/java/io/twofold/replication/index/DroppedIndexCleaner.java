@@ -1,20 +1,18 @@
-package io.twofold.rowstore;
+package io.twofold.replication.index;
 
 import io.twofold.model.Catalog;
 import io.twofold.replication.ReplicatedStore;
-import io.twofold.rowstore.format.IndexKeys;
-import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.ByteKey;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Deletes the entries of dropped indexes, and again after the last attempt that writes any. */
-final class DroppedIndexCleaner {
+public final class DroppedIndexCleaner {
   private static final long INTERVAL_MS = 2000;
-  private static final byte[] END_KEY = {RowKeys.INDEX_KEYSPACE + 1};
 
   private final ReplicatedStore store;
+  private final IndexKeyspaces keyspaces;
   private final Supplier<Catalog> catalog;
   private final Predicate<byte[]> isDropped;
   private final Supplier<Set<ByteKey>> prefixesInUse;
@@ -23,18 +21,20 @@ final class DroppedIndexCleaner {
   private long cleanedVersion = -1;
 
   /** {@code isDropped} tests the prefix of an index, and also ends its build and its lookups. */
-  DroppedIndexCleaner(
+  public DroppedIndexCleaner(
       ReplicatedStore store,
+      IndexKeyspaces keyspaces,
       Supplier<Catalog> catalog,
       Predicate<byte[]> isDropped,
       Supplier<Set<ByteKey>> prefixesInUse) {
     this.store = store;
+    this.keyspaces = keyspaces;
     this.catalog = catalog;
     this.isDropped = isDropped;
     this.prefixesInUse = prefixesInUse;
   }
 
-  void start() {
+  public void start() {
     store.loop().scheduleRepeating(INTERVAL_MS, this::startPass);
   }
 
@@ -44,7 +44,7 @@ final class DroppedIndexCleaner {
       boolean hasWriter =
           prefixesInUse.get().stream().anyMatch(prefix -> isDropped.test(prefix.bytes()));
       cleanedVersion = hasWriter ? -1 : version;
-      cleanFrom(new byte[] {RowKeys.INDEX_KEYSPACE});
+      cleanFrom(new byte[] {keyspaces.entryKeyspace()});
     }
   }
 
@@ -52,16 +52,17 @@ final class DroppedIndexCleaner {
   private void cleanFrom(byte[] fromKey) {
     store.scan(
         fromKey,
-        END_KEY,
+        new byte[] {(byte) (keyspaces.entryKeyspace() + 1)},
         1,
         1,
         entries -> {
           if (!entries.isEmpty()) {
-            byte[] prefix = IndexKeys.toPrefix(entries.getFirst().key());
+            byte[] prefix = keyspaces.prefixFinder().apply(entries.getFirst().key());
+            byte[] endKey = keyspaces.endFinder().apply(prefix);
             if (isDropped.test(prefix)) {
-              store.deleteRange(prefix, IndexKeys.getEnd(prefix));
+              store.deleteRange(prefix, endKey);
             }
-            cleanFrom(IndexKeys.getEnd(prefix));
+            cleanFrom(endKey);
           }
         });
   }

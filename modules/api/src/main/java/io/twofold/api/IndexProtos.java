@@ -3,6 +3,7 @@ package io.twofold.api;
 import io.twofold.api.v1.Proto;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TableIndexes;
+import java.util.function.Supplier;
 
 /** Converts secondary indexes and their changes. */
 final class IndexProtos {
@@ -28,14 +29,11 @@ final class IndexProtos {
     return new SchemaChange.DropIndex(proto.getTable(), proto.getName());
   }
 
-  static Proto.Catalog.Table.Builder encodeIndexes(
-      TableIndexes indexes, Proto.Catalog.Table.Builder table) {
+  static void encodeIndexes(
+      TableIndexes indexes, Supplier<Proto.Catalog.TableIndexes.Builder> field) {
     if (!indexes.equals(TableIndexes.NONE)) {
       Proto.Catalog.TableIndexes.Builder proto =
-          table
-              .getSecondaryIndexesBuilder()
-              .setNextId(indexes.nextId())
-              .setVersion(indexes.version());
+          field.get().setNextId(indexes.nextId()).setVersion(indexes.version());
       for (TableIndexes.Index index : indexes.definitions()) {
         proto
             .addDefinitionsBuilder()
@@ -44,7 +42,6 @@ final class IndexProtos {
             .addAllColumns(index.columns());
       }
     }
-    return table;
   }
 
   static TableIndexes fromProto(Proto.Catalog.TableIndexes proto) {

@@ -108,13 +108,17 @@ public final class SchemaProtos {
       proto.addTables(encodeTable(table));
     }
     for (Catalog.DocumentCollection collection : catalog.collections().values()) {
-      proto.addCollectionsBuilder().setId(collection.id()).setName(collection.name());
+      Proto.Catalog.Collection.Builder builder =
+          proto.addCollectionsBuilder().setId(collection.id()).setName(collection.name());
+      IndexProtos.encodeIndexes(collection.indexes(), builder::getSecondaryIndexesBuilder);
     }
     return proto.build();
   }
 
   private static Proto.Catalog.Table.Builder encodeTable(Catalog.Table table) {
-    return IndexProtos.encodeIndexes(table.indexes(), Proto.Catalog.Table.newBuilder())
+    Proto.Catalog.Table.Builder proto = Proto.Catalog.Table.newBuilder();
+    IndexProtos.encodeIndexes(table.indexes(), proto::getSecondaryIndexesBuilder);
+    return proto
         .setId(table.id())
         .setSchema(toProto(table.schema(), true))
         .addAllDroppedIndexes(table.droppedIndexes())
@@ -216,7 +220,10 @@ public final class SchemaProtos {
     for (Proto.Catalog.Collection collection : proto.getCollectionsList()) {
       collections.put(
           collection.getName(),
-          new Catalog.DocumentCollection(collection.getId(), collection.getName()));
+          new Catalog.DocumentCollection(
+              collection.getId(),
+              collection.getName(),
+              IndexProtos.fromProto(collection.getSecondaryIndexes())));
     }
     return new Catalog(
         proto.getVersion(),

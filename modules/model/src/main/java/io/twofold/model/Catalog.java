@@ -135,7 +135,12 @@ public record Catalog(
     }
   }
 
-  public record DocumentCollection(int id, String name) {}
+  /** A collection. The columns of its indexes are JSON Pointers. */
+  public record DocumentCollection(int id, String name, TableIndexes indexes) {
+    public DocumentCollection(int id, String name) {
+      this(id, name, TableIndexes.NONE);
+    }
+  }
 
   /**
    * The return of a table or collection to its owner. Writes are refused from {@code startVersion}

@@ -2,11 +2,6 @@ package io.twofold.rowstore;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.model.ErrorCode;
-import io.twofold.model.Status;
-import io.twofold.model.TransactionError;
-import io.twofold.model.TwofoldException;
-import io.twofold.replication.index.IndexState;
 import io.twofold.rowstore.format.IndexKeys;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.transaction.CommandResults;
@@ -26,19 +21,9 @@ final class SnapshotLookup {
   }
 
   SnapshotRead readState() {
-    return SnapshotRead.ofKey(IndexKeys.toStateKey(scan.key()), this::requireBuilt)
+    String subject = requireNonNull(layout.getIndexes().findIndex(scan.key())).describe();
+    return SnapshotRead.ofBuiltIndex(IndexKeys.toStateKey(scan.key()), subject)
         .withContinuation(this::readEntries);
-  }
-
-  private byte[] requireBuilt(byte @Nullable [] state) {
-    if (state == null || !IndexState.decode(state).isBuilt()) {
-      String subject = requireNonNull(layout.getIndexes().findIndex(scan.key())).describe();
-      throw new TwofoldException(
-          Status.RETRY,
-          new TransactionError(
-              ErrorCode.SNAPSHOT_LOST, "in this snapshot, " + subject + " is not built"));
-    }
-    return CommandResults.EMPTY;
   }
 
   private SnapshotRead readEntries() {

@@ -1,8 +1,12 @@
 package io.twofold.transaction;
 
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Status;
+import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
+import io.twofold.replication.index.IndexState;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -33,6 +37,23 @@ public record SnapshotRead(
      * @param resumeKey where the query's next page starts, or null if its range is exhausted
      */
     byte[] evaluate(List<ReplicatedStore.Entry> entries, byte @Nullable [] resumeKey);
+  }
+
+  /**
+   * Creates a read that fails unless an index is built (R113). {@code subject} names that index.
+   */
+  public static SnapshotRead ofBuiltIndex(byte[] stateKey, String subject) {
+    return ofKey(
+        stateKey,
+        state -> {
+          if (state == null || !IndexState.decode(state).isBuilt()) {
+            throw new TwofoldException(
+                Status.RETRY,
+                new TransactionError(
+                    ErrorCode.SNAPSHOT_LOST, "in this snapshot, " + subject + " is not built"));
+          }
+          return CommandResults.EMPTY;
+        });
   }
 
   /** Creates the read of one value, which is null if it is absent. */

@@ -132,11 +132,18 @@ final class SampleGenerator {
 
   private Object createRecord(Class<?> type, String path) throws ReflectiveOperationException {
     RecordComponent[] components = type.getRecordComponents();
-    List<RecordComponent> knownComponents = listMembers(type, components, RecordComponent::getName);
+    return createRecord(type, path, listMembers(type, components, RecordComponent::getName));
+  }
+
+  /** Gives the components other than {@code knownComponents} their default values. */
+  private Object createRecord(Class<?> type, String path, List<RecordComponent> knownComponents)
+      throws ReflectiveOperationException {
+    RecordComponent[] components = type.getRecordComponents();
     List<@Nullable Object> arguments = new ArrayList<>();
     for (RecordComponent component : components) {
       String componentPath = path + "/" + component.getName();
-      boolean isKnown = knownComponents.contains(component);
+      boolean isKnown =
+          knownComponents.stream().anyMatch(known -> known.getName().equals(component.getName()));
       if (component.getName().equals("clusterVersion")) {
         arguments.add(clusterVersion);
       } else if (component.getAnnotatedType().isAnnotationPresent(Nullable.class)
@@ -162,7 +169,7 @@ final class SampleGenerator {
     if (component.getGenericType() instanceof ParameterizedType generic) {
       return createCollection(generic, "", 0);
     } else if (type.isRecord()) {
-      return createRecord(type, "");
+      return createRecord(type, "", List.of());
     } else if (type.isEnum()) {
       return type.getEnumConstants()[0];
     } else if (type.isArray()) {

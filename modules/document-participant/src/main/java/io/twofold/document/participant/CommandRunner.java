@@ -3,6 +3,8 @@ package io.twofold.document.participant;
 import static io.twofold.document.store.DocumentStore.Consistency.POSSIBLY_STALE;
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.document.index.DocumentIndex;
+import io.twofold.document.index.IndexUpdate;
 import io.twofold.document.json.Draft;
 import io.twofold.document.json.EditCursor;
 import io.twofold.document.json.EditException;
@@ -111,12 +113,31 @@ final class CommandRunner {
       new DocumentRead(
               branch, check.key(), null, true, (hold, _) -> completeVersionCheck(hold, check))
           .run();
+    } else if (decoded instanceof DocumentCommand.Lookup lookup) {
+      startLookup(branch, lookup);
     } else if (access.checkAvailable(branch, decoded.key())) {
       new ScanExecution(
               participant,
               branch,
               (DocumentCommand.Scan) decoded,
               page -> completeGet(branch, decoded.key(), page, page.length))
+          .start();
+    }
+  }
+
+  private void startLookup(DocumentBranch branch, DocumentCommand.Lookup lookup) {
+    ByteKey collectionKey = lookup.getCollectionKey();
+    if (!access.checkAvailable(branch, collectionKey)
+        || !participant.entryWriter().updateEntries(branch)) {
+      return;
+    }
+    DocumentIndex index = participant.entryWriter().getDirectory().findIndex(lookup.key().bytes());
+    if (index == null) {
+      branch.refuse(
+          new TransactionError(ErrorCode.LOCK_LOST, "an index of the transaction was dropped"));
+    } else {
+      new LookupExecution(
+              branch, lookup, index, page -> completeGet(branch, collectionKey, page, page.length))
           .start();
     }
   }
@@ -244,6 +265,8 @@ final class CommandRunner {
       branch.writtenDocumentCount += hold.isWritten ? 0 : 1;
       hold.isWritten = true;
       hold.isDraftValidated = false;
+      hold.indexUpdate = IndexUpdate.NONE;
+      branch.indexedCatalogVersion = EntryWriter.OUTDATED;
       branch.writtenDocument = null;
       RuleWrite.Accepted resolved = branch.resolvedWrite;
       if (resolved == null) {
@@ -388,6 +411,9 @@ final class CommandRunner {
   }
 
   private void validateAndFinish(DocumentBranch branch) {
+    if (!branch.hasRejectedMember() && !participant.entryWriter().updateEntries(branch)) {
+      return;
+    }
     if (participant.store() instanceof PatchValidator validator && !branch.hasRejectedMember()) {
       new PatchValidation(branch, validator)
           .run(branch.listDocuments(), rejection -> finish(branch, rejection));

@@ -1,5 +1,7 @@
 package io.twofold.document.participant;
 
+import io.twofold.document.index.EntryKeys;
+import io.twofold.document.index.IndexedStore;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.document.store.RangeLister;
@@ -9,6 +11,7 @@ import io.twofold.runtime.InternalLimit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Proves against the store that an attempt's reads and scans are still current (R8, R12, R13). */
@@ -109,8 +112,42 @@ final class Confirmation {
     return hold != null && (hold.openIndex < range.documentCount() || !hold.wasPresent);
   }
 
+  /**
+   * Checks that a range of an index has had only the examined and the attempt's own entries (R185).
+   */
+  private void checkEntries(
+      DocumentBranch.ScannedRange range, Set<ByteKey> examinedEntries, Runnable onChecked) {
+    ByteKey collectionKey =
+        DocumentKeys.encode(EntryKeys.decodeCollectionId(range.fromKey().bytes()), "");
+    ((IndexedStore) participant.store())
+        .listEntries(
+            range.fromKey(),
+            range.toKey(),
+            examinedEntries.size() + branch.writtenDocumentCount + 1,
+            range.version(),
+            listing -> {
+              if (!listing.isComplete()
+                  || participant.store().findOutage(collectionKey) != null
+                  || !listing.keys().stream()
+                      .allMatch(key -> examinedEntries.contains(key) || isOwnEntry(key))) {
+                changedKey = DocumentKeys.getCollectionEnd(collectionKey);
+              }
+              onChecked.run();
+            });
+  }
+
+  /** The version that the attempt has read lacks such an entry, and is checked or prepared. */
+  private boolean isOwnEntry(ByteKey entryKey) {
+    DocumentHold hold = holdsByKey.get(EntryKeys.toDocumentKey(entryKey.bytes()));
+    return hold != null && hold.indexUpdate.addedKeys().contains(entryKey);
+  }
+
   /** Checks that no unchecked key has an intent, or has had a body since the scan. */
   private void checkRange(DocumentBranch.ScannedRange range, Runnable onChecked) {
+    if (range.examinedEntries() != null) {
+      checkEntries(range, range.examinedEntries(), onChecked);
+      return;
+    }
     ((RangeLister) participant.store())
         .listRange(
             range.fromKey(),

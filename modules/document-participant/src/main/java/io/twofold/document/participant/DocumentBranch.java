@@ -1,5 +1,6 @@
 package io.twofold.document.participant;
 
+import io.twofold.document.index.IndexUpdate;
 import io.twofold.document.json.Draft;
 import io.twofold.document.json.JsonTree;
 import io.twofold.document.store.RangeLister;
@@ -25,11 +26,17 @@ final class DocumentBranch extends Branch implements Runnable {
    *
    * @param version that of its {@link RangeLister.Listing}
    * @param documentCount the {@link #documentCount} at its end; it found all other keys absent
+   * @param examinedEntries for a range of an index, the entries whose documents it read; else null
    */
-  record ScannedRange(ByteKey fromKey, ByteKey toKey, long version, int documentCount) {}
+  record ScannedRange(
+      ByteKey fromKey,
+      ByteKey toKey,
+      long version,
+      int documentCount,
+      @Nullable Set<ByteKey> examinedEntries) {}
 
   /** An intent of this attempt that a get has shown at {@code version}. */
-  record InheritedIntent(long version, long baseVersion) {}
+  record InheritedIntent(long version, long baseVersion, IndexUpdate indexUpdate) {}
 
   private static final int MAX_UNCOUNTED_BODY_BYTES = 512;
 
@@ -58,6 +65,12 @@ final class DocumentBranch extends Branch implements Runnable {
 
   /** The keys that the request's commands lock exclusively, once a read has needed them. */
   @Nullable Set<ByteKey> exclusiveKeys;
+
+  /** The catalog version of the {@link EntryWriter}'s latest pass, unless a write has followed. */
+  long indexedCatalogVersion = EntryWriter.OUTDATED;
+
+  /** Where that pass continues, or null after its end. */
+  @Nullable DocumentHold nextIndexedDocument;
 
   /** Null until a command has examined a body. */
   @Nullable ExecutionBudget budget;

@@ -2,8 +2,11 @@ package io.twofold.document.participant;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.twofold.document.index.EntryKeys;
+import io.twofold.document.json.JsonPointers;
 import io.twofold.document.json.JsonTree;
 import io.twofold.document.json.ValueMapping;
+import io.twofold.document.store.DocumentKeys;
 import io.twofold.model.Operation;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
@@ -15,7 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A command that reads a document. A plain write is only viewed, by a {@link CommandView}. */
 sealed interface DocumentCommand
-    permits DocumentCommand.Read, DocumentCommand.VersionCheck, DocumentCommand.Scan, RuleWrite {
+    permits DocumentCommand.Read,
+        DocumentCommand.VersionCheck,
+        DocumentCommand.Scan,
+        DocumentCommand.Lookup,
+        RuleWrite {
   int GET = 0;
   int CHECK = 1;
   int WRITE = 2;
@@ -23,6 +30,7 @@ sealed interface DocumentCommand
   int SCAN = 4;
   int CHECK_VERSION = 5;
   int RULE_WRITE = 6;
+  int LOOKUP = 7;
 
   ByteKey key();
 
@@ -97,7 +105,7 @@ sealed interface DocumentCommand
 
     /** Returns the longest path whose value contains both the result and the filter's value. */
     String getReadPath() {
-      return filter == null ? path : filter.findCommonPath(path);
+      return filter == null ? path : JsonPointers.findCommonPrefix(filter.path(), path);
     }
 
     /**
@@ -133,6 +141,41 @@ sealed interface DocumentCommand
     }
   }
 
+  /**
+   * A scan of an index, whose keys are those of {@link EntryKeys}.
+   *
+   * @param valueKey the value key of all entries in the range, or null if they may have several
+   */
+  record Lookup(Scan scan, byte @Nullable [] valueKey) implements DocumentCommand {
+    @Override
+    public ByteKey key() {
+      return scan.key;
+    }
+
+    /** A lookup reads whole documents, to check their entries. */
+    @Override
+    public String path() {
+      return "";
+    }
+
+    @Override
+    public boolean isExclusive() {
+      return false;
+    }
+
+    ByteKey getCollectionKey() {
+      return DocumentKeys.encode(EntryKeys.decodeCollectionId(key().bytes()), "");
+    }
+
+    void encode(ByteWriter writer) {
+      scan.encode(
+          writer
+              .writeByte(LOOKUP)
+              .writeBytes(key().bytes())
+              .writeOptional(valueKey, (key, output) -> output.writeBytes(key)));
+    }
+  }
+
   /** What a write requires of the document. */
   enum Precondition {
     NONE,
@@ -146,7 +189,10 @@ sealed interface DocumentCommand
   }
 
   static DocumentCommand decode(ByteSlice bytes) {
-    ByteReader reader = new ByteReader(bytes.array(), bytes.offset(), bytes.length());
+    return decode(new ByteReader(bytes.array(), bytes.offset(), bytes.length()));
+  }
+
+  private static DocumentCommand decode(ByteReader reader) {
     int type = reader.readByte();
     ByteKey key = new ByteKey(reader.readBytes());
     return switch (type) {
@@ -170,6 +216,10 @@ sealed interface DocumentCommand
               reader.readVarintAsInt(),
               reader.readVarintAsInt(),
               reader.hasRemaining() ? DocumentFilter.decode(reader) : null);
+      case LOOKUP -> {
+        byte[] valueKey = reader.readOptional(ByteReader::readBytes);
+        yield new Lookup((Scan) decode(reader), valueKey);
+      }
       default -> throw new DecodingException("unknown document read type " + type);
     };
   }

@@ -54,13 +54,4 @@ record DocumentFilter(String path, ValueCondition condition) {
     return new DocumentFilter(
         path, new ValueCondition(condition.exists(), value, condition.length()));
   }
-
-  /** Returns the longest JSON Pointer that is a prefix of both {@link #path} and {@code other}. */
-  String findCommonPath(String other) {
-    String common = path;
-    while (!other.equals(common) && !other.startsWith(common + "/")) {
-      common = common.substring(0, common.lastIndexOf('/'));
-    }
-    return common;
-  }
 }

@@ -2,6 +2,7 @@ package io.twofold.document.participant;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.document.index.IndexUpdate;
 import io.twofold.document.json.Draft;
 import io.twofold.document.json.EditCursor;
 import io.twofold.document.json.Patch;
@@ -54,6 +55,9 @@ final class DocumentHold extends Hold implements Consumer<Document>, LongConsume
 
   Patch intentPatch = Patch.EMPTY;
 
+  /** How the draft changes the index entries. Each edit resets it; see {@link EntryWriter}. */
+  IndexUpdate indexUpdate = IndexUpdate.NONE;
+
   private @Nullable Draft draft;
 
   /** Returns the first open hold from {@code hold} on, in its owner's order. */
@@ -95,9 +99,9 @@ final class DocumentHold extends Hold implements Consumer<Document>, LongConsume
 
   /** Returns the attachment that prepares {@link #intentPatch} on {@link #version}. */
   byte[] encodeIntent() {
-    return intentPatch.editCount() == 1
+    return intentPatch.editCount() == 1 && !indexUpdate.hasKeys()
         ? intentPatch.bytes()
-        : Intent.encode(branch, version, intentPatch);
+        : Intent.encode(branch, version, intentPatch, indexUpdate);
   }
 
   @Override

@@ -41,6 +41,8 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
   private final CollectionDirectory collections;
   private final ParticipantServer<DocumentBranch> server;
   private final ScannedRanges scannedRanges;
+  private final IndexLocks indexLocks;
+  private final EntryWriter entryWriter;
   private final ByteSlice announcedKey = new ByteSlice();
   private final Counter inheritedIntentCounter;
   private final Counter conflictCounter;
@@ -63,6 +65,11 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
     this.conflictCounter = context.meters().counter("twofold.document.version.conflicts");
     this.server = new ParticipantServer<>(loop, shard, hostTerm, context, stamp, this);
     this.scannedRanges = new ScannedRanges(loop, server.getLockTable(), server.getBranches());
+    this.indexLocks =
+        new IndexLocks(
+            server.getLockTable(),
+            new ScannedRanges(loop, server.getLockTable(), server.getBranches()));
+    this.entryWriter = new EntryWriter(this, context.catalog());
   }
 
   /**
@@ -151,7 +158,9 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
     }
     if (owner.isActive()
         && owner.addInheritedIntent(
-            key, new DocumentBranch.InheritedIntent(document.version(), intent.baseVersion()))) {
+            key,
+            new DocumentBranch.InheritedIntent(
+                document.version(), intent.baseVersion(), intent.indexUpdate()))) {
       inheritedIntentCounter.increment();
     }
     return owner;
@@ -208,6 +217,10 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
 
   @Override
   public String describeKey(byte[] key) {
+    if (IndexLocks.isIndexLockKey(key)) {
+      return "a part of an index of collection "
+          + collections.getName(IndexLocks.decodeCollectionId(key));
+    }
     ByteKey lockKey = new ByteKey(key);
     ByteKey documentKey = IntentLock.findDocumentKey(lockKey);
     return documentKey == null ? describeKey(lockKey) : "an intent on " + describeKey(documentKey);
@@ -222,11 +235,19 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
 
   @Override
   public boolean isLeafKey(byte[] key) {
-    return !ScanExecution.isRangeLockKey(new ByteKey(key));
+    return !IndexLocks.isIndexLockKey(key) && !ScanExecution.isRangeLockKey(new ByteKey(key));
   }
 
   ScannedRanges scannedRanges() {
     return scannedRanges;
+  }
+
+  IndexLocks indexLocks() {
+    return indexLocks;
+  }
+
+  EntryWriter entryWriter() {
+    return entryWriter;
   }
 
   EventLoop loop() {

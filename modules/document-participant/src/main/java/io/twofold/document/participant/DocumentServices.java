@@ -68,6 +68,7 @@ public final class DocumentServices {
                   createWorker(host),
                   pacer,
                   windows,
+                  context.catalog(),
                   store -> {
                     ((WriteTimeStore) store).setWriteClock(expiry::getWriteTimeMs);
                     serveStore(host, store, placement, expiry);

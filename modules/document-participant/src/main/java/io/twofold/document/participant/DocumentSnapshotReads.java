@@ -1,5 +1,8 @@
 package io.twofold.document.participant;
 
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.document.index.IndexDirectory;
 import io.twofold.document.json.JsonScanner;
 import io.twofold.document.json.ValueMapping;
 import io.twofold.document.store.DocumentFormat;
@@ -29,7 +32,10 @@ public final class DocumentSnapshotReads {
 
   /** Decodes a command that only reads. {@code collectionNames} gives the name for an id. */
   public static SnapshotRead decode(
-      byte[] command, IntFunction<String> collectionNames, ValueMapping mapping) {
+      byte[] command,
+      IntFunction<String> collectionNames,
+      IndexDirectory indexes,
+      ValueMapping mapping) {
     return switch (DocumentCommand.decode(ByteSlice.of(command))) {
       case DocumentCommand.Read read ->
           SnapshotRead.ofKey(
@@ -40,6 +46,9 @@ public final class DocumentSnapshotReads {
       case DocumentCommand.VersionCheck _ ->
           throw new DecodingException("a snapshot has no document versions");
       case RuleWrite _ -> throw new DecodingException("a snapshot cannot be written");
+      case DocumentCommand.Lookup(DocumentCommand.Scan scan, _) ->
+          new SnapshotLookup(scan, requireNonNull(indexes.findIndex(scan.key().bytes())), mapping)
+              .readState();
       case DocumentCommand.Scan scan ->
           new SnapshotRead(
               // One more document tells whether the page is the last.

@@ -5,22 +5,28 @@ import static io.twofold.document.store.DocumentStore.Consistency.LINEARIZABLE;
 import static io.twofold.document.store.DocumentStore.Consistency.POSSIBLY_STALE;
 import static io.twofold.document.store.DocumentStore.INVALID_PATCH;
 import static io.twofold.document.store.DocumentStore.NO_ATTACHMENT;
+import static java.util.Objects.requireNonNull;
 
+import io.twofold.document.index.IndexUpdate;
+import io.twofold.document.index.IndexedStore;
 import io.twofold.document.json.Patch;
 import io.twofold.document.participant.DocumentBranch.InheritedIntent;
 import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.model.ShardId;
+import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Countdown;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,12 +87,20 @@ final class IntentProtocol {
   }
 
   private void writeIntent(DocumentHold hold) {
+    IndexUpdate indexUpdate = participant.entryWriter().findCurrentUpdate(hold);
+    if (indexUpdate == null) {
+      // The collection's indexes have changed since the execution.
+      onIntentSettled(hold.branch);
+      return;
+    }
+    hold.indexUpdate = indexUpdate;
     hold.intentPatch = hold.getDraft().getPatch();
     InheritedIntent earlier = hold.branch.getInheritedIntents().get(hold.key);
     if (earlier != null && earlier.version() == hold.version) {
       // A repeated prepare has read the first one's intent, and rewrites nothing (R6).
       verifyIntent(hold, earlier.baseVersion());
-    } else if (hold.intentPatch.editCount() == 1 || worker.isInline(hold.intentPatch.size())) {
+    } else if ((hold.intentPatch.editCount() == 1 && !indexUpdate.hasKeys())
+        || worker.isInline(hold.intentPatch.size())) {
       attachIntent(hold, hold.encodeIntent());
     } else {
       worker.run(hold.intentPatch.size(), hold::encodeIntent, intent -> attachIntent(hold, intent));
@@ -94,8 +108,31 @@ final class IntentProtocol {
   }
 
   private void attachIntent(DocumentHold hold, byte[] intent) {
-    store.compareAndSetFor(
-        hold.branch.getCoordinator(), hold.key, hold.version, Patch.EMPTY, intent, hold);
+    compareAndSet(
+        hold.branch.getCoordinator(),
+        hold.key,
+        hold.version,
+        Patch.EMPTY,
+        intent,
+        hold.indexUpdate.selectAdditions(),
+        hold);
+  }
+
+  private void compareAndSet(
+      ShardId coordinator,
+      ByteKey key,
+      long expectedVersion,
+      Patch patch,
+      byte[] attachment,
+      IndexUpdate indexUpdate,
+      LongConsumer callback) {
+    if (indexUpdate.indexVersion() == 0) {
+      store.compareAndSetFor(coordinator, key, expectedVersion, patch, attachment, callback);
+    } else {
+      ((IndexedStore) store)
+          .compareAndSetIndexed(
+              coordinator, key, expectedVersion, patch, attachment, indexUpdate, callback);
+    }
   }
 
   void onIntentWritten(DocumentHold hold, long version) {
@@ -116,7 +153,8 @@ final class IntentProtocol {
         null,
         LINEARIZABLE,
         document -> {
-          byte[] intent = Intent.encode(hold.branch, baseVersion, hold.intentPatch);
+          byte[] intent =
+              Intent.encode(hold.branch, baseVersion, hold.intentPatch, hold.indexUpdate);
           if (Arrays.equals(document.attachment(), intent)) {
             onIntentWritten(hold, document.version());
           } else {
@@ -204,12 +242,13 @@ final class IntentProtocol {
               if (hold.isPrepared) {
                 branch.pendingWriteCount++;
                 hold.isCommitting = true;
-                store.compareAndSetFor(
+                compareAndSet(
                     branch.getCoordinator(),
                     hold.key,
                     hold.intentVersion,
                     hold.intentPatch,
                     NO_ATTACHMENT,
+                    hold.indexUpdate.selectRemovals(),
                     hold);
               }
             });
@@ -273,12 +312,14 @@ final class IntentProtocol {
             onDurable.run();
             return;
           }
-          store.compareAndSetFor(
+          Intent intent = Intent.decode(document.attachment());
+          compareAndSet(
               coordinator,
               token.key(),
               token.version(),
-              Intent.decode(document.attachment()).patch(),
+              intent.patch(),
               NO_ATTACHMENT,
+              intent.indexUpdate().selectRemovals(),
               version -> {
                 if (isApplied(version)) {
                   onDurable.run();
@@ -307,27 +348,30 @@ final class IntentProtocol {
    * retry: an intent that remains is found again, on access or by the sweep.
    */
   private void removeIntentsAndEnd(DocumentBranch branch, Set<IntentToken> committed) {
-    List<IntentToken> intents = new ArrayList<>();
+    Map<IntentToken, IndexUpdate> intents = new LinkedHashMap<>();
     for (DocumentHold hold = branch.getFirstDocument();
         hold != null;
         hold = hold.getNextDocument()) {
       if (hold.isPrepared) {
-        intents.add(new IntentToken(hold.key, hold.intentVersion));
+        intents.put(new IntentToken(hold.key, hold.intentVersion), hold.indexUpdate);
       }
     }
     branch
         .getInheritedIntents()
-        .forEach((key, intent) -> intents.add(new IntentToken(key, intent.version())));
-    intents.removeAll(committed);
+        .forEach(
+            (key, intent) ->
+                intents.put(new IntentToken(key, intent.version()), intent.indexUpdate()));
+    intents.keySet().removeAll(committed);
     Countdown.runAll(
-        intents,
+        List.copyOf(intents.keySet()),
         (intent, onSettled) ->
-            store.compareAndSetFor(
+            compareAndSet(
                 branch.getCoordinator(),
                 intent.key(),
                 intent.version(),
                 Patch.EMPTY,
                 NO_ATTACHMENT,
+                requireNonNull(intents.get(intent)).revertAdditions(),
                 _ -> onSettled.run()),
         branch::endOnce);
   }

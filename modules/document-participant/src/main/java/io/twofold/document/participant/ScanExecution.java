@@ -19,6 +19,7 @@ import io.twofold.transaction.lock.LockMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +31,11 @@ import org.jspecify.annotations.Nullable;
  * <p>The range lock only makes writers wait. That the range has gained no key rests on the {@link
  * Confirmation}, since another participant may serve the shard (R8).
  */
-final class ScanExecution {
+sealed class ScanExecution permits LookupExecution {
 
-  private final DocumentParticipant participant;
-  private final DocumentBranch branch;
-  private final DocumentCommand.Scan scan;
+  final DocumentParticipant participant;
+  final DocumentBranch branch;
+  final DocumentCommand.Scan scan;
   private final Consumer<byte[]> onPage;
   private final ExecutionBudget budget = new ExecutionBudget();
   private final NavigableSet<ByteKey> unreadKeys = new TreeSet<>();
@@ -70,23 +71,43 @@ final class ScanExecution {
   }
 
   void start() {
-    listKeys(
-        _ -> {
-          ByteKey start = DocumentKeys.encode(DocumentKeys.getCollectionId(scan.key()), "");
-          ByteKey end = DocumentKeys.getCollectionEnd(scan.key());
-          lockRange(
-              participant
-                  .scannedRanges()
-                  .add(
-                      branch,
-                      new ByteWriter().writeRaw(end.bytes()),
-                      scan.key().bytes(),
-                      endKey.bytes(),
-                      new ScannedRanges.Range(start.bytes(), end.bytes(), end.bytes())));
-        });
+    listKeys(_ -> lockRange(addRange(endKey)));
   }
 
-  private void lockRange(byte[] lockKey) {
+  /** As {@link ScannedRanges#add}, for the keys from the scan's first up to {@code toKey}. */
+  byte[] addRange(ByteKey toKey) {
+    ByteKey start = DocumentKeys.encode(DocumentKeys.getCollectionId(scan.key()), "");
+    ByteKey end = DocumentKeys.getCollectionEnd(scan.key());
+    return participant
+        .scannedRanges()
+        .add(
+            branch,
+            new ByteWriter().writeRaw(end.bytes()),
+            scan.key().bytes(),
+            toKey.bytes(),
+            new ScannedRanges.Range(start.bytes(), end.bytes(), end.bytes()));
+  }
+
+  /** Lists stored keys from the scan's first on, possibly stale. */
+  void listStoredKeys(ByteKey toKey, int limit, Consumer<RangeLister.Listing> onListed) {
+    ((RangeLister) participant.store())
+        .listRange(scan.key(), toKey, limit, RangeLister.NO_VERSION, onListed);
+  }
+
+  /** Returns the keys from the scan's first up to {@code toKey} that the attempt may have added. */
+  List<ByteKey> listOwnKeys(ByteKey toKey) {
+    List<ByteKey> keys = new ArrayList<>();
+    for (Hold hold = null;
+        (hold = branch.findNextHoldIn(scan.key().bytes(), toKey.bytes(), hold)) != null; ) {
+      if (hold instanceof DocumentHold document && document.isOpen()) {
+        keys.add(document.key);
+      }
+    }
+    return keys;
+  }
+
+  /** Takes the shared lock that covers the page, and then reads it. */
+  final void lockRange(byte[] lockKey) {
     if (branch.isActive()
         && participant
                 .lockTable()
@@ -98,34 +119,24 @@ final class ScanExecution {
 
   /** Lists the page's keys, and lowers {@link #endKey} to the first key after them. */
   private void listKeys(Consumer<List<ByteKey>> onListed) {
-    ((RangeLister) participant.store())
-        .listRange(
-            scan.key(),
-            endKey,
-            scan.getExaminedCount() + 1,
-            RangeLister.NO_VERSION,
-            listing -> {
-              if (branch.isActive()) {
-                listedVersion = listing.version();
-                endKey =
-                    listing.keys().size() > scan.getExaminedCount()
-                        ? listing.keys().getLast()
-                        : endKey;
-                onListed.accept(listing.keys());
-              }
-            });
+    listStoredKeys(
+        endKey,
+        scan.getExaminedCount() + 1,
+        listing -> {
+          if (branch.isActive()) {
+            listedVersion = listing.version();
+            endKey =
+                listing.keys().size() > scan.getExaminedCount() ? listing.keys().getLast() : endKey;
+            onListed.accept(listing.keys());
+          }
+        });
   }
 
   private void readDocuments(List<ByteKey> storedKeys) {
     storedKeys.stream()
         .filter(key -> key.compareTo(scan.key()) >= 0 && key.compareTo(endKey) < 0)
         .forEach(unreadKeys::add);
-    for (Hold hold = null;
-        (hold = branch.findNextHoldIn(scan.key().bytes(), endKey.bytes(), hold)) != null; ) {
-      if (hold instanceof DocumentHold document && document.isOpen()) {
-        unreadKeys.add(document.key);
-      }
-    }
+    unreadKeys.addAll(listOwnKeys(endKey));
     if (branch.reserveLocks(unreadKeys.size())
         && branch.reserveData(unreadKeys.stream().mapToLong(key -> key.bytes().length).sum())) {
       resume();
@@ -145,7 +156,7 @@ final class ScanExecution {
         branch.releaseData(reservedBytes);
         branch.addScannedRange(
             new DocumentBranch.ScannedRange(
-                scan.key(), endKey, listedVersion, branch.documentCount));
+                scan.key(), endKey, listedVersion, branch.documentCount, getExaminedEntries()));
         onPage.accept(
             new ScanPage(entries, endKey.equals(scan.toKey()) ? null : endKey.bytes()).toBytes());
       } else if (!budget.deferIfExhausted(participant.loop(), this::resume)) {
@@ -155,7 +166,13 @@ final class ScanExecution {
     isRunning = false;
   }
 
-  private void readDocument(ByteKey key) {
+  /** Returns what {@link DocumentBranch.ScannedRange#examinedEntries} is after this scan. */
+  @Nullable Set<ByteKey> getExaminedEntries() {
+    return null;
+  }
+
+  /** Reads the document of a listed key, and passes the result to {@link #onExamined}. */
+  void readDocument(ByteKey key) {
     new DocumentRead(
             branch,
             key,
@@ -166,30 +183,27 @@ final class ScanExecution {
   }
 
   private void selectValue(ByteKey key, Draft draft, byte @Nullable [] value) {
-    budget.addExaminedBytes(8L * Branch.BYTES_PER_LOCK + draft.getSize());
-    if (!draft.exists()) {
-      resume();
-    } else if (scan.filter() == null) {
-      addDocument(key, requireNonNullElse(value, CommandResults.EMPTY));
-    } else {
-      participant
-          .access()
-          .<byte @Nullable []>examineValue(
-              branch,
-              value == null ? 0 : value.length,
-              () ->
-                  scan.selectValue(value, scan.getReadPath(), ValueMapping.of(participant.store())),
-              selected -> {
-                if (selected == null) {
-                  skipDocument(draft);
-                } else {
-                  addDocument(key, selected);
-                }
-              });
+    if (!draft.exists() || scan.filter() == null) {
+      onExamined(
+          key, draft, draft.exists() ? requireNonNullElse(value, CommandResults.EMPTY) : null);
+      return;
     }
+    participant
+        .access()
+        .<byte @Nullable []>examineValue(
+            branch,
+            value == null ? 0 : value.length,
+            () -> scan.selectValue(value, scan.getReadPath(), ValueMapping.of(participant.store())),
+            selected -> onExamined(key, draft, selected));
   }
 
-  private void skipDocument(Draft draft) {
+  /** Continues after a document. {@code selected} is its result, or null if it has none. */
+  final void onExamined(ByteKey key, Draft draft, byte @Nullable [] selected) {
+    budget.addExaminedBytes(8L * Branch.BYTES_PER_LOCK + draft.getSize());
+    if (selected != null) {
+      addDocument(key, selected);
+      return;
+    }
     rejectedBytes += draft.getSize();
     if (rejectedBytes > scan.maxBytes() && !unreadKeys.isEmpty()) {
       endPageAt(unreadKeys.first());

@@ -4,6 +4,10 @@ import static io.twofold.document.external.DocumentDatabase.NO_RECORD;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.external.PatchPlanner.PlanPurpose;
+import io.twofold.document.index.IndexDirectory;
+import io.twofold.document.index.IndexUpdate;
+import io.twofold.document.index.IndexedStore;
+import io.twofold.document.index.ShardEntries;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.Outline;
@@ -18,9 +22,12 @@ import io.twofold.document.store.Document;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.document.store.PatchValidator;
+import io.twofold.document.store.RangeLister;
+import io.twofold.document.store.Versions;
 import io.twofold.document.store.WriteTimeStore;
 import io.twofold.model.Catalog;
 import io.twofold.model.ClusterStatus.DatabaseState.Delay;
+import io.twofold.model.ShardId;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.external.DatabaseHealth;
@@ -29,6 +36,7 @@ import io.twofold.replication.external.FlushCheck;
 import io.twofold.replication.external.WriteBehind;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.Countdown;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.MemoryPlan;
 import java.util.List;
@@ -48,6 +56,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ExternalDocumentStore
     implements DocumentStore,
+        IndexedStore,
         WriteTimeStore,
         PatchValidator,
         ValueMapping.Provider,
@@ -75,6 +84,7 @@ public final class ExternalDocumentStore
   private final ChangeFlusher flusher;
   private final ProjectionQueue projections;
   private final KeyScanner scanner;
+  private final ShardEntries entries;
   LongSupplier writeClock = () -> WriteTimes.NONE;
   private @Nullable String restoreFailure;
 
@@ -104,6 +114,8 @@ public final class ExternalDocumentStore
     this.projections = new ProjectionQueue(worker, session);
     this.planner = new PatchPlanner(this, worker, windows);
     this.scanner = new KeyScanner(this, changes, collections);
+    this.entries =
+        new ShardEntries(log, this, worker, catalog, Versions.getFirstVersion(log.term()));
     WriteBehind.Options options =
         new WriteBehind.Options(
             MIN_FLUSH_DELAY_MS,
@@ -118,12 +130,20 @@ public final class ExternalDocumentStore
     session.start();
     writeBehind.start(monitor);
     session.confirmReads(_ -> writeBehind.reportState());
+    Runnable onLoaded =
+        new Countdown(
+            2,
+            () -> {
+              entries.start();
+              onReady.run();
+            });
+    entries.recover(onLoaded);
     changes.recover(
         () -> {
           changes.copy().values().forEach(recovered -> recovered.forEach(flusher::onDurable));
           writeBehind.loadRestoredRecords(
               new RestoredDocuments(log, this, failure -> restoreFailure = failure).createLoader(),
-              onReady);
+              onLoaded);
         });
   }
 
@@ -152,6 +172,19 @@ public final class ExternalDocumentStore
   @Override
   public void compareAndSet(
       ByteKey key, long expectedVersion, Patch patch, byte[] attachment, LongConsumer callback) {
+    compareAndSetIndexed(
+        log.shard(), key, expectedVersion, patch, attachment, IndexUpdate.NONE, callback);
+  }
+
+  @Override
+  public void compareAndSetIndexed(
+      ShardId coordinator,
+      ByteKey key,
+      long expectedVersion,
+      Patch patch,
+      byte[] attachment,
+      IndexUpdate indexUpdate,
+      LongConsumer callback) {
     int byteCount = patch.size();
     account.forceReserve(byteCount);
     planAndLogChange(
@@ -159,6 +192,7 @@ public final class ExternalDocumentStore
         expectedVersion,
         patch,
         attachment,
+        indexUpdate,
         version -> {
           account.release(byteCount);
           callback.accept(version);
@@ -166,7 +200,12 @@ public final class ExternalDocumentStore
   }
 
   private void planAndLogChange(
-      ByteKey key, long expectedVersion, Patch patch, byte[] attachment, LongConsumer callback) {
+      ByteKey key,
+      long expectedVersion,
+      Patch patch,
+      byte[] attachment,
+      IndexUpdate indexUpdate,
+      LongConsumer callback) {
     Consumer<PatchPlan.@Nullable Ready> compareAndLog =
         ready ->
             read(
@@ -175,7 +214,9 @@ public final class ExternalDocumentStore
                 () -> true,
                 state -> {
                   Document current = describe(key, state);
-                  if (current.version() == expectedVersion) {
+                  if (current.version() == expectedVersion
+                      && entries.admitsWrite(key, attachment, indexUpdate)) {
+                    entries.applyUpdate(indexUpdate);
                     Outline outline = ready != null ? ready.outline() : current.outline();
                     List<Edit> edits = ready != null ? ready.edits() : List.of();
                     Document result =
@@ -208,7 +249,9 @@ public final class ExternalDocumentStore
                 key,
                 false,
                 () -> true,
-                _ -> planAndLogChange(key, expectedVersion, patch, attachment, callback));
+                _ ->
+                    planAndLogChange(
+                        key, expectedVersion, patch, attachment, indexUpdate, callback));
           } else {
             callback.accept(INVALID_PATCH);
           }
@@ -254,13 +297,16 @@ public final class ExternalDocumentStore
   public ShardView openView(EventLoop replicaLoop) {
     NavigableMap<ByteKey, List<Change>> unflushed = changes.copy();
     unflushed.keySet().removeIf(this::isDropped);
-    return new DatabaseView(
-        replicaLoop,
-        database,
-        collections.getCatalog(),
-        session.getFence(),
-        writeBehind.isReady() ? session.getSnapshotTime() : DatabaseView.NOT_READY,
-        unflushed);
+    DatabaseView documents =
+        new DatabaseView(
+            replicaLoop,
+            database,
+            collections.getCatalog(),
+            session.getFence(),
+            writeBehind.isReady() ? session.getSnapshotTime() : DatabaseView.NOT_READY,
+            unflushed);
+    boolean hasIndexes = !new IndexDirectory(documents.catalog()).isEmpty();
+    return new IndexedDatabaseView(documents, hasIndexes ? log.openView() : null);
   }
 
   /** Completes a get of the document whose record has {@code state}. */
@@ -306,6 +352,16 @@ public final class ExternalDocumentStore
   public void scanKeys(
       ByteKey fromKey, KeyFilter filter, int limit, Consumer<List<ByteKey>> callback) {
     scanner.scanKeys(fromKey, filter, limit, callback);
+  }
+
+  @Override
+  public void listEntries(
+      ByteKey fromKey,
+      ByteKey toKey,
+      int limit,
+      long sinceVersion,
+      Consumer<RangeLister.Listing> callback) {
+    entries.listEntries(fromKey, toKey, limit, sinceVersion, callback);
   }
 
   @Override

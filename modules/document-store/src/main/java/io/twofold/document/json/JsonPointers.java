@@ -73,6 +73,37 @@ public final class JsonPointers {
         : path.substring(0, separator);
   }
 
+  /** Returns whether the location of {@code path} is that of {@code prefix}, or inside it. */
+  public static boolean isPrefix(String prefix, String path) {
+    return path.startsWith(prefix)
+        && (path.length() == prefix.length() || path.charAt(prefix.length()) == '/');
+  }
+
+  /** Returns the longest pointer that is a prefix of both paths. */
+  public static String findCommonPrefix(String path, String otherPath) {
+    String common = path;
+    while (!isPrefix(common, otherPath)) {
+      common = common.substring(0, common.lastIndexOf('/'));
+    }
+    return common;
+  }
+
+  /** Returns the longest prefix of {@code path} in which no token may be an index. */
+  public static String cutBeforeIndex(String path) {
+    String prefix = "";
+    for (String token : splitTokens(path)) {
+      if (isIndex(token)) {
+        break;
+      }
+      prefix = appendToken(prefix, token);
+    }
+    return prefix;
+  }
+
+  public static boolean isIndex(String token) {
+    return parseIndex(token) != NOT_AN_INDEX;
+  }
+
   static String appendToken(String path, String token) {
     return path + '/' + token.replace("~", "~0").replace("/", "~1");
   }

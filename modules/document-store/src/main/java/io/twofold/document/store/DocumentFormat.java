@@ -52,6 +52,15 @@ public final class DocumentFormat {
   /** With an external database, holds the changes that it may lack. */
   public static final byte UNFLUSHED_KEYSPACE = 7;
 
+  /** Holds the entries of secondary indexes, under keys of {@code EntryKeys}. */
+  public static final byte INDEX_KEYSPACE = 16;
+
+  /** Holds how far each index is built. */
+  public static final byte INDEX_STATE_KEYSPACE = 17;
+
+  /** Holds the catalog version of the latest change of an index that the shard has followed. */
+  public static final byte CATALOG_VERSION_KEYSPACE = 18;
+
   /** Version 3 adds write times to heads and edits. */
   private static final int FORMAT_VERSION = 3;
 

@@ -1,5 +1,7 @@
 package io.twofold.document.store;
 
+import io.twofold.document.index.IndexUpdate;
+import io.twofold.document.index.IndexedStore;
 import io.twofold.model.ShardId;
 import io.twofold.replication.Dependencies;
 import io.twofold.replication.Endpoint;
@@ -131,6 +133,22 @@ public final class DocumentStoreServer implements MessageHandler {
         store.compareAndSet(
             update.key(), update.expectedVersion(), update.patch(), update.attachment(), response);
       }
+      case StoreRequest.IndexedCompareAndSet(IndexUpdate indexUpdate, var write) -> {
+        dependencies.recordPosition(write.shardCode(), write.logTerm(), write.logIndex());
+        ((IndexedStore) store)
+            .compareAndSetIndexed(
+                ShardId.fromCode(write.shardCode()),
+                write.key(),
+                write.expectedVersion(),
+                write.patch(),
+                write.attachment(),
+                indexUpdate,
+                response);
+      }
+      case StoreRequest.ListEntries(StoreRequest.ListRange range) ->
+          ((IndexedStore) store)
+              .listEntries(
+                  range.key(), range.toKey(), range.limit(), range.sinceVersion(), response::send);
       case StoreRequest.ListRange range ->
           ((RangeLister) store)
               .listRange(

@@ -7,8 +7,11 @@ import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The keys whose bodies one store instance has deleted last, each under a consecutive version. */
-final class RecentDeletions {
+/**
+ * The documents or index entries that one store instance has deleted last, each under a consecutive
+ * version.
+ */
+public final class RecentDeletions {
   private static final InternalLimit MAX_KEY_COUNT =
       new InternalLimit("recent_deletion_count", 4_096, 1);
 
@@ -17,16 +20,16 @@ final class RecentDeletions {
   private long version;
 
   /** {@code firstVersion} is above every version of an earlier instance. */
-  RecentDeletions(EventLoop loop, long firstVersion) {
+  public RecentDeletions(EventLoop loop, long firstVersion) {
     maxKeyCount = loop.getLimit(MAX_KEY_COUNT);
     version = firstVersion;
   }
 
-  long getVersion() {
+  public long getVersion() {
     return version;
   }
 
-  void add(ByteKey key) {
+  public void add(ByteKey key) {
     if (keys.size() == maxKeyCount) {
       keys.removeLast();
     }
@@ -35,7 +38,7 @@ final class RecentDeletions {
   }
 
   /** Returns the keys deleted after {@code sinceVersion}, or null if some may be unknown. */
-  @Nullable List<ByteKey> listKeysSince(long sinceVersion) {
+  public @Nullable List<ByteKey> listKeysSince(long sinceVersion) {
     long count = version - sinceVersion;
     return count < 0 || count > keys.size() ? null : keys.stream().limit(count).toList();
   }

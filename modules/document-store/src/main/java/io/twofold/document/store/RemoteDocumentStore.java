@@ -1,5 +1,7 @@
 package io.twofold.document.store;
 
+import io.twofold.document.index.IndexUpdate;
+import io.twofold.document.index.IndexedStore;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditCursor;
 import io.twofold.document.json.Patch;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * A document shard on another node. Each call is resent until it is answered: at once to a new
  * leader, and with backoff to the same one.
  */
-public final class RemoteDocumentStore implements DocumentStore, RangeLister {
+public final class RemoteDocumentStore implements DocumentStore, RangeLister, IndexedStore {
   private static final int POLL_INTERVAL_MS = 25;
   private static final int FIRST_RESEND_DELAY_MS = 200;
   private static final int MAX_RESEND_DELAY_MS = 3_200;
@@ -176,19 +178,36 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister {
       Patch patch,
       byte[] attachment,
       LongConsumer onWritten) {
+    compareAndSetIndexed(
+        coordinator, key, expectedVersion, patch, attachment, IndexUpdate.NONE, onWritten);
+  }
+
+  @Override
+  public void compareAndSetIndexed(
+      ShardId coordinator,
+      ByteKey key,
+      long expectedVersion,
+      Patch patch,
+      byte[] attachment,
+      IndexUpdate indexUpdate,
+      LongConsumer onWritten) {
     int code = coordinator.code();
     int slowCount = isQuick(patch) ? 0 : 1;
     slowUpdateCount += slowCount;
+    StoreRequest.CompareAndSet write =
+        new StoreRequest.CompareAndSet(
+            key,
+            expectedVersion,
+            code,
+            dependencies.getTerm(code),
+            dependencies.getIndex(code),
+            attachment,
+            patch);
     Call call =
         new Call(
-            new StoreRequest.CompareAndSet(
-                key,
-                expectedVersion,
-                code,
-                dependencies.getTerm(code),
-                dependencies.getIndex(code),
-                attachment,
-                patch),
+            indexUpdate.indexVersion() == 0
+                ? write
+                : new StoreRequest.IndexedCompareAndSet(indexUpdate, write),
             onWritten) {
           @Override
           void complete(ByteReader result) {
@@ -233,6 +252,15 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister {
       ByteKey fromKey, ByteKey toKey, int limit, long sinceVersion, Consumer<Listing> callback) {
     startCall(
         new StoreRequest.ListRange(fromKey, toKey, limit, sinceVersion),
+        result -> callback.accept(Listing.decode(result)));
+  }
+
+  @Override
+  public void listEntries(
+      ByteKey fromKey, ByteKey toKey, int limit, long sinceVersion, Consumer<Listing> callback) {
+    startCall(
+        new StoreRequest.ListEntries(
+            new StoreRequest.ListRange(fromKey, toKey, limit, sinceVersion)),
         result -> callback.accept(Listing.decode(result)));
   }
 

@@ -3,12 +3,17 @@ package io.twofold.document.store;
 import static io.twofold.document.store.DocumentFormat.HEAD_KEYSPACE;
 import static io.twofold.document.store.DocumentFormat.toRecordKey;
 
+import io.twofold.document.index.IndexUpdate;
+import io.twofold.document.index.IndexedStore;
+import io.twofold.document.index.ShardEntries;
 import io.twofold.document.json.Outline;
 import io.twofold.document.json.Patch;
 import io.twofold.document.json.PathCache;
 import io.twofold.document.json.WriteTimes;
 import io.twofold.document.store.Attachments.Attached;
 import io.twofold.document.store.PatchResult.Kind;
+import io.twofold.model.Catalog;
+import io.twofold.model.ShardId;
 import io.twofold.replication.LargeWriteQueue;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteKey;
@@ -26,6 +31,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A deleted document leaves no record. Its version is one of the {@link AbsentVersions}.
  */
-public final class ReplicatedDocumentStore implements DocumentStore, RangeLister, WriteTimeStore {
+public final class ReplicatedDocumentStore
+    implements DocumentStore, RangeLister, IndexedStore, WriteTimeStore {
   private static final InternalLimit SCAN_PAGE_BYTES =
       new InternalLimit("key_scan_page_bytes", 4 << 20, 16);
 
@@ -62,6 +69,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
   private final long firstVersion;
   private final AbsentVersions absentVersions;
   private final RecentDeletions deletions;
+  private final ShardEntries entries;
   private final RecordKey recordKey = new RecordKey();
   private final PathCache paths = new PathCache();
   private final ByteWriter headBytes = new ByteWriter();
@@ -83,6 +91,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
     long version;
     Patch patch = Patch.EMPTY;
     byte[] attachment = NO_ATTACHMENT;
+    IndexUpdate indexUpdate = IndexUpdate.NONE;
     LongConsumer callback = _ -> {};
     StagedWrites.@Nullable Write staged;
     long handledBytes;
@@ -103,6 +112,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
       BodyWorker worker,
       WritePacer pacer,
       BodyWindows windows,
+      Supplier<Catalog> catalog,
       long epoch) {
     this.records = records;
     this.worker = worker;
@@ -121,6 +131,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
     this.firstVersion = Versions.getFirstVersion(epoch);
     this.absentVersions = new AbsentVersions(records.loop(), firstVersion);
     this.deletions = new RecentDeletions(records.loop(), firstVersion);
+    this.entries = new ShardEntries(records, this, worker, catalog, firstVersion);
   }
 
   /** Claims a new epoch and loads the attachments, then passes the store to {@code callback}. */
@@ -129,6 +140,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
       BodyWorker worker,
       WritePacer pacer,
       BodyWindows windows,
+      Supplier<Catalog> catalog,
       Consumer<DocumentStore> callback) {
     records.get(
         DocumentFormat.EPOCH_KEY,
@@ -136,9 +148,15 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
           long epoch = DocumentFormat.decodeEpoch(previous) + 1;
           records.put(DocumentFormat.EPOCH_KEY, DocumentFormat.encodeEpoch(epoch));
           ReplicatedDocumentStore store =
-              new ReplicatedDocumentStore(records, worker, pacer, windows, epoch);
+              new ReplicatedDocumentStore(records, worker, pacer, windows, catalog, epoch);
           Runnable onRecovered =
-              new Countdown(2, () -> records.whenDurable(() -> callback.accept(store)));
+              new Countdown(
+                  3,
+                  () -> {
+                    store.entries.start();
+                    records.whenDurable(() -> callback.accept(store));
+                  });
+          store.entries.recover(onRecovered);
           store.attachments.recover(onRecovered);
           store.bodies.recover(store.reader, onRecovered);
         });
@@ -188,6 +206,19 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
   @Override
   public void compareAndSet(
       ByteKey key, long expectedVersion, Patch patch, byte[] attachment, LongConsumer callback) {
+    compareAndSetIndexed(
+        records.shard(), key, expectedVersion, patch, attachment, IndexUpdate.NONE, callback);
+  }
+
+  @Override
+  public void compareAndSetIndexed(
+      ShardId coordinator,
+      ByteKey key,
+      long expectedVersion,
+      Patch patch,
+      byte[] attachment,
+      IndexUpdate indexUpdate,
+      LongConsumer callback) {
     Update update =
         idleUpdate != null ? idleUpdate : new Update(stagedWrites.getMaxUnstagedBytes());
     idleUpdate = null;
@@ -196,6 +227,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
     update.version = Math.max(expectedVersion, firstVersion) + 1;
     update.patch = patch;
     update.attachment = attachment;
+    update.indexUpdate = indexUpdate;
     update.callback = callback;
     unwrittenUpdateCount++;
     update.handledBytes += key.bytes().length + patch.size() + attachment.length;
@@ -226,7 +258,8 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
       reader.readHead(update.key, _ -> compareAndApply(update));
       return false;
     }
-    if (getVersion(update.key, head, attached) != update.expectedVersion) {
+    if (getVersion(update.key, head, attached) != update.expectedVersion
+        || !entries.admitsWrite(update.key, update.attachment, update.indexUpdate)) {
       failUpdate(update, head, CONFLICT);
       return true;
     }
@@ -354,6 +387,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
       newHead = update.result.head;
       writeBodyAndHead(update, oldHead);
     }
+    entries.applyUpdate(update.indexUpdate);
     if (oldAttached != null) {
       attachments.remove(oldAttached);
     }
@@ -455,6 +489,12 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
             records.confirmLeadership(() -> callback.accept(listing));
           }
         });
+  }
+
+  @Override
+  public void listEntries(
+      ByteKey fromKey, ByteKey toKey, int limit, long sinceVersion, Consumer<Listing> callback) {
+    entries.listEntries(fromKey, toKey, limit, sinceVersion, callback);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.twofold.document.store;
 
+import io.twofold.document.index.IndexUpdate;
 import io.twofold.document.json.Patch;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
@@ -43,6 +44,33 @@ sealed interface StoreRequest extends Message {
       Versions.encode(expectedVersion, writer.writeByte(1).writeBytes(key.bytes()));
       writer.writeVarint(shardCode).writeVarint(logTerm).writeVarint(logIndex);
       patch.encode(writer.writeBytes(attachment));
+    }
+  }
+
+  record IndexedCompareAndSet(IndexUpdate indexUpdate, CompareAndSet write)
+      implements StoreRequest {
+    @Override
+    public ByteKey key() {
+      return write.key;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      indexUpdate.encode(writer.writeByte(5).writeBytes(key().bytes()));
+      write.encode(writer);
+    }
+  }
+
+  /** Lists the entries of an index, instead of documents. */
+  record ListEntries(ListRange range) implements StoreRequest {
+    @Override
+    public ByteKey key() {
+      return range.key;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      range.encode(writer.writeByte(6).writeBytes(key().bytes()));
     }
   }
 
@@ -104,6 +132,9 @@ sealed interface StoreRequest extends Message {
               reader.readVarintAsInt(),
               Versions.decode(reader));
       case 4 -> new CancelGet(key);
+      case 5 ->
+          new IndexedCompareAndSet(IndexUpdate.decode(reader), (CompareAndSet) decode(reader));
+      case 6 -> new ListEntries((ListRange) decode(reader));
       default -> throw new DecodingException("unknown document store request type " + type);
     };
   }

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.document.json.Edit;
+import io.twofold.model.Catalog;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.replication.ReplicatedStore;
@@ -70,7 +71,12 @@ final class BodyRewriteTest {
         await(
             callback ->
                 ReplicatedDocumentStore.open(
-                    records, worker, new WritePacer(1 << 30), windows, callback));
+                    records,
+                    worker,
+                    new WritePacer(1 << 30),
+                    windows,
+                    () -> Catalog.EMPTY,
+                    callback));
   }
 
   /** The sizes are those of an inline body, of a worker's, and of a staged one. */

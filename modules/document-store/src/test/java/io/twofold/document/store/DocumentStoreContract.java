@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.Outline;
 import io.twofold.document.store.DocumentStore.KeyFilter;
+import io.twofold.model.Catalog;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteKey;
@@ -56,6 +57,7 @@ public abstract class DocumentStoreContract {
                 worker,
                 new WritePacer(1 << 30),
                 new BodyWindows(MemoryPlan.createSimulated(Settings.DEFAULTS)),
+                () -> Catalog.EMPTY,
                 callback));
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.document.json.Edit;
+import io.twofold.model.Catalog;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.replication.ReplicatedStore;
@@ -79,6 +80,7 @@ final class StagedWritesTest {
                     worker,
                     new WritePacer(1 << 30),
                     new BodyWindows(MemoryPlan.createSimulated(Settings.DEFAULTS)),
+                    () -> Catalog.EMPTY,
                     callback));
   }
 

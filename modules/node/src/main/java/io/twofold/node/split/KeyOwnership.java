@@ -1,6 +1,7 @@
 package io.twofold.node.split;
 
 import io.twofold.coordinator.CoordinatorKeys;
+import io.twofold.document.index.EntryKeys;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.model.Catalog;
@@ -13,6 +14,7 @@ import io.twofold.rowstore.format.TableLayout;
 import io.twofold.rowstore.format.TableLayouts;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Tells a shard's own keys from the <em>foreign</em> ones that a split has left in it (R66). */
 final class KeyOwnership {
@@ -36,7 +38,11 @@ final class KeyOwnership {
   List<Byte> listKeyspacesToClean() {
     return switch (shard.role()) {
       case ROW -> List.of(RowKeys.ROW_KEYSPACE, RowKeys.INDEX_KEYSPACE);
-      case DOCUMENT -> DocumentFormat.DOCUMENT_KEYSPACES;
+      case DOCUMENT ->
+          Stream.concat(
+                  DocumentFormat.DOCUMENT_KEYSPACES.stream(),
+                  Stream.of(DocumentFormat.INDEX_KEYSPACE))
+              .toList();
       case COORDINATOR -> List.of(CoordinatorKeys.PERMANENT_OUTCOME);
       case METADATA -> List.of();
     };
@@ -53,10 +59,7 @@ final class KeyOwnership {
     }
     return switch (shard.role()) {
       case ROW -> createRowFilter(catalog, shardMap);
-      case DOCUMENT ->
-          key ->
-              !DocumentFormat.DOCUMENT_KEYSPACES.contains(key[0])
-                  || DocumentKeys.locate(DocumentFormat.toDocumentKey(key), shardMap).equals(shard);
+      case DOCUMENT -> key -> ownsDocumentRecord(key, shardMap);
       case COORDINATOR ->
           key ->
               (key[0] != CoordinatorKeys.TIMED_OUTCOME
@@ -64,6 +67,14 @@ final class KeyOwnership {
                   || shardMap.locateId(CoordinatorKeys.decodeId(key)).equals(shard);
       case METADATA -> _ -> true;
     };
+  }
+
+  private boolean ownsDocumentRecord(byte[] key, ShardMap shardMap) {
+    if (EntryKeys.isEntryKey(key)) {
+      return DocumentKeys.locate(EntryKeys.toDocumentKey(key), shardMap).equals(shard);
+    }
+    return !DocumentFormat.DOCUMENT_KEYSPACES.contains(key[0])
+        || DocumentKeys.locate(DocumentFormat.toDocumentKey(key), shardMap).equals(shard);
   }
 
   private Predicate<byte[]> createRowFilter(Catalog catalog, ShardMap shardMap) {

@@ -76,8 +76,8 @@ public final class IndexBuilder {
 
   /** The result must not be modified. */
   public static byte[] getEntryValue() {
- return ENTRY_VALUE;
-}
+    return ENTRY_VALUE;
+  }
 
   /**
    * Queues the build of an index that is not built, or replaces its source. Every later write must

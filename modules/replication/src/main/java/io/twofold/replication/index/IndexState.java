@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far a shard has built an index. One without a record has not started.
  *
- * @param nextRowKey the lowest key of a row or document that may lack its entry, or null if none does
+ * @param nextRowKey the lowest key of a row or document that may lack its entry, or null if none
+ *     does
  */
 public record IndexState(byte @Nullable [] nextRowKey) implements Message {
   private static final int FORMAT_VERSION = 1;

@@ -2,6 +2,7 @@ package io.twofold.snapshot.view;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.document.index.IndexDirectory;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.JsonTree;
 import io.twofold.document.json.ValueMapping;
@@ -36,10 +37,12 @@ import org.jspecify.annotations.Nullable;
 final class DocumentInDoubtResolution implements ShardInDoubtResolution {
   private final Map<Integer, String> collectionNames = new HashMap<>();
   private final NavigableMap<ByteKey, List<Edit>> patches = new TreeMap<>();
+  private final IndexDirectory indexes;
   private final ValueMapping mapping;
 
   DocumentInDoubtResolution(Catalog catalog, ValueMapping mapping) {
     this.mapping = mapping;
+    this.indexes = new IndexDirectory(catalog);
     catalog.collections().forEach((name, collection) -> collectionNames.put(collection.id(), name));
   }
 
@@ -75,6 +78,10 @@ final class DocumentInDoubtResolution implements ShardInDoubtResolution {
 
   @Override
   public byte @Nullable [] settleValue(byte[] key, byte @Nullable [] storedValue) {
+    if (key[0] != DocumentFormat.BODY_KEYSPACE) {
+      // Index entries and states need no settling, since a lookup checks each document.
+      return storedValue;
+    }
     ByteKey documentKey = DocumentFormat.toDocumentKey(key);
     String collectionName = collectionNames.get(DocumentKeys.getCollectionId(documentKey));
     if (collectionName == null) {
@@ -111,6 +118,6 @@ final class DocumentInDoubtResolution implements ShardInDoubtResolution {
   @Override
   public SnapshotRead decodeRead(byte[] command) {
     return DocumentSnapshotReads.decode(
-        command, id -> requireNonNull(collectionNames.get(id)), mapping);
+        command, id -> requireNonNull(collectionNames.get(id)), indexes, mapping);
   }
 }

@@ -1,0 +1,168 @@
+package io.twofold.document.index;
+
+import io.twofold.document.json.JsonTree;
+import io.twofold.document.store.BodyWorker;
+import io.twofold.document.store.Document;
+import io.twofold.document.store.DocumentKeys;
+import io.twofold.document.store.DocumentStore;
+import io.twofold.replication.index.IndexBuilder;
+import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.Countdown;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The documents from which an {@link IndexBuilder} builds one index. It is readable once every
+ * attachment that may predate the index has been replaced (R182).
+ */
+final class DocumentIndexSource implements IndexBuilder.Source {
+  private static final int ATTACHMENT_PAGE_COUNT = 4_096;
+
+  /** Bounds the values in memory, and the work of one loop iteration. */
+  private static final int CONCURRENT_READ_COUNT = 32;
+
+  private final DocumentStore store;
+  private final BodyWorker worker;
+  private final DocumentIndex index;
+  private final ByteKey firstKey;
+  private final ByteKey endKey;
+
+  /** The version of each earlier attachment that the last poll has seen. */
+  private final Map<ByteKey, Long> awaitedVersions = new TreeMap<>();
+
+  /** Where the listing of attachments continues, or null after its end. */
+  private @Nullable ByteKey nextAttachmentKey;
+
+  private boolean isPolling;
+
+  DocumentIndexSource(DocumentStore store, BodyWorker worker, DocumentIndex index) {
+    this.store = store;
+    this.worker = worker;
+    this.index = index;
+    this.firstKey = DocumentKeys.encode(index.collectionId(), "");
+    this.endKey = DocumentKeys.getCollectionEnd(firstKey);
+    this.nextAttachmentKey = firstKey;
+  }
+
+  @Override
+  public boolean isReadable() {
+    if (isPolling || store.findOutage(firstKey) != null) {
+      return false;
+    }
+    if (!awaitedVersions.isEmpty()) {
+      pollAttachments(List.copyOf(awaitedVersions.keySet()));
+    } else if (nextAttachmentKey != null) {
+      listAttachments(nextAttachmentKey);
+    } else {
+      return true;
+    }
+    return false;
+  }
+
+  private void listAttachments(ByteKey fromKey) {
+    isPolling = true;
+    listKeys(
+        fromKey,
+        DocumentStore.KeyFilter.WITH_ATTACHMENT,
+        ATTACHMENT_PAGE_COUNT,
+        keys -> {
+          nextAttachmentKey = keys.isEmpty() ? null : DocumentKeys.getSuccessor(keys.getLast());
+          pollAttachments(keys);
+        });
+  }
+
+  private void pollAttachments(List<ByteKey> keys) {
+    isPolling = true;
+    Countdown.runAll(
+        keys,
+        (key, onRead) ->
+            store.get(
+                key,
+                null,
+                DocumentStore.Consistency.POSSIBLY_STALE,
+                document -> {
+                  long awaitedVersion =
+                      awaitedVersions.computeIfAbsent(key, _ -> document.version());
+                  if (!document.hasAttachment() || document.version() != awaitedVersion) {
+                    awaitedVersions.remove(key);
+                  }
+                  onRead.run();
+                }),
+        () -> isPolling = false);
+  }
+
+  @Override
+  public void readPage(byte[] fromKey, int maxCount, Consumer<IndexBuilder.Page> onRead) {
+    listKeys(
+        new ByteKey(fromKey),
+        DocumentStore.KeyFilter.WITH_BODY,
+        maxCount,
+        keys -> new PageRead(keys, onRead).readFrom(0));
+  }
+
+  private void listKeys(
+      ByteKey fromKey,
+      DocumentStore.KeyFilter filter,
+      int maxCount,
+      Consumer<List<ByteKey>> onListed) {
+    store.scanKeys(
+        fromKey,
+        filter,
+        maxCount,
+        keys -> onListed.accept(keys.stream().filter(key -> key.compareTo(endKey) < 0).toList()));
+  }
+
+  private final class PageRead {
+    private final String readPath = index.getReadPath();
+    private final List<ByteKey> keys;
+    private final Consumer<IndexBuilder.Page> onRead;
+    private final List<byte[]> entryKeys = new ArrayList<>();
+    private boolean hasLostBody;
+
+    PageRead(List<ByteKey> keys, Consumer<IndexBuilder.Page> onRead) {
+      this.keys = keys;
+      this.onRead = onRead;
+    }
+
+    void readFrom(int fromIndex) {
+      if (hasLostBody) {
+        onRead.accept(
+            new IndexBuilder.Page(
+                List.of(), keys.getFirst().bytes(), "a document " + Document.LOST_BODY_MESSAGE));
+      } else if (fromIndex == keys.size()) {
+        byte[] nextKey = keys.isEmpty() ? null : DocumentKeys.getSuccessor(keys.getLast()).bytes();
+        onRead.accept(new IndexBuilder.Page(entryKeys, nextKey, null));
+      } else {
+        int toIndex = Math.min(keys.size(), fromIndex + CONCURRENT_READ_COUNT);
+        Countdown.runAll(
+            keys.subList(fromIndex, toIndex),
+            this::readDocument,
+            () -> worker.loop().execute(() -> readFrom(toIndex)));
+      }
+    }
+
+    private void readDocument(ByteKey key, Runnable onCompleted) {
+      store.get(
+          key,
+          readPath,
+          DocumentStore.Consistency.POSSIBLY_STALE,
+          document -> {
+            hasLostBody |= document.isBodyLost();
+            byte[] value = document.value();
+            worker.<@Nullable ByteKey>run(
+                value == null ? 0 : value.length,
+                () -> index.findEntry(key, new JsonTree(value), readPath),
+                entryKey -> {
+                  if (entryKey != null) {
+                    entryKeys.add(entryKey.bytes());
+                  }
+                  onCompleted.run();
+                });
+          });
+    }
+  }
+}

@@ -222,3 +222,9 @@ Two wrong guesses:
 In both runs at 3,000,000/s the longest collector pauses were on the three replicas of coordinator shard 0, whose leader runs the detector: up to 2.7 s, against at most 53 ms on the other 93 servers.
 In run 11 its preferred leader had one loop thread near 100%, and in run 9 that node's heap after a collection grew from 0.1 to 1.7 GB. The shard changed its leader about every 2 s. No profile was taken, so the detector is
 the suspect by location only, and it may amplify a backlog that began elsewhere. The next steps are a profile of that loop, a bound on the reports that it accepts, and then dividing the graph.
+
+## Credits and probes on 24 machines
+
+**Question.** Credits, the newest-first client and deadlock probes have run only on loopback. Their windows follow measured delays, which one machine cannot give 36 coordinator
+shards at 1,000,000 check-ins a second: it saturates at a third of that. Does that rate hold for 5 minutes on 24 machines at a p99 of 100 ms, does a vote still take 22 ms
+over a network of 3 ms, and does a slow machine still make leaders move? The target names 24 machines, and the rate needs five generators.

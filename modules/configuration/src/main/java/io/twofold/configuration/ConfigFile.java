@@ -37,7 +37,7 @@ public final class ConfigFile {
       # `twofold cluster set replicas=N` changes the count.
       replicas: %d
 
-      # The number of shards of each role. Fixed once the cluster has started.
+      # The shards of each role at the founding. Never change them; `twofold shard split` adds more.
       shards:
         coordinator: %d
         row: %d

@@ -3,6 +3,7 @@ package io.twofold.api;
 import io.twofold.api.v1.Proto;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TableIndexes;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Converts secondary indexes and their changes. */
@@ -11,18 +12,28 @@ final class IndexProtos {
 
   static void encodeChange(SchemaChange.IndexChange change, Proto.SchemaChange.Builder proto) {
     if (change instanceof SchemaChange.AddIndex add) {
-      proto
-          .getAddIndexBuilder()
-          .setTable(add.table())
-          .setName(add.name())
-          .addAllColumns(add.columns());
+      Proto.AddIndex.Builder addition =
+          proto
+              .getAddIndexBuilder()
+              .setTable(add.table())
+              .setName(add.name())
+              .addAllColumns(add.columns())
+              .setUnique(add.isUnique());
+      Optional.ofNullable(add.parentTable()).ifPresent(addition::setReferences);
+    } else if (change instanceof SchemaChange.AdoptIndex) {
+      throw new IllegalArgumentException("only an attachment applies " + change);
     } else {
       proto.getDropIndexBuilder().setTable(change.table()).setName(change.name());
     }
   }
 
   static SchemaChange fromProto(Proto.AddIndex proto) {
-    return new SchemaChange.AddIndex(proto.getTable(), proto.getName(), proto.getColumnsList());
+    return new SchemaChange.AddIndex(
+        proto.getTable(),
+        proto.getName(),
+        proto.getColumnsList(),
+        proto.getUnique(),
+        proto.hasReferences() ? proto.getReferences() : null);
   }
 
   static SchemaChange fromProto(Proto.DropIndex proto) {
@@ -33,13 +44,21 @@ final class IndexProtos {
       TableIndexes indexes, Supplier<Proto.Catalog.TableIndexes.Builder> field) {
     if (!indexes.equals(TableIndexes.NONE)) {
       Proto.Catalog.TableIndexes.Builder proto =
-          field.get().setNextId(indexes.nextId()).setVersion(indexes.version());
+          field
+              .get()
+              .setNextId(indexes.nextId())
+              .setVersion(indexes.version())
+              .addAllChildTables(indexes.childTables());
       for (TableIndexes.Index index : indexes.definitions()) {
-        proto
-            .addDefinitionsBuilder()
-            .setId(index.id())
-            .setName(index.name())
-            .addAllColumns(index.columns());
+        Proto.Catalog.Index.Builder definition =
+            proto
+                .addDefinitionsBuilder()
+                .setId(index.id())
+                .setName(index.name())
+                .addAllColumns(index.columns())
+                .setUnique(index.isUnique())
+                .setPhase(index.phase().ordinal());
+        Optional.ofNullable(index.parentTable()).ifPresent(definition::setReferences);
       }
     }
   }
@@ -49,9 +68,16 @@ final class IndexProtos {
         proto.getDefinitionsList().stream()
             .map(
                 index ->
-                    new TableIndexes.Index(index.getId(), index.getName(), index.getColumnsList()))
+                    new TableIndexes.Index(
+                        index.getId(),
+                        index.getName(),
+                        index.getColumnsList(),
+                        index.getUnique(),
+                        index.hasReferences() ? index.getReferences() : null,
+                        TableIndexes.Phase.values()[index.getPhase()]))
             .toList(),
         proto.getNextId(),
-        proto.getVersion());
+        proto.getVersion(),
+        proto.getChildTablesList());
   }
 }

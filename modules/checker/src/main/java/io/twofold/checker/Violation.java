@@ -17,6 +17,8 @@ public record Violation(Kind kind, String description) {
     CONSERVATION,
     /** A balance left its bounds. */
     BOUND,
+    /** Rows had a duplicate in a unique index, or referenced an absent row. */
+    CONSTRAINT,
     /** A transaction was rejected for a condition that never held while it ran. */
     FALSE_REJECTION,
     /** An id had two outcomes, or applied twice. */

@@ -93,6 +93,9 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
   private @Nullable TermConfirmation termConfirmation;
   private @Nullable TransactionError rejection;
 
+  /** Null until a step has a write that may need probes. */
+  private @Nullable ProbeRound probeRound;
+
   /** What all participants have rejected in a write group. */
   private @Nullable MemberRejections rejectedMembers;
 
@@ -121,12 +124,24 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
   void runStep(Work work, boolean isLastStep, long deadlineMs) {
     Invariants.check(phase == Phase.IDLE, "an attempt runs one step at a time");
     releaseResults();
-    this.work = work;
     tracedCalls = transaction.listTracedCalls();
     stepCount++;
     coordinator.loop.recordStep(stepCount == 1 && transaction.isCommitting());
-    this.isLastStep = isLastStep;
     this.deadlineMs = deadlineMs;
+    if (!work.probeRequests().isEmpty()) {
+      probeRound = probeRound == null ? new ProbeRound(this, coordinator) : probeRound;
+      probeRound.addRequests(work.probeRequests());
+    }
+    if (probeRound != null && isLastStep) {
+      runWork(probeRound.startListing(work), false);
+    } else {
+      runWork(work, isLastStep);
+    }
+  }
+
+  private void runWork(Work work, boolean isLastStep) {
+    this.work = work;
+    this.isLastStep = isLastStep;
     this.catalogVersion = Math.max(catalogVersion, work.catalogVersion());
     phase = Phase.AWAITING_LEADERS;
     stageStartMs = coordinator.loop.nowMs();
@@ -214,8 +229,9 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
         }
       }
       case ParticipantResponse.Preempt preempt -> {
-        // In any later phase a commit has all of its locks, and ends without another wait.
-        if (phase == Phase.EXECUTING || (phase != Phase.ENDED && !transaction.isCommitting())) {
+        // In any later phase a commit has all of its locks, unless its probes are still to run.
+        boolean mayWaitAgain = !transaction.isCommitting() || (probeRound != null && !isLastStep);
+        if (phase == Phase.EXECUTING || (phase != Phase.ENDED && mayWaitAgain)) {
           transaction.onPreempted(preempt.error());
         }
       }
@@ -340,6 +356,9 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
 
   /** Returns the results of the step that has succeeded, without the empty ones. */
   List<ShardResult> getResults() {
+    if (probeRound != null && probeRound.isProbing()) {
+      return probeRound.getClientResults();
+    }
     return results == null ? List.of() : results.getCollected();
   }
 
@@ -359,6 +378,9 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
   private void close() {
     coordinator.table.removeAttempt(this);
     releaseResults();
+    if (probeRound != null) {
+      probeRound.close();
+    }
     if (isPreparing) {
       isPreparing = false;
       coordinator.preparedGauge.add(-1);
@@ -653,7 +675,11 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
     }
     work = Work.NONE;
     if (rejection != null) {
-      transaction.onRejected(rejection);
+      transaction.onRejected(probeRound == null ? rejection : ProbeRound.toClientError(rejection));
+    } else if (probeRound != null && probeRound.isListing()) {
+      StepResults firstResults = results;
+      results = null;
+      probeRound.startProbing(firstResults, catalogVersion, probes -> runWork(probes, true));
     } else {
       transaction.onStepSucceeded();
     }

@@ -14,6 +14,7 @@ import io.twofold.coordinator.outcome.Retention;
 import io.twofold.coordinator.outcome.SeenIds;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ClusterContext;
@@ -71,6 +72,7 @@ public final class Coordinator {
   final EventLoop loop;
   final int shardIndex;
   final long term;
+  final ShardMap foundingMap;
   final TransactionTable table;
   final DecisionLog decisionLog;
   final ParticipantLinks links;
@@ -127,6 +129,7 @@ public final class Coordinator {
     loop = store.loop();
     shardIndex = store.shard().index();
     term = store.term();
+    foundingMap = context.foundingMap();
     isChild = context.foundingMap().isChild(store.shard());
     table = new TransactionTable(loop, term);
     seenIds = new SeenIds(loop::getLimit);

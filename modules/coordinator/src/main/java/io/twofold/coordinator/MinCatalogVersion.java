@@ -60,6 +60,10 @@ final class MinCatalogVersion {
         && catalog.listIdsUnchangedSince(boundVersion).containsAll(storeIds);
   }
 
+  Catalog getLocalCatalog() {
+    return localCatalog.get();
+  }
+
   boolean isNewerCatalogKnown(Work work) {
     return work.catalogVersion() < localCatalog.get().version();
   }

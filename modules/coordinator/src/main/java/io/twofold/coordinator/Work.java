@@ -28,6 +28,7 @@ import java.util.TreeMap;
  * @param rowKeys the shard code and group key of each row that a one-shot write locks exclusively,
  *     by which it may join a group instead
  * @param feedWrites the writes as the change feed stores them; empty unless the catalog has a feed
+ * @param probeRequests one for each shard whose writes may need probes. Such a work joins no group.
  */
 public record Work(
     long catalogVersion,
@@ -37,12 +38,18 @@ public record Work(
     List<Integer> storeIds,
     int groupKey,
     long[] rowKeys,
-    byte[] feedWrites)
+    byte[] feedWrites,
+    List<ProbeRequest> probeRequests)
     implements Message {
   public static final byte[] NO_FEED_WRITES = {};
 
   /** The {@link #feedWrites} of an import's batch. No protobuf message starts with a zero. */
   private static final byte[] OMITTED_FEED_WRITES = {0};
+
+  /** The bits of the encoding's flags. */
+  private static final int WRITES_BIT = 1;
+
+  private static final int PROBES_BIT = 2;
 
   public static final int NO_GROUP = 0;
   public static final long[] NO_ROW_KEYS = {};
@@ -67,7 +74,8 @@ public record Work(
         List.of(),
         NO_GROUP,
         NO_ROW_KEYS,
-        NO_FEED_WRITES);
+        NO_FEED_WRITES,
+        List.of());
   }
 
   /** Joins works of one catalog version. Each command gets a {@link MemberIndex}. */
@@ -88,6 +96,29 @@ public record Work(
         }
       }
     }
+    return createInternal(works.getFirst().catalogVersion, commandsByShardCode, writtenShardCodes);
+  }
+
+  /** Returns the commands of this work, each shard's followed by its {@code reads}. */
+  Work appendReads(long newCatalogVersion, Map<Integer, List<Command>> reads) {
+    Map<Integer, List<Command>> commandsByShardCode = new TreeMap<>(reads);
+    IntSet writtenShardCodes = new IntOpenHashSet();
+    for (PartCursor part = new PartCursor(this); part.advance(); ) {
+      List<Command> commands = new ArrayList<>(Command.decodeList(part.readCommands()));
+      commands.addAll(reads.getOrDefault(part.shardCode(), List.of()));
+      commandsByShardCode.put(part.shardCode(), commands);
+      if (part.writes()) {
+        writtenShardCodes.add(part.shardCode());
+      }
+    }
+    return createInternal(newCatalogVersion, commandsByShardCode, writtenShardCodes);
+  }
+
+  /** Returns a work that only an attempt runs, and that is no client's request. */
+  private static Work createInternal(
+      long catalogVersion,
+      Map<Integer, List<Command>> commandsByShardCode,
+      IntSet writtenShardCodes) {
     ByteWriter writer = new ByteWriter();
     commandsByShardCode.forEach(
         (shardCode, commands) -> {
@@ -96,14 +127,15 @@ public record Work(
           endPart(writer.writeList(commands, Command::encode), offset);
         });
     return new Work(
-        works.getFirst().catalogVersion,
+        catalogVersion,
         new byte[0],
-        true,
+        !writtenShardCodes.isEmpty(),
         writer.toByteArray(),
         List.of(),
         NO_GROUP,
         NO_ROW_KEYS,
-        NO_FEED_WRITES);
+        NO_FEED_WRITES,
+        List.of());
   }
 
   /** Returns an element of {@link #rowKeys}. No document group has its {@link #READS_FLAG}. */
@@ -135,7 +167,15 @@ public record Work(
 
   public Work withStoreIds(List<Integer> newStoreIds) {
     return new Work(
-        catalogVersion, fingerprint, writes, parts, newStoreIds, groupKey, rowKeys, feedWrites);
+        catalogVersion,
+        fingerprint,
+        writes,
+        parts,
+        newStoreIds,
+        groupKey,
+        rowKeys,
+        feedWrites,
+        probeRequests);
   }
 
   /** Returns a copy that commits alone, and without an entry in the feed (R55). */
@@ -148,7 +188,8 @@ public record Work(
         storeIds,
         NO_GROUP,
         NO_ROW_KEYS,
-        OMITTED_FEED_WRITES);
+        OMITTED_FEED_WRITES,
+        probeRequests);
   }
 
   boolean isOmittedFromFeed() {
@@ -164,7 +205,8 @@ public record Work(
         && storeIds.equals(other.storeIds)
         && groupKey == other.groupKey
         && Arrays.equals(rowKeys, other.rowKeys)
-        && Arrays.equals(feedWrites, other.feedWrites);
+        && Arrays.equals(feedWrites, other.feedWrites)
+        && probeRequests.size() == other.probeRequests.size();
   }
 
   boolean canJoinGroup() {
@@ -198,7 +240,7 @@ public record Work(
     writer
         .writeVarint(catalogVersion)
         .writeBytes(fingerprint)
-        .writeBoolean(writes)
+        .writeByte((writes ? WRITES_BIT : 0) | (probeRequests.isEmpty() ? 0 : PROBES_BIT))
         .writeShared(parts)
         .writeList(storeIds, (id, output) -> output.writeVarint(id))
         .writeInt(groupKey)
@@ -207,18 +249,25 @@ public record Work(
       writer.writeVarint(rowKey);
     }
     writer.writeShared(feedWrites);
+    if (!probeRequests.isEmpty()) {
+      writer.writeList(probeRequests, ProbeRequest::encode);
+    }
   }
 
   static Work decode(ByteReader reader) {
+    long catalogVersion = reader.readVarint();
+    byte[] fingerprint = reader.readBytes();
+    int flags = reader.readByte();
     return new Work(
-        reader.readVarint(),
-        reader.readBytes(),
-        reader.readBoolean(),
+        catalogVersion,
+        fingerprint,
+        (flags & WRITES_BIT) != 0,
         reader.readBytes(),
         reader.readList(ByteReader::readVarintAsInt),
         reader.readInt(),
         decodeRowKeys(reader),
-        reader.readBytes());
+        reader.readBytes(),
+        (flags & PROBES_BIT) == 0 ? List.of() : reader.readList(ProbeRequest::decode));
   }
 
   private static long[] decodeRowKeys(ByteReader reader) {

@@ -81,6 +81,11 @@ public record Catalog(
           id, schema, droppedIndexes, alteredVersion, attachedVersion, checkedColumns, newIndexes);
     }
 
+    Table withAlteredVersion(long newVersion) {
+      return new Table(
+          id, schema, droppedIndexes, newVersion, attachedVersion, checkedColumns, indexes);
+    }
+
     /** Returns a column with the bounds that every row is known to satisfy. */
     public Column getCheckedColumn(String name) {
       return checkedColumns.stream()
@@ -490,8 +495,12 @@ public record Catalog(
     Table table = getTable(tableName);
     Map<String, Table> newTables = new LinkedHashMap<>(tables);
     newTables.put(tableName, table.withCheckedColumns(table.listCheckedColumnsExcept(columnName)));
+    return withTables(version + 1, newTables);
+  }
+
+  Catalog withTables(long newVersion, Map<String, Table> newTables) {
     return new Catalog(
-        version + 1,
+        newVersion,
         nextId,
         newTables,
         collections,
@@ -551,11 +560,7 @@ public record Catalog(
       storeId = getTable(alter.table()).id;
       newTables.put(alter.table(), ColumnChanges.apply(this, alter));
     } else if (change instanceof SchemaChange.IndexChange index) {
-      imports.requireUnlocked(StoreName.ofTable(index.table()));
-      Table table = getTable(index.table());
-      newTables.put(
-          index.table(),
-          table.withIndexes(table.indexes.applyChange(index, table.schema, version + 1)));
+      new IndexChanges(this, newTables).applyChange(index);
     } else if (change instanceof SchemaChange.AttachTable attach) {
       Table table = getTable(attach.name());
       storeId = table.id;

@@ -26,7 +26,10 @@ final class Detachments {
         && catalog.findDetachment(catalog.getTable(alter.table()).id()).isPresent()) {
       throw TwofoldException.unavailable("table " + alter.table() + " is being detached");
     }
-    Catalog changed = catalog.applyDefinition(change);
+    Catalog changed =
+        change instanceof SchemaChange.DropTable drop
+            ? IndexChanges.dropTable(catalog, drop)
+            : catalog.applyDefinition(change);
     Set<Integer> unaffectedIds = new HashSet<>();
     changed.tables().values().forEach(table -> unaffectedIds.add(table.id()));
     changed.collections().values().forEach(collection -> unaffectedIds.add(collection.id()));

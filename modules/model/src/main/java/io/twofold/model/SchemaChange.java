@@ -104,10 +104,51 @@ public sealed interface SchemaChange {
     String name();
   }
 
-  /** Adds an index, and completes once it serves. It is undone if a row's values are too large. */
-  record AddIndex(String table, String name, List<String> columns) implements IndexChange {
+  /**
+   * Adds an index, and completes once it serves. It is undone if a row's values are too large, or
+   * violate its constraints. Those do not apply to a row with null in any of the columns.
+   *
+   * @param isUnique whether no two rows may have the same values
+   * @param parentTable makes the index a foreign key: the values must be the key of a row there
+   */
+  record AddIndex(
+      String table,
+      String name,
+      List<String> columns,
+      boolean isUnique,
+      @Nullable String parentTable)
+      implements IndexChange {
     public AddIndex {
       columns = List.copyOf(columns);
+    }
+
+    public AddIndex(String table, String name, List<String> columns) {
+      this(table, name, columns, false, null);
+    }
+
+    public static AddIndex ofUnique(String table, String name, List<String> columns) {
+      return new AddIndex(table, name, columns, true, null);
+    }
+
+    public static AddIndex ofForeignKey(
+        String table, String name, List<String> columns, String parentTable) {
+      return new AddIndex(table, name, columns, false, parentTable);
+    }
+  }
+
+  /**
+   * Takes over a constraint that a database has enforced until its table's attachment, without a
+   * check of the rows. Only an attachment applies it, and no client can send it.
+   */
+  record AdoptIndex(AddIndex definition) implements IndexChange {
+    @Override
+    public String table() {
+      return definition.table();
+    }
+
+    @Override
+    public String name() {
+      return definition.name();
     }
   }
 

@@ -4,7 +4,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The secondary indexes of a table. Errors are INVALID.
@@ -12,22 +15,62 @@ import java.util.function.UnaryOperator;
  * @param nextId the id of the next index. Ids are never reused, so a smaller one that is not listed
  *     was dropped.
  * @param version the last catalog version that changed an id, or 0
+ * @param childTables the tables with an enforced foreign key to this one, which may be detached
  */
-public record TableIndexes(List<Index> definitions, int nextId, long version) {
-  public static final TableIndexes NONE = new TableIndexes(List.of(), 0, 0);
+public record TableIndexes(
+    List<Index> definitions, int nextId, long version, List<String> childTables) {
+  public static final TableIndexes NONE = new TableIndexes(List.of(), 0, 0, List.of());
 
   private static final int MAX_INDEX_COUNT = 16;
   private static final int MAX_COLUMN_COUNT = 16;
 
-  /** An index. Its entries are stored under its {@code id}. */
-  public record Index(int id, String name, List<String> columns) {
+  /** How far the addition of a constraint has come (R164). Ordinals are stored. */
+  public enum Phase {
+    /** Writes do not probe. An index without a constraint stays in this phase. */
+    BUILDING,
+    /** Writes probe, and the earlier rows are being checked. */
+    VALIDATING,
+    VALID
+  }
+
+  /**
+   * An index. Its entries are stored under its {@code id}.
+   *
+   * @param parentTable the table whose key the columns reference, or null
+   */
+  public record Index(
+      int id,
+      String name,
+      List<String> columns,
+      boolean isUnique,
+      @Nullable String parentTable,
+      Phase phase) {
     public Index {
       columns = List.copyOf(columns);
+    }
+
+    /** Returns whether it has a constraint that its addition may still undo. */
+    public boolean isPending() {
+      return (isUnique || parentTable != null) && phase != Phase.VALID;
+    }
+
+    /** Returns the change that adds this index to {@code table}. */
+    public SchemaChange.AddIndex toAddition(String table) {
+      return new SchemaChange.AddIndex(table, name, columns, isUnique, parentTable);
+    }
+
+    Index withPhase(Phase newPhase) {
+      return new Index(id, name, columns, isUnique, parentTable, newPhase);
+    }
+
+    private Index withKeys(int newId, List<String> newColumns) {
+      return new Index(newId, name, newColumns, isUnique, parentTable, phase);
     }
   }
 
   public TableIndexes {
     definitions = List.copyOf(definitions);
+    childTables = List.copyOf(childTables);
   }
 
   public Optional<Index> findIndex(String name) {
@@ -39,38 +82,57 @@ public record TableIndexes(List<Index> definitions, int nextId, long version) {
         ErrorCode.UNKNOWN_INDEX, "table " + tableName + ": unknown index " + indexName);
   }
 
-  /** Returns the indexes of catalog {@code newVersion}, or these if they have the change. */
-  TableIndexes applyChange(SchemaChange.IndexChange change, TableSchema schema, long newVersion) {
-    if (change instanceof SchemaChange.AddIndex add) {
-      return addIndex(add, schema, newVersion);
-    }
+  /** Returns whether the table references a table, or another references it. */
+  public boolean hasForeignKey() {
+    return !childTables.isEmpty()
+        || definitions.stream().anyMatch(index -> index.parentTable != null);
+  }
+
+  List<Index> listForeignKeys(String parentTable) {
+    return definitions.stream().filter(index -> parentTable.equals(index.parentTable)).toList();
+  }
+
+  Index getIndex(String tableName, String name) {
+    return findIndex(name).orElseThrow(() -> createUnknownIndexError(tableName, name));
+  }
+
+  TableIndexes dropIndex(SchemaChange.IndexChange drop, long newVersion) {
     List<Index> remaining = new ArrayList<>(definitions);
-    remaining.remove(
-        findIndex(change.name())
-            .orElseThrow(() -> createUnknownIndexError(schema.name(), change.name())));
-    return new TableIndexes(remaining, nextId, newVersion);
+    remaining.remove(getIndex(drop.table(), drop.name()));
+    return new TableIndexes(remaining, nextId, newVersion, childTables);
+  }
+
+  TableIndexes replaceIndex(Index old, Index replacement) {
+    List<Index> replaced = new ArrayList<>(definitions);
+    replaced.set(definitions.indexOf(old), replacement);
+    return new TableIndexes(replaced, nextId, version, childTables);
+  }
+
+  TableIndexes withChildTable(String name, boolean isChild) {
+    Set<String> names = new TreeSet<>(childTables);
+    boolean isChanged = isChild ? names.add(name) : names.remove(name);
+    return isChanged ? new TableIndexes(definitions, nextId, version, List.copyOf(names)) : this;
   }
 
   /** Gives each index a new id, under which the shards build it again (R115). */
   TableIndexes renewIds(long newVersion) {
     List<Index> renewed = new ArrayList<>();
     for (Index index : definitions) {
-      renewed.add(new Index(nextId + renewed.size(), index.name, index.columns));
+      renewed.add(index.withKeys(nextId + renewed.size(), index.columns));
     }
     return renewed.isEmpty()
         ? this
-        : new TableIndexes(renewed, nextId + renewed.size(), newVersion);
+        : new TableIndexes(renewed, nextId + renewed.size(), newVersion, childTables);
   }
 
   TableIndexes renameColumns(UnaryOperator<String> renamer) {
     return new TableIndexes(
         definitions.stream()
-            .map(
-                index ->
-                    new Index(index.id, index.name, index.columns.stream().map(renamer).toList()))
+            .map(index -> index.withKeys(index.id, index.columns.stream().map(renamer).toList()))
             .toList(),
         nextId,
-        version);
+        version,
+        childTables);
   }
 
   void requireUnindexed(String tableName, String columnName) {
@@ -82,12 +144,14 @@ public record TableIndexes(List<Index> definitions, int nextId, long version) {
     }
   }
 
-  private TableIndexes addIndex(SchemaChange.AddIndex add, TableSchema schema, long newVersion) {
+  /** Returns the indexes of catalog {@code newVersion}, or these if they have the index. */
+  TableIndexes addIndex(SchemaChange.AddIndex add, TableSchema schema, long newVersion) {
     Catalog.requireValidName(add.name(), "index");
     List<String> columns = add.columns();
     Optional<Index> existing = findIndex(add.name());
     if (existing.isPresent()) {
-      Catalog.requireSameDefinition(existing.get().columns.equals(columns), "index " + add.name());
+      Catalog.requireSameDefinition(
+          existing.get().toAddition(add.table()).equals(add), "index " + add.name());
       return this;
     }
     TableSchema.require(
@@ -102,7 +166,8 @@ public record TableIndexes(List<Index> definitions, int nextId, long version) {
         schema.name(),
         "more than " + MAX_INDEX_COUNT + " indexes");
     List<Index> extended = new ArrayList<>(definitions);
-    extended.add(new Index(nextId, add.name(), columns));
-    return new TableIndexes(extended, nextId + 1, newVersion);
+    extended.add(
+        new Index(nextId, add.name(), columns, add.isUnique(), add.parentTable(), Phase.BUILDING));
+    return new TableIndexes(extended, nextId + 1, newVersion, childTables);
   }
 }

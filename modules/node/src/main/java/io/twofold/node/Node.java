@@ -419,6 +419,7 @@ public final class Node implements AutoCloseable {
       case METADATA -> {
         services.add(topology.createMetadataService());
         services.add(new PendingBounds(topology, gateway, catalogPublisher).createService());
+        services.add(PendingIndexes.createService(schemaChanger));
         services.add(catalogPublisher.createService());
         services.add(importService.createService());
         services.add(new Detacher(schemaChanger).createService());

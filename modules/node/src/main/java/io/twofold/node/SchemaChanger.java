@@ -12,7 +12,9 @@ import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.StoreName;
 import io.twofold.model.TwofoldException;
+import io.twofold.replication.FeatureGate;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Feature;
 import io.twofold.topology.Administration;
 import io.twofold.topology.Topology;
 import io.twofold.topology.metadata.ChangeSubject;
@@ -54,7 +56,9 @@ record SchemaChanger(
       case SchemaChange.DetachCollection(String name) ->
           new Detacher(this).detach(request, change, Role.DOCUMENT, name);
       case SchemaChange.ExpiryChange expiry -> changeExpiry(request, expiry);
-      case SchemaChange.AddIndex add -> new IndexAdder(this, add).addIndex(request);
+      case SchemaChange.AddIndex add -> addIndex(request, add);
+      case SchemaChange.AdoptIndex _ ->
+          throw new IllegalArgumentException("only an attachment applies " + change);
       case SchemaChange.DropIndex drop -> commitChange(request, drop);
       default -> recordChange(request, change);
     };
@@ -97,6 +101,19 @@ record SchemaChanger(
           fetchCatalog().thenCompose(catalog -> gateway.requireCatalogVersion(catalog.version()));
       default -> CompletableFuture.allOf();
     };
+  }
+
+  private CompletableFuture<Catalog> addIndex(
+      Administration.Change request, SchemaChange.AddIndex add) {
+    if (add.isUnique()) {
+      FeatureGate.requireEnabled(Feature.UNIQUE_INDEXES, loop.getClusterVersion());
+    }
+    if (add.parentTable() != null) {
+      FeatureGate.requireEnabled(Feature.FOREIGN_KEYS, loop.getClusterVersion());
+    }
+    PendingIndexes pending = new PendingIndexes(this, add.table(), add.name());
+    return commitChange(request, add)
+        .thenCompose(recorded -> finishChange(recorded, pending::settleIndex));
   }
 
   /** Completes once no deletion under the former policies can commit (R81). */

@@ -1,10 +1,13 @@
 package io.twofold.node;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
+import io.twofold.model.Status;
 import io.twofold.model.StoreName;
 import io.twofold.model.TwofoldException;
 import java.util.ArrayDeque;
@@ -38,6 +41,8 @@ public final class SnapshotScan {
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
   private @Nullable String snapshot;
   private @Nullable String cursor;
+  private @Nullable String indexName;
+  private boolean isStopped;
 
   /** The number of pages read from {@link #snapshot}. */
   private long pageCount;
@@ -53,6 +58,33 @@ public final class SnapshotScan {
     this.handler = handler;
   }
 
+  /** Makes the scan follow an index of its only table. */
+  SnapshotScan useIndex(String name) {
+    indexName = name;
+    return this;
+  }
+
+  /** Ends the scan once the handler of the current page has completed. */
+  void stopAfterPage() {
+    isStopped = true;
+  }
+
+  /**
+   * Lets a handler read in its page's snapshot. The reply has succeeded or is CHECK_FAILED. If the
+   * snapshot is lost and the handler fails with that, it gets the page again.
+   */
+  CompletableFuture<Reply> readSnapshot(List<Operation> operations) {
+    return submitter
+        .apply(new Request.ReadSnapshot(requireNonNull(snapshot), operations, 0))
+        .thenApply(
+            reply -> {
+              if (reply.error() != null && reply.error().code() != ErrorCode.CHECK_FAILED) {
+                throw new TwofoldException(Status.RETRY, reply.error());
+              }
+              return reply;
+            });
+  }
+
   /** Completes once the snapshot is closed. Fails with the handler's failure, or with RETRY. */
   public CompletableFuture<?> scanStores() {
     runNextStep();
@@ -63,7 +95,7 @@ public final class SnapshotScan {
   }
 
   private void runNextStep() {
-    if (remainingStores.isEmpty()) {
+    if (remainingStores.isEmpty() || isStopped) {
       completion.complete(true);
       return;
     }
@@ -96,7 +128,7 @@ public final class SnapshotScan {
     StoreName store = remainingStores.element();
     Operation scan =
         store.isTable()
-            ? new Operation.RowScan(store.name(), Map.of(), Map.of(), Map.of(), pageSize, cursor)
+            ? createRowScan(store.name())
             : new Operation.DocumentScan(store.name(), "", "", "", ABSENT_PATH, pageSize, cursor);
     return submitter
         .apply(new Request.ReadSnapshot(snapshotName, List.of(scan), 0))
@@ -110,8 +142,21 @@ public final class SnapshotScan {
               Result page = requireSuccess(reply).results().getFirst();
               return handler
                   .handlePage(store, page, snapshotName + "/" + pageCount++)
-                  .thenRun(() -> advancePast(page));
+                  .thenRun(() -> advancePast(page))
+                  .exceptionallyCompose(
+                      failure ->
+                          failure.getCause() instanceof TwofoldException cause
+                                  && cause.getError().code() == ErrorCode.SNAPSHOT_LOST
+                                  && pageCount > 1
+                              ? closeSnapshot()
+                              : CompletableFuture.failedFuture(failure));
             });
+  }
+
+  private Operation createRowScan(String table) {
+    Operation.RowScan scan =
+        new Operation.RowScan(table, Map.of(), Map.of(), Map.of(), pageSize, cursor);
+    return indexName == null ? scan : scan.withIndex(indexName);
   }
 
   private void advancePast(Result page) {

@@ -155,6 +155,9 @@ final class CommandExecutor {
   }
 
   private byte @Nullable [] executeCommand(RowBranch branch) throws Rejection {
+    if (command.getType() == RowCommand.Type.LIST_PROBES) {
+      return participant.createProbeLister(branch).encodeReport();
+    }
     int tableId = RowKeys.decodeTableId(command.getKey());
     TableLayout layout = participant.findLayout(tableId);
     // Rows may have lost the values of a column that an old binding would show.
@@ -177,6 +180,11 @@ final class CommandExecutor {
     }
     if (command.isScan()) {
       return scanRows(branch, layout);
+    }
+    if (command.isProbe()) {
+      return new ProbeExecution(participant, loader).runProbe(branch, layout, command)
+          ? NO_RESULT
+          : null;
     }
     if (command.isWrite() && !participant.getIndexes().lockForWrite(branch, tableId, layout)) {
       return null;
@@ -251,8 +259,14 @@ final class CommandExecutor {
             ? null
             : effect.feedWrite();
       }
-      case DELETE -> writeRow(branch, layout, hold, RowHold.DELETION);
-      case SCAN, REVERSE_SCAN -> throw new IllegalArgumentException("a scan has no row");
+      case DELETE -> {
+        if (layout.getIndexes().isReferenced()) {
+          branch.addUncheckedWrite(hold);
+        }
+        yield writeRow(branch, layout, hold, RowHold.DELETION);
+      }
+      case SCAN, REVERSE_SCAN, LIST_PROBES, PROBE_VALUE, PROBE_PARENT ->
+          throw new IllegalArgumentException(command.getType() + " is no command on one row");
     };
   }
 

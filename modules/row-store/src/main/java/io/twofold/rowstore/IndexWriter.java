@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class IndexWriter {
   private final RowParticipant participant;
 
-  private record EntryChange(RowHold hold, byte[] afterImage) {}
+  private record EntryChange(IndexLayout index, RowHold hold, byte[] afterImage) {}
 
   IndexWriter(RowParticipant participant) {
     this.participant = participant;
@@ -43,8 +43,9 @@ final class IndexWriter {
       }
       // A row that is older than its index may be too large to have an entry.
       boolean hasOldEntry = oldValueKey != null && IndexKeys.fitsLimit(oldValueKey);
-      if (!lockEntry(branch, hasOldEntry ? oldValueKey : null, rowKey, RowHold.DELETION, changes)
-          || !lockEntry(branch, newValueKey, rowKey, IndexKeys.getEntryValue(), changes)) {
+      if (!lockEntry(
+              branch, index, hasOldEntry ? oldValueKey : null, rowKey, RowHold.DELETION, changes)
+          || !lockEntry(branch, index, newValueKey, rowKey, IndexKeys.getEntryValue(), changes)) {
         return false;
       }
     }
@@ -55,6 +56,9 @@ final class IndexWriter {
         branch.changeBytes += byteCount;
       }
       change.hold.afterImage = change.afterImage;
+      if (change.index.isEnforced() && change.afterImage.length > 0) {
+        branch.addUncheckedWrite(change.hold);
+      }
     }
     return true;
   }
@@ -62,6 +66,7 @@ final class IndexWriter {
   /** Takes the locks that lookups conflict with (R111), unless {@code valueKey} is null. */
   private boolean lockEntry(
       RowBranch branch,
+      IndexLayout index,
       byte @Nullable [] valueKey,
       byte[] rowKey,
       byte[] afterImage,
@@ -76,6 +81,6 @@ final class IndexWriter {
       return false;
     }
     RowHold hold = (RowHold) lockTable.acquire(branch, entryKey, LockMode.EXCLUSIVE, branch);
-    return hold != null && changes.add(new EntryChange(hold, afterImage));
+    return hold != null && changes.add(new EntryChange(index, hold, afterImage));
   }
 }

@@ -16,6 +16,7 @@ import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
+import io.twofold.rowstore.format.IndexLayouts;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.rowstore.format.TableLayouts;
 import io.twofold.runtime.ByteWriter;
@@ -28,6 +29,7 @@ import io.twofold.transaction.StaleCatalogException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 
 /** Translates row operations to commands, and the shards' results back. Thread-safe. */
@@ -85,6 +87,7 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
     if (operation.hasRules()) {
       bound.setRowAccess(RowAccess.EXCLUSIVE, key);
       new RuleBinder(operation, layout, bound).bindOperation(key, catalog.hasFeed());
+      requestProbesIfNeeded(operation, layout, bound);
       return;
     }
 
@@ -114,6 +117,7 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
       case SCAN -> throw new IllegalArgumentException("a scan has no row key");
     }
     bound.setRowAccess(access, key);
+    requestProbesIfNeeded(operation, layout, bound);
     if (command.size() > Limits.MAX_ROW_BYTES && !fitsRow) {
       throw TwofoldException.invalid(
           ErrorCode.TOO_LARGE,
@@ -128,6 +132,30 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
       command.writeVarint(layout.getColumnCount());
       bound.fingerprintInputWriter().writeVarint(0);
     }
+  }
+
+  private static void requestProbesIfNeeded(
+      RowOperationView operation, TableLayout layout, BoundOperation bound) {
+    if (layout.getIndexes().hasConstraint()
+        && mayViolateConstraint(operation, layout.getIndexes())) {
+      bound.requestProbes(ProbeLister.COMMAND);
+    }
+  }
+
+  private static boolean mayViolateConstraint(RowOperationView operation, IndexLayouts indexes) {
+    Set<String> columns = indexes.getConstrainedColumns();
+    return switch (operation.kind()) {
+      case GET, CHECK, SCAN -> false;
+      case DELETE -> indexes.isReferenced();
+      case INSERT, PUT -> !columns.isEmpty();
+      case UPDATE, ADD ->
+          columns.stream()
+              .anyMatch(
+                  name ->
+                      operation.create()
+                          || operation.values().find(name) != null
+                          || operation.expressions().columnExpressions().containsKey(name));
+    };
   }
 
   private static boolean addsToIndex(TableLayout layout, ByteWriter add) {

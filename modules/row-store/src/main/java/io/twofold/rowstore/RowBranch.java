@@ -7,6 +7,8 @@ import io.twofold.transaction.Branch;
 import io.twofold.transaction.LockToken;
 import io.twofold.transaction.lock.Hold;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -53,8 +55,30 @@ final class RowBranch extends Branch implements Runnable {
   /** The external tables that its commands have used, or null if there is none. */
   private @Nullable Set<Integer> tableIds;
 
+  /** The holds whose writes may need probes, or null if there is none. */
+  private @Nullable Map<RowHold, ProbeLister.Origin> uncheckedWrites;
+
   RowBranch(RowParticipant participant) {
     this.participant = participant;
+  }
+
+  /** Notes that the running command's write of {@code hold} may violate a constraint. */
+  void addUncheckedWrite(RowHold hold) {
+    if (uncheckedWrites == null) {
+      uncheckedWrites = new LinkedHashMap<>();
+    }
+    uncheckedWrites.put(
+        hold, new ProbeLister.Origin(getRequestNumber(), getCommands().operationIndex()));
+  }
+
+  boolean hasUncheckedWrite() {
+    return uncheckedWrites != null;
+  }
+
+  Map<RowHold, ProbeLister.Origin> takeUncheckedWrites() {
+    Map<RowHold, ProbeLister.Origin> taken = uncheckedWrites;
+    uncheckedWrites = null;
+    return taken == null ? Map.of() : taken;
   }
 
   void recordTable(int tableId) {

@@ -41,7 +41,12 @@ final class RowCommand {
     /** A list of values, then the arguments that {@link RuleBinder} describes. */
     EXPRESSION_UPDATE,
     /** A list of deltas, likewise. */
-    BOUNDED_ADD;
+    BOUNDED_ADD,
+    /** Has an empty key. See {@link ProbeLister}. */
+    LIST_PROBES,
+    /** The arguments of both are those of {@link ProbeExecution}. */
+    PROBE_VALUE,
+    PROBE_PARENT;
 
     boolean addsData() {
       return this == ADD || this == WRITE || this == EXPRESSION_UPDATE || this == BOUNDED_ADD;
@@ -242,6 +247,10 @@ final class RowCommand {
     return getType() == Type.SCAN || getType() == Type.REVERSE_SCAN;
   }
 
+  boolean isProbe() {
+    return getType() == Type.PROBE_VALUE || getType() == Type.PROBE_PARENT;
+  }
+
   /** Returns whether the command's effect depends on the stored row. */
   boolean needsRow() {
     return getType() == Type.WRITE ? getWriteKind() != WriteKind.PUT : getType() != Type.DELETE;
@@ -252,7 +261,8 @@ final class RowCommand {
       case ADD -> hasOnlyIntegers() ? LockMode.ESCROW : LockMode.EXCLUSIVE;
       case GET -> openArguments().readBoolean() ? LockMode.EXCLUSIVE : LockMode.SHARED;
       case WRITE, DELETE, EXPRESSION_UPDATE, BOUNDED_ADD -> LockMode.EXCLUSIVE;
-      case CHECK, SCAN, REVERSE_SCAN -> LockMode.SHARED;
+      case CHECK, SCAN, REVERSE_SCAN, LIST_PROBES, PROBE_VALUE -> LockMode.SHARED;
+      case PROBE_PARENT -> LockMode.ESCROW;
     };
   }
 

@@ -95,9 +95,10 @@ final class RowLoader {
     branch.addLoadedBytes(hold, RowHold.estimateHeapBytes(storedRow));
   }
 
-  /** Locks a row shared and loads it. Returns null if the branch must wait or has ended. */
-  @Nullable RowHold loadIndexedRow(RowBranch branch, TableLayout layout, byte[] key) {
-    RowHold hold = (RowHold) lockTable.acquire(branch, key, LockMode.SHARED, branch);
+  /** Returns null if the branch must wait or has ended. */
+  @Nullable RowHold lockAndLoadRow(
+      RowBranch branch, TableLayout layout, byte[] key, LockMode mode) {
+    RowHold hold = (RowHold) lockTable.acquire(branch, key, mode, branch);
     boolean isLoaded =
         hold != null
             && unloadOutdatedRow(branch, layout, hold)

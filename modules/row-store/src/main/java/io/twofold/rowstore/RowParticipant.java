@@ -155,6 +155,10 @@ final class RowParticipant implements Participant<RowBranch> {
     executor = new CommandExecutor(this, restrictions);
   }
 
+  ProbeLister createProbeLister(RowBranch branch) {
+    return new ProbeLister(branch, catalog.get(), layouts);
+  }
+
   @Nullable TableLayout findLayout(int tableId) {
     return layouts.findLayout(catalog.get(), tableId);
   }
@@ -269,6 +273,12 @@ final class RowParticipant implements Participant<RowBranch> {
 
   /** Ends a request whose commands have run. A large prepare first waits for the node's window. */
   void completeExecution(RowBranch branch) {
+    if (branch.hasUncheckedWrite() && branch.isPrepareRequested()) {
+      branch.refuse(
+          new TransactionError(
+              ErrorCode.LOCK_LOST, "a table of the transaction has gained a constraint"));
+      return;
+    }
     TransactionError overload =
         branch.isPrepareRequested() && branch.writtenBytes > 0
             ? findWriteOverload(branch.writtenBytes)

@@ -21,7 +21,14 @@ public final class RowSnapshotReads {
       case GET -> SnapshotRead.ofKey(key, row -> view.encodeResult(row, 0));
       case CHECK -> SnapshotRead.ofKey(key, row -> checkRow(layouts.apply(key), view, row));
       case SCAN, REVERSE_SCAN -> createScan(layouts.apply(key), view.decodeScan());
-      case WRITE, ADD, DELETE, EXPRESSION_UPDATE, BOUNDED_ADD ->
+      case WRITE,
+          ADD,
+          DELETE,
+          EXPRESSION_UPDATE,
+          BOUNDED_ADD,
+          LIST_PROBES,
+          PROBE_VALUE,
+          PROBE_PARENT ->
           throw new IllegalArgumentException("a snapshot is read-only");
     };
   }

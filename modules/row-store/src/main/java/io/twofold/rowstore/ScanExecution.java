@@ -63,7 +63,7 @@ final class ScanExecution {
     IndexPage rows = indexPage != null ? indexPage : new IndexPage(layout, scan, lockedPage);
     indexPage = rows;
     for (byte[] rowKey; (rowKey = rows.findNextRowKey()) != null; ) {
-      RowHold hold = loader.loadIndexedRow(branch, layout, rowKey);
+      RowHold hold = loader.lockAndLoadRow(branch, layout, rowKey, LockMode.SHARED);
       if (hold == null) {
         return null;
       }
@@ -72,7 +72,8 @@ final class ScanExecution {
     return rows.toScanPage();
   }
 
-  private @Nullable ScanPage lockPage() {
+  /** Like {@link #advance}, but returns the entries of an index instead of their rows. */
+  @Nullable ScanPage lockPage() {
     if (lockKey == null) {
       if (page == null) {
         readPage();

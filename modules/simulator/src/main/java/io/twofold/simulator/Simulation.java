@@ -147,6 +147,10 @@ public final class Simulation {
           },
           MAX_INDEX_LIFETIME_MS);
     }
+    if (world.random().nextInt(3) == 0) {
+      workload.startConstraints(
+          change -> cluster.callGateway(service -> service.changeSchema(change)));
+    }
     upgrades.startAtRandom(scenario.durationMs());
     for (int round = 0; round < scenario.roundCount(); round++) {
       if (round > 0) {

@@ -6,6 +6,7 @@ import io.twofold.runtime.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The reusable buffers into which an {@link OperationBinder} encodes and routes one operation. */
 public final class BoundOperation {
@@ -17,6 +18,7 @@ public final class BoundOperation {
 
   private RowAccess rowAccess = RowAccess.NONE;
   private int rowKeyHash;
+  private byte @Nullable [] probeListCommand;
 
   /** How an operation locks a single row. */
   public enum RowAccess {
@@ -40,7 +42,20 @@ public final class BoundOperation {
     return rowKeyHash;
   }
 
+  /**
+   * Marks a write that may need probes (R160). Before the attempt prepares, the write's shard gets
+   * the constant {@code listCommand}, whose result is that of {@link Probe#encodeReport}.
+   */
+  public void requestProbes(byte[] listCommand) {
+    probeListCommand = listCommand;
+  }
+
+  public byte @Nullable [] getProbeListCommand() {
+    return probeListCommand;
+  }
+
   public void clear() {
+    probeListCommand = null;
     rowAccess = RowAccess.NONE;
     command.truncate(0);
     fingerprintInput.truncate(0);

@@ -45,10 +45,10 @@ public record ExportImport(
       String tableName = table.schema().name();
       Catalog.Table imported = target.tables().get(tableName);
       for (TableIndexes.Index index : table.indexes().definitions()) {
-        if (imported != null && imported.indexes().findIndex(index.name()).isEmpty()) {
-          client.await(
-              client.changeSchema(
-                  new SchemaChange.AddIndex(tableName, index.name(), index.columns())));
+        if (imported != null
+            && (index.parentTable() == null || target.tables().containsKey(index.parentTable()))
+            && imported.indexes().findIndex(index.name()).isEmpty()) {
+          client.await(client.changeSchema(index.toAddition(tableName)));
         }
       }
     }

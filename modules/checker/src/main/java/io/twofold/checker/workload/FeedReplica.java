@@ -30,6 +30,8 @@ final class FeedReplica {
           List.of(
               RowRegister.TABLE,
               Counters.TABLE,
+              ConstrainedRows.OWNERS,
+              ConstrainedRows.ITEMS,
               DocumentRegister.COLLECTION,
               Lists.COLLECTION,
               ImportObserver.STORE_NAME,

@@ -42,6 +42,8 @@ public final class Workload {
           RowRegister.GROUP_INDEX,
           RowRegister.SLOT_INDEX,
           new SchemaChange.CreateTable(Counters.SCHEMA),
+          ConstrainedRows.createTable(ConstrainedRows.OWNERS),
+          ConstrainedRows.createTable(ConstrainedRows.ITEMS),
           new SchemaChange.CreateCollection(DocumentRegister.COLLECTION),
           new SchemaChange.CreateCollection(Lists.COLLECTION));
 
@@ -113,6 +115,15 @@ public final class Workload {
    */
   public void startIndexChanges(Consumer<SchemaChange> changeSender, int maxLifetimeMs) {
     scheduler.schedule(0, new IndexClient(session, generator, changeSender, maxLifetimeMs)::start);
+  }
+
+  /**
+   * Adds unique indexes and a foreign key, and races for their values until the end.
+   *
+   * @param changeSender sends a change, whose future may fail or never complete
+   */
+  public void startConstraints(Function<SchemaChange, CompletableFuture<?>> changeSender) {
+    scheduler.schedule(0, new ConstraintClient(session, changeSender)::start);
   }
 
   /** Starts the clients. May be called from any thread. */

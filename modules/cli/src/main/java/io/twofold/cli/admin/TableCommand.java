@@ -16,6 +16,7 @@ import io.twofold.server.json.ReplyJson;
 import io.twofold.server.json.SchemaJson;
 import java.io.IOException;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -230,8 +231,19 @@ public final class TableCommand {
               paramLabel = "COLUMN",
               description = "Its columns, in order.")
           List<String> columns,
+      @Option(
+              names = "--unique",
+              description = "Abort a write that gives two rows the same values.")
+          boolean isUnique,
+      @Option(
+              names = "--references",
+              paramLabel = "TABLE",
+              description =
+                  "Make it a foreign key: the values must be the key of a row of this table.")
+          @Nullable String parentTable,
       @Mixin AdminOptions options) {
-    changeIndex(options, new SchemaChange.AddIndex(tableName, name, columns));
+    changeIndex(
+        options, new SchemaChange.AddIndex(tableName, name, columns, isUnique, parentTable));
   }
 
   @Command(name = "drop-index", description = "Delete a secondary index. The rows stay.")
@@ -288,11 +300,22 @@ public final class TableCommand {
   }
 
   private static void printIndexes(AdminOptions options, Catalog.Table table) {
-    TextTable text = new TextTable("INDEX", "COLUMNS");
+    TextTable text = new TextTable("INDEX", "COLUMNS", "CONSTRAINTS");
     for (TableIndexes.Index index : table.indexes().definitions()) {
-      text.addRow(index.name(), String.join(", ", index.columns()));
+      text.addRow(index.name(), String.join(", ", index.columns()), describeConstraints(index));
     }
     options.print(SchemaJson.encodeIndexes(table), text.format());
+  }
+
+  private static String describeConstraints(TableIndexes.Index index) {
+    StringJoiner text = new StringJoiner(", ").setEmptyValue("-");
+    if (index.isUnique()) {
+      text.add("unique");
+    }
+    if (index.parentTable() != null) {
+      text.add("references " + index.parentTable());
+    }
+    return index.isPending() ? text + " (pending)" : text.toString();
   }
 
   private static void changeColumn(AdminOptions options, SchemaChange.ColumnChange change) {

@@ -135,6 +135,7 @@ public record Verification(
               client.changeSchema(change).orTimeout(MAX_INDEX_LIFETIME_MS, TimeUnit.MILLISECONDS);
         },
         MAX_INDEX_LIFETIME_MS);
+    workload.startConstraints(client::changeSchema);
     expiry.forEach(ExpiryWorkload::start);
     Settings settings = cluster.getConfig().settings();
     detachments.start(

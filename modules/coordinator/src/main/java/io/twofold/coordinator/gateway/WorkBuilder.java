@@ -2,6 +2,7 @@ package io.twofold.coordinator.gateway;
 
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.twofold.coordinator.ProbeRequest;
 import io.twofold.coordinator.Work;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
@@ -11,6 +12,7 @@ import io.twofold.transaction.BoundOperation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,7 @@ final class WorkBuilder {
   private final LongArrayList routes = new LongArrayList();
 
   private final RowKeyCollector rowKeys = new RowKeyCollector();
+  private final List<ProbeRequest> probeRequests = new ArrayList<>();
   private long byteCount;
   private boolean writes;
 
@@ -63,6 +66,7 @@ final class WorkBuilder {
     builder.commandOffsets.add(0);
     builder.routes.clear();
     builder.rowKeys.clear();
+    builder.probeRequests.clear();
     builder.byteCount = 0;
     builder.writes = false;
     return builder;
@@ -101,6 +105,16 @@ final class WorkBuilder {
     addFingerprintInput(isRowOperation, operation.fingerprintInputWriter());
     writes |= isWrite;
     rowKeys.addOperation(operation);
+    byte[] listCommand = operation.getProbeListCommand();
+    if (listCommand != null) {
+      addProbeRequest(operation.getShardCode(0), listCommand);
+    }
+  }
+
+  private void addProbeRequest(int shardCode, byte[] listCommand) {
+    if (probeRequests.stream().noneMatch(request -> request.shardCode() == shardCode)) {
+      probeRequests.add(new ProbeRequest(shardCode, listCommand));
+    }
   }
 
   /** Hashes a large meaning without copying it. */
@@ -159,14 +173,17 @@ final class WorkBuilder {
                 .putBytes(fingerprintInputs.array(), 0, fingerprintInputs.size())
                 .get()
                 .toByteArray();
+    // A group's probes would check only the state after its last member.
+    boolean mayJoinGroup = probeRequests.isEmpty();
     return new Work(
         catalogVersion,
         fingerprint,
         writes,
         parts.toByteArray(),
         List.of(),
-        groupKey,
-        writes && canJoinRowGroup ? rowKeys.listExclusiveKeys() : Work.NO_ROW_KEYS,
-        feedWrites);
+        mayJoinGroup ? groupKey : groupKey | Work.READS_FLAG,
+        writes && canJoinRowGroup && mayJoinGroup ? rowKeys.listExclusiveKeys() : Work.NO_ROW_KEYS,
+        feedWrites,
+        mayJoinGroup ? List.of() : List.copyOf(probeRequests));
   }
 }

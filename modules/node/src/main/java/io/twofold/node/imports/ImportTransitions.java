@@ -63,6 +63,16 @@ final class ImportTransitions {
         throw createStaleError();
       }
     }
+    for (StoreName store : begin.stores()) {
+      Catalog.Table table = store.isTable() ? catalog.tables().get(store.name()) : null;
+      if (table != null && table.indexes().hasForeignKey()) {
+        // The batches, and the deletions of an abort, come in any order.
+        throw TwofoldException.invalid(
+            ErrorCode.MALFORMED,
+            "a foreign key links %s; drop that index first. The import adds those of the export"
+                .formatted(store));
+      }
+    }
     if (records.size() >= MAX_IMPORT_COUNT) {
       throw TwofoldException.invalid(
           ErrorCode.TOO_LARGE,

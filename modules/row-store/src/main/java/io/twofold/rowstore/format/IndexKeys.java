@@ -1,5 +1,6 @@
 package io.twofold.rowstore.format;
 
+import io.twofold.model.ColumnType;
 import io.twofold.model.Limits;
 import io.twofold.model.Value;
 import io.twofold.replication.index.IndexBuilder;
@@ -77,6 +78,10 @@ public final class IndexKeys {
     } else {
       KeyCodec.encode(value, writer.writeByte(VALUE_MARKER));
     }
+  }
+
+  static Value decodeValue(ColumnType type, ByteReader reader) {
+    return reader.readByte() == NULL_MARKER ? Value.NULL : KeyCodec.decode(type, reader);
   }
 
   /** Returns whether the values of a value key, or of its first columns, are within their limit. */

@@ -1,9 +1,15 @@
 package io.twofold.rowstore.format;
 
+import io.twofold.model.Column;
 import io.twofold.model.Limits;
 import io.twofold.model.TableIndexes;
+import io.twofold.model.Value;
+import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 
 /** How a secondary index maps the rows of one version of its table to keys. */
 public final class IndexLayout {
@@ -41,6 +47,52 @@ public final class IndexLayout {
     return writer.toByteArray();
   }
 
+  /** Returns the value key of a stored value for each column. */
+  public byte[] encodeValueKey(List<Value> values) {
+    ByteWriter writer = new ByteWriter().writeRaw(prefix);
+    values.forEach(value -> IndexKeys.encodeValue(value, writer));
+    return writer.toByteArray();
+  }
+
+  /** Returns the stored values of a value key or an entry key. */
+  public List<Value> decodeValues(byte[] key) {
+    ByteReader reader = new ByteReader(key, prefix.length, key.length - prefix.length);
+    List<Value> values = new ArrayList<>(storedIndexes.length);
+    for (int storedIndex : storedIndexes) {
+      values.add(IndexKeys.decodeValue(table.getStoredColumn(storedIndex).type(), reader));
+    }
+    return values;
+  }
+
+  /** Returns the encoded partition key among {@code values}, or null if the index lacks a part. */
+  public byte @Nullable [] findRoutingKey(List<Value> values) {
+    List<Value> partitionKey = new ArrayList<>();
+    for (Column column : table.getKeyColumns().subList(0, table.getPartitionColumnCount())) {
+      int position = definition.columns().indexOf(column.name());
+      if (position < 0) {
+        return null;
+      }
+      partitionKey.add(values.get(position));
+    }
+    return KeyCodec.encodeValues(partitionKey);
+  }
+
+  /** Returns whether writes probe for its constraints. */
+  public boolean isEnforced() {
+    return definition.phase() != TableIndexes.Phase.BUILDING;
+  }
+
+  /** Names the columns and values of a value key in an error message. */
+  public String describeValues(byte[] valueKey) {
+    List<Value> values = decodeValues(valueKey);
+    StringJoiner text = new StringJoiner(", ", "(", ")");
+    for (int position = 0; position < storedIndexes.length; position++) {
+      Column column = table.getStoredColumn(storedIndexes[position]);
+      text.add(column.name() + "=" + TableLayout.describeValue(column, values.get(position)));
+    }
+    return text.toString();
+  }
+
   /** Names the index in an error message. */
   public String describe() {
     return "index " + definition.name() + " of table " + table.getName();
@@ -51,7 +103,7 @@ public final class IndexLayout {
         .formatted(table.describeKey(rowKey), definition.name(), Limits.MAX_INDEXED_BYTES);
   }
 
-  TableIndexes.Index getDefinition() {
+  public TableIndexes.Index getDefinition() {
     return definition;
   }
 }

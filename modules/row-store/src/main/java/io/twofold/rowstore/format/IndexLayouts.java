@@ -3,6 +3,8 @@ package io.twofold.rowstore.format;
 import io.twofold.model.TableIndexes;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The secondary indexes of one version of a table. */
@@ -11,6 +13,8 @@ public final class IndexLayouts {
   private final TableIndexes definitions;
   private final List<IndexLayout> indexes;
   private final BitSet indexedValueIndexes = new BitSet();
+  private final Set<String> constrainedColumns;
+  private final boolean hasConstraint;
 
   /** {@code table} must have its columns. */
   IndexLayouts(TableLayout table, int tableId, TableIndexes definitions) {
@@ -25,6 +29,31 @@ public final class IndexLayouts {
         .mapToInt(table::findValueIndex)
         .filter(valueIndex -> valueIndex >= 0)
         .forEach(indexedValueIndexes::set);
+    this.constrainedColumns =
+        indexes.stream()
+            .filter(IndexLayout::isEnforced)
+            .flatMap(index -> index.getColumnNames().stream())
+            .collect(Collectors.toUnmodifiableSet());
+    this.hasConstraint = !constrainedColumns.isEmpty() || isReferenced();
+  }
+
+  /** Returns whether any write to the table may need probes. */
+  public boolean hasConstraint() {
+    return hasConstraint;
+  }
+
+  /** Returns the columns of the indexes whose constraints are enforced. */
+  public Set<String> getConstrainedColumns() {
+    return constrainedColumns;
+  }
+
+  /** See {@link TableIndexes#childTables}. */
+  public List<String> getChildTables() {
+    return definitions.childTables();
+  }
+
+  public boolean isReferenced() {
+    return !definitions.childTables().isEmpty();
   }
 
   /** Returns the last catalog version that added or dropped an index, or 0. */

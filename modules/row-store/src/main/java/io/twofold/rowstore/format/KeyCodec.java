@@ -8,6 +8,7 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * An encoding of key values whose unsigned byte order is the values' order. No encoding is a prefix
@@ -44,6 +45,12 @@ public final class KeyCodec {
           throw new IllegalArgumentException(value + " is not in its stored form");
       case Value.Null _ -> throw new IllegalArgumentException("a key value cannot be null");
     }
+  }
+
+  public static byte[] encodeValues(List<Value> values) {
+    ByteWriter writer = new ByteWriter();
+    values.forEach(value -> encode(value, writer));
+    return writer.toByteArray();
   }
 
   public static Value decode(ColumnType type, ByteReader reader) {

@@ -96,9 +96,13 @@ public final class SchemaJson {
   }
 
   public static SchemaChange.AddIndex readIndex(String table, JsonInput input) {
-    JsonFields fields = input.asObject().allowOnly("name", "columns");
+    JsonFields fields = input.asObject().allowOnly("name", "columns", "unique", "references");
     return new SchemaChange.AddIndex(
-        table, fields.getString("name"), readStrings(fields.get("columns")));
+        table,
+        fields.getString("name"),
+        readStrings(fields.get("columns")),
+        fields.getBooleanOrFalse("unique"),
+        fields.getStringOrNull("references"));
   }
 
   public static String readCollectionName(JsonInput input) {
@@ -162,6 +166,15 @@ public final class SchemaJson {
         json -> {
           json.writeStringField("name", index.name());
           JsonOutput.writeStringsField(json, "columns", index.columns());
+          if (index.isUnique()) {
+            json.writeBooleanField("unique", true);
+          }
+          if (index.parentTable() != null) {
+            json.writeStringField("references", index.parentTable());
+          }
+          if (index.isPending()) {
+            json.writeBooleanField("pending", true);
+          }
         });
   }
 

@@ -1,0 +1,165 @@
+package io.twofold.node;
+
+import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.IndexChanges;
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.Status;
+import io.twofold.model.TableIndexes.Index;
+import io.twofold.model.TableIndexes.Phase;
+import io.twofold.model.TransactionError;
+import io.twofold.model.TwofoldException;
+import io.twofold.model.Value;
+import io.twofold.replication.LeaderService;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+
+/**
+ * Finishes the addition of a recorded index. The shards build it by themselves (R112), so this
+ * looks up an empty range until all of them serve that, and then takes a constraint through its
+ * phases (R164). The node that got the request does so, and in case it fails, the metadata shard's
+ * leader too. Thread-safe.
+ */
+record PendingIndexes(SchemaChanger changer, String tableName, String indexName) {
+  private static final int POLL_INTERVAL_MS = 100;
+  private static final int SERVICE_INTERVAL_MS = 5_000;
+
+  /** After so many lookups the caller gets UNKNOWN, and its resend continues to wait. */
+  private static final int MAX_POLL_COUNT = 6_000;
+
+  /** Returns the service of the metadata shard's leader. */
+  static LeaderService createService(SchemaChanger changer) {
+    return LeaderService.createPeriodic(SERVICE_INTERVAL_MS, () -> settleConstraints(changer));
+  }
+
+  /** Completes once the index serves, or fails with CHANGE_UNDONE. */
+  CompletableFuture<Catalog> settleIndex(Catalog catalog) {
+    return pollShards(catalog, MAX_POLL_COUNT);
+  }
+
+  private static CompletableFuture<?> settleConstraints(SchemaChanger changer) {
+    Catalog catalog = changer.topology().getMetadata().catalog();
+    List<CompletableFuture<?>> results = new ArrayList<>();
+    for (Catalog.Table table : catalog.tables().values()) {
+      for (Index index : table.indexes().definitions()) {
+        if (index.isPending()) {
+          // The service asks again, and a leader that has been deposed does not.
+          results.add(
+              new PendingIndexes(changer, table.schema().name(), index.name())
+                  .pollShards(catalog, 1));
+        }
+      }
+    }
+    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<Catalog> pollShards(Catalog catalog, int remainingCount) {
+    Index index = getIndex(catalog);
+    // No value is below null.
+    Map<String, Value> upperBound = Map.of(index.columns().getFirst(), Value.NULL);
+    Operation lookup =
+        new Operation.RowScan(tableName, Map.of(), Map.of(), upperBound, 1, null)
+            .withIndex(index.name());
+    return changer
+        .gateway()
+        .submit(new Request.OneShot(null, List.of(lookup)))
+        .thenCompose(reply -> handleReply(catalog, reply, remainingCount - 1));
+  }
+
+  private CompletableFuture<Catalog> handleReply(Catalog catalog, Reply reply, int remainingCount) {
+    TransactionError error = reply.error();
+    if (error == null) {
+      return advancePhase(catalog);
+    }
+    if (reply.status() == Status.ABORTED && error.code() == ErrorCode.TOO_LARGE) {
+      return dropIndex(catalog, error.message());
+    }
+    if (remainingCount == 0) {
+      throw TwofoldException.unavailable(error.message());
+    }
+    CompletableFuture<Boolean> delay = new CompletableFuture<>();
+    changer
+        .loop()
+        .execute(() -> changer.loop().schedule(POLL_INTERVAL_MS, () -> delay.complete(true)));
+    return delay.thenCompose(
+        _ -> pollShards(changer.topology().getMetadata().catalog(), remainingCount));
+  }
+
+  private CompletableFuture<Catalog> advancePhase(Catalog catalog) {
+    Index index = getIndex(catalog);
+    if (!index.isPending()) {
+      return CompletableFuture.completedFuture(catalog);
+    }
+    if (index.phase() == Phase.BUILDING) {
+      return changePhase(catalog, Phase.VALIDATING);
+    }
+    return changer
+        .gateway()
+        .requireCatalogVersion(catalog.version())
+        .thenCompose(
+            _ -> new ConstraintCheck(changer.gateway(), catalog, tableName, index).findViolation())
+        .thenCompose(
+            violation ->
+                violation.isPresent()
+                    ? dropIndex(catalog, violation.get())
+                    : changePhase(catalog, Phase.VALID));
+  }
+
+  private CompletableFuture<Catalog> changePhase(Catalog catalog, Phase phase) {
+    return updateIfUnchanged(
+            catalog, current -> IndexChanges.changePhase(current, tableName, indexName, phase))
+        .thenCompose(this::settleIndex);
+  }
+
+  private CompletableFuture<Catalog> dropIndex(Catalog catalog, String cause) {
+    SchemaChange drop = new SchemaChange.DropIndex(tableName, indexName);
+    return updateIfUnchanged(catalog, current -> current.apply(drop))
+        .thenCompose(
+            current ->
+                findIndex(current).isEmpty()
+                    ? CompletableFuture.failedFuture(createUndoneError(cause))
+                    : settleIndex(current));
+  }
+
+  /** Applies {@code update}, unless the index or its table's id differs from {@code examined}. */
+  private CompletableFuture<Catalog> updateIfUnchanged(
+      Catalog examined, UnaryOperator<Catalog> update) {
+    return changer
+        .topology()
+        .updateMetadata(
+            metadata -> {
+              Catalog current = metadata.catalog();
+              return findIndex(current).equals(findIndex(examined))
+                      && current.getTable(tableName).id() == examined.getTable(tableName).id()
+                  ? metadata.withCatalog(update.apply(current))
+                  : metadata;
+            })
+        .thenCompose(metadata -> changer.activateCatalog(metadata.catalog()));
+  }
+
+  private Index getIndex(Catalog catalog) {
+    return findIndex(catalog)
+        .orElseThrow(
+            () ->
+                createUndoneError(
+                    "index %s was added, but a row violated it or a later change replaced it"
+                        .formatted(indexName)));
+  }
+
+  private Optional<Index> findIndex(Catalog catalog) {
+    return Optional.ofNullable(catalog.tables().get(tableName))
+        .flatMap(table -> table.indexes().findIndex(indexName));
+  }
+
+  private static TwofoldException createUndoneError(String cause) {
+    return TwofoldException.invalid(
+        ErrorCode.CHANGE_UNDONE, cause + "; the index has been dropped");
+  }
+}

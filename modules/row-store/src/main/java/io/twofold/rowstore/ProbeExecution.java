@@ -1,0 +1,131 @@
+package io.twofold.rowstore;
+
+import io.twofold.model.ErrorCode;
+import io.twofold.model.TransactionError;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.rowstore.format.IndexKeys;
+import io.twofold.rowstore.format.IndexLayout;
+import io.twofold.rowstore.format.KeyCodec;
+import io.twofold.rowstore.format.RowEditor;
+import io.twofold.rowstore.format.TableLayout;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.transaction.ScanPage;
+import io.twofold.transaction.lock.Hold;
+import io.twofold.transaction.lock.LockMode;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes and runs the probes of unique indexes and foreign keys. Like every command, a probe that
+ * must wait returns false and is started again.
+ */
+record ProbeExecution(RowParticipant participant, RowLoader loader) {
+  /** The owner's entry, and one other. */
+  private static final int EXAMINED_ENTRY_COUNT = 2;
+
+  /** Returns a probe that no row but {@code ownerKey}, or none at all, has an indexed value. */
+  static byte[] encodeValueProbe(byte[] valueKey, byte @Nullable [] ownerKey) {
+    return new ByteWriter()
+        .writeEnum(RowCommand.Type.PROBE_VALUE)
+        .writeBytes(valueKey)
+        .writeOptional(ownerKey, (key, writer) -> writer.writeBytes(key))
+        .toByteArray();
+  }
+
+  /** Returns a probe that the row exists which an entry of {@code index} references. */
+  static byte[] encodeParentProbe(byte[] parentKey, IndexLayout index) {
+    return new ByteWriter()
+        .writeEnum(RowCommand.Type.PROBE_PARENT)
+        .writeBytes(parentKey)
+        .writeString(index.describe())
+        .toByteArray();
+  }
+
+  boolean runProbe(RowBranch branch, TableLayout layout, RowCommand probe) throws Rejection {
+    return probe.getType() == RowCommand.Type.PROBE_VALUE
+        ? probeValue(branch, layout, probe)
+        : probeParent(branch, layout, probe);
+  }
+
+  /** Locks the value like a lookup, but locks and reads no row (R162). */
+  private boolean probeValue(RowBranch branch, TableLayout layout, RowCommand probe)
+      throws Rejection {
+    byte[] valueKey = probe.getKey().toByteArray();
+    byte[] ownerKey = probe.openArguments().readOptional(reader -> reader.readBytes());
+    TransactionError refusal = participant.getIndexes().findLookupRefusal(layout, valueKey);
+    if (refusal != null) {
+      branch.refuse(refusal);
+      return false;
+    }
+    ScanExecution execution =
+        branch.runningScan != null
+            ? branch.runningScan
+            : new ScanExecution(participant, branch, layout, createScan(valueKey));
+    branch.runningScan = execution;
+    ScanPage entries = execution.lockPage();
+    if (entries == null) {
+      return false;
+    }
+    branch.runningScan = null;
+    for (ReplicatedStore.Entry entry : entries.entries()) {
+      byte[] holderKey = IndexKeys.toRowKey(entry.key());
+      if (!Arrays.equals(holderKey, ownerKey)) {
+        IndexLayout index = Objects.requireNonNull(layout.getIndexes().findIndex(valueKey));
+        throw ownerKey == null
+            ? new Rejection(
+                ErrorCode.CHECK_FAILED,
+                "row %s of table %s cannot be deleted: by %s, %s references it"
+                    .formatted(
+                        index.describeValues(valueKey),
+                        index.getDefinition().parentTable(),
+                        index.describe(),
+                        layout.describeKey(holderKey)))
+            : new Rejection(
+                ErrorCode.ALREADY_EXISTS,
+                "%s cannot have %s in unique %s: %s has that value"
+                    .formatted(
+                        layout.describeKey(ownerKey),
+                        index.describeValues(valueKey),
+                        index.describe(),
+                        layout.describeKey(holderKey)));
+      }
+    }
+    return true;
+  }
+
+  /** Any lock on a row keeps it from being deleted, and escrow does not delay adds (R163). */
+  private boolean probeParent(RowBranch branch, TableLayout layout, RowCommand probe)
+      throws Rejection {
+    byte[] key = probe.getKey().toByteArray();
+    String subject = probe.openArguments().readString();
+    Hold ownHold = participant.getLockTable().findHold(branch, key);
+    RowHold hold =
+        loader.lockAndLoadRow(
+            branch, layout, key, ownHold == null ? LockMode.ESCROW : ownHold.getMode());
+    if (hold == null) {
+      return false;
+    }
+    if (hold.readOwnRow(new RowEditor()) == null) {
+      throw new Rejection(
+          ErrorCode.CHECK_FAILED,
+          "%s references %s, which does not exist".formatted(subject, layout.describeKey(key)));
+    }
+    if (!hold.isWriting()) {
+      participant.getRowMemory().unloadLargeRow(branch, hold);
+    }
+    return true;
+  }
+
+  private static RowCommand.Scan createScan(byte[] valueKey) {
+    return new RowCommand.Scan(
+        valueKey,
+        valueKey,
+        KeyCodec.getPrefixEnd(valueKey),
+        EXAMINED_ENTRY_COUNT,
+        ScanPage.MAX_BYTES,
+        0,
+        false,
+        null);
+  }
+}

@@ -26,8 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.bson.BsonDocument;
@@ -78,8 +77,13 @@ final class ForeignWriteDetector {
   private final Consumer<Registration> onIndexesChanged;
   private final AtomicBoolean isRestartRequested = new AtomicBoolean();
 
-  /** Guards the fields below. It is fair, since a thread may poll in a loop. */
-  private final Lock lock = new ReentrantLock(true);
+  /** Runs the polls, which alone change the fields below. */
+  private final SharedPolls polls = new SharedPolls();
+
+  /** Each poll serves the calls of {@link #refreshForeignWriteLog} that preceded its start. */
+  private final AtomicLong refreshRequestCount = new AtomicLong();
+
+  private volatile long servedRefreshCount;
 
   private volatile @Nullable Position position;
 
@@ -135,12 +139,18 @@ final class ForeignWriteDetector {
 
   /** Reads the stream to its end, and reloads the foreign write log. */
   void refreshForeignWriteLog(Registration registration) {
-    lock.lock();
-    try {
-      pollStream(registration);
+    long requestNumber = refreshRequestCount.incrementAndGet();
+    polls.pollUnless(
+        () -> servedRefreshCount >= requestNumber && hasChecked(registration, 0),
+        () -> pollAndReload(registration));
+  }
+
+  private void pollAndReload(Registration registration) {
+    long requestCount = refreshRequestCount.get();
+    pollStream(registration);
+    if (requestCount > servedRefreshCount) {
       foreignWriteLog.reload();
-    } finally {
-      lock.unlock();
+      servedRefreshCount = requestCount;
     }
   }
 
@@ -161,14 +171,8 @@ final class ForeignWriteDetector {
         // The stream's time advances only with majority-committed oplog entries.
         metadata.get().updateOne(POSITION_FILTER, Updates.inc("writeCount", 1L));
       }
-      lock.lock();
-      try {
-        if (!hasChecked(registration, clusterTime)) {
-          pollStream(registration);
-        }
-      } finally {
-        lock.unlock();
-      }
+      polls.pollUnless(
+          () -> hasChecked(registration, clusterTime), () -> pollAndReload(registration));
     }
   }
 

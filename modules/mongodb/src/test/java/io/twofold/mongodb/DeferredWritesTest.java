@@ -16,6 +16,7 @@ import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
 import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.ExternalDocumentStore;
+import io.twofold.document.external.FlushLimiter;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.Patch;
 import io.twofold.document.store.BodyWindows;
@@ -188,6 +189,7 @@ final class DeferredWritesTest extends MongoStoreContract {
     new ExternalDocumentStore(
             records,
             silent,
+            new FlushLimiter(),
             () -> catalog,
             new BodyWorker(records.loop(), Runnable::run, 0),
             new BodyWindows(memory),

@@ -14,6 +14,7 @@ import com.mongodb.client.model.Updates;
 import io.twofold.databases.MongoReplicaSet;
 import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.ExternalDocumentStore;
+import io.twofold.document.external.FlushLimiter;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.ParsedJson;
 import io.twofold.document.json.Patch;
@@ -105,6 +106,7 @@ abstract class MongoStoreContract extends DocumentStoreContract {
         new ExternalDocumentStore(
             addCache(records),
             awaitEachCall(),
+            new FlushLimiter(),
             () -> catalog,
             worker,
             new BodyWindows(memory),

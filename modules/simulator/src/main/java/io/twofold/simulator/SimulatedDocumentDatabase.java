@@ -39,11 +39,15 @@ import org.jspecify.annotations.Nullable;
  * Each shard's {@link DocumentDatabase} in memory, failing in every way that its contract allows.
  */
 public final class SimulatedDocumentDatabase implements DocumentDatabases {
+  /** How many records a processor reads in the time of one write, about as MongoDB does. */
+  public static final int READS_PER_WRITE = 4;
+
   private static final int HISTORY_LENGTH = 16;
   private static final int MAX_LATENCY_MS = 3;
   private static final int MAX_LATE_CALL_DELAY_MS = 2_000;
 
   private final SimulatedWorld world;
+  private final SharedProcessor processor;
   private final Map<ShardId, Shard> shards = new TreeMap<>();
   private final SimulatedLeaseStore leaseStore = new SimulatedLeaseStore(this::drawFailure);
   private int failurePercent;
@@ -85,6 +89,7 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
 
   public SimulatedDocumentDatabase(SimulatedWorld world) {
     this.world = world;
+    this.processor = new SharedProcessor(world);
   }
 
   /** Makes a share of all calls fail or read outdated data, and returns what ends that. */
@@ -106,6 +111,11 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
   /** Delays the result of each batch that has writes, which is executed at once. */
   public void setWriteDurationMs(long durationMs) {
     writeDurationMs = durationMs;
+  }
+
+  /** Makes reads and writes share a processor that can read this many records each second. */
+  public void setCapacity(int recordsPerSecond) {
+    processor.setCapacity(recordsPerSecond);
   }
 
   /** Makes snapshot reads run one at a time, each for {@code durationMs}, as large decodings do. */
@@ -316,7 +326,9 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
         Catalog catalog, List<ByteKey> keys, long snapshotTime) {
       adoptDocuments(catalog);
       if (snapshotTime == LATEST) {
-        return delayResult(readDurationMs, () -> readDocuments(keys, snapshotTime));
+        return processor.runCall(
+            keys.size(),
+            () -> delayResult(readDurationMs, () -> readDocuments(keys, snapshotTime)));
       }
       if (snapshotReadDurationMs == 0) {
         return readDocuments(keys, snapshotTime);
@@ -354,9 +366,12 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
     @Override
     public CompletableFuture<WriteResult> write(
         Catalog catalog, List<Write> writes, long minFence, long newFence) {
-      return delayResult(
-          writes.isEmpty() ? 0 : writeDurationMs,
-          () -> applyWrites(catalog, writes, minFence, newFence));
+      return processor.runCall(
+          READS_PER_WRITE * writes.size(),
+          () ->
+              delayResult(
+                  writes.isEmpty() ? 0 : writeDurationMs,
+                  () -> applyWrites(catalog, writes, minFence, newFence)));
     }
 
     private CompletableFuture<WriteResult> applyWrites(

@@ -1,7 +1,9 @@
 package io.twofold.document.participant;
 
+import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.DocumentDatabases;
 import io.twofold.document.external.ExternalDocumentStore;
+import io.twofold.document.external.FlushLimiter;
 import io.twofold.document.participant.DocumentSettings.ParticipantHost;
 import io.twofold.document.store.BodyWindows;
 import io.twofold.document.store.BodyWorker;
@@ -24,6 +26,8 @@ import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.replication.external.ForwardingStore;
 import io.twofold.runtime.EventLoop;
 import io.twofold.transaction.ParticipantStamp;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 
@@ -34,6 +38,9 @@ public final class DocumentServices {
   private final ParticipantHost placement;
   private final WritePacer pacer;
   private final BodyWindows windows;
+
+  /** By the name of their database. */
+  private final Map<String, FlushLimiter> flushLimiters = new ConcurrentHashMap<>();
 
   /** Creates the services of a node, which parse large bodies on {@code executor}. */
   public DocumentServices(ClusterContext context, Executor executor) {
@@ -94,10 +101,12 @@ public final class DocumentServices {
       DatabaseMonitor monitor,
       LeaderService views) {
     return host -> {
+      DocumentDatabase database = databases.getDatabase(host.shard());
       ExternalDocumentStore store =
           new ExternalDocumentStore(
               host,
-              databases.getDatabase(host.shard()),
+              database,
+              flushLimiters.computeIfAbsent(database.getName(), _ -> new FlushLimiter()),
               context.catalog(),
               createWorker(host),
               windows,

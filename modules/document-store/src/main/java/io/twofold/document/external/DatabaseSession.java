@@ -42,11 +42,7 @@ final class DatabaseSession {
   private static final long HEARTBEAT_INTERVAL_MS = 1_000;
   private static final long CATALOG_POLL_INTERVAL_MS = 25;
 
-  /** Batches that take longer shrink, so that an overloaded database still answers in time. */
-  private static final long SLOW_BATCH_MS = 500;
-
-  /** Below this count, a batch's fixed cost would lower the throughput. */
-  private static final int MIN_SLOW_BATCH_COUNT = 50;
+  static final int MIN_SLOW_BATCH_COUNT = 50;
 
   static final long RETRY_DELAY_MS = 100;
 
@@ -68,6 +64,7 @@ final class DatabaseSession {
   private final ReplicatedStore log;
   private final EventLoop loop;
   private final DocumentDatabase database;
+  private final FlushLimiter.Permit permit;
   private final CollectionDirectory collections;
   private final DatabaseHealth health;
   private final DataProblems problems;
@@ -76,6 +73,7 @@ final class DatabaseSession {
   final RecordCache cache;
   final SessionCalls calls;
   private final SessionReader reader;
+  private final BatchSizer batchSizer;
   final ReadQueue reads;
   private final Deque<QueuedWrite> writes = new ArrayDeque<>();
   private List<Consumer<Outcome>> confirmations = new ArrayList<>();
@@ -87,11 +85,11 @@ final class DatabaseSession {
   /** The catalog of the last committed write, which has created its collections. */
   private Catalog appliedCatalog = Catalog.EMPTY;
 
-  /** Halved after a failure, so that one write cannot fail the others for ever. */
-  private int maxWriteCount;
-
   /** Whether a batch or a check of the fence is running or scheduled. */
   private boolean isWriting = true;
+
+  /** Whether the next or the running batch may have writes. */
+  private boolean hasPermit;
 
   /** Whether the fence was raised since the start and since the last failure. */
   private boolean isVerified;
@@ -99,6 +97,7 @@ final class DatabaseSession {
   DatabaseSession(
       ReplicatedStore log,
       DocumentDatabase database,
+      FlushLimiter.Permit permit,
       CollectionDirectory collections,
       DatabaseHealth health,
       DataProblems problems,
@@ -108,9 +107,11 @@ final class DatabaseSession {
     this.log = log;
     this.loop = log.loop();
     this.database = database;
+    this.permit = permit;
+    log.onClose(permit::release);
     this.collections = collections;
     this.health = health;
-    this.maxWriteCount = loop.getLimit(MAX_BATCH_COUNT);
+    this.batchSizer = new BatchSizer(MIN_SLOW_BATCH_COUNT, 2 * loop.getLimit(MAX_BATCH_COUNT));
     this.fenceFormat = new DocumentFenceFormat(log);
     this.fence = fenceFormat.createRange();
     this.lastVersion = Versions.getFirstVersion(log.term());
@@ -127,7 +128,10 @@ final class DatabaseSession {
     loop.scheduleRepeating(
         HEARTBEAT_INTERVAL_MS,
         () -> {
-          if (confirmations.isEmpty() && loop.nowMs() - lastWriteMs >= HEARTBEAT_INTERVAL_MS / 2) {
+          // Writes that wait for a permit will raise the fence, and the database is saturated.
+          if (confirmations.isEmpty()
+              && writes.isEmpty()
+              && loop.nowMs() - lastWriteMs >= HEARTBEAT_INTERVAL_MS / 2) {
             confirmReads(_ -> {});
           }
         });
@@ -240,7 +244,7 @@ final class DatabaseSession {
     }
     boolean hasWaitingWrite =
         !isWriting && (!writes.isEmpty() || !confirmations.isEmpty() || hasNewCatalog());
-    if (hasWaitingWrite && !reader.blocksWrites()) {
+    if (hasWaitingWrite && !reader.blocksWrites() && tryStartBatch()) {
       isWriting = true;
       int generation = calls.getGeneration();
       loop.runAtIterationEnd(
@@ -253,9 +257,25 @@ final class DatabaseSession {
     reader.scheduleCall(hasWaitingWrite);
   }
 
+  /**
+   * The fence alone needs no permit. Writes without one wait for a later {@link #scheduleCalls}.
+   */
+  private boolean tryStartBatch() {
+    hasPermit = !writes.isEmpty() && permit.tryAcquire(loop.nowMs());
+    return hasPermit || !confirmations.isEmpty() || hasNewCatalog();
+  }
+
+  private void releasePermit(boolean hasCommitted) {
+    if (hasPermit) {
+      permit.recordFlushEnd(loop.nowMs(), hasCommitted);
+      permit.release();
+      hasPermit = false;
+    }
+  }
+
   private void sendWrites() {
     Catalog catalog = collections.getCatalog();
-    boolean includesWrites = isVerified && !writes.isEmpty();
+    boolean includesWrites = hasPermit;
     if (includesWrites || catalog.version() > appliedCatalog.version()) {
       // Nodes on an image from before these changes or this catalog must fail their fence check.
       fence.skipReserved();
@@ -298,7 +318,7 @@ final class DatabaseSession {
         },
         problem -> {
           sentWrites.forEach(queued -> problems.recordWriteFailure(queued.write.key(), problem));
-          maxWriteCount = sentWrites.isEmpty() ? maxWriteCount : Math.ceilDiv(sentWrites.size(), 2);
+          batchSizer.recordFailure(sentWrites.size(), loop.nowMs() - lastWriteMs);
         });
   }
 
@@ -315,6 +335,7 @@ final class DatabaseSession {
     }
     sentWrites = List.of();
     reader.onWriteRejected();
+    releasePermit(false);
     isWriting = false;
     scheduleCalls();
   }
@@ -322,7 +343,7 @@ final class DatabaseSession {
   private List<QueuedWrite> takeBatch() {
     List<QueuedWrite> batch = new ArrayList<>();
     long byteCount = 0;
-    while (!writes.isEmpty() && batch.size() < maxWriteCount) {
+    while (!writes.isEmpty() && batch.size() < batchSizer.getLimit()) {
       if (problems.hasForeignWrite(writes.element().write.key())) {
         writes.remove().callback.accept(Outcome.REJECTED);
         continue;
@@ -350,11 +371,8 @@ final class DatabaseSession {
     List<QueuedWrite> batch = sentWrites;
     List<Consumer<Outcome>> confirmed = List.copyOf(confirmations.subList(0, confirmationCount));
     confirmations.subList(0, confirmationCount).clear();
-    if (loop.nowMs() - lastWriteMs > SLOW_BATCH_MS && batch.size() > MIN_SLOW_BATCH_COUNT) {
-      maxWriteCount = Math.max(batch.size() / 2, MIN_SLOW_BATCH_COUNT);
-    } else if (!batch.isEmpty()) {
-      maxWriteCount = Math.min(2 * maxWriteCount, loop.getLimit(MAX_BATCH_COUNT));
-    }
+    batchSizer.recordSuccess(batch.size(), loop.nowMs() - lastWriteMs);
+    releasePermit(true);
     sentWrites = List.of();
     snapshotTime = commitTime;
     isVerified = true;
@@ -377,6 +395,8 @@ final class DatabaseSession {
     sentWrites = List.of();
     isVerified = false;
     isWriting = true;
+    releasePermit(false);
+    permit.release();
     reader.onCallsAbandoned();
     problems.recordRestart();
     cache.invalidateAll();

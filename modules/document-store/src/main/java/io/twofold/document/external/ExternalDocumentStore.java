@@ -92,6 +92,7 @@ public final class ExternalDocumentStore
   public ExternalDocumentStore(
       ReplicatedStore log,
       DocumentDatabase database,
+      FlushLimiter flushLimiter,
       Supplier<Catalog> catalog,
       BodyWorker worker,
       BodyWindows windows,
@@ -107,9 +108,16 @@ public final class ExternalDocumentStore
     this.problems = new DataProblems(collections);
     this.session =
         new DatabaseSession(
-            log, database, collections, health, problems, attachmentValidator, this::isDrained);
+            log,
+            database,
+            flushLimiter.createPermit(),
+            collections,
+            health,
+            problems,
+            attachmentValidator,
+            this::isDrained);
     this.absentVersions = new AbsentVersions(loop, session.issueVersion());
-    this.changes = new UnflushedChanges(log, memory, account);
+    this.changes = new UnflushedChanges(log, memory, account, session.reads);
     this.flusher = new ChangeFlusher(this, changes);
     this.projections = new ProjectionQueue(worker, session);
     this.planner = new PatchPlanner(this, worker, windows);
@@ -120,7 +128,9 @@ public final class ExternalDocumentStore
         new WriteBehind.Options(
             MIN_FLUSH_DELAY_MS,
             REPORT_INTERVAL_MS,
-            loop.getLimit(DatabaseSession.MAX_BATCH_COUNT),
+            Math.min(
+                DatabaseSession.MIN_SLOW_BATCH_COUNT,
+                loop.getLimit(DatabaseSession.MAX_BATCH_COUNT)),
             DatabaseMonitor.LOADING_DOCUMENTS);
     this.writeBehind = new WriteBehind(log, options, this, changes, session.fence, health);
   }

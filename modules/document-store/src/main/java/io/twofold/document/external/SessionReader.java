@@ -32,6 +32,7 @@ final class SessionReader {
   private final DataProblems problems;
   private final RecordCache cache;
   private final ReadQueue reads;
+  private final BatchSizer batchSizer;
   private final Predicate<Integer> isDrained;
 
   /** The collections in the last result of {@link #checkForeignWrites}. */
@@ -68,6 +69,9 @@ final class SessionReader {
     this.calls = session.calls;
     this.cache = session.cache;
     this.reads = session.reads;
+    this.batchSizer =
+        new BatchSizer(
+            DatabaseSession.MIN_SLOW_BATCH_COUNT, loop.getLimit(DatabaseSession.MAX_BATCH_COUNT));
     this.database = database;
     this.collections = collections;
     this.problems = problems;
@@ -167,9 +171,7 @@ final class SessionReader {
   private void sendReads() {
     isReadScheduled = false;
     List<ByteKey> keys =
-        isCalling || !canRead()
-            ? List.of()
-            : reads.selectKeys(loop.getLimit(DatabaseSession.MAX_BATCH_COUNT));
+        isCalling || !canRead() ? List.of() : reads.selectKeys(batchSizer.getLimit());
     if (keys.isEmpty()) {
       session.scheduleCalls();
       return;
@@ -177,11 +179,18 @@ final class SessionReader {
     isCalling = true;
     overlappingBatches.clear();
     overlappingBatches.add(sentKeys);
+    long startMs = loop.nowMs();
     long minFence = session.fence.getMin();
     calls.await(
         database.read(session.getAppliedCatalog(), keys, DocumentDatabase.LATEST),
-        result -> onRead(keys, minFence, result),
-        problem -> keys.forEach(key -> problems.recordReadFailure(key, problem)));
+        result -> {
+          batchSizer.recordSuccess(keys.size(), loop.nowMs() - startMs);
+          onRead(keys, minFence, result);
+        },
+        problem -> {
+          batchSizer.recordFailure(keys.size(), loop.nowMs() - startMs);
+          keys.forEach(key -> problems.recordReadFailure(key, problem));
+        });
   }
 
   private void onRead(List<ByteKey> keys, long minFence, ReadResult result) {

@@ -37,6 +37,7 @@ final class UnflushedChanges implements WriteBuffer {
 
   private final EventLoop loop;
   private final TransientLog records;
+  private final ReadQueue reads;
   private final InheritedMemory inherited;
   private final ByteBudget.Account account;
   private final Map<ByteKey, List<Change>> changesByKey = new HashMap<>();
@@ -44,8 +45,11 @@ final class UnflushedChanges implements WriteBuffer {
   private final OldestWriteTime oldestWrite;
   private boolean isRecovered;
   private long patchBytes;
+  private long flushedCount;
 
-  UnflushedChanges(ReplicatedStore log, MemoryPlan memory, ByteBudget.Account account) {
+  UnflushedChanges(
+      ReplicatedStore log, MemoryPlan memory, ByteBudget.Account account, ReadQueue reads) {
+    this.reads = reads;
     this.inherited = new InheritedMemory(log, memory);
     this.account = account;
     this.loop = log.loop();
@@ -102,6 +106,7 @@ final class UnflushedChanges implements WriteBuffer {
     while (!changes.isEmpty()
         && changes.getFirst().version() <= version
         && (changes.size() > 1 || !changes.getFirst().result().hasAttachment())) {
+      flushedCount += changes.getFirst().patch().isEmpty() ? 0 : 1;
       removeRecord(changes.removeFirst());
     }
     if (changes.isEmpty()) {
@@ -134,7 +139,14 @@ final class UnflushedChanges implements WriteBuffer {
   @Override
   public Backlog measureBacklog() {
     LongSummaryStatistics times = summarizeTimes();
-    return new Backlog(times.getCount(), times.getCount() == 0 ? 0 : loop.nowMs() - times.getMin());
+    return new Backlog(
+        times.getCount(), times.getCount() == 0 ? 0 : loop.nowMs() - times.getMin(), flushedCount);
+  }
+
+  /** A prepare reads its record before it adds an intent, so those reads count too. */
+  @Override
+  public long getAdmittedCount() {
+    return (long) entriesByVersion.size() + reads.getKeyCount();
   }
 
   @Override

@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
  * backpressure and the reported state. An {@link Adapter} has the formats and makes the calls.
  */
 public final class WriteBehind {
-  /** A database that works, but is this far behind, gets no further writes. */
-  private static final long MAX_FLUSH_LAG_MS = 3_000;
-
   /** The part that is specific to rows or to documents. */
   public interface Adapter {
     /** Starts to write what is due. Calls {@link #requestFlush} for what must wait. */
@@ -41,11 +38,11 @@ public final class WriteBehind {
    *
    * @param minFlushDelayMs for how long a write on an idle shard waits for others to share its
    *     batch
-   * @param batchWriteCount how many writes one call takes
+   * @param minBacklogCount how many unflushed writes the shard admits, whatever their lag
    * @param restoreMessage the problem to report while restored records are loaded
    */
   public record Options(
-      long minFlushDelayMs, long pollIntervalMs, int batchWriteCount, String restoreMessage) {}
+      long minFlushDelayMs, long pollIntervalMs, int minBacklogCount, String restoreMessage) {}
 
   private enum Phase {
     STARTING,
@@ -60,10 +57,10 @@ public final class WriteBehind {
   private final FenceRange fence;
   private final DatabaseHealth health;
   private final FlushTimer flushTimer;
+  private final BacklogLimit backlogLimit;
 
   private DatabaseMonitor monitor = (_, _) -> {};
   private Phase phase = Phase.STARTING;
-  private boolean isLagging;
 
   public WriteBehind(
       ReplicatedStore log,
@@ -79,6 +76,7 @@ public final class WriteBehind {
     this.fence = fence;
     this.health = health;
     this.flushTimer = new FlushTimer(log.loop(), options.minFlushDelayMs(), this::flushNow);
+    this.backlogLimit = new BacklogLimit(options.minBacklogCount());
   }
 
   /** Starts to poll the adapter and to report, until the leadership ends. */
@@ -123,6 +121,9 @@ public final class WriteBehind {
     flushTimer.recordWrite();
     if (isBatchFull) {
       flushTimer.scheduleWithin(0);
+    } else if (backlogLimit.isActive()) {
+      // Writers may wait for this flush, and a busy database forms large batches by itself.
+      requestPromptFlush();
     }
   }
 
@@ -143,7 +144,9 @@ public final class WriteBehind {
 
   /** Returns, in constant time, whether the shard should prepare no further write for now. */
   public boolean isCongested() {
-    return isLagging || buffer.isFull() || log.isCongested();
+    return backlogLimit.isExceededBy(buffer.getAdmittedCount())
+        || buffer.isFull()
+        || log.isCongested();
   }
 
   /** Returns why the shard does not serve yet, apart from any problem. */
@@ -160,10 +163,11 @@ public final class WriteBehind {
     Problem problem = adapter.findProblem();
     health.logProblem(problem == null ? null : problem.message());
     // The writes of one blocked table age without limit, and must not stop those of the others.
-    isLagging =
-        problem == null
-            && backlog.lagMs() > MAX_FLUSH_LAG_MS
-            && backlog.writeCount() > options.batchWriteCount();
+    if (problem == null || problem.delay() == Delay.SLOW_CALL) {
+      backlogLimit.update(backlog, buffer.getAdmittedCount(), log.loop().nowMs());
+    } else {
+      backlogLimit.reset(backlog);
+    }
     problem = problem != null ? problem : findStartProblem();
     monitor.report(
         log.shard(),

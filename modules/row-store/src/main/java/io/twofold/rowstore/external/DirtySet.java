@@ -48,6 +48,7 @@ final class DirtySet implements WriteBuffer {
 
   private long batchTimeMs;
   private long byteCount;
+  private long flushedCount;
 
   private static final class Row {
     final ByteKey key;
@@ -132,7 +133,13 @@ final class DirtySet implements WriteBuffer {
 
   @Override
   public Backlog measureBacklog() {
-    return new Backlog(rows.size(), rows.isEmpty() ? 0 : store.loop().nowMs() - getOldestTimeMs());
+    return new Backlog(
+        rows.size(), rows.isEmpty() ? 0 : store.loop().nowMs() - getOldestTimeMs(), flushedCount);
+  }
+
+  @Override
+  public long getAdmittedCount() {
+    return rows.size();
   }
 
   @Override
@@ -184,6 +191,7 @@ final class DirtySet implements WriteBuffer {
         store.deleteTransient(row.recordKey);
       }
     }
+    flushedCount += batch.size();
     batch.clear();
     oldestWrite.setTimeMs(getOldestTimeMs());
     return clearedRows;

@@ -14,11 +14,13 @@ import io.twofold.simulation.SimulatedNode;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.simulation.store.SimulatedStore;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class WriteBehindTest {
-  private record FixedAdapter(Backlog backlog, boolean hasBlockedTable)
+  private record FixedAdapter(
+      Backlog backlog, boolean hasBlockedTable, AtomicInteger admittedSinceReport)
       implements WriteBehind.Adapter, WriteBuffer {
     @Override
     public boolean isFlushed() {
@@ -52,6 +54,11 @@ class WriteBehindTest {
     }
 
     @Override
+    public long getAdmittedCount() {
+      return backlog.writeCount() + admittedSinceReport.get();
+    }
+
+    @Override
     public boolean isFull() {
       return false;
     }
@@ -59,29 +66,32 @@ class WriteBehindTest {
 
   @ParameterizedTest
   @CsvSource({
-    "11, 3001, false, true",
-    "11, 3000, false, false",
-    "10, 3001, false, false",
-    "11, 3001, true, false"
+    "10, 2001, false, true",
+    "10, 2000, false, false",
+    "9, 2001, false, false",
+    "10, 2001, true, false"
   })
-  void lagCongestsOnlyAWorkingDatabaseWithSeveralBatchesToWrite(
+  void lagLimitsOnlyTheBacklogOfAWorkingDatabaseAboveItsMinimum(
       long writeCount, long lagMs, boolean hasBlockedTable, boolean expected) {
     SimulatedWorld world = new SimulatedWorld(1);
     SimulatedNode node = world.addNode(0, _ -> {});
     SimulatedStore log =
         new SimulatedStore(ShardId.of(Role.ROW, 0), 1, node.loop(), new TreeMap<>());
     FixedAdapter adapter =
-        new FixedAdapter(new WriteBuffer.Backlog(writeCount, lagMs), hasBlockedTable);
+        new FixedAdapter(
+            new WriteBuffer.Backlog(writeCount, lagMs, 0), hasBlockedTable, new AtomicInteger());
     WriteBehind writeBehind =
         new WriteBehind(
             log,
-            new WriteBehind.Options(50, 100, /* batchWriteCount= */ 10, "restoring"),
+            new WriteBehind.Options(50, 100, /* minBacklogCount= */ 10, "restoring"),
             adapter,
             adapter,
             new FenceRange(log, null, 0),
             new DatabaseHealth(log.loop(), log.shard(), "database"));
 
     writeBehind.reportState();
+    assertThat(writeBehind.isCongested()).isFalse();
+    adapter.admittedSinceReport().incrementAndGet();
 
     assertThat(writeBehind.isCongested()).isEqualTo(expected);
   }

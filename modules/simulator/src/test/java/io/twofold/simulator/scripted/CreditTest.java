@@ -25,11 +25,10 @@ final class CreditTest extends ScriptedCluster {
     startCluster(StoreKind.DOCUMENTS, "document_store_servers=1");
     Tally row = createTallyInOtherStore();
     cluster.getDocumentDatabase().setWriteDurationMs(1_800);
-    commit(
-        IntStream.range(0, 8_000)
-            .mapToObj(index -> new Operation.DocumentPut(StoreKind.COLLECTION, "k" + index, "{}"))
-            .toArray(Operation[]::new));
+    commitDocuments("a", 8_000);
     world.runFor(3_300);
+    // The flushes since the lag passed its limit have made room for fewer than these.
+    commitDocuments("b", 4_000);
     List<Envelope> prepares = new ArrayList<>();
     network.drop(
         Messages.matchRequests(ParticipantRequest.Execute.class, first.shard())
@@ -44,6 +43,14 @@ final class CreditTest extends ScriptedCluster {
     cluster.getDocumentDatabase().setWriteDurationMs(0);
     assertThat(waitFor(writer).status()).isEqualTo(Status.COMMITTED);
     assertThat(readCounts(row, first)).containsExactly(1L, 1L);
+  }
+
+  private void commitDocuments(String keyPrefix, int count) {
+    commit(
+        IntStream.range(0, count)
+            .mapToObj(
+                index -> new Operation.DocumentPut(StoreKind.COLLECTION, keyPrefix + index, "{}"))
+            .toArray(Operation[]::new));
   }
 
   @Test

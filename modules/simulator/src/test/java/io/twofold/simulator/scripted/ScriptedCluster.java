@@ -52,6 +52,7 @@ abstract class ScriptedCluster {
   SimulatedCluster cluster;
   StoreKind store;
   int coordinatorShardCount = 1;
+  int documentShardCount = 2;
   int replicationFactor = 3;
   NodeLayout nodeLayout = NodeLayout.ONE_ZONE;
   List<List<Role>> nodeRoles =
@@ -88,7 +89,7 @@ abstract class ScriptedCluster {
             SimulatedCluster.createConfig(
                 nodeRoles,
                 nodeLayout,
-                new ShardCounts(coordinatorShardCount, 2, 2),
+                new ShardCounts(coordinatorShardCount, 2, documentShardCount),
                 replicationFactor,
                 settings),
             1);

@@ -1,0 +1,74 @@
+package io.twofold.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.model.Operation;
+import io.twofold.simulator.SimulatedDocumentDatabase;
+import org.junit.jupiter.api.Test;
+
+/** Commits continue at the rate of a database that cannot take the load (R190, R191). */
+final class DatabaseOverloadTest extends ScriptedCluster {
+  private static final int TIMEOUT_MS = 2_000;
+  private static final int ARRIVAL_INTERVAL_MS = 10;
+
+  private int requestCount;
+  private int commitCount;
+
+  @Test
+  void commitsFollowTheDatabaseWhenTwiceItsCapacityIsOffered() {
+    startLoad(/* capacity= */ 300, /* requestsPerSecond= */ 600);
+    world.runFor(15_000);
+
+    assertThat(countCommitsFor(15_000)).isBetween(15 * 300 * 9 / 10, 15 * 300);
+  }
+
+  @Test
+  void commitsFollowACapacityThatFallsTwentyfoldAndRisesAgain() {
+    startLoad(/* capacity= */ 1_200, /* requestsPerSecond= */ 800);
+    world.runFor(8_000);
+
+    setCapacity(60);
+    // The flushes that were running time out once, and their documents are read again.
+    world.runFor(12_000);
+    for (int period = 0; period < 3; period++) {
+      assertThat(countCommitsFor(8_000)).isGreaterThan(8 * 60 * 9 / 10);
+    }
+
+    setCapacity(1_200);
+    world.runFor(10_000);
+    assertThat(countCommitsFor(2_000)).isGreaterThan(2 * 800 * 99 / 100);
+  }
+
+  private void startLoad(int capacity, int requestsPerSecond) {
+    documentShardCount = 12;
+    startCluster(StoreKind.DOCUMENTS, "document_store_servers=1");
+    setCapacity(capacity);
+    sendRequests(requestsPerSecond * ARRIVAL_INTERVAL_MS / 1_000);
+  }
+
+  /** Each request has a document of its own, which is read once and written once. */
+  private void setCapacity(int commitsPerSecond) {
+    cluster
+        .getDocumentDatabase()
+        .setCapacity(commitsPerSecond * (1 + SimulatedDocumentDatabase.READS_PER_WRITE));
+  }
+
+  private void sendRequests(int count) {
+    for (int index = 0; index < count; index++) {
+      String key = "k" + requestCount++;
+      submit(
+              createOneShot(
+                  createId(),
+                  TIMEOUT_MS,
+                  new Operation.DocumentPut(StoreKind.COLLECTION, key, "{}")))
+          .thenAccept(reply -> commitCount += reply.isCommitted() ? 1 : 0);
+    }
+    world.schedule(ARRIVAL_INTERVAL_MS, () -> sendRequests(count));
+  }
+
+  private int countCommitsFor(int durationMs) {
+    commitCount = 0;
+    world.runFor(durationMs);
+    return commitCount;
+  }
+}

@@ -81,4 +81,4 @@ of 16 shards twice, to execute and to confirm.
 
 ## Unique indexes
 
-Not built. A write would need a probe on every shard beside its own command, and the build a search for duplicates. The stored definition reserves a field, and the entries need no change.
+They followed in the next release, with no change of the entries: see [constraints](constraints.md).

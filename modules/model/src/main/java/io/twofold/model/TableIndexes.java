@@ -82,6 +82,10 @@ public record TableIndexes(
         ErrorCode.UNKNOWN_INDEX, "table " + tableName + ": unknown index " + indexName);
   }
 
+  public boolean hasConstraint() {
+    return hasForeignKey() || definitions.stream().anyMatch(Index::isUnique);
+  }
+
   /** Returns whether the table references a table, or another references it. */
   public boolean hasForeignKey() {
     return !childTables.isEmpty()

@@ -1,5 +1,6 @@
 package io.twofold.topology.metadata;
 
+import io.twofold.model.TableIndexes;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.twofold.api.SchemaProtos;
 import io.twofold.api.v1.Proto;
@@ -22,24 +23,39 @@ import java.util.Map;
  * its own, so later formats put zeros where it has {@code version} and {@code nextId}. Format 2
  * lacks some fields, and format 3 only {@code attached_version}. Format 4 has {@code store_imports}
  * in place of {@code imports}, and no {@code detachments}. Format 6 is format 5 followed by a
- * {@link ShardMap}. A catalog with the founding map has format 5.
+ * {@link ShardMap}. A catalog with the founding map has format 5. Format 7 has an optional map,
+ * and marks definitions that release 0.5.0 would ignore.
  */
 public final class CatalogCodec {
   private static final int FORMAT_VERSION = 5;
   private static final int SHARD_MAP_FORMAT_VERSION = 6;
 
+  private static final int VERSION_6_FORMAT_VERSION = 7;
+
   private CatalogCodec() {}
 
   public static void encode(Catalog catalog, ByteWriter writer) {
     ShardMap shardMap = catalog.changedShardMap();
+    int earlierFormat = shardMap == null ? FORMAT_VERSION : SHARD_MAP_FORMAT_VERSION;
+    boolean isLatestFormat = needsClusterVersion6(catalog);
     writer
         .writeByte(0)
         .writeByte(0)
-        .writeByte(shardMap == null ? FORMAT_VERSION : SHARD_MAP_FORMAT_VERSION)
+        .writeByte(isLatestFormat ? VERSION_6_FORMAT_VERSION : earlierFormat)
         .writeBytes(SchemaProtos.toProto(catalog).toByteArray());
+    if (isLatestFormat) {
+      writer.writeBoolean(shardMap != null);
+    }
     if (shardMap != null) {
       encodeShardMap(shardMap, writer);
     }
+  }
+
+  /** Backups and the archive hold the catalog, so the previous release refuses those too (R166). */
+  private static boolean needsClusterVersion6(Catalog catalog) {
+    return catalog.tables().values().stream().anyMatch(table -> table.indexes().hasConstraint())
+        || catalog.collections().values().stream()
+            .anyMatch(collection -> !collection.indexes().equals(TableIndexes.NONE));
   }
 
   public static Catalog decode(ByteReader reader) {
@@ -49,16 +65,16 @@ public final class CatalogCodec {
       return decodeFormat1(version, nextId, reader);
     }
     int formatVersion = reader.readByte();
-    if (formatVersion < 2 || formatVersion > SHARD_MAP_FORMAT_VERSION) {
+    if (formatVersion < 2 || formatVersion > VERSION_6_FORMAT_VERSION) {
       throw new DecodingException(
           "catalog has format version "
               + formatVersion
               + ", expected 2 to "
-              + SHARD_MAP_FORMAT_VERSION);
+              + VERSION_6_FORMAT_VERSION);
     }
     try {
       Catalog catalog = SchemaProtos.fromProto(Proto.Catalog.parseFrom(reader.readBytes()));
-      return formatVersion == SHARD_MAP_FORMAT_VERSION
+      return formatVersion == SHARD_MAP_FORMAT_VERSION || (formatVersion == VERSION_6_FORMAT_VERSION && reader.readBoolean())
           ? catalog.withShardMap(decodeShardMap(reader))
           : catalog;
     } catch (InvalidProtocolBufferException e) {

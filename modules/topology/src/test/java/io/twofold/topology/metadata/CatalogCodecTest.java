@@ -1,5 +1,9 @@
 package io.twofold.topology.metadata;
 
+import io.twofold.model.TableSchema;
+import io.twofold.model.ColumnType;
+import io.twofold.model.Column;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.Catalog;
@@ -33,6 +37,27 @@ class CatalogCodecTest {
     Catalog catalog = CATALOG.withVersion(4).withShardMap(map);
 
     assertThat(CatalogCodec.decode(new ByteReader(encodeCatalog(catalog)))).isEqualTo(catalog);
+  }
+
+  /** R166. */
+  @Test
+  void constraintNeedsFormat7() {
+    List<String> columns = List.of("id");
+    TableSchema schema =
+        new TableSchema("cars", columns, List.of(), List.of(Column.of("id", ColumnType.INT64)));
+    Catalog plain = CATALOG.apply(new SchemaChange.CreateTable(schema));
+    Catalog constrained =
+        plain.apply(
+            new SchemaChange.AdoptIndex(
+                new SchemaChange.AddIndex("cars", "by_id", columns, true, "cars")));
+    ShardMap map = FOUNDING_MAP.withSplit(ShardId.of(Role.ROW, 3), 2);
+
+    assertThat(encodeCatalog(plain.apply(new SchemaChange.AddIndex("cars", "by_id", columns))))
+        .startsWith(0, 0, 5);
+    for (Catalog catalog : List.of(constrained, constrained.withShardMap(map))) {
+      assertThat(encodeCatalog(catalog)).startsWith(0, 0, 7);
+      assertThat(CatalogCodec.decode(new ByteReader(encodeCatalog(catalog)))).isEqualTo(catalog);
+    }
   }
 
   private static byte[] encodeCatalog(Catalog catalog) {

@@ -13,8 +13,9 @@ final class IndexProtos {
   static void encodeChange(SchemaChange.IndexChange change, Proto.SchemaChange.Builder proto) {
     if (change instanceof SchemaChange.AddIndex add) {
       Proto.AddIndex.Builder addition =
-          proto
-              .getAddIndexBuilder()
+          (add.isUnique() || add.parentTable() != null
+                  ? proto.getAddConstraintBuilder()
+                  : proto.getAddIndexBuilder())
               .setTable(add.table())
               .setName(add.name())
               .addAllColumns(add.columns())

@@ -198,6 +198,7 @@ public final class SchemaProtos {
       case DETACH_TABLE -> new SchemaChange.DetachTable(proto.getDetachTable());
       case DETACH_COLLECTION -> new SchemaChange.DetachCollection(proto.getDetachCollection());
       case DROP_COLLECTION -> new SchemaChange.DropCollection(proto.getDropCollection());
+      case ADD_CONSTRAINT -> IndexProtos.fromProto(proto.getAddConstraint());
       case ADD_INDEX -> IndexProtos.fromProto(proto.getAddIndex());
       case DROP_INDEX -> IndexProtos.fromProto(proto.getDropIndex());
       case SET_EXPIRY -> ExpiryProtos.fromProto(proto.getSetExpiry());

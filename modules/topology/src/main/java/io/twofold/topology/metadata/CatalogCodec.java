@@ -1,6 +1,5 @@
 package io.twofold.topology.metadata;
 
-import io.twofold.model.TableIndexes;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.twofold.api.SchemaProtos;
 import io.twofold.api.v1.Proto;
@@ -10,6 +9,7 @@ import io.twofold.model.ColumnType;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
+import io.twofold.model.TableIndexes;
 import io.twofold.model.TableSchema;
 import io.twofold.replication.ValueCodec;
 import io.twofold.runtime.ByteReader;
@@ -23,8 +23,8 @@ import java.util.Map;
  * its own, so later formats put zeros where it has {@code version} and {@code nextId}. Format 2
  * lacks some fields, and format 3 only {@code attached_version}. Format 4 has {@code store_imports}
  * in place of {@code imports}, and no {@code detachments}. Format 6 is format 5 followed by a
- * {@link ShardMap}. A catalog with the founding map has format 5. Format 7 has an optional map,
- * and marks definitions that release 0.5.0 would ignore.
+ * {@link ShardMap}. A catalog with the founding map has format 5. Format 7 has an optional map, and
+ * marks definitions that release 0.5.0 would ignore.
  */
 public final class CatalogCodec {
   private static final int FORMAT_VERSION = 5;
@@ -74,7 +74,8 @@ public final class CatalogCodec {
     }
     try {
       Catalog catalog = SchemaProtos.fromProto(Proto.Catalog.parseFrom(reader.readBytes()));
-      return formatVersion == SHARD_MAP_FORMAT_VERSION || (formatVersion == VERSION_6_FORMAT_VERSION && reader.readBoolean())
+      return formatVersion == SHARD_MAP_FORMAT_VERSION
+              || (formatVersion == VERSION_6_FORMAT_VERSION && reader.readBoolean())
           ? catalog.withShardMap(decodeShardMap(reader))
           : catalog;
     } catch (InvalidProtocolBufferException e) {

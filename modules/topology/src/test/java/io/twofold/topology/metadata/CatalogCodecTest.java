@@ -1,19 +1,19 @@
 package io.twofold.topology.metadata;
 
-import io.twofold.model.TableSchema;
-import io.twofold.model.ColumnType;
-import io.twofold.model.Column;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.Catalog;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
+import io.twofold.model.TableSchema;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CatalogCodecTest {

@@ -1,0 +1,97 @@
+package io.twofold.cli;
+
+import static io.twofold.cli.CommandRun.run;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Operation;
+import io.twofold.model.Request;
+import io.twofold.model.TableSchema;
+import io.twofold.model.TransactionError;
+import io.twofold.model.Value;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Unique indexes and foreign keys through the commands and HTTP, and in an export. */
+@Timeout(120)
+class ConstraintCommandsTest {
+  private static final TableSchema DRIVERS =
+      new TableSchema(
+          "drivers",
+          List.of("id"),
+          List.of(),
+          List.of(
+              Column.of("id", ColumnType.INT64),
+              Column.of("licence", ColumnType.STRING),
+              Column.of("mentor", ColumnType.INT64)));
+
+  @TempDir Path directory;
+
+  @Test
+  void constraintsAreAddedAndSurviveAnExport() throws Exception {
+    Path backup = directory.resolve("backup");
+    try (SingleNodeCluster source = startCluster("source")) {
+      source.client.createTable(DRIVERS);
+      assertThat(findErrorCode(source, "load", putDriver(1, "A", 2), putDriver(2, "A", 1)))
+          .isNull();
+      runOn(source, "table add-index drivers by_licence licence --unique")
+          .assertFailure("row (id=1) and row (id=2) both have", "has been dropped");
+      runOn(source, "table add-index drivers by_licence licence --references drivers")
+          .assertFailure("expected the types of the key of table drivers, [id int64]");
+      assertThat(findErrorCode(source, "repair", putDriver(2, "B", 1))).isNull();
+
+      runOn(source, "table add-index drivers by_licence licence --unique").assertSuccess();
+      runOn(source, "table add-index drivers by_licence licence")
+          .assertFailure("different definition");
+      String body = "{'name':'by_mentor','columns':['mentor'],'references':'drivers'}";
+      assertThat(source.post("/v1/tables/drivers/indexes", body).text().replace('"', '\''))
+          .isEqualToIgnoringWhitespace(
+              "{'indexes':[{'name':'by_licence','columns':['licence'],'unique':true},%s]}"
+                  .formatted(body));
+      runOn(source, "backup --output " + backup).assertSuccess();
+    }
+    Path export = directory.resolve("export");
+    run("export", "--backup", backup, "--output", export).assertSuccess();
+
+    try (SingleNodeCluster copy = startCluster("copy")) {
+      runOn(copy, "import " + export).assertSuccess();
+
+      assertThat(runOn(copy, "table list-indexes drivers").assertSuccess())
+          .containsPattern("by_licence +licence +unique")
+          .containsPattern("by_mentor +mentor +references drivers");
+      assertThat(findErrorCode(copy, "duplicate", putDriver(3, "A", 1)))
+          .isEqualTo(ErrorCode.ALREADY_EXISTS);
+      assertThat(findErrorCode(copy, "orphan", putDriver(3, "C", 4)))
+          .isEqualTo(ErrorCode.CHECK_FAILED);
+    }
+  }
+
+  private SingleNodeCluster startCluster(String name) throws Exception {
+    return new SingleNodeCluster(Files.createDirectory(directory.resolve(name)));
+  }
+
+  private static CommandRun runOn(SingleNodeCluster cluster, String command) {
+    return run((Object[]) (command + " --connect " + cluster.getGrpcAddress()).split(" "));
+  }
+
+  private static ErrorCode findErrorCode(
+      SingleNodeCluster cluster, String id, Operation... writes) {
+    TransactionError error =
+        cluster.client.submit(new Request.OneShot(id, List.of(writes))).join().error();
+    return error == null ? null : error.code();
+  }
+
+  private static Operation putDriver(long id, String licence, long mentor) {
+    return new Operation.RowPut(
+        "drivers",
+        Map.of("id", Value.of(id)),
+        Map.of("licence", Value.of(licence), "mentor", Value.of(mentor)));
+  }
+}

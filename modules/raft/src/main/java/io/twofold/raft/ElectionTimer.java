@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
  * An election timeout. The followers of a silent leader time out in their order of preference, so
  * that they do not split the vote. Without a leader, the timeout is random, and longer by the round
  * trip between zones. A replica whose campaign is deferred times out after all others.
+ *
+ * <p>The timeout tells a dead leader from a slow one, so it is skipped for one that is known to be
+ * down (R155).
  */
 final class ElectionTimer {
   private final ReplicaState state;
@@ -15,6 +18,7 @@ final class ElectionTimer {
   private final int timeoutTicks;
   private int leaderNodeId = ReplicaState.NO_NODE;
   private int elapsedTicks;
+  private boolean isLeaderDown;
   private @Nullable Cancellable expiry;
 
   /** Creates a timer of {@code multiplier} election timeouts. */
@@ -30,12 +34,16 @@ final class ElectionTimer {
 
   /** Counts a tick. A replica whose disk is behind could not lead, so it lets others go first. */
   void onTick() {
-    if (elapsedTicks < timeoutTicks) {
+    if (!isLeaderDown && leaderNodeId != ReplicaState.NO_NODE && state.loop.isPeerDown(leaderNodeId)) {
+      reset();
+      isLeaderDown = true;
+      elapsedTicks = timeoutTicks;
+    } else if (elapsedTicks < timeoutTicks) {
       elapsedTicks++;
     }
     if (elapsedTicks == timeoutTicks && expiry == null && state.getTicksSinceSync() <= 1) {
       int timeoutCount =
-          state.getCampaignDelay().countTimeouts(leaderNodeId != ReplicaState.NO_NODE);
+          state.getCampaignDelay().countTimeouts(leaderNodeId != ReplicaState.NO_NODE && !isLeaderDown);
       long deferralMs = state.timing.tickMs() * timeoutTicks * timeoutCount;
       expiry = state.loop.schedule(drawDelayMs() + deferralMs, this::expire);
     }
@@ -47,6 +55,7 @@ final class ElectionTimer {
 
   void reset() {
     elapsedTicks = 0;
+    isLeaderDown = false;
     if (expiry != null) {
       expiry.cancel();
       expiry = null;

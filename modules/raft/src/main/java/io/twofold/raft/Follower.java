@@ -56,7 +56,8 @@ final class Follower implements RaftRole {
   @Override
   public boolean hasLiveLeader() {
     return leaderNodeId != ReplicaState.NO_NODE
-        && electionTimer.getElapsedTicks() < state.timing.leaderLeaseTicks();
+        && electionTimer.getElapsedTicks() < state.timing.leaderLeaseTicks()
+        && !state.loop.isPeerDown(leaderNodeId);
   }
 
   @Override

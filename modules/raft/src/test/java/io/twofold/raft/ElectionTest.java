@@ -4,6 +4,7 @@ import static io.twofold.simulation.CrashMode.POWER_LOSS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.simulation.Interceptor;
+import io.twofold.simulation.CrashMode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -42,6 +43,25 @@ class ElectionTest {
     }
     Collections.sort(durationsMs);
     assertThat(durationsMs.getLast()).isLessThan(360);
+  }
+
+  /** R155. */
+  @Test
+  void leaderWhoseHostRefusesConnectionsIsReplacedWithoutATimeout() {
+    for (int seed = 0; seed < 20; seed++) {
+      RaftCluster cluster = RaftCluster.startWithLeader(seed);
+      cluster.network.setReportsRefusals(true);
+      for (int nodeId = 2; nodeId <= 3; nodeId++) {
+        cluster.getGroup(nodeId).setCampaignDelay(new CampaignDelay(false, 4, 0));
+      }
+      cluster.world.runFor(seed * 3L);
+      long crashMs = cluster.world.nowMs();
+      cluster.getNode(1).crash(CrashMode.PROCESS_KILL);
+
+      assertThat(cluster.awaitLeader()).isEqualTo(2);
+      assertThat(cluster.world.nowMs() - crashMs).isLessThan(100);
+      assertThat(cluster.getCounter("elections")).isEqualTo(2);
+    }
   }
 
   @Test

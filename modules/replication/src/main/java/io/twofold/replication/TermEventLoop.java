@@ -127,6 +127,11 @@ final class TermEventLoop implements EventLoop {
   }
 
   @Override
+  public boolean isPeerDown(int peerNodeId) {
+    return loop.isPeerDown(peerNodeId);
+  }
+
+  @Override
   public boolean hasBulkBacklog(int peerNodeId) {
     return loop.hasBulkBacklog(peerNodeId);
   }

@@ -46,6 +46,12 @@ public interface EventLoop extends Executor {
    */
   void send(int nodeId, int address, Message message);
 
+  /**
+   * Returns whether a peer has no connection, and its host has refused the latest one. Unlike
+   * silence, no pause or overload causes that: the process has ended.
+   */
+  boolean isPeerDown(int peerNodeId);
+
   /** Returns whether a transfer to or from a peer is advancing, but limited by the link. */
   boolean isLinkSaturated(int peerNodeId);
 

@@ -74,6 +74,7 @@ public final class Simulation {
     this.scenario = Scenario.draw(world.random());
     timeline.log("%s", scenario);
     world.network().setLatencyUs(100, scenario.maxLatencyUs());
+    world.network().setReportsRefusals(true);
     this.cluster = new SimulatedCluster(world, scenario.config(), scenario.loopCount());
     this.upgrades = new UpgradeInjector(cluster, timeline, seed);
     this.client = new SimulatedClient(cluster, timeline);

@@ -127,6 +127,11 @@ final class SimulatedLoop implements EventLoop {
   }
 
   @Override
+  public boolean isPeerDown(int peerNodeId) {
+    return network.isRefused(nodeId(), peerNodeId);
+  }
+
+  @Override
   public boolean hasBulkBacklog(int peerNodeId) {
     return network.hasBulkBacklog(nodeId(), peerNodeId);
   }

@@ -39,6 +39,7 @@ public final class SimulatedNetwork {
   private BiPredicate<Integer, Integer> saturatedLinks = (_, _) -> false;
   private BiPredicate<Integer, Integer> bulkBacklogLinks = (_, _) -> false;
   private IntBinaryOperator linkDelaysMs = (_, _) -> 0;
+  private boolean reportsRefusals;
   private long deliveredCount;
   private long traceHash;
 
@@ -99,6 +100,21 @@ public final class SimulatedNetwork {
 
   long getOverloadMs(int nodeId) {
     return overloadsMsByNode.get(nodeId);
+  }
+
+  /** Sets whether the host of a killed process refuses connections, or else drops them. */
+  public void setReportsRefusals(boolean reportsRefusals) {
+    this.reportsRefusals = reportsRefusals;
+  }
+
+  boolean isRefused(int nodeId, int peerNodeId) {
+    SimulatedNode peer = reportsRefusals ? nodes.apply(peerNodeId) : null;
+    return peer != null
+        && peer.isKilled()
+        && !isolatedNodeIds.contains(nodeId)
+        && !isolatedNodeIds.contains(peerNodeId)
+        && !blockedLinks.contains(toLink(nodeId, peerNodeId))
+        && !blockedLinks.contains(toLink(peerNodeId, nodeId));
   }
 
   /** Drops the messages of one direction, including those in flight. */

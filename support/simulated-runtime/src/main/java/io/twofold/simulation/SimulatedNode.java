@@ -26,6 +26,7 @@ public final class SimulatedNode {
   private SimulatedSyncMarker syncMarker = new SimulatedSyncMarker(hostCount);
   private VersionRange installedRelease = VersionRange.OF_BUILD;
   private @Nullable SimulatedProcess process;
+  private @Nullable CrashMode lastCrashMode;
   private long wallClockOffsetMs;
   private long maxWorkerDelayUs = 1_000;
 
@@ -62,6 +63,11 @@ public final class SimulatedNode {
     return process != null;
   }
 
+  /** Returns whether the host runs without the process. */
+  boolean isKilled() {
+    return process == null && lastCrashMode == CrashMode.PROCESS_KILL;
+  }
+
   public boolean isPaused() {
     return process != null && process.isPaused();
   }
@@ -93,6 +99,7 @@ public final class SimulatedNode {
       process.addCountersTo(stoppedProcessCounters);
       process = null;
     }
+    lastCrashMode = mode;
     disk.cancelScheduledCrash();
     if (mode == CrashMode.POWER_LOSS) {
       disk.losePower();

@@ -35,7 +35,7 @@ final class AddressProbe extends SimpleChannelInboundHandler<ByteBuf> {
                         PeerConnection.SILENCE_TIMEOUT_MS, TimeUnit.MILLISECONDS),
                     Frames.createDecoder(),
                     probe),
-        () -> callback.accept(probe.processId));
+        _ -> callback.accept(probe.processId));
   }
 
   static String formatAddress(InetSocketAddress address) {

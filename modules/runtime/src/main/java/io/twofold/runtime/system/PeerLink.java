@@ -49,6 +49,7 @@ final class PeerLink implements FlushScheduler.Link {
   private final ArrayDeque<PeerConnection> connections = new ArrayDeque<>();
 
   private OptionalLong verifiedProcessId = OptionalLong.empty();
+  private volatile boolean isPeerDown;
   private boolean dialing;
   private long backoffNs;
   private long failureTimeNs;
@@ -170,6 +171,10 @@ final class PeerLink implements FlushScheduler.Link {
     return hasFrame;
   }
 
+  boolean isPeerDown() {
+    return isPeerDown;
+  }
+
   boolean isConnected() {
     return !connections.isEmpty();
   }
@@ -181,6 +186,7 @@ final class PeerLink implements FlushScheduler.Link {
       connections.addLast(connection);
     }
     backoffNs = 0;
+    isPeerDown = false;
     scheduleFragments();
     transport.markPending(this);
   }
@@ -193,9 +199,9 @@ final class PeerLink implements FlushScheduler.Link {
     scheduleFragments();
   }
 
-  /** Called when a dialed connection has failed or, however much later, closed. */
-  private void onDialEnded() {
+  private void onDialEnded(boolean isRefused) {
     dialing = false;
+    isPeerDown = isRefused && connections.isEmpty();
     if (connections.isEmpty()) {
       backoffNs = Math.clamp(2 * backoffNs, MIN_BACKOFF_NS, MAX_BACKOFF_NS);
       failureTimeNs = System.nanoTime();

@@ -11,6 +11,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
@@ -24,6 +25,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.MemoryPlan;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
@@ -211,7 +213,7 @@ final class PeerTransport {
    *
    * @param onEnded runs on the network thread when the connection has failed or closed
    */
-  void dial(InetSocketAddress address, Consumer<Channel> handlerInstaller, Runnable onEnded) {
+  void dial(InetSocketAddress address, Consumer<Channel> handlerInstaller, DialListener listener) {
     Bootstrap bootstrap =
         new Bootstrap()
             .group(ioLoop)
@@ -223,15 +225,23 @@ final class PeerTransport {
         () ->
             bootstrap
                 .connect(new InetSocketAddress(address.getHostString(), address.getPort()))
-                .addListener((ChannelFuture attempt) -> onDialCompleted(attempt, onEnded)));
+                .addListener((ChannelFuture attempt) -> onDialCompleted(attempt, listener)));
   }
 
-  private void onDialCompleted(ChannelFuture attempt, Runnable onEnded) {
+  /** Is called when a dialed connection has failed or, however much later, closed. */
+  interface DialListener {
+    void onDialEnded(boolean isRefused);
+  }
+
+  private void onDialCompleted(ChannelFuture attempt, DialListener listener) {
     if (attempt.isSuccess()) {
-      attempt.channel().closeFuture().addListener(_ -> onEnded.run());
+      attempt.channel().closeFuture().addListener(_ -> listener.onDialEnded(/* isRefused= */ false));
     } else if (!ioLoop.isShuttingDown()) {
+      boolean isRefused =
+          attempt.cause() instanceof ConnectException
+              && !(attempt.cause() instanceof ConnectTimeoutException);
       // A failure to create the socket is reported on one of Netty's global threads.
-      ioLoop.execute(onEnded);
+      ioLoop.execute(() -> listener.onDialEnded(isRefused));
     }
   }
 
@@ -279,6 +289,11 @@ final class PeerTransport {
   boolean isConnected(int nodeId) {
     PeerLink link = links.get(nodeId);
     return link != null && link.isConnected();
+  }
+
+  boolean isPeerDown(int nodeId) {
+    PeerLink link = links.get(nodeId);
+    return link != null && link.isPeerDown();
   }
 
   boolean isSaturated(int nodeId) {

@@ -163,6 +163,11 @@ final class SystemEventLoop implements EventLoop {
   }
 
   @Override
+  public boolean isPeerDown(int peerNodeId) {
+    return outbox.getTransport().isPeerDown(peerNodeId);
+  }
+
+  @Override
   public boolean hasBulkBacklog(int peerNodeId) {
     return outbox.getTransport().hasBulkBacklog(peerNodeId);
   }

@@ -321,6 +321,29 @@ class SystemRuntimeTest {
   }
 
   @Test
+  void peerIsDownOnlyWhileItsHostRefusesConnections() throws Exception {
+    SystemRuntime sender = startNode(1);
+    SystemRuntime receiver = startNode(2);
+    EventLoop loop = sender.loops().getFirst();
+    connect(sender, 2, receiver);
+    send(sender, 2, new byte[] {1});
+    received.take();
+    assertThat(loop.isPeerDown(2)).isFalse();
+
+    receiver.close();
+    while (!loop.isPeerDown(2)) {
+      send(sender, 2, new byte[] {2});
+      assertThat(received.poll(20, TimeUnit.MILLISECONDS)).isNull();
+    }
+
+    connect(sender, 2, startNode(2));
+    while (received.poll(20, TimeUnit.MILLISECONDS) == null) {
+      send(sender, 2, new byte[] {3});
+    }
+    assertThat(loop.isPeerDown(2)).isFalse();
+  }
+
+  @Test
   void rejectsANodeOfAnotherCluster() throws Exception {
     SystemRuntime otherClusterNode = start(createOptions("other", 1, 0));
     connect(otherClusterNode, 2, startNode(2));

@@ -36,6 +36,11 @@ final class RelayingLoop implements EventLoop {
   }
 
   @Override
+  public boolean isPeerDown(int peerNodeId) {
+    return loop.isPeerDown(peerNodeId);
+  }
+
+  @Override
   public boolean hasBulkBacklog(int peerNodeId) {
     return loop.hasBulkBacklog(peerNodeId);
   }

@@ -86,17 +86,25 @@ final class DeadlockResolver {
     if (members.stream().anyMatch(member -> isLocal(member) && !isStillExecuting(member))) {
       return;
     }
+    for (PathMember member : members) {
+      if (isLocal(member) && getTransaction(member) instanceof OneShotTransaction oneShot) {
+        oneShot.onCycleFound();
+      }
+    }
     PathMember victim =
         cycle.hasVictim() ? members.getLast() : victimSelector.selectVictim(members, loop.nowMs());
     members.removeIf(member -> isLocal(member) || member.equals(victim));
     if (members.isEmpty() && isLocal(victim)) {
-      requireNonNull(coordinator.table.findAttempt(victim.attempt()))
-          .transaction
+      getTransaction(victim)
           .onRefused(new TransactionError(ErrorCode.DEADLOCK, cycle.description()));
     } else {
       members.add(victim);
       new Cycle(members, true, cycle.description()).sendToFirstMember(loop);
     }
+  }
+
+  private Transaction getTransaction(PathMember member) {
+    return requireNonNull(coordinator.table.findAttempt(member.attempt())).transaction;
   }
 
   private boolean isLocal(PathMember member) {

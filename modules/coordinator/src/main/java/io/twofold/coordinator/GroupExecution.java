@@ -53,7 +53,7 @@ final class GroupExecution {
     deadlineMs = members.stream().mapToLong(OneShotTransaction::getDeadlineMs).min().orElseThrow();
     earlyDeadlineMs = (coordinator.loop.nowMs() + deadlineMs) / 2;
     locksSharedRowFirst =
-        isRowGroup() && coordinator.deadlockHistory.hasRecentVictim(leader.groupKey);
+        isRowGroup() && coordinator.deadlockHistory.hasRecentDeadlock(leader.groupKey);
   }
 
   /** The deadline is early, unless the wait is known to be for the document that all need. */

@@ -208,8 +208,7 @@ final class OneShotTransaction extends Transaction {
   boolean locksInOrder() {
     return isRowGroupRunning()
         ? requireNonNull(group).locksSharedRowFirst
-        : hasGroupTimedOutOnRow
-            || coordinator.deadlockHistory.hasRecentVictim(work.getDocumentHash());
+        : hasGroupTimedOutOnRow || coordinator.deadlockHistory.startAttempt(work.getDocumentHash());
   }
 
   @Override
@@ -297,9 +296,8 @@ final class OneShotTransaction extends Transaction {
   @Override
   void onRefused(TransactionError error) {
     coordinator.inspector.onRefused(this, error);
-    if (error.code() == ErrorCode.DEADLOCK) {
-      coordinator.deadlockHistory.recordVictim(
-          isRowGroupRunning() ? groupKey : work.getDocumentHash());
+    if (error.code() == ErrorCode.DEADLOCK && isRowGroupRunning()) {
+      coordinator.deadlockHistory.recordDeadlock(groupKey);
     }
     if (group != null) {
       group.onRefused(error, getRetryDelayMs());
@@ -316,6 +314,13 @@ final class OneShotTransaction extends Transaction {
       return;
     }
     restart();
+  }
+
+  /** The victim may lock in order already, so each member's coordinator shard learns to. */
+  void onCycleFound() {
+    if (!isRowGroupRunning()) {
+      coordinator.deadlockHistory.recordDocumentDeadlock(work.getDocumentHash());
+    }
   }
 
   /** Aborts the attempt, and leaves the transaction idle with a new one unless it has ended. */

@@ -34,7 +34,9 @@ final class ElectionTimer {
 
   /** Counts a tick. A replica whose disk is behind could not lead, so it lets others go first. */
   void onTick() {
-    if (!isLeaderDown && leaderNodeId != ReplicaState.NO_NODE && state.loop.isPeerDown(leaderNodeId)) {
+    if (!isLeaderDown
+        && leaderNodeId != ReplicaState.NO_NODE
+        && state.loop.isPeerDown(leaderNodeId)) {
       reset();
       isLeaderDown = true;
       elapsedTicks = timeoutTicks;
@@ -43,7 +45,9 @@ final class ElectionTimer {
     }
     if (elapsedTicks == timeoutTicks && expiry == null && state.getTicksSinceSync() <= 1) {
       int timeoutCount =
-          state.getCampaignDelay().countTimeouts(leaderNodeId != ReplicaState.NO_NODE && !isLeaderDown);
+          state
+              .getCampaignDelay()
+              .countTimeouts(leaderNodeId != ReplicaState.NO_NODE && !isLeaderDown);
       long deferralMs = state.timing.tickMs() * timeoutTicks * timeoutCount;
       expiry = state.loop.schedule(drawDelayMs() + deferralMs, this::expire);
     }

@@ -3,8 +3,8 @@ package io.twofold.raft;
 import static io.twofold.simulation.CrashMode.POWER_LOSS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twofold.simulation.Interceptor;
 import io.twofold.simulation.CrashMode;
+import io.twofold.simulation.Interceptor;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

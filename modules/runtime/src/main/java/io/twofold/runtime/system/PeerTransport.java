@@ -235,7 +235,10 @@ final class PeerTransport {
 
   private void onDialCompleted(ChannelFuture attempt, DialListener listener) {
     if (attempt.isSuccess()) {
-      attempt.channel().closeFuture().addListener(_ -> listener.onDialEnded(/* isRefused= */ false));
+      attempt
+          .channel()
+          .closeFuture()
+          .addListener(_ -> listener.onDialEnded(/* isRefused= */ false));
     } else if (!ioLoop.isShuttingDown()) {
       boolean isRefused =
           attempt.cause() instanceof ConnectException

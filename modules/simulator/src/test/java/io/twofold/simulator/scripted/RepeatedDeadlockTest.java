@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
+import io.twofold.model.Role;
+import io.twofold.model.ShardId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -14,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class RepeatedDeadlockTest extends ScriptedCluster {
   private static final int STALL_MS = 1_000;
   private static final int DURATION_MS = 4_000;
+  private static final int KEY_COUNT = 100;
 
   /** Without the stall, or without the readers, about 20 transactions are pending on 3 shards. */
   private static final int MAX_PENDING_COUNT = 200;
@@ -44,6 +49,39 @@ final class RepeatedDeadlockTest extends ScriptedCluster {
 
     long pendingCount = replies.stream().filter(reply -> !reply.isDone()).count();
     assertThat(pendingCount).isLessThan(MAX_PENDING_COUNT);
+  }
+
+  /** Each pair of keys has a reader and a writer that reach the two stores in opposite orders. */
+  @Test
+  void backlogOnManyKeysNeedsNoVictimForEachKey() {
+    coordinatorShardCount = 3;
+    startCluster(StoreKind.ROWS);
+    List<Tally> rows = Stream.generate(() -> createTally(first.shard())).limit(KEY_COUNT).toList();
+    List<Tally> documents =
+        Stream.generate(this::createTallyInOtherStore).limit(KEY_COUNT).toList();
+    ShardId readerShard = ShardId.of(Role.COORDINATOR, 1);
+    int readerNodeId = getLeader(readerShard).id();
+    int rowNodeId = getLeader(first.shard()).id();
+    int writerNodeId = getLeader(COORDINATOR).id();
+    int documentNodeId = getLeader(documents.getFirst().shard()).id();
+    network.setLinkDelaysMs(
+        (senderId, receiverId) ->
+            (senderId == readerNodeId && receiverId == documentNodeId)
+                    || (senderId == writerNodeId && receiverId == rowNodeId)
+                ? 5
+                : 0);
+
+    List<CompletableFuture<Reply>> replies = new ArrayList<>();
+    for (int index = 0; index < KEY_COUNT; index++) {
+      Tally row = rows.get(index);
+      Tally document = documents.get(index);
+      replies.add(submit(createIdOn(readerShard), row.read(), document.read()));
+      replies.add(submit(createIdOn(COORDINATOR), row.increment(), document.increment()));
+      world.runFor(5);
+    }
+
+    assertThat(replies.stream().map(this::waitFor)).allMatch(Reply::isCommitted);
+    assertThat(world.getCounter("twofold.deadlock.wounds")).isBetween(1L, KEY_COUNT / 4L);
   }
 
   /** Locks the row in a first step, and writes the row and {@code document} in a second. */

@@ -211,7 +211,7 @@ final class PeerTransport {
   /**
    * Connects after resolving {@code address} on another thread, because a resolver may block.
    *
-   * @param onEnded runs on the network thread when the connection has failed or closed
+   * @param listener runs on the network thread when the connection has failed or closed
    */
   void dial(InetSocketAddress address, Consumer<Channel> handlerInstaller, DialListener listener) {
     Bootstrap bootstrap =

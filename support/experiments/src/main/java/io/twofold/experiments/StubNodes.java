@@ -31,7 +31,7 @@ import java.util.concurrent.TimeUnit;
 /** Three coordinator nodes on one thread, which answer every request as a committed check-in. */
 final class StubNodes implements AutoCloseable {
   private static final String HOST = "127.0.0.1";
-  private static final int NODE_COUNT = 3;
+  private static final int STUB_COUNT = 3;
   private static final Reply COMMITTED =
       new Reply(
           "cost1234-1234567/12@1800000000000",
@@ -51,7 +51,7 @@ final class StubNodes implements AutoCloseable {
 
   StubNodes(int delayMs) throws IOException {
     this.delayMs = delayMs;
-    for (int shardIndex = 0; shardIndex < NODE_COUNT; shardIndex++) {
+    for (int shardIndex = 0; shardIndex < STUB_COUNT; shardIndex++) {
       servers.add(
           NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
               .bossEventLoopGroup(thread)
@@ -87,7 +87,7 @@ final class StubNodes implements AutoCloseable {
 
   private void sendStatus(StreamObserver<Proto.ClusterStatus> sender) {
     Proto.ClusterStatus.Builder status =
-        Proto.ClusterStatus.newBuilder().setCoordinatorShardCount(NODE_COUNT);
+        Proto.ClusterStatus.newBuilder().setCoordinatorShardCount(STUB_COUNT);
     for (Server server : servers) {
       status
           .addNodesBuilder()

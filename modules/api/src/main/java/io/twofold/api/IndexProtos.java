@@ -28,6 +28,31 @@ final class IndexProtos {
     }
   }
 
+  static void encodeChange(
+      SchemaChange.CollectionIndexChange change, Proto.SchemaChange.Builder proto) {
+    if (change instanceof SchemaChange.AddCollectionIndex add) {
+      proto
+          .getAddCollectionIndexBuilder()
+          .setCollection(add.collection())
+          .setName(add.name())
+          .addAllPaths(add.paths())
+          .setUnique(add.isUnique());
+    } else if (change instanceof SchemaChange.DropCollectionIndex drop) {
+      proto.getDropCollectionIndexBuilder().setCollection(drop.collection()).setName(drop.name());
+    } else {
+      throw new IllegalArgumentException("only an attachment applies " + change);
+    }
+  }
+
+  static SchemaChange fromProto(Proto.AddCollectionIndex proto) {
+    return new SchemaChange.AddCollectionIndex(
+        proto.getCollection(), proto.getName(), proto.getPathsList(), proto.getUnique());
+  }
+
+  static SchemaChange fromProto(Proto.DropCollectionIndex proto) {
+    return new SchemaChange.DropCollectionIndex(proto.getCollection(), proto.getName());
+  }
+
   static SchemaChange fromProto(Proto.AddIndex proto) {
     return new SchemaChange.AddIndex(
         proto.getTable(),

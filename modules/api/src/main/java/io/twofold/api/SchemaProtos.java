@@ -60,6 +60,8 @@ public final class SchemaProtos {
       Optional.ofNullable(bounds.max()).map(ValueWire::toProto).ifPresent(builder::setMax);
     } else if (change instanceof SchemaChange.ExpiryChange expiry) {
       ExpiryProtos.encodeChange(expiry, proto);
+    } else if (change instanceof SchemaChange.CollectionIndexChange index) {
+      IndexProtos.encodeChange(index, proto);
     } else if (change instanceof SchemaChange.IndexChange index) {
       IndexProtos.encodeChange(index, proto);
     } else if (change instanceof SchemaChange.DropTable drop) {
@@ -109,7 +111,11 @@ public final class SchemaProtos {
     }
     for (Catalog.DocumentCollection collection : catalog.collections().values()) {
       Proto.Catalog.Collection.Builder builder =
-          proto.addCollectionsBuilder().setId(collection.id()).setName(collection.name());
+          proto
+              .addCollectionsBuilder()
+              .setId(collection.id())
+              .setName(collection.name())
+              .setAlteredVersion(collection.alteredVersion());
       IndexProtos.encodeIndexes(collection.indexes(), builder::getSecondaryIndexesBuilder);
     }
     return proto.build();
@@ -199,6 +205,8 @@ public final class SchemaProtos {
       case DETACH_COLLECTION -> new SchemaChange.DetachCollection(proto.getDetachCollection());
       case DROP_COLLECTION -> new SchemaChange.DropCollection(proto.getDropCollection());
       case ADD_CONSTRAINT -> IndexProtos.fromProto(proto.getAddConstraint());
+      case ADD_COLLECTION_INDEX -> IndexProtos.fromProto(proto.getAddCollectionIndex());
+      case DROP_COLLECTION_INDEX -> IndexProtos.fromProto(proto.getDropCollectionIndex());
       case ADD_INDEX -> IndexProtos.fromProto(proto.getAddIndex());
       case DROP_INDEX -> IndexProtos.fromProto(proto.getDropIndex());
       case SET_EXPIRY -> ExpiryProtos.fromProto(proto.getSetExpiry());
@@ -224,7 +232,8 @@ public final class SchemaProtos {
           new Catalog.DocumentCollection(
               collection.getId(),
               collection.getName(),
-              IndexProtos.fromProto(collection.getSecondaryIndexes())));
+              IndexProtos.fromProto(collection.getSecondaryIndexes()),
+              collection.getAlteredVersion()));
     }
     return new Catalog(
         proto.getVersion(),

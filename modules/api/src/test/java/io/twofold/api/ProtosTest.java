@@ -60,6 +60,10 @@ class ProtosTest {
               .withIndex("i"),
           new Operation.DocumentScan(
               "c", "", "", "", "/a", 0, null, new Operation.DocumentFilter("/b", false, "[1]", 0)),
+          new Operation.DocumentScan("c", "", "", "", "", 0, null)
+              .withIndex(
+                  new Operation.DocumentIndexRange(
+                      "i", Map.of("/a", "1"), Map.of("/b", "2"), Map.of("/b", "3"))),
           new Operation.RowInsert("t", KEY, VALUES),
           new Operation.RowPut("t", KEY, VALUES),
           new Operation.RowUpdate("t", KEY, VALUES),

@@ -185,6 +185,21 @@ public final class Operations {
     return new Operation.DocumentScan(collection, prefix, "", "", "", limit, cursor);
   }
 
+  /**
+   * Reads a page of the documents with certain values in an index.
+   *
+   * @param key a JSON text for each of any number of the index's first paths
+   */
+  public static Operation lookUpDocuments(
+      String collection,
+      String index,
+      Map<String, String> key,
+      int limit,
+      @Nullable String cursor) {
+    return new Operation.DocumentScan(collection, "", "", "", "", limit, cursor)
+        .withIndex(new Operation.DocumentIndexRange(index, key));
+  }
+
   /** Reads a page of the documents with {@code expectedJson} at {@code path}. It may be empty. */
   public static Operation filterDocuments(
       String collection, String path, String expectedJson, int limit, @Nullable String cursor) {

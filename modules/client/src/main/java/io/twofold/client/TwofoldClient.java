@@ -271,6 +271,7 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
         SchemaProtos.toProto(change).toBuilder().setChangeToken(token.format()).build();
     return change instanceof SchemaChange.SetBounds
             || change instanceof SchemaChange.AddIndex
+            || change instanceof SchemaChange.AddCollectionIndex
             || change instanceof SchemaChange.AttachCollection
             || change instanceof SchemaChange.AttachTable
             || change instanceof SchemaChange.AttachAllTables

@@ -140,10 +140,27 @@ public record Catalog(
     }
   }
 
-  /** A collection. The columns of its indexes are JSON Pointers. */
-  public record DocumentCollection(int id, String name, TableIndexes indexes) {
+  /**
+   * A collection. The columns of its indexes are JSON Pointers.
+   *
+   * @param alteredVersion the last version that ended the open transactions on it, or 0
+   */
+  public record DocumentCollection(int id, String name, TableIndexes indexes, long alteredVersion) {
     public DocumentCollection(int id, String name) {
-      this(id, name, TableIndexes.NONE);
+      this(id, name, TableIndexes.NONE, 0);
+    }
+
+    /** Returns an index, or throws an INVALID {@link TwofoldException}. */
+    public TableIndexes.Index getIndex(String indexName) {
+      return indexes.getIndex(StoreName.ofCollection(name), indexName);
+    }
+
+    DocumentCollection withIndexes(TableIndexes newIndexes) {
+      return new DocumentCollection(id, name, newIndexes, alteredVersion);
+    }
+
+    DocumentCollection withAlteredVersion(long newVersion) {
+      return new DocumentCollection(id, name, indexes, newVersion);
     }
   }
 
@@ -237,6 +254,7 @@ public record Catalog(
         .filter(table -> !isLockedAfter(StoreName.ofTable(table.schema.name()), since))
         .forEach(table -> ids.add(table.id));
     collections.values().stream()
+        .filter(collection -> collection.alteredVersion <= since)
         .filter(collection -> !isLockedAfter(StoreName.ofCollection(collection.name), since))
         .forEach(collection -> ids.add(collection.id));
     detachments.stream()
@@ -499,11 +517,24 @@ public record Catalog(
   }
 
   Catalog withTables(long newVersion, Map<String, Table> newTables) {
+    return withStores(newVersion, newTables, collections);
+  }
+
+  Catalog withCollection(long newVersion, DocumentCollection collection) {
+    Map<String, DocumentCollection> newCollections = new LinkedHashMap<>(collections);
+    newCollections.put(collection.name, collection);
+    return withStores(newVersion, tables, newCollections);
+  }
+
+  private Catalog withStores(
+      long newVersion,
+      Map<String, Table> newTables,
+      Map<String, DocumentCollection> newCollections) {
     return new Catalog(
         newVersion,
         nextId,
         newTables,
-        collections,
+        newCollections,
         importedCatalogs,
         feedId,
         pendingChanges,
@@ -561,6 +592,12 @@ public record Catalog(
       newTables.put(alter.table(), ColumnChanges.apply(this, alter));
     } else if (change instanceof SchemaChange.IndexChange index) {
       new IndexChanges(this, newTables).applyChange(index);
+    } else if (change instanceof SchemaChange.CollectionIndexChange index) {
+      newCollections.put(index.collection(), CollectionIndexChanges.applyChange(this, index));
+    } else if (change instanceof SchemaChange.AttachCollection attach) {
+      DocumentCollection collection = getCollection(attach.name());
+      newCollections.put(
+          attach.name(), collection.withIndexes(collection.indexes.renewIds(version + 1)));
     } else if (change instanceof SchemaChange.AttachTable attach) {
       Table table = getTable(attach.name());
       storeId = table.id;
@@ -581,7 +618,7 @@ public record Catalog(
       newImports = imports.withDroppedStore(StoreName.ofCollection(drop.name()));
       newCollections.remove(getCollection(drop.name()).name);
     }
-    // This follows the creation, and only tells the feed's readers that documents exist.
+    // Without indexes, this only tells the feed's readers that documents exist.
     boolean isAttachment = change instanceof SchemaChange.AttachCollection;
     if (newTables.equals(tables)
         && newCollections.equals(collections)
@@ -589,7 +626,9 @@ public record Catalog(
       return this;
     }
     List<PendingChange> newPendingChanges = new ArrayList<>(pendingChanges);
-    if (hasFeed() && !(change instanceof SchemaChange.IndexChange)) {
+    if (hasFeed()
+        && !(change instanceof SchemaChange.IndexChange)
+        && !(change instanceof SchemaChange.CollectionIndexChange)) {
       newPendingChanges.add(new PendingChange(version + 1, change, storeId));
     }
     boolean usedId = newTables.size() > tables.size() || newCollections.size() > collections.size();

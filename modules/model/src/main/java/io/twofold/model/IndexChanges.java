@@ -60,7 +60,12 @@ public final class IndexChanges {
     } else if (change instanceof SchemaChange.AddIndex add) {
       addIndex(table, add);
     } else {
-      tables.put(change.table(), table.withIndexes(table.indexes().dropIndex(change, newVersion)));
+      tables.put(
+          change.table(),
+          table.withIndexes(
+              table
+                  .indexes()
+                  .dropIndex(StoreName.ofTable(change.table()), change.name(), newVersion)));
       unlinkChild(change.table());
     }
   }
@@ -76,7 +81,17 @@ public final class IndexChanges {
   }
 
   private void addIndex(Catalog.Table table, SchemaChange.AddIndex add) {
-    TableIndexes indexes = table.indexes().addIndex(add, table.schema(), newVersion);
+    Index index =
+        new Index(
+            table.indexes().nextId(),
+            add.name(),
+            add.columns(),
+            add.isUnique(),
+            add.parentTable(),
+            Phase.BUILDING);
+    TableIndexes indexes =
+        table.indexes().addIndex(StoreName.ofTable(add.table()), index, newVersion);
+    add.columns().forEach(table.schema()::getColumn);
     if (add.parentTable() != null) {
       catalog.imports().requireUnlocked(StoreName.ofTable(add.parentTable()));
       requireKeyTypes(table.schema(), add, catalog.getTable(add.parentTable()).schema());
@@ -87,7 +102,7 @@ public final class IndexChanges {
   /** The start of enforcement alters both tables, which ends the attempts that ask for no probe. */
   private void setPhase(String tableName, String name, Phase phase) {
     Catalog.Table table = tables.getOrDefault(tableName, catalog.getTable(tableName));
-    Index index = table.indexes().getIndex(tableName, name);
+    Index index = table.indexes().getIndex(StoreName.ofTable(tableName), name);
     Catalog.Table changed =
         table.withIndexes(table.indexes().replaceIndex(index, index.withPhase(phase)));
     boolean isStart = index.phase() == Phase.BUILDING;

@@ -1,7 +1,9 @@
 package io.twofold.model;
 
+import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -197,6 +199,7 @@ public sealed interface Operation {
    * @param limit the most documents in the page, or 0 for the default
    * @param cursor the cursor of the previous page
    * @param filter what the returned documents satisfy, or null for all documents
+   * @param index unless null, gives the order and the range in place of the keys
    */
   record DocumentScan(
       String collection,
@@ -206,8 +209,21 @@ public sealed interface Operation {
       String path,
       int limit,
       @Nullable String cursor,
-      @Nullable DocumentFilter filter)
+      @Nullable DocumentFilter filter,
+      @Nullable DocumentIndexRange index)
       implements DocumentOperation {
+    public DocumentScan(
+        String collection,
+        String prefix,
+        String from,
+        String to,
+        String path,
+        int limit,
+        @Nullable String cursor,
+        @Nullable DocumentFilter filter) {
+      this(collection, prefix, from, to, path, limit, cursor, filter, null);
+    }
+
     public DocumentScan(
         String collection,
         String prefix,
@@ -225,11 +241,35 @@ public sealed interface Operation {
     }
 
     public DocumentScan withFilter(@Nullable DocumentFilter newFilter) {
-      return new DocumentScan(collection, prefix, from, to, path, limit, cursor, newFilter);
+      return new DocumentScan(collection, prefix, from, to, path, limit, cursor, newFilter, index);
+    }
+
+    public DocumentScan withIndex(@Nullable DocumentIndexRange newIndex) {
+      return new DocumentScan(collection, prefix, from, to, path, limit, cursor, filter, newIndex);
     }
 
     public DocumentScan withCursor(@Nullable String newCursor) {
-      return new DocumentScan(collection, prefix, from, to, path, limit, newCursor, filter);
+      return new DocumentScan(collection, prefix, from, to, path, limit, newCursor, filter, index);
+    }
+  }
+
+  /**
+   * A range of a collection's index. Each map has a JSON text for each of its JSON Pointers.
+   *
+   * @param key the values of any number of the index's first paths
+   * @param from the inclusive lower bound on the paths that follow; empty for none
+   * @param to the exclusive upper bound on them; empty for none
+   */
+  record DocumentIndexRange(
+      String name, Map<String, String> key, Map<String, String> from, Map<String, String> to) {
+    public DocumentIndexRange {
+      key = Collections.unmodifiableMap(new TreeMap<>(key));
+      from = Collections.unmodifiableMap(new TreeMap<>(from));
+      to = Collections.unmodifiableMap(new TreeMap<>(to));
+    }
+
+    public DocumentIndexRange(String name, Map<String, String> key) {
+      this(name, key, Map.of(), Map.of());
     }
   }
 

@@ -15,6 +15,7 @@ public sealed interface SchemaChange {
         || this instanceof AttachAllTables
         || this instanceof AttachCollection
         || this instanceof AddColumn
+        || this instanceof AddCollectionIndex
         || this instanceof AddIndex;
   }
 
@@ -27,6 +28,8 @@ public sealed interface SchemaChange {
       store = StoreName.ofTable(change.table());
     } else if (this instanceof IndexChange change) {
       store = StoreName.ofTable(change.table());
+    } else if (this instanceof CollectionIndexChange change) {
+      store = StoreName.ofCollection(change.collection());
     } else if (this instanceof AttachTable attach) {
       store = StoreName.ofTable(attach.name());
     } else if (this instanceof DetachTable detach) {
@@ -153,6 +156,43 @@ public sealed interface SchemaChange {
   }
 
   record DropIndex(String table, String name) implements IndexChange {}
+
+  /** A change to the indexes of a collection that stays in use. The feed does not show it. */
+  sealed interface CollectionIndexChange extends SchemaChange {
+    String collection();
+
+    String name();
+  }
+
+  /**
+   * Adds an index on JSON Pointers, and completes once it serves. A unique one is undone if two
+   * documents have the same values.
+   */
+  record AddCollectionIndex(String collection, String name, List<String> paths, boolean isUnique)
+      implements CollectionIndexChange {
+    public AddCollectionIndex {
+      paths = List.copyOf(paths);
+    }
+
+    public AddCollectionIndex(String collection, String name, List<String> paths) {
+      this(collection, name, paths, false);
+    }
+  }
+
+  /** Is {@link AdoptIndex} for a collection. */
+  record AdoptCollectionIndex(AddCollectionIndex definition) implements CollectionIndexChange {
+    @Override
+    public String collection() {
+      return definition.collection();
+    }
+
+    @Override
+    public String name() {
+      return definition.name();
+    }
+  }
+
+  record DropCollectionIndex(String collection, String name) implements CollectionIndexChange {}
 
   record DropTable(String name) implements SchemaChange {}
 

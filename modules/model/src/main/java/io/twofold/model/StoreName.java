@@ -25,6 +25,17 @@ public record StoreName(boolean isTable, String name) {
     return isTable ? catalog.getTable(name).id() : catalog.getCollection(name).id();
   }
 
+  /** Returns the store's indexes, or throws like {@link Catalog#getTable}. */
+  public TableIndexes getIndexes(Catalog catalog) {
+    return isTable ? catalog.getTable(name).indexes() : catalog.getCollection(name).indexes();
+  }
+
+  public SchemaChange createIndexDrop(String indexName) {
+    return isTable
+        ? new SchemaChange.DropIndex(name, indexName)
+        : new SchemaChange.DropCollectionIndex(name, indexName);
+  }
+
   @Override
   public String toString() {
     return (isTable ? "table " : "collection ") + name;

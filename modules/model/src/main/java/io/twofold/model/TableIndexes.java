@@ -10,7 +10,8 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The secondary indexes of a table. Errors are INVALID.
+ * The secondary indexes of a table, or of a collection, whose columns are paths. Errors are
+ * INVALID.
  *
  * @param nextId the id of the next index. Ids are never reused, so a smaller one that is not listed
  *     was dropped.
@@ -22,7 +23,7 @@ public record TableIndexes(
   public static final TableIndexes NONE = new TableIndexes(List.of(), 0, 0, List.of());
 
   private static final int MAX_INDEX_COUNT = 16;
-  private static final int MAX_COLUMN_COUNT = 16;
+  public static final int MAX_COLUMN_COUNT = 16;
 
   /** How far the addition of a constraint has come (R164). Ordinals are stored. */
   public enum Phase {
@@ -77,9 +78,9 @@ public record TableIndexes(
     return definitions.stream().filter(index -> index.name.equals(name)).findAny();
   }
 
-  public static TwofoldException createUnknownIndexError(String tableName, String indexName) {
+  public static TwofoldException createUnknownIndexError(StoreName store, String indexName) {
     return TwofoldException.invalid(
-        ErrorCode.UNKNOWN_INDEX, "table " + tableName + ": unknown index " + indexName);
+        ErrorCode.UNKNOWN_INDEX, store + ": unknown index " + indexName);
   }
 
   public boolean hasConstraint() {
@@ -96,13 +97,13 @@ public record TableIndexes(
     return definitions.stream().filter(index -> parentTable.equals(index.parentTable)).toList();
   }
 
-  Index getIndex(String tableName, String name) {
-    return findIndex(name).orElseThrow(() -> createUnknownIndexError(tableName, name));
+  Index getIndex(StoreName store, String name) {
+    return findIndex(name).orElseThrow(() -> createUnknownIndexError(store, name));
   }
 
-  TableIndexes dropIndex(SchemaChange.IndexChange drop, long newVersion) {
+  TableIndexes dropIndex(StoreName store, String name, long newVersion) {
     List<Index> remaining = new ArrayList<>(definitions);
-    remaining.remove(getIndex(drop.table(), drop.name()));
+    remaining.remove(getIndex(store, name));
     return new TableIndexes(remaining, nextId, newVersion, childTables);
   }
 
@@ -149,29 +150,31 @@ public record TableIndexes(
   }
 
   /** Returns the indexes of catalog {@code newVersion}, or these if they have the index. */
-  TableIndexes addIndex(SchemaChange.AddIndex add, TableSchema schema, long newVersion) {
-    Catalog.requireValidName(add.name(), "index");
-    List<String> columns = add.columns();
-    Optional<Index> existing = findIndex(add.name());
+  TableIndexes addIndex(StoreName store, Index index, long newVersion) {
+    Catalog.requireValidName(index.name, "index");
+    List<String> columns = index.columns;
+    Optional<Index> existing = findIndex(index.name);
     if (existing.isPresent()) {
       Catalog.requireSameDefinition(
-          existing.get().toAddition(add.table()).equals(add), "index " + add.name());
+          existing.get().toAddition(store.name()).equals(index.toAddition(store.name())),
+          "index " + index.name);
       return this;
     }
-    TableSchema.require(
-        !columns.isEmpty()
-            && columns.size() <= MAX_COLUMN_COUNT
-            && new HashSet<>(columns).size() == columns.size(),
-        schema.name(),
-        "index " + add.name() + " needs 1 to " + MAX_COLUMN_COUNT + " distinct columns");
-    columns.forEach(schema::getColumn);
-    TableSchema.require(
-        definitions.size() < MAX_INDEX_COUNT,
-        schema.name(),
-        "more than " + MAX_INDEX_COUNT + " indexes");
+    if (columns.isEmpty()
+        || columns.size() > MAX_COLUMN_COUNT
+        || new HashSet<>(columns).size() < columns.size()) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED,
+          "%s: index %s needs 1 to %d distinct %s"
+              .formatted(
+                  store, index.name, MAX_COLUMN_COUNT, store.isTable() ? "columns" : "paths"));
+    }
+    if (definitions.size() == MAX_INDEX_COUNT) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED, store + ": more than " + MAX_INDEX_COUNT + " indexes");
+    }
     List<Index> extended = new ArrayList<>(definitions);
-    extended.add(
-        new Index(nextId, add.name(), columns, add.isUnique(), add.parentTable(), Phase.BUILDING));
+    extended.add(index);
     return new TableIndexes(extended, nextId + 1, newVersion, childTables);
   }
 }

@@ -48,24 +48,35 @@ public record CatalogPublisher(
 
   /**
    * Adds {@code collection.attach} to the feed, unless that is disabled or the collection is
-   * dropped.
+   * dropped, and has its indexes built again (R115).
    */
   CompletableFuture<?> publishAttachment(int collectionId) {
     return topology
         .updateMetadata(
             metadata -> metadata.withCatalog(addAttachment(metadata.catalog(), collectionId)))
-        .thenCompose(metadata -> publishIfPending(metadata.catalog()));
+        .thenCompose(
+            metadata ->
+                CompletableFuture.allOf(
+                    hasIndexes(metadata.catalog(), collectionId)
+                        ? publishCatalog(metadata.catalog())
+                        : publishIfPending(metadata.catalog())));
   }
 
-  /** A pending attachment suffices, since no snapshot opens until the feed has it. */
+  private static boolean hasIndexes(Catalog catalog, int collectionId) {
+    return catalog.collections().values().stream()
+        .anyMatch(each -> each.id() == collectionId && !each.indexes().definitions().isEmpty());
+  }
+
+  /** A pending attachment suffices for the feed, since no snapshot opens until the feed has it. */
   private static Catalog addAttachment(Catalog catalog, int collectionId) {
     return catalog.collections().values().stream()
         .filter(collection -> collection.id() == collectionId)
         .map(collection -> new SchemaChange.AttachCollection(collection.name()))
         .filter(
             change ->
-                catalog.pendingChanges().stream()
-                    .noneMatch(pending -> pending.change().equals(change)))
+                hasIndexes(catalog, collectionId)
+                    || catalog.pendingChanges().stream()
+                        .noneMatch(pending -> pending.change().equals(change)))
         .findAny()
         .map(catalog::apply)
         .orElse(catalog);

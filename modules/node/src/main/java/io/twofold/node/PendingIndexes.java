@@ -1,6 +1,7 @@
 package io.twofold.node;
 
 import io.twofold.model.Catalog;
+import io.twofold.model.CollectionIndexChanges;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.IndexChanges;
 import io.twofold.model.Operation;
@@ -8,6 +9,7 @@ import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
+import io.twofold.model.StoreName;
 import io.twofold.model.TableIndexes.Index;
 import io.twofold.model.TableIndexes.Phase;
 import io.twofold.model.TransactionError;
@@ -27,7 +29,7 @@ import java.util.function.UnaryOperator;
  * phases (R164). The node that got the request does so, and in case it fails, the metadata shard's
  * leader too. Thread-safe.
  */
-record PendingIndexes(SchemaChanger changer, String tableName, String indexName) {
+record PendingIndexes(SchemaChanger changer, StoreName store, String indexName) {
   private static final int POLL_INTERVAL_MS = 100;
   private static final int SERVICE_INTERVAL_MS = 5_000;
 
@@ -47,13 +49,11 @@ record PendingIndexes(SchemaChanger changer, String tableName, String indexName)
   private static CompletableFuture<?> settleConstraints(SchemaChanger changer) {
     Catalog catalog = changer.topology().getMetadata().catalog();
     List<CompletableFuture<?>> results = new ArrayList<>();
-    for (Catalog.Table table : catalog.tables().values()) {
-      for (Index index : table.indexes().definitions()) {
+    for (StoreName store : catalog.listStores()) {
+      for (Index index : store.getIndexes(catalog).definitions()) {
         if (index.isPending()) {
           // The service asks again, and a leader that has been deposed does not.
-          results.add(
-              new PendingIndexes(changer, table.schema().name(), index.name())
-                  .pollShards(catalog, 1));
+          results.add(new PendingIndexes(changer, store, index.name()).pollShards(catalog, 1));
         }
       }
     }
@@ -61,16 +61,24 @@ record PendingIndexes(SchemaChanger changer, String tableName, String indexName)
   }
 
   private CompletableFuture<Catalog> pollShards(Catalog catalog, int remainingCount) {
-    Index index = getIndex(catalog);
-    // No value is below null.
-    Map<String, Value> upperBound = Map.of(index.columns().getFirst(), Value.NULL);
-    Operation lookup =
-        new Operation.RowScan(tableName, Map.of(), Map.of(), upperBound, 1, null)
-            .withIndex(index.name());
+    Operation lookup = createEmptyLookup(getIndex(catalog));
     return changer
         .gateway()
         .submit(new Request.OneShot(null, List.of(lookup)))
         .thenCompose(reply -> handleReply(catalog, reply, remainingCount - 1));
+  }
+
+  /** No value is below null. */
+  private Operation createEmptyLookup(Index index) {
+    String first = index.columns().getFirst();
+    return store.isTable()
+        ? new Operation.RowScan(
+                store.name(), Map.of(), Map.of(), Map.of(first, Value.NULL), 1, null)
+            .withIndex(index.name())
+        : new Operation.DocumentScan(store.name(), "", "", "", "", 1, null)
+            .withIndex(
+                new Operation.DocumentIndexRange(
+                    index.name(), Map.of(), Map.of(), Map.of(first, "null")));
   }
 
   private CompletableFuture<Catalog> handleReply(Catalog catalog, Reply reply, int remainingCount) {
@@ -104,7 +112,13 @@ record PendingIndexes(SchemaChanger changer, String tableName, String indexName)
         .gateway()
         .requireCatalogVersion(catalog.version())
         .thenCompose(
-            _ -> new ConstraintCheck(changer.gateway(), catalog, tableName, index).findViolation())
+            _ ->
+                store.isTable()
+                    ? new ConstraintCheck(changer.gateway(), catalog, store.name(), index)
+                        .findViolation()
+                    : new DuplicateDocumentCheck(
+                            changer.gateway(), catalog.getCollection(store.name()), index)
+                        .findDuplicate())
         .thenCompose(
             violation ->
                 violation.isPresent()
@@ -114,12 +128,16 @@ record PendingIndexes(SchemaChanger changer, String tableName, String indexName)
 
   private CompletableFuture<Catalog> changePhase(Catalog catalog, Phase phase) {
     return updateIfUnchanged(
-            catalog, current -> IndexChanges.changePhase(current, tableName, indexName, phase))
+            catalog,
+            current ->
+                store.isTable()
+                    ? IndexChanges.changePhase(current, store.name(), indexName, phase)
+                    : CollectionIndexChanges.changePhase(current, store.name(), indexName, phase))
         .thenCompose(this::settleIndex);
   }
 
   private CompletableFuture<Catalog> dropIndex(Catalog catalog, String cause) {
-    SchemaChange drop = new SchemaChange.DropIndex(tableName, indexName);
+    SchemaChange drop = store.createIndexDrop(indexName);
     return updateIfUnchanged(catalog, current -> current.apply(drop))
         .thenCompose(
             current ->
@@ -128,7 +146,7 @@ record PendingIndexes(SchemaChanger changer, String tableName, String indexName)
                     : settleIndex(current));
   }
 
-  /** Applies {@code update}, unless the index or its table's id differs from {@code examined}. */
+  /** Applies {@code update}, unless the index or its store's id differs from {@code examined}. */
   private CompletableFuture<Catalog> updateIfUnchanged(
       Catalog examined, UnaryOperator<Catalog> update) {
     return changer
@@ -137,7 +155,7 @@ record PendingIndexes(SchemaChanger changer, String tableName, String indexName)
             metadata -> {
               Catalog current = metadata.catalog();
               return findIndex(current).equals(findIndex(examined))
-                      && current.getTable(tableName).id() == examined.getTable(tableName).id()
+                      && store.getId(current) == store.getId(examined)
                   ? metadata.withCatalog(update.apply(current))
                   : metadata;
             })
@@ -149,13 +167,14 @@ record PendingIndexes(SchemaChanger changer, String tableName, String indexName)
         .orElseThrow(
             () ->
                 createUndoneError(
-                    "index %s was added, but a row violated it or a later change replaced it"
+                    "index %s was added, but the data violated it or a later change replaced it"
                         .formatted(indexName)));
   }
 
   private Optional<Index> findIndex(Catalog catalog) {
-    return Optional.ofNullable(catalog.tables().get(tableName))
-        .flatMap(table -> table.indexes().findIndex(indexName));
+    return store.existsIn(catalog)
+        ? store.getIndexes(catalog).findIndex(indexName)
+        : Optional.empty();
   }
 
   private static TwofoldException createUndoneError(String cause) {

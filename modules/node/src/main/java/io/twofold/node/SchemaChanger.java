@@ -19,6 +19,7 @@ import io.twofold.topology.Administration;
 import io.twofold.topology.Topology;
 import io.twofold.topology.metadata.ChangeSubject;
 import io.twofold.topology.metadata.ClusterMetadata;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -56,10 +57,13 @@ record SchemaChanger(
       case SchemaChange.DetachCollection(String name) ->
           new Detacher(this).detach(request, change, Role.DOCUMENT, name);
       case SchemaChange.ExpiryChange expiry -> changeExpiry(request, expiry);
-      case SchemaChange.AddIndex add -> addIndex(request, add);
-      case SchemaChange.AdoptIndex _ ->
+      case SchemaChange.AddIndex add -> addIndex(request, add, add.name(), listFeatures(add));
+      case SchemaChange.AdoptIndex _, SchemaChange.AdoptCollectionIndex _ ->
           throw new IllegalArgumentException("only an attachment applies " + change);
-      case SchemaChange.DropIndex drop -> commitChange(request, drop);
+      case SchemaChange.AddCollectionIndex add ->
+          addIndex(request, add, add.name(), List.of(Feature.DOCUMENT_INDEXES));
+      case SchemaChange.DropIndex _, SchemaChange.DropCollectionIndex _ ->
+          commitChange(request, change);
       default -> recordChange(request, change);
     };
   }
@@ -104,16 +108,36 @@ record SchemaChanger(
   }
 
   private CompletableFuture<Catalog> addIndex(
-      Administration.Change request, SchemaChange.AddIndex add) {
+      Administration.Change request, SchemaChange addition, String name, List<Feature> features) {
+    PendingIndexes pending = new PendingIndexes(this, addition.findStore().orElseThrow(), name);
+    return requireFeatures(features)
+        .thenCompose(_ -> commitChange(request, addition))
+        .thenCompose(recorded -> finishChange(recorded, pending::settleIndex));
+  }
+
+  private static List<Feature> listFeatures(SchemaChange.AddIndex add) {
+    List<Feature> features = new ArrayList<>();
     if (add.isUnique()) {
-      FeatureGate.requireEnabled(Feature.UNIQUE_INDEXES, loop.getClusterVersion());
+      features.add(Feature.UNIQUE_INDEXES);
     }
     if (add.parentTable() != null) {
-      FeatureGate.requireEnabled(Feature.FOREIGN_KEYS, loop.getClusterVersion());
+      features.add(Feature.FOREIGN_KEYS);
     }
-    PendingIndexes pending = new PendingIndexes(this, add.table(), add.name());
-    return commitChange(request, add)
-        .thenCompose(recorded -> finishChange(recorded, pending::settleIndex));
+    return features;
+  }
+
+  /** Asks the metadata, since a node that has just started knows no cluster version yet. */
+  CompletableFuture<Void> requireFeatures(List<Feature> features) {
+    return features.isEmpty()
+        ? CompletableFuture.allOf()
+        : topology
+            .fetchMetadata()
+            .thenAccept(
+                metadata ->
+                    features.forEach(
+                        feature ->
+                            FeatureGate.requireEnabled(
+                                feature, metadata.state().clusterVersion())));
   }
 
   /** Completes once no deletion under the former policies can commit (R81). */
@@ -228,6 +252,7 @@ record SchemaChanger(
       case SchemaChange.RenameColumn rename -> List.of(rename.column(), rename.newName());
       case SchemaChange.DropColumn drop -> List.of(drop.column());
       case SchemaChange.SetBounds bounds -> List.of(bounds.column());
+      case SchemaChange.CollectionIndexChange index -> List.of("(index " + index.name() + ")");
       case SchemaChange.IndexChange index -> List.of("(index " + index.name() + ")");
       case SchemaChange.AttachTable _ -> List.of(ChangeSubject.ATTACHMENT);
       case SchemaChange.SetExpiry set -> List.of(set.store().toString());

@@ -42,6 +42,7 @@ public final class SnapshotScan {
   private @Nullable String snapshot;
   private @Nullable String cursor;
   private @Nullable String indexName;
+  private String documentPath = ABSENT_PATH;
   private boolean isStopped;
 
   /** The number of pages read from {@link #snapshot}. */
@@ -58,9 +59,15 @@ public final class SnapshotScan {
     this.handler = handler;
   }
 
-  /** Makes the scan follow an index of its only table. */
+  /** Makes the scan follow an index of its only store. */
   SnapshotScan useIndex(String name) {
     indexName = name;
+    return this;
+  }
+
+  /** Lists each document with its value at {@code path}. */
+  SnapshotScan selectPath(String path) {
+    documentPath = path;
     return this;
   }
 
@@ -127,9 +134,7 @@ public final class SnapshotScan {
   private CompletableFuture<Void> readPage(String snapshotName) {
     StoreName store = remainingStores.element();
     Operation scan =
-        store.isTable()
-            ? createRowScan(store.name())
-            : new Operation.DocumentScan(store.name(), "", "", "", ABSENT_PATH, pageSize, cursor);
+        store.isTable() ? createRowScan(store.name()) : createDocumentScan(store.name());
     return submitter
         .apply(new Request.ReadSnapshot(snapshotName, List.of(scan), 0))
         .thenCompose(
@@ -157,6 +162,12 @@ public final class SnapshotScan {
     Operation.RowScan scan =
         new Operation.RowScan(table, Map.of(), Map.of(), Map.of(), pageSize, cursor);
     return indexName == null ? scan : scan.withIndex(indexName);
+  }
+
+  private Operation createDocumentScan(String collection) {
+    return new Operation.DocumentScan(collection, "", "", "", documentPath, pageSize, cursor)
+        .withIndex(
+            indexName == null ? null : new Operation.DocumentIndexRange(indexName, Map.of()));
   }
 
   private void advancePast(Result page) {

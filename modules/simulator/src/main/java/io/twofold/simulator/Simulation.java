@@ -152,6 +152,11 @@ public final class Simulation {
       workload.startConstraints(
           change -> cluster.callGateway(service -> service.changeSchema(change)));
     }
+    if (world.random().nextInt(3) == 0) {
+      workload.startDocumentIndexes(
+          change -> cluster.callGateway(service -> service.changeSchema(change)),
+          MAX_INDEX_LIFETIME_MS);
+    }
     upgrades.startAtRandom(scenario.durationMs());
     for (int round = 0; round < scenario.roundCount(); round++) {
       if (round > 0) {

@@ -34,7 +34,12 @@ public record ExportImport(
 
   public FileImport.Counts importAll() throws IOException {
     FileImport.Counts counts = importRecords();
-    findHeader().ifPresent(header -> copyIndexes(header.catalog()));
+    findHeader()
+        .ifPresent(
+            header -> {
+              copyIndexes(header.catalog());
+              copyCollectionIndexes(header.catalog());
+            });
     return counts;
   }
 
@@ -49,6 +54,21 @@ public record ExportImport(
             && (index.parentTable() == null || target.tables().containsKey(index.parentTable()))
             && imported.indexes().findIndex(index.name()).isEmpty()) {
           client.await(client.changeSchema(index.toAddition(tableName)));
+        }
+      }
+    }
+  }
+
+  private void copyCollectionIndexes(Catalog source) {
+    Catalog target = client.await(client.getCatalog());
+    for (Catalog.DocumentCollection collection : source.collections().values()) {
+      Catalog.DocumentCollection imported = target.collections().get(collection.name());
+      for (TableIndexes.Index index : collection.indexes().definitions()) {
+        if (imported != null && imported.indexes().findIndex(index.name()).isEmpty()) {
+          client.await(
+              client.changeSchema(
+                  new SchemaChange.AddCollectionIndex(
+                      collection.name(), index.name(), index.columns(), index.isUnique())));
         }
       }
     }

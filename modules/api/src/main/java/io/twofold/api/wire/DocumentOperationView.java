@@ -39,6 +39,7 @@ public final class DocumentOperationView implements OperationView {
   private int limit;
   private @Nullable String cursor;
   private Operation.@Nullable DocumentFilter filter;
+  private Operation.@Nullable DocumentIndexRange index;
 
   DocumentOperationView(WireReader reader, Kind kind) {
     this.kind = kind;
@@ -119,7 +120,11 @@ public final class DocumentOperationView implements OperationView {
 
   @Override
   public int getStoreId(Catalog catalog) {
-    return collection.resolve(catalog, Catalog::getCollection).id();
+    return getCollection(catalog).id();
+  }
+
+  public Catalog.DocumentCollection getCollection(Catalog catalog) {
+    return collection.resolve(catalog, Catalog::getCollection);
   }
 
   @Override
@@ -160,7 +165,15 @@ public final class DocumentOperationView implements OperationView {
               collection(), name, pointer, exists, json.toOptionalString(), length);
       case SCAN ->
           new Operation.DocumentScan(
-              collection(), name, from.toString(), to.toString(), pointer, limit, cursor, filter);
+              collection(),
+              name,
+              from.toString(),
+              to.toString(),
+              pointer,
+              limit,
+              cursor,
+              filter,
+              index);
     };
   }
 
@@ -181,6 +194,7 @@ public final class DocumentOperationView implements OperationView {
     limit = 0;
     cursor = null;
     filter = null;
+    index = null;
     int fieldMask = 0;
     for (int field; (field = reader.nextField()) != 0; ) {
       fieldMask |= 1 << field;
@@ -205,6 +219,7 @@ public final class DocumentOperationView implements OperationView {
         case DocumentOperationWire.LIMIT -> limit = reader.readInt();
         case DocumentOperationWire.CURSOR -> cursor = reader.readToken();
         case DocumentOperationWire.FILTER -> filter = readFilter(reader);
+        case DocumentOperationWire.INDEX -> index = DocumentIndexRangeWire.readRange(reader);
         default -> expressions.readField(reader, field, "the document operation");
       }
     }

@@ -29,6 +29,7 @@ final class DocumentOperationWire {
   static final int LIMIT = 12;
   static final int CURSOR = 13;
   static final int FILTER = 20;
+  static final int INDEX = 21;
   static final int SLICE_START = 1;
   static final int SLICE_COUNT = 2;
 
@@ -71,6 +72,9 @@ final class DocumentOperationWire {
         writer.writeString(JSON, filter.json());
         writeConditions(writer, filter.exists(), filter.length());
         writer.endMessage(filterStart);
+      }
+      if (scan.index() != null) {
+        DocumentIndexRangeWire.writeRange(writer, INDEX, scan.index());
       }
     } else if (operation instanceof Operation.DocumentInsert insert) {
       start = begin(writer, DOCUMENT_INSERT_FIELD_NUMBER, insert, null, insert.json());

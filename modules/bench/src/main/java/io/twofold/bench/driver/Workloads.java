@@ -2,7 +2,9 @@ package io.twofold.bench.driver;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.bench.fleet.DriverTrips;
 import io.twofold.bench.fleet.Fleet;
+import io.twofold.bench.fleet.Plates;
 import io.twofold.bench.interfaces.InterfacesWorkload;
 import io.twofold.bench.maintenance.MaintenanceWorkload;
 import io.twofold.bench.neighbor.BulkRead;
@@ -48,7 +50,8 @@ public final class Workloads {
     FACTORIES.put(
         "hot-row-unsalted", () -> new ConditionalWorkload(Fleet.DepotLayout.SINGLE, false));
     FACTORIES.put("exclusive", ExclusiveWorkload::new);
-    FACTORIES.put("index-lookup", IndexLookupWorkload::new);
+    FACTORIES.put("index-lookup", () -> new IndexLookupWorkload(Plates::new, 0.5));
+    FACTORIES.put("document-lookup", () -> new IndexLookupWorkload(DriverTrips::new, 0.025));
     FACTORIES.put("deadlock", DeadlockWorkload::new);
     FACTORIES.put("overload", OverloadWorkload::new);
     FACTORIES.put("failover", FailoverWorkload::new);
@@ -57,7 +60,9 @@ public final class Workloads {
     FACTORIES.put("hot-document", () -> new NeighborWorkload(new HotDocument()));
     FACTORIES.put("write-burst", () -> new NeighborWorkload(new WriteBurst()));
     FACTORIES.put("drop-table", () -> new NeighborWorkload(new DropTable()));
-    FACTORIES.put("index-build", () -> new NeighborWorkload(new IndexBuild()));
+    FACTORIES.put("index-build", () -> new NeighborWorkload(new IndexBuild(Plates::new)));
+    FACTORIES.put(
+        "document-index-build", () -> new NeighborWorkload(new IndexBuild(DriverTrips::new)));
     FACTORIES.put("large-puts", () -> new NeighborWorkload(new LargePuts()));
     FACTORIES.put("large-edit", () -> new NeighborWorkload(new LargeEdit()));
     FACTORIES.put("sparse-scan", () -> new NeighborWorkload(new SparseScan()));

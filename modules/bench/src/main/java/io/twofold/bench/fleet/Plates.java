@@ -1,6 +1,5 @@
 package io.twofold.bench.fleet;
 
-import io.twofold.bench.load.Arrival;
 import io.twofold.bench.load.BulkRunner;
 import io.twofold.client.Operations;
 import io.twofold.model.ClusterService;
@@ -16,16 +15,17 @@ import io.twofold.model.Value;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** A plate in each vehicle's billing row, and its index. */
-public record Plates(Fleet fleet, Ledger ledger, TransactionService service) {
+public record Plates(Fleet fleet, Ledger ledger, TransactionService service)
+    implements IndexedData {
   private static final String COLUMN = "plate";
   private static final String INDEX = "by_plate";
   private static final int ROWS_PER_TRANSACTION = 1_000;
 
   /** Adds the column and fills it. Its order is unrelated to that of the keys. */
+  @Override
   public void load(ClusterService cluster) {
     String table = fleet.getSchema().billing();
     cluster
@@ -47,27 +47,17 @@ public record Plates(Fleet fleet, Ledger ledger, TransactionService service) {
                     .toList()));
   }
 
-  public void loadWithIndex(ClusterService cluster) {
-    load(cluster);
-    cluster.changeSchema(createIndexAddition()).join();
-  }
-
-  /** Sends a timed lookup of a random vehicle. */
-  public void sendLookup(Arrival arrival, RandomGenerator random) {
-    var _ =
-        lookUpVehicle(fleet.chooseVehicle(random), arrival.getRemainingMs())
-            .thenAccept(reply -> arrival.complete("lookup", reply));
-  }
-
+  @Override
   public SchemaChange createIndexAddition() {
     return new SchemaChange.AddIndex(fleet.getSchema().billing(), INDEX, List.of(COLUMN));
   }
 
+  @Override
   public SchemaChange createIndexDrop() {
     return new SchemaChange.DropIndex(fleet.getSchema().billing(), INDEX);
   }
 
-  /** Looks a vehicle up by its plate, and adds a wrong answer to the ledger. */
+  @Override
   public CompletableFuture<Reply> lookUpVehicle(int vehicle, int timeoutMs) {
     Operation lookup =
         Operations.lookUpRows(fleet.getSchema().billing(), INDEX, getPlate(vehicle), 0, null);

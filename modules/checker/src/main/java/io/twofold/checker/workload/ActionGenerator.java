@@ -34,6 +34,7 @@ final class ActionGenerator {
   private final Registers registers;
   private final Counters counters;
   private final List<DataType> weightedTypes = new ArrayList<>();
+  private boolean hasDocumentIndexes;
 
   ActionGenerator(RandomGenerator random, WorkloadOptions options, Counters counters) {
     this.random = random;
@@ -80,10 +81,15 @@ final class ActionGenerator {
                     ? List.of(drawScan(index))
                     : drawRegisterActions(drawRow(index), writing, readOnly, writtenKeys);
             case DOCUMENT_REGISTER ->
-                !writing && scansDocuments && random.nextInt(3) == 0
-                    ? List.of(drawDocumentScan(index))
-                    : drawRegisterActions(
-                        new DocumentRegister(payloads, index), writing, readOnly, writtenKeys);
+                !writing
+                        && hasDocumentIndexes
+                        && random.nextInt(keyCount) < MAX_SCANNED_KEY_COUNT / 4
+                        && random.nextBoolean()
+                    ? List.of(drawDocumentLookup())
+                    : !writing && scansDocuments && random.nextInt(3) == 0
+                        ? List.of(drawDocumentScan(index))
+                        : drawRegisterActions(
+                            new DocumentRegister(payloads, index), writing, readOnly, writtenKeys);
           });
     }
     if (!readOnly && actions.stream().allMatch(action -> action.writes().isEmpty())) {
@@ -98,6 +104,20 @@ final class ActionGenerator {
     return random.nextBoolean()
         ? List.of(drawSlotScan(index, null, 0))
         : List.of(drawSlotScan(index, group, 0), registers.filterGroup(group, 0));
+  }
+
+  /** Lets later actions use the indexes of {@link DocumentRegister}. */
+  void enableDocumentIndexes() {
+    hasDocumentIndexes = true;
+  }
+
+  /** Is {@link #drawIndexComparison} for documents. */
+  List<Action> drawDocumentIndexComparison(String index, boolean isOnSnapshot) {
+    int group = random.nextInt(2);
+    Action lookup = registers.scanDocumentValues(index, group, 0);
+    return (isOnSnapshot || scansDocumentsUnderLocks) && random.nextBoolean()
+        ? List.of(lookup, registers.scanDocuments("", "", group, 0))
+        : List.of(lookup);
   }
 
   /** Draws transactions that all add to one counter by expression, some of them past its bounds. */
@@ -196,6 +216,14 @@ final class ActionGenerator {
   private Action drawSlotScan(String index, @Nullable Integer group, int limit) {
     return registers.scanSlot(
         index, random.nextInt(RowRegister.SLOT_COUNT), group, limit, random.nextBoolean());
+  }
+
+  private Action drawDocumentLookup() {
+    int group = random.nextInt(2);
+    return random.nextBoolean()
+        ? registers.lookUpDocuments(group, random.nextInt(4))
+        : registers.scanDocumentValues(
+            DocumentRegister.VALUE_INDEX.name(), group, random.nextInt(2) * 2);
   }
 
   private Action drawDocumentScan(int index) {

@@ -19,24 +19,26 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
-/** One state of two small tables that have constraints: a model of their writes. */
+/** One state of three small tables that have constraints: a model of their writes. */
 final class ConstrainedRows {
   static final String OWNERS = "checker_owners";
   static final String ITEMS = "checker_items";
+  private static final String BADGES = ConstrainedDocuments.BADGES;
+  private static final List<String> TABLES = List.of(OWNERS, ITEMS, BADGES);
   static final List<SchemaChange.AddIndex> CONSTRAINTS =
       List.of(
           SchemaChange.AddIndex.ofUnique(OWNERS, "by_code", List.of("code")),
+          SchemaChange.AddIndex.ofUnique(BADGES, "by_code", List.of("code")),
           SchemaChange.AddIndex.ofForeignKey(ITEMS, "by_owner", List.of("owner"), OWNERS),
           SchemaChange.AddIndex.ofUnique(ITEMS, "by_owner_code", List.of("owner", "code")));
 
   private static final int ROW_COUNT = 5;
   private static final int CODE_COUNT = 5;
 
-  /** Reads every row of both tables. */
+  /** Reads every row of all tables. */
   static final List<Operation> READS =
-      Stream.of(OWNERS, ITEMS)
+      TABLES.stream()
           .flatMap(
               table ->
                   IntStream.range(0, ROW_COUNT)
@@ -47,13 +49,15 @@ final class ConstrainedRows {
 
   /** By table and id. */
   private final Map<String, Map<Long, Map<String, Value>>> rows =
-      Map.of(OWNERS, new TreeMap<>(), ITEMS, new TreeMap<>());
+      Map.of(OWNERS, new TreeMap<>(), ITEMS, new TreeMap<>(), BADGES, new TreeMap<>());
 
   /** {@code results} are those of {@link #READS}. */
   ConstrainedRows(List<Result> results) {
     for (int index = 0; index < READS.size(); index++) {
-      if (results.get(index) instanceof Result.Row row) {
-        Operation.RowGet get = (Operation.RowGet) READS.get(index);
+      Operation.RowGet get = (Operation.RowGet) READS.get(index);
+      if (results.get(index) instanceof Result.Document document) {
+        getRows(get.table()).put(readId(get.key()), ConstrainedDocuments.decodeColumns(document));
+      } else if (results.get(index) instanceof Result.Row row) {
         getRows(get.table()).put(readId(get.key()), new HashMap<>(row.columns()));
       }
     }
@@ -82,7 +86,7 @@ final class ConstrainedRows {
 
   /** {@code random} returns a number below its argument. */
   static Operation drawWrite(IntUnaryOperator random) {
-    String table = random.applyAsInt(2) == 0 ? OWNERS : ITEMS;
+    String table = TABLES.get(random.applyAsInt(TABLES.size()));
     Map<String, Value> key = toKey(random.applyAsInt(ROW_COUNT));
     Value code = drawValue(random, CODE_COUNT);
     Value owner = drawValue(random, ROW_COUNT);
@@ -127,7 +131,12 @@ final class ConstrainedRows {
 
   @Override
   public String toString() {
-    return "owners " + getRows(OWNERS) + " and items " + getRows(ITEMS);
+    return "owners "
+        + getRows(OWNERS)
+        + ", items "
+        + getRows(ITEMS)
+        + " and badges "
+        + getRows(BADGES);
   }
 
   private boolean isViolated(SchemaChange.AddIndex constraint) {

@@ -1,5 +1,8 @@
 package io.twofold.checker.workload;
 
+import static io.twofold.checker.workload.ConstrainedDocuments.translateAddition;
+import static io.twofold.checker.workload.ConstrainedDocuments.translateOperations;
+
 import io.twofold.checker.Violation;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
@@ -46,7 +49,8 @@ final class ConstraintClient {
   private void addNextConstraint() {
     if (!session.isStopping() && addedCount < ConstrainedRows.CONSTRAINTS.size()) {
       pollAddition(
-          changeSender.apply(ConstrainedRows.CONSTRAINTS.get(addedCount)), ADDITION_TIMEOUT_MS);
+          changeSender.apply(translateAddition(ConstrainedRows.CONSTRAINTS.get(addedCount))),
+          ADDITION_TIMEOUT_MS);
     }
   }
 
@@ -97,7 +101,7 @@ final class ConstraintClient {
             return;
           }
           session.send(
-              new Request.Execute(handle, 1, firstStep, session.timeoutMs()),
+              new Request.Execute(handle, 1, translateOperations(firstStep), session.timeoutMs()),
               step -> {
                 if (step.status() != Status.ACTIVE) {
                   onFinished.run();
@@ -105,7 +109,7 @@ final class ConstraintClient {
                 }
                 List<Operation> writes = drawWrites();
                 session.send(
-                    new Request.Commit(handle, 2, writes, session.timeoutMs()),
+                    new Request.Commit(handle, 2, translateOperations(writes), session.timeoutMs()),
                     reply -> {
                       if (isModelled && !Session.isRetryable(reply)) {
                         compareWithModel(new ConstrainedRows(step.results()), writes, reply);
@@ -130,7 +134,7 @@ final class ConstraintClient {
   private void readRows(Runnable onRead) {
     List<SchemaChange.AddIndex> constraints = ConstrainedRows.CONSTRAINTS.subList(0, addedCount);
     session.send(
-        new Request.OneShot(null, ConstrainedRows.READS, session.timeoutMs()),
+        new Request.OneShot(null, translateOperations(ConstrainedRows.READS), session.timeoutMs()),
         reply -> {
           if (reply.isCommitted()) {
             ConstrainedRows rows = new ConstrainedRows(reply.results());
@@ -149,7 +153,9 @@ final class ConstraintClient {
   }
 
   private void sendOneShot(List<Operation> writes, Consumer<Reply> onReply) {
-    session.send(new Request.OneShot(session.createId(), writes, session.timeoutMs()), onReply);
+    session.send(
+        new Request.OneShot(session.createId(), translateOperations(writes), session.timeoutMs()),
+        onReply);
   }
 
   private void recordOutcome(Reply reply, Runnable onRecorded) {

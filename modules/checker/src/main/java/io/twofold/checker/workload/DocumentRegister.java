@@ -3,16 +3,25 @@ package io.twofold.checker.workload;
 import io.twofold.checker.Access;
 import io.twofold.model.Operation;
 import io.twofold.model.Result;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.Value;
+import java.util.List;
 import java.util.Map;
 
 /** A register in the document store. */
 record DocumentRegister(Payloads payloads, int index) implements Register {
   static final String COLLECTION = "checker_registers";
-  private static final String PATH = "/value";
+  static final String PATH = "/value";
 
   /** Holds {@link #getGroup}. */
   static final String GROUP_PATH = "/group";
+
+  static final SchemaChange.AddCollectionIndex GROUP_INDEX =
+      new SchemaChange.AddCollectionIndex(COLLECTION, "by_group", List.of(GROUP_PATH));
+
+  /** Each write moves a register's entry. */
+  static final SchemaChange.AddCollectionIndex VALUE_INDEX =
+      new SchemaChange.AddCollectionIndex(COLLECTION, "by_value", List.of(GROUP_PATH, PATH));
 
   int getGroup() {
     return index % 2;

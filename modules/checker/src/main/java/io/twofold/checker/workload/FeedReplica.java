@@ -32,6 +32,7 @@ final class FeedReplica {
               Counters.TABLE,
               ConstrainedRows.OWNERS,
               ConstrainedRows.ITEMS,
+              ConstrainedDocuments.BADGES,
               DocumentRegister.COLLECTION,
               Lists.COLLECTION,
               ImportObserver.STORE_NAME,

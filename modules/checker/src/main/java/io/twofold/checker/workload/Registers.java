@@ -178,18 +178,72 @@ final class Registers {
                 ? null
                 : new Operation.DocumentFilter(
                     DocumentRegister.GROUP_PATH, null, group.toString(), null)),
+        result -> toReads((Result.Documents) result, range));
+  }
+
+  /**
+   * Looks one group up in {@link DocumentRegister#GROUP_INDEX}, whose order is that of the keys.
+   */
+  Action lookUpDocuments(int group, int limit) {
+    List<DocumentRegister> range = listDocuments(group);
+    return Action.ofRead(
+        createLookup(DocumentRegister.GROUP_INDEX.name(), group, limit),
+        result -> toReads((Result.Documents) result, range));
+  }
+
+  /**
+   * Scans one group in an index like {@link DocumentRegister#VALUE_INDEX}. Only a last page shows
+   * which registers are absent.
+   */
+  Action scanDocumentValues(String index, int group, int limit) {
+    List<DocumentRegister> range = listDocuments(group);
+    return Action.ofRead(
+        createLookup(index, group, limit),
         result -> {
           Result.Documents page = (Result.Documents) result;
+          // The value is the first member, and ends with a colon or padding, never with a digit.
+          if (!page.documents()
+              .equals(sortDocuments(page, document -> requireNonNull(document.json())))) {
+            throw new IllegalArgumentException(
+                "the documents are not in the order of index " + index);
+          }
+          List<String> foundKeys =
+              page.documents().stream().map(Result.ScannedDocument::key).toList();
           return toReads(
-              page.documents().stream()
-                  .map(
-                      document ->
-                          new Found(
-                              document.key(), new Result.Document(requireNonNull(document.json()))))
-                  .toList(),
-              page.cursor() == null,
-              range);
+              new Result.Documents(sortDocuments(page, Result.ScannedDocument::key), null),
+              range.stream()
+                  .filter(register -> page.cursor() == null || foundKeys.contains(register.key()))
+                  .toList());
         });
+  }
+
+  private static Operation createLookup(String index, int group, int limit) {
+    Map<String, String> key = Map.of(DocumentRegister.GROUP_PATH, Integer.toString(group));
+    return new Operation.DocumentScan(DocumentRegister.COLLECTION, "", "", "", "", limit, null)
+        .withIndex(new Operation.DocumentIndexRange(index, key));
+  }
+
+  private static List<Result.ScannedDocument> sortDocuments(
+      Result.Documents page, Function<Result.ScannedDocument, String> sortKey) {
+    return page.documents().stream().sorted(Comparator.comparing(sortKey)).toList();
+  }
+
+  private List<DocumentRegister> listDocuments(int group) {
+    return listDocuments()
+        .filter(register -> register.getGroup() == group)
+        .sorted(Comparator.comparing(Register::key))
+        .toList();
+  }
+
+  private List<Access> toReads(Result.Documents page, List<DocumentRegister> range) {
+    return toReads(
+        page.documents().stream()
+            .map(
+                document ->
+                    new Found(document.key(), new Result.Document(requireNonNull(document.json()))))
+            .toList(),
+        page.cursor() == null,
+        range);
   }
 
   Stream<Action> readAll() {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -44,6 +45,7 @@ public final class Workload {
           new SchemaChange.CreateTable(Counters.SCHEMA),
           ConstrainedRows.createTable(ConstrainedRows.OWNERS),
           ConstrainedRows.createTable(ConstrainedRows.ITEMS),
+          new SchemaChange.CreateCollection(ConstrainedDocuments.BADGES),
           new SchemaChange.CreateCollection(DocumentRegister.COLLECTION),
           new SchemaChange.CreateCollection(Lists.COLLECTION));
 
@@ -53,6 +55,7 @@ public final class Workload {
   private static final int SNAPSHOT_CLIENT_COUNT = 2;
   private static final int FINAL_READ_BATCH_SIZE = 50;
   private static final int FINAL_READ_TIMEOUT_MS = 3_000;
+  private static final int INDEX_POLL_INTERVAL_MS = 50;
   private static final int SLOW_TRANSACTION_MS = 100;
   private static final int MAX_OPEN_TRANSACTIONS_PER_CLIENT = 4;
 
@@ -114,7 +117,8 @@ public final class Workload {
    * @param maxLifetimeMs bounds the time from an addition to its drop
    */
   public void startIndexChanges(Consumer<SchemaChange> changeSender, int maxLifetimeMs) {
-    scheduler.schedule(0, new IndexClient(session, generator, changeSender, maxLifetimeMs)::start);
+    scheduler.schedule(
+        0, IndexClient.ofRows(session, generator, changeSender, maxLifetimeMs)::start);
   }
 
   /**
@@ -124,6 +128,50 @@ public final class Workload {
    */
   public void startConstraints(Function<SchemaChange, CompletableFuture<?>> changeSender) {
     scheduler.schedule(0, new ConstraintClient(session, changeSender)::start);
+  }
+
+  /**
+   * Adds two indexes of documents, which all clients then use, and is {@link #startIndexChanges}
+   * for a third. Until the cluster version has such indexes, the additions fail and are repeated.
+   */
+  public void startDocumentIndexes(
+      Function<SchemaChange, CompletableFuture<?>> changeSender, int maxLifetimeMs) {
+    Consumer<SchemaChange> sendAndForget =
+        change -> {
+          var _ = changeSender.apply(change);
+        };
+    scheduler.schedule(
+        0,
+        () -> {
+          IndexClient.ofDocuments(session, generator, sendAndForget, maxLifetimeMs).start();
+          addDocumentIndexes(changeSender, maxLifetimeMs);
+        });
+  }
+
+  private void addDocumentIndexes(
+      Function<SchemaChange, CompletableFuture<?>> changeSender, int timeoutMs) {
+    CompletableFuture<?> additions =
+        CompletableFuture.allOf(
+            changeSender.apply(DocumentRegister.GROUP_INDEX),
+            changeSender.apply(DocumentRegister.VALUE_INDEX));
+    pollDocumentIndexes(additions, timeoutMs, () -> addDocumentIndexes(changeSender, timeoutMs));
+  }
+
+  private void pollDocumentIndexes(
+      CompletableFuture<?> additions, int remainingMs, Runnable retry) {
+    if (session.isStopping()) {
+      return;
+    }
+    if (additions.state() == Future.State.SUCCESS) {
+      generator.enableDocumentIndexes();
+      session.replyCounts().merge("COMMITTED.document_indexes_added", 1L, Long::sum);
+    } else if (remainingMs <= 0) {
+      retry.run();
+    } else {
+      session.schedule(
+          INDEX_POLL_INTERVAL_MS,
+          () -> pollDocumentIndexes(additions, remainingMs - INDEX_POLL_INTERVAL_MS, retry));
+    }
   }
 
   /** Starts the clients. May be called from any thread. */

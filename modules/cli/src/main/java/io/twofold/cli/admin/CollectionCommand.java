@@ -6,6 +6,7 @@ import io.twofold.model.Catalog;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.StoreName;
 import io.twofold.server.json.SchemaJson;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,9 +15,10 @@ import picocli.CommandLine.Parameters;
 /** {@code twofold collection}. */
 @Command(
     name = "collection",
-    description = "List, create, attach, detach and drop collections of documents.")
+    description = "List, create, index, attach, detach and drop collections of documents.")
 public final class CollectionCommand {
   private static final String COLLECTION_HELP = "The collection's name.";
+  private static final String INDEX_HELP = "The index's name.";
 
   @Command(name = "list", description = "List the collections. A collection has no schema.")
   void listCollections(@Mixin AdminOptions options) {
@@ -53,6 +55,43 @@ public final class CollectionCommand {
       @Mixin AdminOptions options) {
     options.call(client -> client.changeSchema(new SchemaChange.DetachCollection(name)));
     options.print(SchemaJson.encodeName(name), "Detached collection " + name);
+  }
+
+  @Command(
+      name = "add-index",
+      description = "Add an index while the collection is in use, and wait until it serves.")
+  void addIndex(
+      @Parameters(index = "0", paramLabel = "COLLECTION", description = COLLECTION_HELP)
+          String collection,
+      @Parameters(index = "1", paramLabel = "INDEX", description = INDEX_HELP) String name,
+      @Parameters(
+              index = "2..*",
+              arity = "1..*",
+              paramLabel = "PATH",
+              description = "Its JSON Pointers, in order, such as /driver/id.")
+          List<String> paths,
+      @Option(
+              names = "--unique",
+              description = "Abort a write that gives two documents the same values.")
+          boolean isUnique,
+      @Mixin AdminOptions options) {
+    IndexCommands.changeIndex(
+        options, new SchemaChange.AddCollectionIndex(collection, name, paths, isUnique));
+  }
+
+  @Command(name = "drop-index", description = "Delete an index. The documents stay.")
+  void dropIndex(
+      @Parameters(paramLabel = "COLLECTION", description = COLLECTION_HELP) String collection,
+      @Parameters(paramLabel = "INDEX", description = INDEX_HELP) String name,
+      @Mixin AdminOptions options) {
+    IndexCommands.changeIndex(options, new SchemaChange.DropCollectionIndex(collection, name));
+  }
+
+  @Command(name = "list-indexes", description = "List a collection's indexes.")
+  void listIndexes(
+      @Parameters(paramLabel = "COLLECTION", description = COLLECTION_HELP) String name,
+      @Mixin AdminOptions options) {
+    IndexCommands.listIndexes(options, StoreName.ofCollection(name));
   }
 
   @Command(name = "set-expiry", description = "Delete each document a period after its last write.")

@@ -9,14 +9,12 @@ import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.StoreName;
-import io.twofold.model.TableIndexes;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.server.json.ReplyJson;
 import io.twofold.server.json.SchemaJson;
 import java.io.IOException;
 import java.util.List;
-import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -242,7 +240,7 @@ public final class TableCommand {
                   "Make it a foreign key: the values must be the key of a row of this table.")
           @Nullable String parentTable,
       @Mixin AdminOptions options) {
-    changeIndex(
+    IndexCommands.changeIndex(
         options, new SchemaChange.AddIndex(tableName, name, columns, isUnique, parentTable));
   }
 
@@ -251,14 +249,14 @@ public final class TableCommand {
       @Parameters(paramLabel = "TABLE", description = TABLE_HELP) String tableName,
       @Parameters(paramLabel = "INDEX", description = INDEX_HELP) String name,
       @Mixin AdminOptions options) {
-    changeIndex(options, new SchemaChange.DropIndex(tableName, name));
+    IndexCommands.changeIndex(options, new SchemaChange.DropIndex(tableName, name));
   }
 
   @Command(name = "list-indexes", description = "List a table's secondary indexes.")
   void listIndexes(
       @Parameters(paramLabel = "TABLE", description = TABLE_HELP) String name,
       @Mixin AdminOptions options) {
-    printIndexes(options, options.call(TwofoldClient::getCatalog).getTable(name));
+    IndexCommands.listIndexes(options, StoreName.ofTable(name));
   }
 
   @Command(
@@ -292,30 +290,6 @@ public final class TableCommand {
     }
     options.call(client -> client.changeSchema(new SchemaChange.DropTable(name)));
     options.print(SchemaJson.encodeName(name), "Dropped table " + name);
-  }
-
-  private static void changeIndex(AdminOptions options, SchemaChange.IndexChange change) {
-    printIndexes(
-        options, options.call(client -> client.changeSchema(change)).getTable(change.table()));
-  }
-
-  private static void printIndexes(AdminOptions options, Catalog.Table table) {
-    TextTable text = new TextTable("INDEX", "COLUMNS", "CONSTRAINTS");
-    for (TableIndexes.Index index : table.indexes().definitions()) {
-      text.addRow(index.name(), String.join(", ", index.columns()), describeConstraints(index));
-    }
-    options.print(SchemaJson.encodeIndexes(table), text.format());
-  }
-
-  private static String describeConstraints(TableIndexes.Index index) {
-    StringJoiner text = new StringJoiner(", ").setEmptyValue("-");
-    if (index.isUnique()) {
-      text.add("unique");
-    }
-    if (index.parentTable() != null) {
-      text.add("references " + index.parentTable());
-    }
-    return index.isPending() ? text + " (pending)" : text.toString();
   }
 
   private static void changeColumn(AdminOptions options, SchemaChange.ColumnChange change) {

@@ -136,6 +136,10 @@ public record Verification(
         },
         MAX_INDEX_LIFETIME_MS);
     workload.startConstraints(client::changeSchema);
+    workload.startDocumentIndexes(
+        change ->
+            client.changeSchema(change).orTimeout(MAX_INDEX_LIFETIME_MS, TimeUnit.MILLISECONDS),
+        MAX_INDEX_LIFETIME_MS);
     expiry.forEach(ExpiryWorkload::start);
     Settings settings = cluster.getConfig().settings();
     detachments.start(

@@ -82,10 +82,11 @@ final class RequestBinder {
       return error.code() == ErrorCode.TOO_LARGE && catalog.hasFeed();
     }
     Operation operation = Requests.getOperations(request).get(error.operationIndex());
-    // A cursor contains the id of its collection.
+    // A cursor contains the id of its collection, and a lookup names an index.
     return error.code() == ErrorCode.UNKNOWN_COLLECTION
         || operation instanceof Operation.RowOperation
-        || (operation instanceof Operation.DocumentScan scan && scan.cursor() != null);
+        || (operation instanceof Operation.DocumentScan scan
+            && (scan.cursor() != null || scan.index() != null));
   }
 
   /** Returns the {@link CoordinatorRequest.CheckId} of a request whose id or handle is valid. */

@@ -3,7 +3,6 @@ package io.twofold.document.participant;
 import static io.twofold.document.store.DocumentStore.Consistency.POSSIBLY_STALE;
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.document.index.DocumentIndex;
 import io.twofold.document.index.IndexUpdate;
 import io.twofold.document.json.Draft;
 import io.twofold.document.json.EditCursor;
@@ -113,31 +112,16 @@ final class CommandRunner {
       new DocumentRead(
               branch, check.key(), null, true, (hold, _) -> completeVersionCheck(hold, check))
           .run();
-    } else if (decoded instanceof DocumentCommand.Lookup lookup) {
-      startLookup(branch, lookup);
+    } else if (decoded instanceof DocumentCommand.IndexCommand indexCommand) {
+      if (participant.entryWriter().updateEntries(branch)) {
+        IndexCommandRunner.startCommand(branch, indexCommand);
+      }
     } else if (access.checkAvailable(branch, decoded.key())) {
       new ScanExecution(
               participant,
               branch,
               (DocumentCommand.Scan) decoded,
               page -> completeGet(branch, decoded.key(), page, page.length))
-          .start();
-    }
-  }
-
-  private void startLookup(DocumentBranch branch, DocumentCommand.Lookup lookup) {
-    ByteKey collectionKey = lookup.getCollectionKey();
-    if (!access.checkAvailable(branch, collectionKey)
-        || !participant.entryWriter().updateEntries(branch)) {
-      return;
-    }
-    DocumentIndex index = participant.entryWriter().getDirectory().findIndex(lookup.key().bytes());
-    if (index == null) {
-      branch.refuse(
-          new TransactionError(ErrorCode.LOCK_LOST, "an index of the transaction was dropped"));
-    } else {
-      new LookupExecution(
-              branch, lookup, index, page -> completeGet(branch, collectionKey, page, page.length))
           .start();
     }
   }
@@ -373,7 +357,7 @@ final class CommandRunner {
     }
   }
 
-  private void completeGet(DocumentBranch branch, ByteKey key, byte[] result, long byteCount) {
+  void completeGet(DocumentBranch branch, ByteKey key, byte[] result, long byteCount) {
     boolean isKept = branch.reserveResult(byteCount);
     if (branch.getResultBytes() > Limits.MAX_RESULT_BYTES) {
       String excess = "takes the results past " + Limits.MAX_RESULT_BYTES + " bytes";
@@ -383,14 +367,14 @@ final class CommandRunner {
     }
   }
 
-  private void completeCommand(DocumentBranch branch, byte[] result) {
+  void completeCommand(DocumentBranch branch, byte[] result) {
     if (branch.reserveLocks(0)) {
       branch.completeCommand(result);
       resume(branch);
     }
   }
 
-  private void reject(DocumentBranch branch, ErrorCode code, ByteKey key, String predicate) {
+  void reject(DocumentBranch branch, ErrorCode code, ByteKey key, String predicate) {
     String message = participant.describeKey(key) + " " + predicate;
     TransactionError rejection =
         new TransactionError(code, message, branch.getCommands().operationIndex());

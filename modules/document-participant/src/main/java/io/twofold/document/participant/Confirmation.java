@@ -117,8 +117,7 @@ final class Confirmation {
    */
   private void checkEntries(
       DocumentBranch.ScannedRange range, Set<ByteKey> examinedEntries, Runnable onChecked) {
-    ByteKey collectionKey =
-        DocumentKeys.encode(EntryKeys.decodeCollectionId(range.fromKey().bytes()), "");
+    ByteKey collectionKey = EntryKeys.toCollectionKey(range.fromKey());
     ((IndexedStore) participant.store())
         .listEntries(
             range.fromKey(),

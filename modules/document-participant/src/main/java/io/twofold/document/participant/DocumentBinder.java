@@ -75,12 +75,13 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
   @Override
   public void bind(DocumentOperationView operation, Catalog catalog, BoundOperation bound) {
     if (operation.kind() == Kind.SCAN) {
-      if (!allowsScans) {
-        throw createError("with an external document store, document.scan runs only on a snapshot");
+      Operation.DocumentScan scan = (Operation.DocumentScan) operation.toOperation();
+      if (!allowsScans && scan.index() == null) {
+        throw createError(
+            "with an external document store, document.scan runs only on a snapshot or with an index");
       }
       catalog.getShardMap(foundingMap).listShards(Role.DOCUMENT).forEach(bound::addShard);
-      ScanBinder.bind(
-          (Operation.DocumentScan) operation.toOperation(), catalog, maxPageBytes, bound);
+      ScanBinder.bind(scan, catalog, maxPageBytes, bound);
       return;
     }
     ByteWriter key = bindKey(operation, catalog, bound);
@@ -88,6 +89,7 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
       case GET -> bindGet(operation, key, bound);
       case CHECK -> bindCheck(operation, key, bound);
       default -> {
+        UniqueProbes.requestIfAffected(operation, operation.getCollection(catalog), bound);
         if (operation.hasRules()) {
           bindRuleWrite(operation, key, catalog.hasFeed(), bound);
         } else {
@@ -105,7 +107,10 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
       BoundOperation bound) {
     ByteWriter key = bindKey(operation, catalog, bound);
     switch (argument) {
-      case InternalArgument.WriteTime(long timeMs) -> bindWrite(operation, key, timeMs, bound);
+      case InternalArgument.WriteTime(long timeMs) -> {
+        UniqueProbes.requestIfAffected(operation, operation.getCollection(catalog), bound);
+        bindWrite(operation, key, timeMs, bound);
+      }
       case InternalArgument.ExpectedVersion(long version) -> {
         ByteWriter command = bound.commandWriter().writeByte(DocumentCommand.CHECK_VERSION);
         bound.fingerprintInputWriter().writeRaw(command.writeBytes(key).writeLong(version));

@@ -6,7 +6,6 @@ import io.twofold.document.index.EntryKeys;
 import io.twofold.document.json.JsonPointers;
 import io.twofold.document.json.JsonTree;
 import io.twofold.document.json.ValueMapping;
-import io.twofold.document.store.DocumentKeys;
 import io.twofold.model.Operation;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
@@ -21,7 +20,7 @@ sealed interface DocumentCommand
     permits DocumentCommand.Read,
         DocumentCommand.VersionCheck,
         DocumentCommand.Scan,
-        DocumentCommand.Lookup,
+        DocumentCommand.IndexCommand,
         RuleWrite {
   int GET = 0;
   int CHECK = 1;
@@ -31,6 +30,8 @@ sealed interface DocumentCommand
   int CHECK_VERSION = 5;
   int RULE_WRITE = 6;
   int LOOKUP = 7;
+  int LIST_PROBES = 8;
+  int PROBE = 9;
 
   ByteKey key();
 
@@ -141,30 +142,35 @@ sealed interface DocumentCommand
     }
   }
 
+  /** A command that needs the current entries of the attempt's drafts. */
+  sealed interface IndexCommand extends DocumentCommand {
+    /** It reads whole documents, to check their entries. */
+    @Override
+    default String path() {
+      return "";
+    }
+
+    @Override
+    default boolean isExclusive() {
+      return false;
+    }
+  }
+
+  /** Asks for the {@link UniqueProbes} of the attempt's writes. Its key is empty. */
+  record ListProbes(ByteKey key) implements IndexCommand {}
+
+  /** Requires that no other document has the values of the entry {@code key}. */
+  record ValueProbe(ByteKey key) implements IndexCommand {}
+
   /**
    * A scan of an index, whose keys are those of {@link EntryKeys}.
    *
    * @param valueKey the value key of all entries in the range, or null if they may have several
    */
-  record Lookup(Scan scan, byte @Nullable [] valueKey) implements DocumentCommand {
+  record Lookup(Scan scan, byte @Nullable [] valueKey) implements IndexCommand {
     @Override
     public ByteKey key() {
       return scan.key;
-    }
-
-    /** A lookup reads whole documents, to check their entries. */
-    @Override
-    public String path() {
-      return "";
-    }
-
-    @Override
-    public boolean isExclusive() {
-      return false;
-    }
-
-    ByteKey getCollectionKey() {
-      return DocumentKeys.encode(EntryKeys.decodeCollectionId(key().bytes()), "");
     }
 
     void encode(ByteWriter writer) {
@@ -216,6 +222,8 @@ sealed interface DocumentCommand
               reader.readVarintAsInt(),
               reader.readVarintAsInt(),
               reader.hasRemaining() ? DocumentFilter.decode(reader) : null);
+      case LIST_PROBES -> new ListProbes(key);
+      case PROBE -> new ValueProbe(key);
       case LOOKUP -> {
         byte[] valueKey = reader.readOptional(ByteReader::readBytes);
         yield new Lookup((Scan) decode(reader), valueKey);

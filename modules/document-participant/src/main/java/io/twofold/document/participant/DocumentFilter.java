@@ -26,20 +26,22 @@ record DocumentFilter(String path, ValueCondition condition) {
     JsonPointers.validate(filter.path());
     String json = filter.json();
     ValueCondition.validate("filter", filter.exists(), json != null, filter.length());
-    byte[] value = null;
-    if (json != null) {
-      byte[] text = json.getBytes(UTF_8);
-      if (text.length > Limits.MAX_FILTER_BYTES) {
-        throw TwofoldException.invalid(
-            ErrorCode.TOO_LARGE, "filter exceeds " + Limits.MAX_FILTER_BYTES + " bytes");
-      }
-      int compactLength = JsonValidator.validate(text, 0, text.length, 0, canonicalForm);
-      ByteWriter compact = new ByteWriter(compactLength);
-      JsonScanner.writeCompact(text, 0, text.length, compactLength, compact);
-      value = compact.toByteArray();
-    }
+    byte[] value = json == null ? null : compactValue(json, "filter", canonicalForm);
     return new DocumentFilter(
         filter.path(), new ValueCondition(filter.exists(), value, filter.length()));
+  }
+
+  /** Validates a value that a scan sends to every shard, and returns its compact text. */
+  static byte[] compactValue(String json, String fieldName, ByteWriter canonicalForm) {
+    byte[] text = json.getBytes(UTF_8);
+    if (text.length > Limits.MAX_FILTER_BYTES) {
+      throw TwofoldException.invalid(
+          ErrorCode.TOO_LARGE, fieldName + " exceeds " + Limits.MAX_FILTER_BYTES + " bytes");
+    }
+    int compactLength = JsonValidator.validate(text, 0, text.length, 0, canonicalForm);
+    ByteWriter compact = new ByteWriter(compactLength);
+    JsonScanner.writeCompact(text, 0, text.length, compactLength, compact);
+    return compact.toByteArray();
   }
 
   static DocumentFilter decode(ByteReader reader) {

@@ -11,6 +11,7 @@ import io.twofold.document.store.Preloadable;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.transaction.lock.Hold;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,9 @@ final class DocumentHold extends Hold implements Consumer<Document>, LongConsume
 
   /** How the draft changes the index entries. Each edit resets it; see {@link EntryWriter}. */
   IndexUpdate indexUpdate = IndexUpdate.NONE;
+
+  /** The added entries for which {@link UniqueProbes} has listed a probe. */
+  List<ByteKey> probedEntries = List.of();
 
   private @Nullable Draft draft;
 

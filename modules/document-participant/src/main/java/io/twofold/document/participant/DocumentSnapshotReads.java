@@ -45,7 +45,8 @@ public final class DocumentSnapshotReads {
                       read, DocumentCommand.project(text, read.path()), collectionNames, mapping));
       case DocumentCommand.VersionCheck _ ->
           throw new DecodingException("a snapshot has no document versions");
-      case RuleWrite _ -> throw new DecodingException("a snapshot cannot be written");
+      case RuleWrite _, DocumentCommand.ListProbes _, DocumentCommand.ValueProbe _ ->
+          throw new DecodingException("a snapshot cannot be written");
       case DocumentCommand.Lookup(DocumentCommand.Scan scan, _) ->
           new SnapshotLookup(scan, requireNonNull(indexes.findIndex(scan.key().bytes())), mapping)
               .readState();

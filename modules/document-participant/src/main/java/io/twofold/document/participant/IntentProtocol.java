@@ -88,8 +88,8 @@ final class IntentProtocol {
 
   private void writeIntent(DocumentHold hold) {
     IndexUpdate indexUpdate = participant.entryWriter().findCurrentUpdate(hold);
-    if (indexUpdate == null) {
-      // The collection's indexes have changed since the execution.
+    if (indexUpdate == null || UniqueProbes.hasUnlistedClaim(hold, indexUpdate)) {
+      // The collection's indexes have changed since the binding or the execution.
       onIntentSettled(hold.branch);
       return;
     }

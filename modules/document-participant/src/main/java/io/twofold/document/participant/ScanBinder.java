@@ -1,7 +1,10 @@
 package io.twofold.document.participant;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import io.twofold.document.index.DocumentIndex;
+import io.twofold.document.index.EntryKeys;
 import io.twofold.document.json.JsonPointers;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.model.Catalog;
@@ -14,29 +17,29 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.transaction.BoundOperation;
 import io.twofold.transaction.PackedEntryList;
 import io.twofold.transaction.ScanPage;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Sends a scan to all document shards, and merges their pages in key order. */
+/** Sends a scan to all document shards, and merges their pages in key or index order. */
 final class ScanBinder {
+  /** Differs from the first byte of every other operation's fingerprint input. */
+  private static final int INDEX_FINGERPRINT_TAG = 0xC1;
 
   private ScanBinder() {}
 
   static void bind(
       Operation.DocumentScan scan, Catalog catalog, int maxPageBytes, BoundOperation bound) {
-    int collectionId = catalog.getCollection(scan.collection()).id();
+    Catalog.DocumentCollection collection = catalog.getCollection(scan.collection());
     int limit = ScanPage.bindLimit(scan.limit(), DocumentBinder::createError);
     JsonPointers.validate(scan.path());
-    ByteKey prefix = encodeBound(collectionId, scan.prefix(), "prefix");
-    ByteKey fromKey =
-        Collections.max(List.of(prefix, encodeBound(collectionId, scan.from(), "from")));
-    // No UTF-8 sequence contains 0xFF.
-    ByteKey toKey =
-        new ByteKey(new ByteWriter().writeRaw(prefix.bytes()).writeByte(0xFF).toByteArray());
-    if (!scan.to().isEmpty()) {
-      toKey = Collections.min(List.of(toKey, encodeBound(collectionId, scan.to(), "to")));
-    }
-    toKey = Collections.max(List.of(fromKey, toKey));
+    DocumentIndex index = findIndex(scan, collection);
+    ScanRange range =
+        index == null
+            ? ScanRange.bindKeys(scan, collection.id())
+            : ScanRange.bindIndex(requireNonNull(scan.index()), index);
+    ByteKey fromKey = range.fromKey();
+    ByteKey toKey = range.toKey();
     if (scan.cursor() != null) {
       fromKey =
           new ByteKey(
@@ -48,9 +51,22 @@ final class ScanBinder {
     ByteWriter canonicalForm = bound.takeScratch();
     Operation.DocumentFilter unbound = scan.filter();
     DocumentFilter filter = unbound == null ? null : DocumentFilter.bind(unbound, canonicalForm);
-    new DocumentCommand.Scan(
-            fromKey, toKey, scan.path(), shardLimit, maxPageBytes / shardCount, filter)
-        .encode(bound.commandWriter());
+    DocumentCommand.Scan command =
+        new DocumentCommand.Scan(
+            fromKey, toKey, scan.path(), shardLimit, maxPageBytes / shardCount, filter);
+    if (index == null) {
+      command.encode(bound.commandWriter());
+    } else {
+      new DocumentCommand.Lookup(command, range.valueKey()).encode(bound.commandWriter());
+      bound
+          .fingerprintInputWriter()
+          .writeByte(INDEX_FINGERPRINT_TAG)
+          .writeVarint(collection.id())
+          .writeString(index.definition().name());
+      // A rebuild or an import gives an index another id, and so another prefix.
+      fromKey = removePrefix(fromKey, index);
+      toKey = removePrefix(toKey, index);
+    }
     new DocumentCommand.Scan(
             fromKey,
             toKey,
@@ -67,19 +83,40 @@ final class ScanBinder {
             shardResults.stream().map(result -> ScanPage.decode(new ByteReader(result))).toList(),
             ScanPage.bindLimit(scan.limit(), DocumentBinder::createError),
             false);
+    List<ReplicatedStore.Entry> documents =
+        scan.index() == null
+            ? page.entries()
+            : page.entries().stream()
+                .map(
+                    entry ->
+                        new ReplicatedStore.Entry(
+                            EntryKeys.toDocumentKey(entry.key()).bytes(), entry.value()))
+                .toList();
     return new Result.Documents(
-        PackedEntryList.packEntries(page.entries(), ScanBinder::decodeDocument),
-        page.formatCursor());
+        PackedEntryList.packEntries(documents, ScanBinder::decodeDocument), page.formatCursor());
+  }
+
+  private static @Nullable DocumentIndex findIndex(
+      Operation.DocumentScan scan, Catalog.DocumentCollection collection) {
+    Operation.DocumentIndexRange range = scan.index();
+    if (range == null) {
+      return null;
+    }
+    if (!scan.prefix().isEmpty() || !scan.from().isEmpty() || !scan.to().isEmpty()) {
+      throw DocumentBinder.createError(
+          "a scan of an index takes no prefix or bounds of document keys");
+    }
+    return new DocumentIndex(collection.id(), collection.getIndex(range.name()));
+  }
+
+  private static ByteKey removePrefix(ByteKey key, DocumentIndex index) {
+    return new ByteKey(
+        Arrays.copyOfRange(key.bytes(), index.getPrefix().length, key.bytes().length));
   }
 
   private static Result.ScannedDocument decodeDocument(ReplicatedStore.Entry entry) {
     return new Result.ScannedDocument(
         DocumentKeys.getName(new ByteKey(entry.key())),
         entry.value().length == 0 ? null : new String(entry.value(), UTF_8));
-  }
-
-  private static ByteKey encodeBound(int collectionId, String name, String fieldName) {
-    DocumentBinder.requireKeyLength(name.getBytes(UTF_8).length, fieldName);
-    return DocumentKeys.encode(collectionId, name);
   }
 }

@@ -1,6 +1,5 @@
 package io.twofold.document.index;
 
-import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditCursor;
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.JsonTree;
@@ -55,14 +54,11 @@ public final class CollectionIndexes {
     return EntryKeys.decodeIndexId(prefix) < nextId && findIndex(prefix) == null;
   }
 
-  /**
-   * Returns whether the remaining edits of {@code edits} may change an entry. An append never does,
-   * since it only creates objects and changes an array.
-   */
+  /** Returns whether the remaining edits of {@code edits} may change an entry. */
   public boolean isAffectedBy(EditCursor edits) {
     while (edits.advance()) {
-      for (int i = 0; edits.getType() != Edit.Type.APPEND && i < indexes.size(); i++) {
-        if (indexes.get(i).isAffectedBy(edits.getPath())) {
+      for (int i = 0; i < indexes.size(); i++) {
+        if (indexes.get(i).isAffectedBy(edits)) {
           return true;
         }
       }

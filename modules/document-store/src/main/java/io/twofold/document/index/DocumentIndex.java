@@ -2,6 +2,8 @@ package io.twofold.document.index;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.document.json.Edit;
+import io.twofold.document.json.EditCursor;
 import io.twofold.document.json.JsonPointers;
 import io.twofold.document.json.JsonTree;
 import io.twofold.model.TableIndexes;
@@ -24,7 +26,7 @@ public record DocumentIndex(int collectionId, TableIndexes.Index definition) {
   }
 
   /** Returns the longest JSON Pointer whose value determines a document's entry. */
-  String getReadPath() {
+  public String getReadPath() {
     String common = getPaths().getFirst();
     for (String path : getPaths()) {
       common = JsonPointers.findCommonPrefix(common, JsonPointers.cutBeforeIndex(path));
@@ -32,15 +34,18 @@ public record DocumentIndex(int collectionId, TableIndexes.Index definition) {
     return common;
   }
 
-  /**
-   * Returns whether a replacement or removal of the value at {@code editPath} may change an entry.
-   */
-  public boolean isAffectedBy(String editPath) {
+  /** Returns whether the edit at a cursor may change an entry. */
+  boolean isAffectedBy(EditCursor edit) {
+    return isAffectedBy(edit.getPath(), edit.getType() == Edit.Type.APPEND);
+  }
+
+  /** An append needs an array, so it cannot replace a value below {@code editPath}. */
+  public boolean isAffectedBy(String editPath, boolean isAppend) {
     for (String path : getPaths()) {
       // In MongoDB, an object with such a member may be one value, which any sibling changes.
       int wrapperEnd = path.indexOf("/$");
       String valuePath = wrapperEnd < 0 ? path : path.substring(0, wrapperEnd);
-      if (JsonPointers.isPrefix(editPath, valuePath)
+      if ((!isAppend && JsonPointers.isPrefix(editPath, valuePath))
           || JsonPointers.isPrefix(valuePath, editPath)) {
         return true;
       }
@@ -54,23 +59,18 @@ public record DocumentIndex(int collectionId, TableIndexes.Index definition) {
   }
 
   /** {@code value} is at {@code valuePath}, which is a prefix of {@link #getReadPath}. */
-  @Nullable ByteKey findEntry(ByteKey documentKey, JsonTree value, String valuePath) {
+  public @Nullable ByteKey findEntry(ByteKey documentKey, JsonTree value, String valuePath) {
     ByteWriter values = new ByteWriter();
     for (String path : getPaths()) {
-      byte[] scalar = readScalar(value, path.substring(valuePath.length()));
-      if (scalar == null) {
+      String innerPath = path.substring(valuePath.length());
+      byte[] text = value.read(innerPath);
+      if (text == null
+          || hasArrayAncestor(value, innerPath)
+          || !ScalarCodec.tryEncodeScalar(text, values)) {
         return null;
       }
-      ScalarCodec.encodeScalar(scalar, values);
     }
     return EntryKeys.toEntryKey(EntryKeys.toValueKey(getPrefix(), values), documentKey);
-  }
-
-  private static byte @Nullable [] readScalar(JsonTree root, String path) {
-    byte[] text = root.read(path);
-    return text != null && ScalarCodec.isScalar(text) && !hasArrayAncestor(root, path)
-        ? text
-        : null;
   }
 
   /** {@code path} must have a value, so only a token that is an index can have entered an array. */

@@ -18,9 +18,9 @@ import java.util.HexFormat;
  * The keys of document indexes.
  *
  * <p>An index's <em>prefix</em> is {@link DocumentFormat#INDEX_KEYSPACE}, the collection id and the
- * index id. A <em>value key</em> adds a value of {@link ScalarCodec} for each path, and a zero
- * byte. An <em>entry key</em> adds the document's name. So it names its document without the
- * index's definition.
+ * index id. A <em>value key</em> adds a value of {@link ScalarCodec} for each path, a zero byte,
+ * and whether a value is null. An <em>entry key</em> adds the document's name. So it names its
+ * document without the index's definition.
  */
 public final class EntryKeys {
   public static final IndexKeyspaces KEYSPACES =
@@ -50,6 +50,11 @@ public final class EntryKeys {
     return skipIds(key, 0).readVarintAsInt();
   }
 
+  /** Returns the lowest document key in the collection of {@code key}'s index. */
+  public static ByteKey toCollectionKey(ByteKey key) {
+    return DocumentKeys.encode(decodeCollectionId(key.bytes()), "");
+  }
+
   static int decodeIndexId(byte[] key) {
     return skipIds(key, 1).readVarintAsInt();
   }
@@ -74,7 +79,11 @@ public final class EntryKeys {
     if (length < values.size()) {
       key.writeRaw(computeDigest(values).getBytes(UTF_8));
     }
-    return key.writeByte(VALUES_END).toByteArray();
+    return key.writeByte(VALUES_END).writeBoolean(ScalarCodec.containsNull(values)).toByteArray();
+  }
+
+  public static boolean hasNullValue(byte[] valueKey) {
+    return valueKey[valueKey.length - 1] != 0;
   }
 
   public static ByteKey toEntryKey(byte[] valueKey, ByteKey documentKey) {
@@ -105,7 +114,7 @@ public final class EntryKeys {
     while (key[offset] != VALUES_END) {
       offset++;
     }
-    return offset + 1;
+    return offset + 2;
   }
 
   /** Returns a reader of what follows the keyspace and the first {@code idCount} ids. */

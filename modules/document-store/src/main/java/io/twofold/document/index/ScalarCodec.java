@@ -8,8 +8,8 @@ import java.util.HexFormat;
 
 /**
  * Encodes JSON scalars so that their bytes have the order of their values: null, false, true,
- * numbers by value, and strings by code point. An encoding is no prefix of another, and contains
- * neither 0x00 nor 0xFF.
+ * numbers by value, strings by code point, binary data, ObjectIds, and dates by time. An encoding
+ * is no prefix of another, and contains neither 0x00 nor 0xFF.
  */
 public final class ScalarCodec {
   private static final int NULL = 0x10;
@@ -19,6 +19,9 @@ public final class ScalarCodec {
   private static final int ZERO = 0x31;
   private static final int POSITIVE = 0x32;
   private static final int STRING = 0x40;
+  private static final int BINARY = 0x50;
+  private static final int OBJECT_ID = 0x51;
+  private static final int DATE = 0x52;
 
   /** Ends digits and strings, whose bytes are all above it. */
   private static final int TERMINATOR = 0x01;
@@ -28,19 +31,55 @@ public final class ScalarCodec {
 
   private ScalarCodec() {}
 
-  /** Returns whether compact text is neither an object nor an array. */
-  public static boolean isScalar(byte[] text) {
-    return text[0] != '{' && text[0] != '[';
-  }
-
-  /** Appends the scalar with the compact text {@code text}. */
-  public static void encodeScalar(byte[] text, ByteWriter writer) {
+  /**
+   * Appends the value with the compact text {@code text}, and returns true. Returns false for an
+   * array, and for an object other than a {@link WrappedScalar}.
+   */
+  public static boolean tryEncodeScalar(byte[] text, ByteWriter writer) {
     switch (text[0]) {
+      case '[' -> {
+        return false;
+      }
+      case '{' -> {
+        WrappedScalar scalar = WrappedScalar.parseObject(text);
+        if (scalar == null) {
+          return false;
+        }
+        encodeWrappedScalar(scalar, writer);
+      }
       case 'n' -> writer.writeByte(NULL);
       case 'f' -> writer.writeByte(FALSE);
       case 't' -> writer.writeByte(TRUE);
       case '"' -> encodeString(StringDecoder.decodeString(text, 0), writer);
       default -> encodeNumber(new String(text, UTF_8), writer);
+    }
+    return true;
+  }
+
+  /** Returns whether one of the scalars that {@code values} holds is null. */
+  static boolean containsNull(ByteWriter values) {
+    byte[] bytes = values.array();
+    for (int offset = 0; offset < values.size(); offset++) {
+      int tag = bytes[offset];
+      if (tag == NULL) {
+        return true;
+      }
+      if (tag == NEGATIVE || tag == POSITIVE || tag == STRING) {
+        int terminator = tag == NEGATIVE ? ~TERMINATOR : TERMINATOR;
+        while (bytes[offset] != terminator) {
+          offset++;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static void encodeWrappedScalar(WrappedScalar scalar, ByteWriter writer) {
+    switch (scalar.type()) {
+      case NUMBER -> encodeNumber(scalar.text(), writer);
+      case BINARY -> encodeString(scalar.text(), writer.writeByte(BINARY));
+      case OBJECT_ID -> encodeString(scalar.text(), writer.writeByte(OBJECT_ID));
+      case DATE -> encodeNumber(scalar.text(), writer.writeByte(DATE));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.twofold.rowstore.format;
 
+import io.twofold.model.StoreName;
 import io.twofold.model.TableIndexes;
 import java.util.BitSet;
 import java.util.List;
@@ -76,7 +77,7 @@ public final class IndexLayouts {
         return index;
       }
     }
-    throw TableIndexes.createUnknownIndexError(table.getName(), name);
+    throw TableIndexes.createUnknownIndexError(StoreName.ofTable(table.getName()), name);
   }
 
   /** Returns the index of an index key or a state key of this table, or null. */

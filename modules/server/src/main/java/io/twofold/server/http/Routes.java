@@ -184,9 +184,8 @@ final class Routes {
     add("GET", "/v1/expiry", ExpiryRoutes::getStatus);
     add("POST", "/v1/expiry/pause", ExpiryRoutes::pausePolicies);
     add("POST", "/v1/expiry/resume", ExpiryRoutes::resumePolicies);
-    add("GET", "/v1/tables/*/indexes", IndexRoutes::listIndexes);
-    add("POST", "/v1/tables/*/indexes", IndexRoutes::addIndex);
-    add("DELETE", "/v1/tables/*/indexes/*", IndexRoutes::dropIndex);
+    addIndexRoutes("/v1/tables/*/indexes", new IndexRoutes(true));
+    addIndexRoutes("/v1/collections/*/indexes", new IndexRoutes(false));
     add("POST", "/v1/tables/*/expiry", ExpiryRoutes::setTablePolicy);
     add("POST", "/v1/collections/*/expiry", ExpiryRoutes::setCollectionPolicy);
     add("GET", "/v1/archive", ArchiveRoutes::getStatus);
@@ -226,6 +225,12 @@ final class Routes {
         .thenCompose(_ -> dispatch(request, address, body, memory))
         .exceptionally(Response::ofFailure)
         .thenApply(response -> response.withHeaders(identityCheck.getResponseHeaders()));
+  }
+
+  private void addIndexRoutes(String path, IndexRoutes routes) {
+    add("GET", path, routes::listIndexes);
+    add("POST", path, routes::addIndex);
+    add("DELETE", path + "/*", routes::dropIndex);
   }
 
   private void add(String method, String path, Handler handler) {

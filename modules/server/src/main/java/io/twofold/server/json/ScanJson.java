@@ -1,6 +1,8 @@
 package io.twofold.server.json;
 
 import io.twofold.model.Operation;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Reads scans and their filters. */
 final class ScanJson {
@@ -22,8 +24,11 @@ final class ScanJson {
   }
 
   static Operation readDocumentScan(JsonFields fields) {
+    if (fields.find("index").isPresent()) {
+      return readDocumentLookup(fields);
+    }
     fields.allowOnly(
-        "op", "collection", "prefix", "from", "to", "path", "limit", "cursor", "filter");
+        "op", "collection", "prefix", "from", "to", "path", "limit", "cursor", "filter", "index");
     return new Operation.DocumentScan(
         fields.getString("collection"),
         fields.getStringOrEmpty("prefix"),
@@ -33,6 +38,38 @@ final class ScanJson {
         fields.getIntOrZero("limit"),
         fields.getStringOrNull("cursor"),
         fields.find("filter").map(ScanJson::readDocumentFilter).orElse(null));
+  }
+
+  private static Operation readDocumentLookup(JsonFields fields) {
+    fields.allowOnly(
+        "op", "collection", "index", "key", "from", "to", "path", "limit", "cursor", "filter");
+    return new Operation.DocumentScan(
+        fields.getString("collection"),
+        "",
+        "",
+        "",
+        fields.getStringOrEmpty("path"),
+        fields.getIntOrZero("limit"),
+        fields.getStringOrNull("cursor"),
+        fields.find("filter").map(ScanJson::readDocumentFilter).orElse(null),
+        new Operation.DocumentIndexRange(
+            fields.getString("index"),
+            readPathValues(fields, "key"),
+            readPathValues(fields, "from"),
+            readPathValues(fields, "to")));
+  }
+
+  private static Map<String, String> readPathValues(JsonFields fields, String name) {
+    Map<String, String> values = new HashMap<>();
+    fields
+        .find(name)
+        .map(JsonInput::asObject)
+        .ifPresent(
+            object ->
+                object
+                    .listNames()
+                    .forEach(path -> values.put(path, object.get(path).getSourceText())));
+    return values;
   }
 
   private static Operation.RowFilter readRowFilter(JsonInput input) {

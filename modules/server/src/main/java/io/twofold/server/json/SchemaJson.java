@@ -6,6 +6,7 @@ import io.twofold.model.ChangeToken;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.StoreName;
 import io.twofold.model.TableIndexes;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
@@ -105,6 +106,15 @@ public final class SchemaJson {
         fields.getStringOrNull("references"));
   }
 
+  public static SchemaChange readCollectionIndex(String collection, JsonInput input) {
+    JsonFields fields = input.asObject().allowOnly("name", "paths", "unique");
+    return new SchemaChange.AddCollectionIndex(
+        collection,
+        fields.getString("name"),
+        readStrings(fields.get("paths")),
+        fields.getBooleanOrFalse("unique"));
+  }
+
   public static String readCollectionName(JsonInput input) {
     return input.asObject().allowOnly("name").getString("name");
   }
@@ -154,18 +164,22 @@ public final class SchemaJson {
                 json, "collections", catalog.collections().keySet(), SchemaJson::encodeName));
   }
 
-  public static JsonOutput encodeIndexes(Catalog.Table table) {
+  public static JsonOutput encodeIndexes(Catalog catalog, StoreName store) {
+    String partsField = store.isTable() ? "columns" : "paths";
     return JsonOutput.ofObject(
         json ->
             JsonOutput.writeArrayField(
-                json, "indexes", table.indexes().definitions(), SchemaJson::encodeIndex));
+                json,
+                "indexes",
+                store.getIndexes(catalog).definitions(),
+                index -> encodeIndex(index, partsField)));
   }
 
-  private static JsonOutput encodeIndex(TableIndexes.Index index) {
+  private static JsonOutput encodeIndex(TableIndexes.Index index, String partsField) {
     return JsonOutput.ofObject(
         json -> {
           json.writeStringField("name", index.name());
-          JsonOutput.writeStringsField(json, "columns", index.columns());
+          JsonOutput.writeStringsField(json, partsField, index.columns());
           if (index.isUnique()) {
             json.writeBooleanField("unique", true);
           }
@@ -234,6 +248,7 @@ public final class SchemaJson {
             case SchemaChange.AttachAllTables _,
                 SchemaChange.ExpiryChange _,
                 SchemaChange.IndexChange _,
+                SchemaChange.CollectionIndexChange _,
                 SchemaChange.DetachTable _,
                 SchemaChange.DetachCollection _ ->
                 throw new IllegalArgumentException("no feed entry has the change " + change);

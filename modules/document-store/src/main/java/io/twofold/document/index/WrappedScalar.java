@@ -1,0 +1,90 @@
+package io.twofold.document.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.document.json.JsonScanner;
+import io.twofold.document.json.JsonTree;
+import io.twofold.document.json.StringDecoder;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An object that is one value in Extended JSON, as MongoDB stores it.
+ *
+ * @param text the same for all spellings: a JSON number, or else an opaque string
+ */
+record WrappedScalar(Type type, String text) {
+  private static final List<String> NUMBER_NAMES =
+      List.of("$numberInt", "$numberLong", "$numberDouble", "$numberDecimal");
+  private static final Pattern NUMBER =
+      Pattern.compile("-?[0-9]{1,9999}(\\.[0-9]{1,9999})?([eE][+-]?[0-9]{1,9})?");
+
+  enum Type {
+    NUMBER,
+    BINARY,
+    OBJECT_ID,
+    DATE
+  }
+
+  /** Returns the value of an object's compact text, or null if it is an ordinary object. */
+  static @Nullable WrappedScalar parseObject(byte[] text) {
+    if (JsonScanner.countChildren(text) != 1) {
+      return null;
+    }
+    JsonTree object = new JsonTree(text);
+    String name = StringDecoder.decodeString(text, 1);
+    if (NUMBER_NAMES.contains(name)) {
+      return parseNumber(Type.NUMBER, readString(object, "/" + name));
+    }
+    return switch (name) {
+      case "$oid" -> {
+        String id = readString(object, "/$oid");
+        yield id == null ? null : new WrappedScalar(Type.OBJECT_ID, id.toLowerCase(Locale.ROOT));
+      }
+      case "$date" -> parseDate(object);
+      case "$binary" -> {
+        String data = readString(object, "/$binary/base64");
+        String subtype = readString(object, "/$binary/subType");
+        yield data == null || subtype == null
+            ? null
+            : new WrappedScalar(Type.BINARY, subtype + ":" + data);
+      }
+      default -> null;
+    };
+  }
+
+  private static @Nullable WrappedScalar parseDate(JsonTree object) {
+    String time = readString(object, "/$date");
+    if (time == null) {
+      String timeMs = readString(object, "/$date/$numberLong");
+      return parseNumber(
+          Type.DATE,
+          timeMs != null ? timeMs : new String(requireNonNull(object.read("/$date")), UTF_8));
+    }
+    try {
+      Instant instant = OffsetDateTime.parse(time).toInstant();
+      BigDecimal timeMs =
+          BigDecimal.valueOf(instant.getEpochSecond(), -3)
+              .add(BigDecimal.valueOf(instant.getNano(), 6));
+      return new WrappedScalar(Type.DATE, timeMs.toPlainString());
+    } catch (DateTimeParseException _) {
+      return null;
+    }
+  }
+
+  private static @Nullable WrappedScalar parseNumber(Type type, @Nullable String text) {
+    return text != null && NUMBER.matcher(text).matches() ? new WrappedScalar(type, text) : null;
+  }
+
+  private static @Nullable String readString(JsonTree object, String path) {
+    byte[] text = object.read(path);
+    return text == null || text[0] != '"' ? null : StringDecoder.decodeString(text, 0);
+  }
+}

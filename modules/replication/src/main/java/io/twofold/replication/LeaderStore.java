@@ -23,8 +23,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link ReplicatedStore} of one term. The writes of a loop iteration form one batch, which
- * becomes one Raft entry at the iteration's end. Batches are numbered from 1 and apply in order.
+ * The {@link ReplicatedStore} of one term. Writes form a batch, which becomes one Raft entry at the
+ * end of the first loop iteration in which a caller awaits it. So the writes of a commit share the
+ * entry of the next prepare. Batches are numbered from 1 and apply in order.
  */
 final class LeaderStore implements ReplicatedStore {
   private static final InternalLimit MAX_UNAPPLIED_BYTES =
@@ -36,6 +37,12 @@ final class LeaderStore implements ReplicatedStore {
   private static final InternalLimit MAX_PENDING_READ_COUNT =
       new InternalLimit("pending_read_count", 8192, 2);
 
+  /** A batch that no caller awaits is proposed after this time, or at this size. */
+  static final int MAX_DEFERRAL_MS = 5;
+
+  private static final InternalLimit MAX_DEFERRED_BYTES =
+      new InternalLimit("deferred_batch_bytes", 16 << 10, 128);
+
   private final ShardId shard;
   private final long term;
   private final TermEventLoop loop;
@@ -45,7 +52,8 @@ final class LeaderStore implements ReplicatedStore {
   private final Consumer<String> onRepairRequested;
   private final LeaderState state;
   private final DependencyWriter dependencyWriter;
-  private final Runnable batchProposer = this::proposeBatch;
+  private final Runnable batchProposer = this::proposeBatchIfDue;
+  private final Runnable deferralEnder = this::endDeferral;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private final ArrayDeque<Runnable> batchEndWriters = new ArrayDeque<>();
   private final List<Runnable> closeCallbacks = new ArrayList<>();
@@ -54,6 +62,9 @@ final class LeaderStore implements ReplicatedStore {
   private long lastBatchNumber;
 
   private boolean isBatchOpen;
+  private boolean isBatchDue;
+  private boolean isProposerScheduled;
+  private boolean isDeferralTimerScheduled;
 
   private long appliedBatchNumber;
   private long unappliedBytes;
@@ -145,7 +156,7 @@ final class LeaderStore implements ReplicatedStore {
         localStore.getDatabase().getUsage().sizeBytes(), localStore.getAppliedBytes());
   }
 
-  /** Proposes the open batch, if there is one, before the end of the loop's iteration. */
+  /** Proposes the open batch, if there is one, at once. */
   void proposeOpenBatch() {
     if (isBatchOpen) {
       proposeBatch();
@@ -153,7 +164,12 @@ final class LeaderStore implements ReplicatedStore {
   }
 
   boolean prepareHandover() {
-    return handoverCheck.getAsBoolean();
+    boolean isReady = handoverCheck.getAsBoolean();
+    if (isReady) {
+      // The successor would keep the locks of deferred commits until they are sent again.
+      proposeOpenBatch();
+    }
+    return isReady;
   }
 
   @Override
@@ -344,6 +360,12 @@ final class LeaderStore implements ReplicatedStore {
 
   @Override
   public void whenDurable(Runnable callback) {
+    markBatchDue();
+    whenDurableDeferred(callback);
+  }
+
+  @Override
+  public void whenDurableDeferred(Runnable callback) {
     if (closed) {
       return;
     }
@@ -442,12 +464,43 @@ final class LeaderStore implements ReplicatedStore {
 
   /** Opens a batch for a write. Returns false if the leadership has ended. */
   private boolean openBatch() {
-    if (!closed && !isBatchOpen) {
+    if (!isBatchOpen && !closed) {
       isBatchOpen = true;
       lastBatchNumber++;
+    }
+    scheduleProposer();
+    return !closed;
+  }
+
+  private void markBatchDue() {
+    if (isBatchOpen) {
+      isBatchDue = true;
+      scheduleProposer();
+    }
+  }
+
+  private void scheduleProposer() {
+    if (!isProposerScheduled && !closed) {
+      isProposerScheduled = true;
       loop.runAtIterationEnd(batchProposer);
     }
-    return !closed;
+  }
+
+  private void proposeBatchIfDue() {
+    if (isBatchDue || state.getOpenBatchBytes() > loop.getLimit(MAX_DEFERRED_BYTES)) {
+      proposeBatch();
+      return;
+    }
+    isProposerScheduled = false;
+    if (isBatchOpen && !isDeferralTimerScheduled) {
+      isDeferralTimerScheduled = true;
+      loop.schedule(MAX_DEFERRAL_MS, deferralEnder);
+    }
+  }
+
+  private void endDeferral() {
+    isDeferralTimerScheduled = false;
+    markBatchDue();
   }
 
   private void proposeBatch() {
@@ -456,6 +509,8 @@ final class LeaderStore implements ReplicatedStore {
     }
     dependencyWriter.writeChanges();
     isBatchOpen = false;
+    isBatchDue = false;
+    isProposerScheduled = false;
     unappliedBytes += state.getOpenBatchBytes();
     raft.propose(state.closeBatch());
   }

@@ -188,6 +188,14 @@ public interface ReplicatedStore {
   void whenDurable(Runnable callback);
 
   /**
+   * Like {@link #whenDurable}, but lets the writes wait a few milliseconds for later ones that a
+   * caller awaits, and share their log entry. Writes without any callback wait in the same way.
+   */
+  default void whenDurableDeferred(Runnable callback) {
+    whenDurable(callback);
+  }
+
+  /**
    * Runs {@code callback} once all earlier writes are committed and a quorum has confirmed this
    * leader after this call, which makes everything read before the call linearizable.
    */

@@ -40,6 +40,66 @@ class ReplicatedStoreTest {
   }
 
   @Test
+  void deferredWritesShareTheEntryOfTheNextAwaitedWrite() {
+    replica.runWithoutAwaiting(() -> store.put(KEY, encode("a")));
+    replica.runWithoutAwaiting(
+        () -> {
+          store.append(KEY, encode("b"));
+          store.whenDurableDeferred(() -> events.add("deferred"));
+        });
+    assertThat(replica.getLogLength()).isZero();
+
+    replica.runWithoutAwaiting(
+        () -> {
+          store.append(KEY, encode("c"));
+          store.whenDurable(() -> events.add("awaited"));
+        });
+
+    assertThat(replica.getLogLength()).isEqualTo(1);
+    assertThat(events).isEmpty();
+    replica.applyAll();
+    assertThat(events).containsExactly("deferred", "awaited");
+  }
+
+  @Test
+  void deferredWritesAreProposedAfterTheMaximumDeferral() {
+    for (int entryCount = 1; entryCount <= 2; entryCount++) {
+      replica.runWithoutAwaiting(() -> store.put(KEY, encode("a")));
+
+      world.runFor(LeaderStore.MAX_DEFERRAL_MS + 1);
+
+      assertThat(replica.getLogLength()).isEqualTo(entryCount);
+    }
+  }
+
+  @Test
+  void largeBatchIsNotDeferred() {
+    replica.runWithoutAwaiting(() -> store.put(KEY, encode("a")));
+    replica.runWithoutAwaiting(() -> store.put(KEY, new byte[20 << 10]));
+
+    assertThat(replica.getLogLength()).isEqualTo(1);
+  }
+
+  @Test
+  void handoverProposesDeferredWrites() {
+    replica.runWithoutAwaiting(() -> store.put(KEY, encode("a")));
+    replica.runWithoutAwaiting(() -> replica.getStateMachine().prepareHandover());
+
+    assertThat(replica.getLogLength()).isEqualTo(1);
+  }
+
+  @Test
+  void confirmationProposesDeferredWrites() {
+    replica.runWithoutAwaiting(() -> store.put(KEY, encode("a")));
+    replica.runWithoutAwaiting(() -> store.confirmLeadership(() -> events.add("confirmed")));
+    assertThat(events).isEmpty();
+
+    replica.applyAll();
+
+    assertThat(events).containsExactly("confirmed");
+  }
+
+  @Test
   void durabilityCallbacksWaitForTheirWritesAndKeepCallOrder() {
     replica.run(
         () -> {

@@ -96,8 +96,19 @@ final class ScriptedReplica implements RaftGroup {
     return log.size();
   }
 
-  /** Runs {@code task} in one loop iteration, to the iteration's end. */
+  /** Runs {@code task} in one loop iteration, at whose end its writes are proposed. */
   void run(Runnable task) {
+    runWithoutAwaiting(
+        () -> {
+          task.run();
+          if (store != null) {
+            store.whenDurable(() -> {});
+          }
+        });
+  }
+
+  /** Runs {@code task} in one loop iteration, to the iteration's end. */
+  void runWithoutAwaiting(Runnable task) {
     boolean[] done = {false};
     EventLoop loop = node.loop();
     loop.execute(

@@ -6,6 +6,7 @@ import io.twofold.document.index.IndexUpdate;
 import io.twofold.document.json.Draft;
 import io.twofold.document.json.EditCursor;
 import io.twofold.document.json.Patch;
+import io.twofold.document.store.Deferrable;
 import io.twofold.document.store.Document;
 import io.twofold.document.store.Preloadable;
 import io.twofold.runtime.ByteKey;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * An attempt's lock on a document, with what it has read and written there. It is open once the
  * document is read, and it is the callback of a write's get and compare-and-sets.
  */
-final class DocumentHold extends Hold implements Consumer<Document>, LongConsumer, Preloadable {
+final class DocumentHold extends Hold implements Consumer<Document>, LongConsumer, Preloadable, Deferrable {
   @SuppressWarnings("NullAway.Init") // DocumentAccess sets both before it returns the hold.
   DocumentBranch branch;
 
@@ -106,6 +107,11 @@ final class DocumentHold extends Hold implements Consumer<Document>, LongConsume
     return intentPatch.editCount() == 1 && !indexUpdate.hasKeys()
         ? intentPatch.bytes()
         : Intent.encode(branch, version, intentPatch, indexUpdate);
+  }
+
+  @Override
+  public boolean isDeferrable() {
+    return isCommitting;
   }
 
   @Override

@@ -18,6 +18,7 @@ final class DurableVersions {
     final LongConsumer[] callbacks = new LongConsumer[BATCH_CAPACITY];
     final long[] versions = new long[BATCH_CAPACITY];
     int size;
+    boolean isDeferred = true;
 
     @SuppressWarnings("UnusedVariable") // See Preloadable.
     long preloadChecksum;
@@ -44,15 +45,21 @@ final class DurableVersions {
 
   /** Adds a version whose records the caller has just written. */
   void add(LongConsumer callback, long version) {
-    if (openBatch != null && openBatch.size < BATCH_CAPACITY) {
-      openBatch.add(callback, version);
-      return;
+    boolean isDeferrable = callback instanceof Deferrable deferrable && deferrable.isDeferrable();
+    Batch batch = openBatch;
+    if (batch != null && batch.size < BATCH_CAPACITY) {
+      batch.add(callback, version);
+    } else {
+      batch = new Batch();
+      batch.add(callback, version);
+      openBatch = batch;
+      records.writeAtBatchEnd(batchCloser);
+      records.whenDurableDeferred(batch);
     }
-    Batch batch = new Batch();
-    batch.add(callback, version);
-    openBatch = batch;
-    records.writeAtBatchEnd(batchCloser);
-    records.whenDurable(batch);
+    if (batch.isDeferred && !isDeferrable) {
+      batch.isDeferred = false;
+      records.whenDurable(() -> {});
+    }
   }
 
   private void closeBatch() {

@@ -129,6 +129,8 @@ final class Follower implements RaftRole {
     verify(Math.max(previous.index() + append.entries().size(), state.getCommitIndex()));
     state.advanceCommitIndex(Math.min(append.commitIndex(), verifiedIndex));
     applier.applyCommitted();
+    // Entries that waited for the next tick would survive collections, and lengthen their pauses.
+    state.log.evictCache(applier.getAppliedIndex());
   }
 
   private void verify(long index) {

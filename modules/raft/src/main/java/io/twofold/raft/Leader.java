@@ -169,6 +169,7 @@ final class Leader implements RaftRole {
       }
       advanceCommitIndex();
       completeReads();
+      evictCache();
     }
   }
 

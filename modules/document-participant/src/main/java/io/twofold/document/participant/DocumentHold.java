@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * An attempt's lock on a document, with what it has read and written there. It is open once the
  * document is read, and it is the callback of a write's get and compare-and-sets.
  */
-final class DocumentHold extends Hold implements Consumer<Document>, LongConsumer, Preloadable, Deferrable {
+final class DocumentHold extends Hold
+    implements Consumer<Document>, LongConsumer, Preloadable, Deferrable {
   @SuppressWarnings("NullAway.Init") // DocumentAccess sets both before it returns the hold.
   DocumentBranch branch;
 

@@ -43,7 +43,19 @@ final class EmbeddedCluster implements AutoCloseable {
   EmbeddedCluster(Path configFile, boolean usesConfiguredPorts) throws IOException {
     config = ConfigFile.read(configFile);
     DataDirectory.locateFirst(configFile, config).requestBootstrap(BootstrapRequest.NO_DEADLINE);
-    for (NodeConfig self : usesConfiguredPorts ? config.nodes() : List.of(createNode(0, 0, 0))) {
+    try {
+      startNodes(configFile, usesConfiguredPorts ? config.nodes() : List.of(createNode(0, 0, 0)));
+      process = processes.getFirst();
+      waitUntilHealthy();
+    } catch (IOException | RuntimeException | AssertionError e) {
+      // A leaked node halts the JVM once its directory is deleted.
+      close();
+      throw e;
+    }
+  }
+
+  private void startNodes(Path configFile, List<NodeConfig> nodes) throws IOException {
+    for (NodeConfig self : nodes) {
       processes.add(
           NodeProcess.start(
               config,
@@ -53,7 +65,9 @@ final class EmbeddedCluster implements AutoCloseable {
               ConfigFile.getDataDirectory(configFile, self.name()),
               1));
     }
-    process = processes.getFirst();
+  }
+
+  private void waitUntilHealthy() {
     long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
     while (!getService().getStatus().join().isHealthy()) {
       assertThat(System.nanoTime()).as("start-up deadline").isLessThan(deadlineNanos);

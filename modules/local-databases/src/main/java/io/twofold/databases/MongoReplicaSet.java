@@ -1,5 +1,6 @@
 package io.twofold.databases;
 
+import com.mongodb.MongoException;
 import io.twofold.runtime.process.Ports;
 import io.twofold.runtime.process.Waiting;
 import java.nio.file.Path;
@@ -42,8 +43,12 @@ public record MongoReplicaSet(List<MongoServer> members) implements AutoCloseabl
   public void start() {
     members.parallelStream().forEach(MongoServer::start);
     MongoServer first = members.getFirst();
-    if (!first.readState().containsKey("setName")) {
-      first.runCommand(new Document("replSetInitiate", createConfig()));
+    try {
+      if (!first.readState().containsKey("setName")) {
+        first.runCommand(new Document("replSetInitiate", createConfig()));
+      }
+    } catch (MongoException e) {
+      throw new IllegalStateException("cannot initiate the replica set" + first.describeLog(), e);
     }
     awaitPrimary();
   }
@@ -68,7 +73,11 @@ public record MongoReplicaSet(List<MongoServer> members) implements AutoCloseabl
   public MongoServer awaitPrimary() {
     List<MongoServer> primaries = new ArrayList<>();
     if (!Waiting.waitUntil(ServerProcess.TIMEOUT, () -> primaries.addAll(listPrimaries()))) {
-      throw new IllegalStateException("none of " + members + " became primary");
+      throw new IllegalStateException(
+          "none of "
+              + members
+              + " became primary"
+              + members.stream().map(MongoServer::describeLog).collect(Collectors.joining()));
     }
     return primaries.getFirst();
   }

@@ -1,5 +1,7 @@
 package io.twofold.databases;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.twofold.runtime.process.Ports;
 import io.twofold.runtime.process.Processes;
 import io.twofold.runtime.process.Signal;
@@ -21,7 +23,7 @@ import java.util.stream.Stream;
 public abstract class ServerProcess implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(5);
-  private static final int LOG_TAIL_CHARS = 2000;
+  private static final int LOG_TAIL_CHARS = 8000;
 
   final Path directory;
   final int port;
@@ -53,7 +55,7 @@ public abstract class ServerProcess implements AutoCloseable {
     try {
       if (findProcess().isEmpty()) {
         if (!Waiting.waitUntil(PORT_RELEASE_TIMEOUT, () -> Ports.isFree(port))) {
-          throw new IOException("port " + port + " is in use");
+          throw createFailure("port " + port + " is in use");
         }
         Process process = launchCommand(prepareCommand());
         Files.writeString(directory.resolve("pid"), process.pid() + "\n");
@@ -143,14 +145,21 @@ public abstract class ServerProcess implements AutoCloseable {
         .start();
   }
 
-  private IOException createFailure(String problem) throws IOException {
-    String log = Files.readString(directory.resolve("log"));
-    return new IOException(
-        "%s. The end of %s:%n%s"
-            .formatted(
-                problem,
-                directory.resolve("log"),
-                log.substring(Math.max(0, log.length() - LOG_TAIL_CHARS))));
+  private IOException createFailure(String problem) {
+    return new IOException(problem + describeLog());
+  }
+
+  /** Returns the end of the server's log as the rest of a message, or nothing if it has no log. */
+  String describeLog() {
+    Path file = directory.resolve("log");
+    try {
+      // SIGKILL can cut a character, which Files.readString would refuse.
+      String log = new String(Files.readAllBytes(file), UTF_8);
+      return ". The end of %s:%n%s"
+          .formatted(file, log.substring(Math.max(0, log.length() - LOG_TAIL_CHARS)));
+    } catch (IOException _) {
+      return "";
+    }
   }
 
   static boolean isOnPath(String program) {
@@ -178,7 +187,8 @@ public abstract class ServerProcess implements AutoCloseable {
         () ->
             processes.isEmpty()
                 || (Ports.isFree(port) && processes.stream().allMatch(Processes::hasExited)))) {
-      throw new IllegalStateException(this + " still runs after " + TIMEOUT.toSeconds() + " s");
+      throw new IllegalStateException(
+          this + " still runs after " + TIMEOUT.toSeconds() + " s" + describeLog());
     }
   }
 }

@@ -1,7 +1,11 @@
 package io.twofold.mongodb;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.mongodb.Registration.ManagedCollection;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,14 +21,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the latest-state reads of a node's shards, since an aggregation costs the server as much
- * as 20 keys in it. Each collection has one running aggregation, which starts after all of its
- * requests. Thread-safe.
+ * as 20 keys in it. An aggregation starts after all of its requests. A collection has one at a
+ * time, and more only while so many keys wait that one server thread would delay them. Thread-safe.
  */
 final class SharedReads {
   /** The callers hold a reply without a permit (R31), so a larger one is discarded. */
   static final int MAX_REPLY_BYTES = 1 << 20;
 
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+  /** The server reads about this many keys in {@link #MIN_INTERVAL_NANOS}. */
+  private static final int KEYS_PER_SENDER = 100;
+
+  private static final int MAX_SENDER_COUNT = 4;
 
   /** Reads the records with some ids, and the fences with others. Null if they are too large. */
   interface Fetcher extends BiFunction<BsonArray, BsonArray, @Nullable FetchedRecords> {}
@@ -36,10 +45,16 @@ final class SharedReads {
       Fetcher fetcher,
       CompletableFuture<@Nullable FetchedRecords> result) {}
 
+  private static final class RequestQueue {
+    final Deque<Request> requests = new ArrayDeque<>();
+    int keyCount;
+    int senderCount;
+  }
+
   private final Executor executor;
 
   /** Has an entry for each collection whose requests a thread is sending. */
-  private final Map<ManagedCollection, List<Request>> queues = new HashMap<>();
+  private final Map<ManagedCollection, RequestQueue> queues = new HashMap<>();
 
   SharedReads(Executor executor) {
     this.executor = executor;
@@ -54,10 +69,14 @@ final class SharedReads {
       Fetcher fetcher) {
     Request request = new Request(ids, fenceId, expectedBytes, fetcher, new CompletableFuture<>());
     synchronized (this) {
-      if (!queues.containsKey(collection)) {
+      RequestQueue queue = queues.computeIfAbsent(collection, _ -> new RequestQueue());
+      if (queue.senderCount < MAX_SENDER_COUNT
+          && queue.keyCount >= queue.senderCount * KEYS_PER_SENDER) {
         executor.execute(() -> sendRequests(collection));
+        queue.senderCount++;
       }
-      queues.computeIfAbsent(collection, _ -> new ArrayList<>()).add(request);
+      queue.requests.add(request);
+      queue.keyCount += ids.size();
     }
     try {
       return request.result.join();
@@ -102,14 +121,16 @@ final class SharedReads {
   }
 
   private synchronized List<Request> takeBatch(ManagedCollection collection) {
-    List<Request> queue = queues.getOrDefault(collection, new ArrayList<>());
+    RequestQueue queue = requireNonNull(queues.get(collection));
     List<Request> batch = new ArrayList<>();
     long byteCount = 0;
-    while (!queue.isEmpty() && byteCount < MAX_REPLY_BYTES / 2) {
-      byteCount += queue.getFirst().expectedBytes;
-      batch.add(queue.removeFirst());
+    while (!queue.requests.isEmpty() && byteCount < MAX_REPLY_BYTES / 2) {
+      Request request = queue.requests.removeFirst();
+      byteCount += request.expectedBytes;
+      queue.keyCount -= request.ids.size();
+      batch.add(request);
     }
-    if (batch.isEmpty()) {
+    if (batch.isEmpty() && --queue.senderCount == 0) {
       queues.remove(collection);
     }
     return batch;

@@ -48,8 +48,9 @@ public final class Ports {
   }
 
   /**
-   * Like {@link #findFreeRange()}, but reserves the range until this process has found four more.
-   * Other processes get a reserved range only if no other one is free.
+   * Like {@link #findFreeRange()}, but reserves the range until this process has found four more,
+   * and beyond that while a server listens on its first port. Other processes get a reserved range
+   * only if no other one is free.
    */
   public static int findRandomFreeRange() {
     return findRandomFreeRange(new SplittableRandom());
@@ -64,10 +65,19 @@ public final class Ports {
       return findFreeRange(basePorts);
     }
     RESERVATIONS.add(reservation);
-    if (RESERVATIONS.size() > MAX_RESERVATION_COUNT) {
-      RESERVATIONS.remove().close();
-    }
+    releaseUnusedRanges();
     return reservation.getLocalPort();
+  }
+
+  /** A server that outlives later reservations needs its port again after each restart. */
+  private static void releaseUnusedRanges() {
+    int excessCount = Math.max(0, RESERVATIONS.size() - MAX_RESERVATION_COUNT);
+    for (DatagramSocket reservation : RESERVATIONS.stream().limit(excessCount).toList()) {
+      if (!isListening(reservation.getLocalPort())) {
+        RESERVATIONS.remove(reservation);
+        reservation.close();
+      }
+    }
   }
 
   private static List<Integer> listBasePorts(int firstBasePort) {

@@ -3,7 +3,6 @@ package io.twofold.document.participant;
 import static io.twofold.document.store.DocumentStore.Consistency.POSSIBLY_STALE;
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.document.index.IndexUpdate;
 import io.twofold.document.json.Draft;
 import io.twofold.document.json.EditCursor;
 import io.twofold.document.json.EditException;
@@ -12,6 +11,7 @@ import io.twofold.document.json.ValueMapping;
 import io.twofold.document.participant.DocumentCommand.Precondition;
 import io.twofold.document.store.Document;
 import io.twofold.document.store.PatchValidator;
+import io.twofold.document.store.index.IndexUpdate;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Operation;

@@ -1,10 +1,10 @@
 package io.twofold.document.participant;
 
-import io.twofold.document.index.EntryKeys;
-import io.twofold.document.index.IndexedStore;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.document.store.RangeLister;
+import io.twofold.document.store.index.EntryKeys;
+import io.twofold.document.store.index.IndexedStore;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.Countdown;
 import io.twofold.runtime.InternalLimit;

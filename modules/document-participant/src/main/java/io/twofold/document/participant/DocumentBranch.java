@@ -1,9 +1,9 @@
 package io.twofold.document.participant;
 
-import io.twofold.document.index.IndexUpdate;
 import io.twofold.document.json.Draft;
 import io.twofold.document.json.JsonTree;
 import io.twofold.document.store.RangeLister;
+import io.twofold.document.store.index.IndexUpdate;
 import io.twofold.runtime.ByteKey;
 import io.twofold.transaction.Branch;
 import io.twofold.transaction.ExecutionBudget;

@@ -2,10 +2,10 @@ package io.twofold.document.participant;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.twofold.document.index.EntryKeys;
 import io.twofold.document.json.JsonPointers;
 import io.twofold.document.json.JsonTree;
 import io.twofold.document.json.ValueMapping;
+import io.twofold.document.store.index.EntryKeys;
 import io.twofold.model.Operation;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;

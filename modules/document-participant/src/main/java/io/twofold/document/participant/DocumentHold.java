@@ -2,13 +2,13 @@ package io.twofold.document.participant;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.document.index.IndexUpdate;
 import io.twofold.document.json.Draft;
 import io.twofold.document.json.EditCursor;
 import io.twofold.document.json.Patch;
 import io.twofold.document.store.Deferrable;
 import io.twofold.document.store.Document;
 import io.twofold.document.store.Preloadable;
+import io.twofold.document.store.index.IndexUpdate;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.transaction.lock.Hold;

@@ -2,11 +2,11 @@ package io.twofold.document.participant;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.document.index.IndexDirectory;
 import io.twofold.document.json.JsonScanner;
 import io.twofold.document.json.ValueMapping;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
+import io.twofold.document.store.index.IndexDirectory;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Status;

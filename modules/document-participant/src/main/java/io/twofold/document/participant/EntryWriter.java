@@ -1,12 +1,12 @@
 package io.twofold.document.participant;
 
-import io.twofold.document.index.CollectionIndexes;
-import io.twofold.document.index.IndexDirectory;
-import io.twofold.document.index.IndexUpdate;
 import io.twofold.document.json.EditCursor;
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.Patch;
 import io.twofold.document.json.ValueMapping;
+import io.twofold.document.store.index.CollectionIndexes;
+import io.twofold.document.store.index.IndexDirectory;
+import io.twofold.document.store.index.IndexUpdate;
 import io.twofold.model.Catalog;
 import io.twofold.runtime.ByteKey;
 import io.twofold.transaction.Branch;

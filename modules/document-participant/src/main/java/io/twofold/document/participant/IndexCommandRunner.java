@@ -2,9 +2,9 @@ package io.twofold.document.participant;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.document.index.DocumentIndex;
-import io.twofold.document.index.EntryKeys;
 import io.twofold.document.store.DocumentKeys;
+import io.twofold.document.store.index.DocumentIndex;
+import io.twofold.document.store.index.EntryKeys;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteKey;

@@ -1,6 +1,6 @@
 package io.twofold.document.participant;
 
-import io.twofold.document.index.EntryKeys;
+import io.twofold.document.store.index.EntryKeys;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.transaction.ScannedRanges;

@@ -1,8 +1,8 @@
 package io.twofold.document.participant;
 
-import io.twofold.document.index.IndexUpdate;
 import io.twofold.document.json.Patch;
 import io.twofold.document.store.Versions;
+import io.twofold.document.store.index.IndexUpdate;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;

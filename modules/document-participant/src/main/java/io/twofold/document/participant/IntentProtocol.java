@@ -7,12 +7,12 @@ import static io.twofold.document.store.DocumentStore.INVALID_PATCH;
 import static io.twofold.document.store.DocumentStore.NO_ATTACHMENT;
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.document.index.IndexUpdate;
-import io.twofold.document.index.IndexedStore;
 import io.twofold.document.json.Patch;
 import io.twofold.document.participant.DocumentBranch.InheritedIntent;
 import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.DocumentStore;
+import io.twofold.document.store.index.IndexUpdate;
+import io.twofold.document.store.index.IndexedStore;
 import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteSlice;

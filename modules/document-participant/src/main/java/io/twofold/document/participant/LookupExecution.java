@@ -1,12 +1,12 @@
 package io.twofold.document.participant;
 
-import io.twofold.document.index.CollectionIndexes;
-import io.twofold.document.index.DocumentIndex;
-import io.twofold.document.index.EntryKeys;
-import io.twofold.document.index.IndexedStore;
 import io.twofold.document.json.JsonTree;
 import io.twofold.document.json.ValueMapping;
 import io.twofold.document.store.RangeLister;
+import io.twofold.document.store.index.CollectionIndexes;
+import io.twofold.document.store.index.DocumentIndex;
+import io.twofold.document.store.index.EntryKeys;
+import io.twofold.document.store.index.IndexedStore;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteKey;

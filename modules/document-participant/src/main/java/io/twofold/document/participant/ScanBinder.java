@@ -3,10 +3,10 @@ package io.twofold.document.participant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.document.index.DocumentIndex;
-import io.twofold.document.index.EntryKeys;
 import io.twofold.document.json.JsonPointers;
 import io.twofold.document.store.DocumentKeys;
+import io.twofold.document.store.index.DocumentIndex;
+import io.twofold.document.store.index.EntryKeys;
 import io.twofold.model.Catalog;
 import io.twofold.model.Operation;
 import io.twofold.model.Result;

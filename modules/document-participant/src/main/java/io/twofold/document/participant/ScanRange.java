@@ -2,10 +2,10 @@ package io.twofold.document.participant;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.twofold.document.index.DocumentIndex;
-import io.twofold.document.index.EntryKeys;
-import io.twofold.document.index.ScalarCodec;
 import io.twofold.document.store.DocumentKeys;
+import io.twofold.document.store.index.DocumentIndex;
+import io.twofold.document.store.index.EntryKeys;
+import io.twofold.document.store.index.ScalarCodec;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Operation;

@@ -1,10 +1,10 @@
 package io.twofold.document.participant;
 
-import io.twofold.document.index.DocumentIndex;
-import io.twofold.document.index.EntryKeys;
 import io.twofold.document.json.JsonTree;
 import io.twofold.document.json.ValueMapping;
 import io.twofold.document.store.DocumentFormat;
+import io.twofold.document.store.index.DocumentIndex;
+import io.twofold.document.store.index.EntryKeys;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
 import io.twofold.runtime.ByteKey;

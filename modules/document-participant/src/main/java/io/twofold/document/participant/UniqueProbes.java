@@ -2,10 +2,10 @@ package io.twofold.document.participant;
 
 import io.twofold.api.wire.DocumentOperationView;
 import io.twofold.api.wire.DocumentOperationView.Kind;
-import io.twofold.document.index.DocumentIndex;
-import io.twofold.document.index.EntryKeys;
-import io.twofold.document.index.IndexDirectory;
-import io.twofold.document.index.IndexUpdate;
+import io.twofold.document.store.index.DocumentIndex;
+import io.twofold.document.store.index.EntryKeys;
+import io.twofold.document.store.index.IndexDirectory;
+import io.twofold.document.store.index.IndexUpdate;
 import io.twofold.model.Catalog;
 import io.twofold.model.TableIndexes;
 import io.twofold.model.TransactionError;

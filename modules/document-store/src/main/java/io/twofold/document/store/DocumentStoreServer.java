@@ -1,7 +1,7 @@
 package io.twofold.document.store;
 
-import io.twofold.document.index.IndexUpdate;
-import io.twofold.document.index.IndexedStore;
+import io.twofold.document.store.index.IndexUpdate;
+import io.twofold.document.store.index.IndexedStore;
 import io.twofold.model.ShardId;
 import io.twofold.replication.Dependencies;
 import io.twofold.replication.Endpoint;

@@ -1,11 +1,11 @@
 package io.twofold.document.store;
 
-import io.twofold.document.index.IndexUpdate;
-import io.twofold.document.index.IndexedStore;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditCursor;
 import io.twofold.document.json.Patch;
 import io.twofold.document.json.PathCache;
+import io.twofold.document.store.index.IndexUpdate;
+import io.twofold.document.store.index.IndexedStore;
 import io.twofold.model.ShardId;
 import io.twofold.replication.Dependencies;
 import io.twofold.replication.Endpoint;

@@ -3,15 +3,15 @@ package io.twofold.document.store;
 import static io.twofold.document.store.DocumentFormat.HEAD_KEYSPACE;
 import static io.twofold.document.store.DocumentFormat.toRecordKey;
 
-import io.twofold.document.index.IndexUpdate;
-import io.twofold.document.index.IndexedStore;
-import io.twofold.document.index.ShardEntries;
 import io.twofold.document.json.Outline;
 import io.twofold.document.json.Patch;
 import io.twofold.document.json.PathCache;
 import io.twofold.document.json.WriteTimes;
 import io.twofold.document.store.Attachments.Attached;
 import io.twofold.document.store.PatchResult.Kind;
+import io.twofold.document.store.index.IndexUpdate;
+import io.twofold.document.store.index.IndexedStore;
+import io.twofold.document.store.index.ShardEntries;
 import io.twofold.model.Catalog;
 import io.twofold.model.ShardId;
 import io.twofold.replication.LargeWriteQueue;

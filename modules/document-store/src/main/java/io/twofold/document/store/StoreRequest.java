@@ -1,7 +1,7 @@
 package io.twofold.document.store;
 
-import io.twofold.document.index.IndexUpdate;
 import io.twofold.document.json.Patch;
+import io.twofold.document.store.index.IndexUpdate;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;

@@ -1,9 +1,9 @@
 package io.twofold.node.split;
 
 import io.twofold.coordinator.CoordinatorKeys;
-import io.twofold.document.index.EntryKeys;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
+import io.twofold.document.store.index.EntryKeys;
 import io.twofold.model.Catalog;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;

@@ -2,7 +2,6 @@ package io.twofold.snapshot.view;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.document.index.IndexDirectory;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.JsonTree;
 import io.twofold.document.json.ValueMapping;
@@ -14,6 +13,7 @@ import io.twofold.document.store.BackupDocument;
 import io.twofold.document.store.Document;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
+import io.twofold.document.store.index.IndexDirectory;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Status;

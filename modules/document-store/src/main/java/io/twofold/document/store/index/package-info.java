@@ -3,6 +3,6 @@
  * the entries of one shard, which belong to the loop of its leader.
  */
 @NullMarked
-package io.twofold.document.index;
+package io.twofold.document.store.index;
 
 import org.jspecify.annotations.NullMarked;

@@ -1,4 +1,4 @@
-package io.twofold.document.index;
+package io.twofold.document.store.index;
 
 import io.twofold.document.json.JsonTree;
 import io.twofold.document.store.BodyWorker;

@@ -1,4 +1,4 @@
-package io.twofold.document.index;
+package io.twofold.document.store.index;
 
 import io.twofold.document.json.EditCursor;
 import io.twofold.document.json.EditException;

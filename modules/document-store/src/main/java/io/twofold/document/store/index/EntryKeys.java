@@ -1,4 +1,4 @@
-package io.twofold.document.index;
+package io.twofold.document.store.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

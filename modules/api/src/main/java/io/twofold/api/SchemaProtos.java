@@ -6,6 +6,7 @@ import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.SqlTraits;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.model.WeakCache;
@@ -36,6 +37,10 @@ public final class SchemaProtos {
       proto.setAttachCollection(attach.name());
     } else if (change instanceof SchemaChange.AttachAllTables attach) {
       proto.getAttachAllTablesBuilder().setManagedOnly(attach.isManagedOnly());
+    } else if (change instanceof SchemaChange.AlterAndAttachTables attach) {
+      proto.setAlterAndAttachTables(AttachmentProtos.encodeNames(attach.names()));
+    } else if (change instanceof SchemaChange.DetachTables detach) {
+      proto.setDetachTables(AttachmentProtos.encodeNames(detach.names()));
     } else if (change instanceof SchemaChange.DetachTable detach) {
       proto.setDetachTable(detach.name());
     } else if (change instanceof SchemaChange.DetachCollection detach) {
@@ -167,6 +172,9 @@ public final class SchemaProtos {
             .setPrecision(column.precision())
             .setScale(column.scale())
             .setMaxLength(column.maxLength());
+    if (isStored && !column.traits().equals(SqlTraits.NONE)) {
+      proto.setSqlTraits(AttachmentProtos.toProto(column.traits()));
+    }
     Optional.ofNullable(column.defaultValue()).map(encoder).ifPresent(proto::setDefaultValue);
     Optional.ofNullable(column.min()).map(encoder).ifPresent(proto::setMin);
     Optional.ofNullable(column.max()).map(encoder).ifPresent(proto::setMax);
@@ -201,6 +209,9 @@ public final class SchemaProtos {
       case ATTACH_COLLECTION -> new SchemaChange.AttachCollection(proto.getAttachCollection());
       case ATTACH_ALL_TABLES ->
           new SchemaChange.AttachAllTables(proto.getAttachAllTables().getManagedOnly());
+      case ALTER_AND_ATTACH_TABLES ->
+          new SchemaChange.AlterAndAttachTables(proto.getAlterAndAttachTables().getNamesList());
+      case DETACH_TABLES -> new SchemaChange.DetachTables(proto.getDetachTables().getNamesList());
       case DETACH_TABLE -> new SchemaChange.DetachTable(proto.getDetachTable());
       case DETACH_COLLECTION -> new SchemaChange.DetachCollection(proto.getDetachCollection());
       case DROP_COLLECTION -> new SchemaChange.DropCollection(proto.getDropCollection());
@@ -289,6 +300,9 @@ public final class SchemaProtos {
         marker.apply(ValueWire.fromProto(proto.getMax())),
         proto.getPrecision(),
         proto.getScale(),
-        proto.getMaxLength());
+        proto.getMaxLength(),
+        isStored && proto.hasSqlTraits()
+            ? AttachmentProtos.fromProto(proto.getSqlTraits())
+            : SqlTraits.NONE);
   }
 }

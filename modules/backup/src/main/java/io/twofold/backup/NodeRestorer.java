@@ -11,6 +11,7 @@ import io.twofold.model.ExpiryChanges;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
+import io.twofold.model.SqlTraits;
 import io.twofold.replication.ReplicaSeed;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.rowstore.format.TableLayout;
@@ -86,7 +87,8 @@ public final class NodeRestorer {
   /** Writes the only record with which the metadata shard of a restored cluster starts. */
   public static void putCatalog(Catalog catalog, ReplicaSeed seed) throws IOException {
     // The operator may have restored the cluster to recover what expiry has deleted (R84).
-    Catalog restored = ExpiryChanges.pausePolicies(catalog.withoutDetachments());
+    Catalog restored =
+        ExpiryChanges.pausePolicies(SqlTraits.removeTraits(catalog.withoutDetachments()));
     Message value = writer -> CatalogCodec.encode(restored, writer);
     seed.put(new byte[] {MetadataService.RESTORED_CATALOG_KEY}, value.toBytes());
   }

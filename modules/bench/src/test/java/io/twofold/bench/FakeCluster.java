@@ -2,6 +2,7 @@ package io.twofold.bench;
 
 import io.twofold.bench.fleet.FleetSchema;
 import io.twofold.model.ArchiveService;
+import io.twofold.model.AttachmentPlan;
 import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
@@ -166,6 +167,16 @@ final class FakeCluster implements TransactionService, ClusterService {
 
   @Override
   public CompletableFuture<Void> forgetResults(String id) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<AttachmentPlan> planAttachment(List<String> tableNames) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<List<Long>> fetchNextValues(String table, String column, int count) {
     throw new UnsupportedOperationException();
   }
 }

@@ -8,6 +8,7 @@ import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import io.grpc.netty.shaded.io.netty.util.concurrent.EventExecutor;
+import io.twofold.api.AttachmentProtos;
 import io.twofold.api.ImportProtos;
 import io.twofold.api.InspectionProtos;
 import io.twofold.api.Requests;
@@ -16,6 +17,7 @@ import io.twofold.api.TopologyProtos;
 import io.twofold.api.v1.Proto;
 import io.twofold.api.v1.TwofoldGrpc;
 import io.twofold.model.ArchiveService;
+import io.twofold.model.AttachmentPlan;
 import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
@@ -275,10 +277,33 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
             || change instanceof SchemaChange.AttachCollection
             || change instanceof SchemaChange.AttachTable
             || change instanceof SchemaChange.AttachAllTables
+            || change instanceof SchemaChange.AlterAndAttachTables
+            || change instanceof SchemaChange.DetachTables
             || change instanceof SchemaChange.DetachTable
             || change instanceof SchemaChange.DetachCollection
         ? unaryCaller.callWithLongTimeout(TwofoldGrpc.getChangeSchemaMethod(), request)
         : unaryCaller.call(TwofoldGrpc.getChangeSchemaMethod(), request);
+  }
+
+  @Override
+  public CompletableFuture<AttachmentPlan> planAttachment(List<String> tableNames) {
+    return unaryCaller
+        .callWithLongTimeout(
+            TwofoldGrpc.getPlanAttachmentMethod(), AttachmentProtos.encodeNames(tableNames))
+        .thenApply(AttachmentProtos::fromProto);
+  }
+
+  @Override
+  public CompletableFuture<List<Long>> fetchNextValues(String table, String column, int count) {
+    return unaryCaller
+        .call(
+            TwofoldGrpc.getFetchNextValuesMethod(),
+            Proto.NextValuesRequest.newBuilder()
+                .setTable(table)
+                .setColumn(column)
+                .setCount(count)
+                .build())
+        .thenApply(Proto.NextValues::getValuesList);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.twofold.model;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,18 @@ public interface ClusterService {
   CompletableFuture<Catalog> changeSchema(SchemaChange change, @Nullable ChangeToken token);
 
   CompletableFuture<Catalog> getCatalog();
+
+  /**
+   * Returns what {@link SchemaChange.AlterAndAttachTables} would do. It changes nothing, and reads
+   * no rows.
+   */
+  CompletableFuture<AttachmentPlan> planAttachment(List<String> tableNames);
+
+  /**
+   * Draws {@code count} values from the PostgreSQL sequence of an attached table's serial or
+   * identity column.
+   */
+  CompletableFuture<List<Long>> fetchNextValues(String table, String column, int count);
 
   CompletableFuture<ClusterStatus> getStatus();
 

@@ -27,7 +27,8 @@ public record Column(
     @Nullable Value max,
     int precision,
     int scale,
-    int maxLength) {
+    int maxLength,
+    SqlTraits traits) {
   private static final int MAX_PRECISION = 18;
 
   /** That of PostgreSQL's {@code varchar}. */
@@ -51,7 +52,7 @@ public record Column(
                           .formatted(precision, scale)
                       : "cannot have precision or scale"));
     }
-    ValueConverter converter = new ValueConverter(name, type, precision, scale);
+    ValueConverter converter = new ValueConverter(name, type, precision, scale, traits.isReal());
     defaultValue = convertOptional(converter, defaultValue);
     min = convertOptional(converter, min);
     max = convertOptional(converter, max);
@@ -84,6 +85,20 @@ public record Column(
       throw TwofoldException.invalid(
           ErrorCode.MALFORMED, "column " + name + " must have min <= default <= max");
     }
+  }
+
+  /** Creates a column without {@link SqlTraits}. */
+  public Column(
+      String name,
+      ColumnType type,
+      boolean nullable,
+      @Nullable Value defaultValue,
+      @Nullable Value min,
+      @Nullable Value max,
+      int precision,
+      int scale,
+      int maxLength) {
+    this(name, type, nullable, defaultValue, min, max, precision, scale, maxLength, SqlTraits.NONE);
   }
 
   /** Creates a column without a maximum length. */
@@ -143,27 +158,27 @@ public record Column(
 
   public Column withName(String newName) {
     return ofStored(newName, type, nullable, defaultValue, min, max, precision, scale)
-        .withMaxLength(maxLength);
+        .withLengthAndTraits(maxLength, traits);
   }
 
   public Column withNullable() {
     return ofStored(name, type, true, defaultValue, min, max, precision, scale)
-        .withMaxLength(maxLength);
+        .withLengthAndTraits(maxLength, traits);
   }
 
   public Column withDefault(Value value) {
     return ofStored(name, type, nullable, convertNew(value), min, max, precision, scale)
-        .withMaxLength(maxLength);
+        .withLengthAndTraits(maxLength, traits);
   }
 
   public Column withMin(Value value) {
     return ofStored(name, type, nullable, defaultValue, convertNew(value), max, precision, scale)
-        .withMaxLength(maxLength);
+        .withLengthAndTraits(maxLength, traits);
   }
 
   public Column withMax(Value value) {
     return ofStored(name, type, nullable, defaultValue, min, convertNew(value), precision, scale)
-        .withMaxLength(maxLength);
+        .withLengthAndTraits(maxLength, traits);
   }
 
   /** Replaces each bound that is not null. {@link Value#NULL} removes a bound. */
@@ -177,18 +192,40 @@ public record Column(
             newMax == null ? max : convertNew(newMax),
             precision,
             scale)
-        .withMaxLength(maxLength);
+        .withLengthAndTraits(maxLength, traits);
   }
 
   public Column withMaxLength(int length) {
-    return length == maxLength
+    return withLengthAndTraits(length, traits);
+  }
+
+  public Column withTraits(SqlTraits newTraits) {
+    return withLengthAndTraits(maxLength, newTraits);
+  }
+
+  private Column withLengthAndTraits(int length, SqlTraits newTraits) {
+    return length == maxLength && newTraits.equals(traits)
         ? this
-        : new Column(name, type, nullable, defaultValue, min, max, precision, scale, length);
+        : new Column(
+            name,
+            type,
+            nullable,
+            allowExtendedYear(type, defaultValue),
+            allowExtendedYear(type, min),
+            allowExtendedYear(type, max),
+            precision,
+            scale,
+            length,
+            newTraits);
+  }
+
+  private ValueConverter createConverter() {
+    return new ValueConverter(name, type, precision, scale, traits.isReal());
   }
 
   /** Returns the type's label, with a decimal's precision and scale. */
   public String describeType() {
-    return new ValueConverter(name, type, precision, scale).describeType();
+    return createConverter().describeType();
   }
 
   /**
@@ -198,12 +235,12 @@ public record Column(
    * @throws TwofoldException INVALID if there is no such conversion
    */
   public Value convert(Value value) {
-    return new ValueConverter(name, type, precision, scale).convert(value);
+    return createConverter().convert(value);
   }
 
   /** Throws an INVALID {@link TwofoldException} for a value that serves only to look rows up. */
   public void requireWritable(Value value) {
-    new ValueConverter(name, type, precision, scale).requireWritable(value);
+    createConverter().requireWritable(value);
   }
 
   /**
@@ -245,6 +282,16 @@ public record Column(
 
   /** Returns why {@code value} is too long for this column, or null. */
   public @Nullable String findLengthError(Value value) {
+    if (traits.maxBytes() > 0 && measureContent(value) > traits.maxBytes()) {
+      return "the value exceeds the %d bytes that its index in PostgreSQL can hold"
+          .formatted(traits.maxBytes());
+    }
+    if (traits.type().equals(SqlTraits.CHAR)
+        && value instanceof Value.Text text
+        && text.value().endsWith(" ")) {
+      return "a value of type char(%d) cannot end with a space, which PostgreSQL would ignore"
+          .formatted(maxLength);
+    }
     return exceedsLength(value, maxLength)
         ? "the string exceeds the max_length of %d characters".formatted(maxLength)
         : null;
@@ -273,7 +320,7 @@ public record Column(
   }
 
   private @Nullable Value convertNew(Value value) {
-    return convertOptional(new ValueConverter(name, type, precision, scale), value);
+    return convertOptional(createConverter(), value);
   }
 
   /** Returns the size of a string in UTF-8 or of bytes, and 0 for any other value. */

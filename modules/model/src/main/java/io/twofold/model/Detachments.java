@@ -18,6 +18,15 @@ final class Detachments {
       catalog.imports().requireUnlocked(StoreName.ofTable(detach.name()));
       return startDetachment(catalog, catalog.getTable(detach.name()).id(), true);
     }
+    if (change instanceof SchemaChange.DetachTables detach) {
+      // Equal start versions make the tables finish together.
+      Catalog started = catalog;
+      for (String name : detach.names()) {
+        started =
+            applyChange(started, new SchemaChange.DetachTable(name)).withVersion(catalog.version());
+      }
+      return started.equals(catalog) ? catalog : started.withVersion(catalog.version() + 1);
+    }
     if (change instanceof SchemaChange.DetachCollection detach) {
       catalog.imports().requireUnlocked(StoreName.ofCollection(detach.name()));
       return startDetachment(catalog, catalog.getCollection(detach.name()).id(), false);

@@ -13,6 +13,7 @@ public sealed interface SchemaChange {
         || this instanceof CreateCollection
         || this instanceof AttachTable
         || this instanceof AttachAllTables
+        || this instanceof AlterAndAttachTables
         || this instanceof AttachCollection
         || this instanceof AddColumn
         || this instanceof AddCollectionIndex
@@ -75,6 +76,28 @@ public sealed interface SchemaChange {
    * The feed shows that as a {@link DropTable}.
    */
   record DetachTable(String name) implements SchemaChange {}
+
+  /**
+   * Is {@link AttachAllTables}, but also runs the statements of the {@link AttachmentPlan}.
+   *
+   * @param names empty for every table of the schema
+   */
+  record AlterAndAttachTables(List<String> names) implements SchemaChange {
+    public AlterAndAttachTables {
+      names = List.copyOf(names);
+    }
+  }
+
+  /** Is {@link DetachTable} for several tables at once. */
+  record DetachTables(List<String> names) implements SchemaChange {
+    public DetachTables {
+      names = List.copyOf(names);
+      if (names.isEmpty()) {
+        throw TwofoldException.invalid(
+            ErrorCode.MALFORMED, "a detachment needs at least one table");
+      }
+    }
+  }
 
   /** Is {@link DetachTable} for a collection in MongoDB. */
   record DetachCollection(String name) implements SchemaChange {}

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Converts the values that callers give to the type of one column. No conversion rounds a decimal.
  */
-record ValueConverter(String columnName, ColumnType type, int precision, int scale) {
+record ValueConverter(
+    String columnName, ColumnType type, int precision, int scale, boolean isReal) {
   private static final int MAX_QUOTED_CODE_POINTS = 80;
 
   /** Returns {@code value} as the column's type, or throws an INVALID {@link TwofoldException}. */
@@ -27,7 +28,20 @@ record ValueConverter(String columnName, ColumnType type, int precision, int sca
     if (converted == null) {
       throw createError(value);
     }
-    return converted;
+    return isReal ? roundToReal(converted) : converted;
+  }
+
+  /** Returns the float64 with the shortest decimal form of the nearest 32-bit number. */
+  private Value roundToReal(Value value) {
+    double number = ((Value.Float64) value).value();
+    float rounded = (float) number;
+    if (Float.isInfinite(rounded) || (rounded == 0 && number != 0)) {
+      throw TwofoldException.invalid(
+          ErrorCode.TYPE_MISMATCH,
+          "column %s has the type real, whose range excludes %s".formatted(columnName, number));
+    }
+    double shortest = Double.parseDouble(Float.toString(rounded));
+    return Value.of((float) shortest == rounded ? shortest : rounded);
   }
 
   void requireWritable(Value value) {

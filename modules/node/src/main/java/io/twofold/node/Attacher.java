@@ -34,6 +34,21 @@ record Attacher(SchemaChanger changer, Administration.Change request, Role role,
                                 : attachUnrecorded(metadata.catalog())));
   }
 
+  /** Attaches {@code names}, of which {@link #name} is the first, with their DDL. */
+  CompletableFuture<Catalog> attachGroup(List<String> names) {
+    requireIntactFences();
+    return changer
+        .externalStores()
+        .requireRows("attach tables")
+        .alterAndAttachTables(names)
+        .thenCompose(
+            changes ->
+                recordTables(
+                    names,
+                    changes.getFirst(),
+                    changes.stream().skip(1).toArray(SchemaChange[]::new)));
+  }
+
   private CompletableFuture<Catalog> attachUnrecorded(Catalog initial) {
     return confirmOrElse(initial, this::takeOver)
         .exceptionallyCompose(
@@ -139,26 +154,30 @@ record Attacher(SchemaChanger changer, Administration.Change request, Role role,
     if (role == Role.DOCUMENT) {
       return changer.commitChange(request, creation, new SchemaChange.AttachCollection(name));
     }
-    CompletableFuture<Catalog> result =
-        changer.recordChange(request, creation, new SchemaChange.AttachTable(name));
+    return recordTables(List.of(name), creation, new SchemaChange.AttachTable(name));
+  }
+
+  private CompletableFuture<Catalog> recordTables(
+      List<String> names, SchemaChange creation, SchemaChange... followUps) {
+    CompletableFuture<Catalog> result = changer.recordChange(request, creation, followUps);
     return result
         .handle(
             (catalog, failure) ->
                 failure == null ? findEntry(catalog) == null : hasStatus(failure, Status.INVALID))
-        .thenCompose(isRefused -> isRefused ? cancelAttachment().thenCompose(_ -> result) : result);
+        .thenCompose(
+            isRefused -> isRefused ? cancelAttachments(names).thenCompose(_ -> result) : result);
   }
 
-  private CompletableFuture<?> cancelAttachment() {
+  private CompletableFuture<?> cancelAttachments(List<String> names) {
     return changer
         .fetchCatalog()
         .thenCompose(
             catalog ->
-                findEntry(catalog) != null
-                    ? CompletableFuture.completedFuture(catalog)
-                    : changer
-                        .externalStores()
-                        .cancelAttachment(role, name)
-                        .thenApply(_ -> catalog));
+                CompletableFuture.allOf(
+                    names.stream()
+                        .filter(each -> !catalog.tables().containsKey(each))
+                        .map(each -> changer.externalStores().cancelAttachment(role, each))
+                        .toArray(CompletableFuture<?>[]::new)));
   }
 
   private @Nullable Record findEntry(Catalog catalog) {

@@ -1,9 +1,9 @@
 package io.twofold.node;
 
 import static io.twofold.node.RecordedChanges.finishChange;
-import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.Catalog;
+import io.twofold.model.ChangeToken;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
@@ -15,11 +15,16 @@ import io.twofold.replication.external.FlushCheck;
 import io.twofold.topology.Administration;
 import io.twofold.topology.metadata.ClusterMetadata;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +38,31 @@ record Detacher(SchemaChanger changer) {
 
   CompletableFuture<Catalog> detach(
       Administration.Change request, SchemaChange change, Role role, String name) {
+    return detachStores(request, change, role, List.of(name), List.of());
+  }
+
+  /** The request is stale if any of the tables has changed since its token. */
+  CompletableFuture<Catalog> detachTables(
+      Administration.Change request,
+      SchemaChange.DetachTables change,
+      @Nullable ChangeToken token) {
+    return detachStores(
+        request,
+        change,
+        Role.ROW,
+        change.names(),
+        change.names().stream()
+            .skip(1)
+            .map(name -> changer.receiveChange(new SchemaChange.DetachTable(name), token))
+            .toList());
+  }
+
+  private CompletableFuture<Catalog> detachStores(
+      Administration.Change request,
+      SchemaChange change,
+      Role role,
+      List<String> names,
+      List<Administration.Change> conditions) {
     return changer
         .topology()
         .fetchMetadata()
@@ -44,13 +74,15 @@ record Detacher(SchemaChanger changer) {
                         isRecorded ->
                             isRecorded
                                 ? CompletableFuture.completedFuture(metadata.catalog())
-                                : checkDetachment(metadata.catalog(), change, role, name)
+                                : checkDetachment(metadata.catalog(), change, role, names)
+                                    .thenCompose(_ -> changer.checkApplicable(conditions))
                                     .thenCompose(_ -> changer.commitChange(request, change))))
         .thenCompose(
             recorded ->
                 finishChange(
                     recorded,
-                    catalog -> finishDetachment(catalog, role, findStoreId(catalog, role, name))));
+                    catalog ->
+                        finishDetachments(catalog, role, listStoreIds(catalog, role, names))));
   }
 
   /** Returns the service of the metadata shard's leader. */
@@ -69,31 +101,38 @@ record Detacher(SchemaChanger changer) {
   private CompletableFuture<?> resumeDetachments(Catalog catalog) {
     List<CompletableFuture<?>> results = new ArrayList<>();
     results.add(changer.externalStores().finishDetachments(catalog));
-    for (Catalog.Detachment detachment : catalog.detachments()) {
-      if (!detachment.isFinished()) {
-        results.add(
-            finishDetachment(
-                catalog, detachment.isTable() ? Role.ROW : Role.DOCUMENT, detachment.storeId()));
-      }
+    // Only the stores of one request have the same start version.
+    Map<Long, List<Catalog.Detachment>> groups =
+        catalog.detachments().stream()
+            .filter(detachment -> !detachment.isFinished())
+            .collect(
+                Collectors.groupingBy(
+                    Catalog.Detachment::startVersion, TreeMap::new, Collectors.toList()));
+    for (List<Catalog.Detachment> group : groups.values()) {
+      results.add(
+          finishDetachments(
+              catalog,
+              group.getFirst().isTable() ? Role.ROW : Role.DOCUMENT,
+              group.stream().map(Catalog.Detachment::storeId).toList()));
     }
     return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new));
   }
 
   /** Refuses no write for a detachment that the database could not finish now. */
   private CompletableFuture<?> checkDetachment(
-      Catalog catalog, SchemaChange change, Role role, String name) {
-    ExternalStore store = changer.externalStores().requireStore(role, "detach " + name);
-    Catalog started = catalog.apply(change);
-    return store.checkCatalog(
-        catalog, started.withDetached(requireNonNull(findStoreId(catalog, role, name)), List.of()));
+      Catalog catalog, SchemaChange change, Role role, List<String> names) {
+    ExternalStore store = changer.externalStores().requireStore(role, "detach " + names.getFirst());
+    Catalog finished = catalog.apply(change);
+    for (int storeId : listStoreIds(catalog, role, names)) {
+      finished = finished.withDetached(storeId, List.of());
+    }
+    return store.checkCatalog(catalog, finished);
   }
 
-  /** {@code storeId} is null if {@code catalog} has already removed the table or collection. */
-  private CompletableFuture<Catalog> finishDetachment(
-      Catalog catalog, Role role, @Nullable Integer storeId) {
-    return (storeId == null
-            ? CompletableFuture.completedFuture(catalog)
-            : removeWhenFlushed(catalog, role, storeId))
+  /** {@code storeIds} lacks the tables or collections that {@code catalog} has already removed. */
+  private CompletableFuture<Catalog> finishDetachments(
+      Catalog catalog, Role role, List<Integer> storeIds) {
+    return removeWhenFlushed(catalog, role, storeIds)
         .thenCompose(changer::activateCatalog)
         .thenCompose(
             active ->
@@ -104,35 +143,50 @@ record Detacher(SchemaChanger changer) {
                     .thenApply(_ -> active));
   }
 
-  private CompletableFuture<Catalog> removeWhenFlushed(Catalog catalog, Role role, int storeId) {
-    Catalog.Detachment detachment = requireDetachment(catalog, storeId);
-    return changer
-        .gateway()
-        .requireCatalogVersion(detachment.startVersion())
-        .thenCompose(
-            _ ->
-                changer
-                    .flushChecker()
-                    .waitUntilFlushed(role, new FlushCheck(storeId, detachment.startVersion())))
-        .thenCompose(minFences -> removeFromCatalog(role, detachment, minFences));
+  private CompletableFuture<Catalog> removeWhenFlushed(
+      Catalog catalog, Role role, List<Integer> storeIds) {
+    if (storeIds.isEmpty()) {
+      return CompletableFuture.completedFuture(catalog);
+    }
+    Map<Catalog.Detachment, CompletableFuture<List<Long>>> minFences = new LinkedHashMap<>();
+    for (Catalog.Detachment detachment :
+        storeIds.stream().map(id -> requireDetachment(catalog, id)).toList()) {
+      FlushCheck check = new FlushCheck(detachment.storeId(), detachment.startVersion());
+      minFences.put(
+          detachment,
+          changer
+              .gateway()
+              .requireCatalogVersion(detachment.startVersion())
+              .thenCompose(_ -> changer.flushChecker().waitUntilFlushed(role, check)));
+    }
+    UnaryOperator<Catalog> removal =
+        current -> {
+          Catalog changed = current;
+          for (var entry : minFences.entrySet()) {
+            changed = removeStore(changed, role, entry.getKey(), entry.getValue().join());
+          }
+          return changed;
+        };
+    return CompletableFuture.allOf(minFences.values().toArray(CompletableFuture<?>[]::new))
+        .thenCompose(_ -> removeFromCatalog(role, storeIds, removal));
+  }
+
+  private static Catalog removeStore(
+      Catalog catalog, Role role, Catalog.Detachment detachment, List<Long> minFences) {
+    if (!catalog.detachments().contains(detachment)) {
+      return catalog;
+    }
+    ShardMap shardMap = catalog.changedShardMap();
+    if (shardMap != null && shardMap.getShardCount(role) != minFences.size()) {
+      throw TwofoldException.unavailable(
+          "the detachment continues once the new shard of a split has flushed");
+    }
+    return catalog.withDetached(detachment.storeId(), minFences);
   }
 
   private CompletableFuture<Catalog> removeFromCatalog(
-      Role role, Catalog.Detachment detachment, List<Long> minFences) {
-    int storeId = detachment.storeId();
+      Role role, List<Integer> storeIds, UnaryOperator<Catalog> removal) {
     CompletableFuture<Boolean> changeEnd = new CompletableFuture<>();
-    UnaryOperator<Catalog> removal =
-        current -> {
-          if (!current.detachments().contains(detachment)) {
-            return current;
-          }
-          ShardMap shardMap = current.changedShardMap();
-          if (shardMap != null && shardMap.getShardCount(role) != minFences.size()) {
-            throw TwofoldException.unavailable(
-                "the detachment continues once the new shard of a split has flushed");
-          }
-          return current.withDetached(storeId, minFences);
-        };
     return changer
         .fetchCatalog()
         .thenCompose(
@@ -149,11 +203,21 @@ record Detacher(SchemaChanger changer) {
                         metadata -> metadata.withCatalog(removal.apply(metadata.catalog()))))
         .thenApply(ClusterMetadata::catalog)
         .thenCompose(
-            current ->
-                current.isDetached(storeId)
-                    ? changer.activateCatalog(current)
-                    : removeWhenFlushed(current, role, storeId))
+            current -> {
+              List<Integer> remainingIds =
+                  storeIds.stream().filter(id -> !current.isDetached(id)).toList();
+              return remainingIds.isEmpty()
+                  ? changer.activateCatalog(current)
+                  : removeWhenFlushed(current, role, remainingIds);
+            })
         .whenComplete((_, _) -> changeEnd.complete(true));
+  }
+
+  private static List<Integer> listStoreIds(Catalog catalog, Role role, List<String> names) {
+    return names.stream()
+        .distinct()
+        .flatMap(name -> Stream.ofNullable(findStoreId(catalog, role, name)))
+        .toList();
   }
 
   private static Catalog.Detachment requireDetachment(Catalog catalog, int storeId) {

@@ -7,6 +7,7 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.external.ExternalStore;
+import io.twofold.rowstore.external.ExternalRows;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +68,11 @@ record ExternalStores(Map<Role, ExternalStore> storesByRole) {
               .formatted(action, role.getLabel()));
     }
     return store;
+  }
+
+  /** Is {@link #requireStore} for rows. */
+  ExternalRows requireRows(String action) {
+    return (ExternalRows) requireStore(Role.ROW, action);
   }
 
   CompletableFuture<?> finishDetachments(Catalog catalog) {

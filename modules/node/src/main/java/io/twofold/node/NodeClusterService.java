@@ -2,26 +2,32 @@ package io.twofold.node;
 
 import io.twofold.document.participant.DocumentBinder;
 import io.twofold.model.ArchiveService;
+import io.twofold.model.AttachmentPlan;
 import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.ImportStep;
 import io.twofold.model.Inspection;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
+import io.twofold.model.TwofoldException;
 import io.twofold.node.imports.ImportService;
 import io.twofold.rowstore.RowBinder;
 import io.twofold.snapshot.cut.BackupDriver;
 import io.twofold.topology.Topology;
 import io.twofold.topology.metadata.ClusterMetadata;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A node's {@link ClusterService}. */
 final class NodeClusterService implements ClusterService {
+  private static final int MAX_NEXT_VALUE_COUNT = 10_000;
+
   private final ClusterInspector inspector;
   private final ShardMap foundingMap;
   private final Topology topology;
@@ -66,6 +72,31 @@ final class NodeClusterService implements ClusterService {
   @Override
   public CompletableFuture<Catalog> getCatalog() {
     return topology.fetchMetadata().thenApply(ClusterMetadata::catalog);
+  }
+
+  @Override
+  public CompletableFuture<AttachmentPlan> planAttachment(List<String> tableNames) {
+    return getCatalog()
+        .thenCompose(
+            catalog -> new BulkAttacher(schemaChanger, null).planAttachment(catalog, tableNames));
+  }
+
+  @Override
+  public CompletableFuture<List<Long>> fetchNextValues(String table, String column, int count) {
+    return getCatalog()
+        .thenCompose(
+            catalog -> {
+              catalog.getTable(table).schema().getColumn(column);
+              if (count < 1 || count > MAX_NEXT_VALUE_COUNT) {
+                throw TwofoldException.invalid(
+                    ErrorCode.MALFORMED,
+                    "count is %d, expected 1 to %d".formatted(count, MAX_NEXT_VALUE_COUNT));
+              }
+              return schemaChanger
+                  .externalStores()
+                  .requireRows("draw from a sequence")
+                  .fetchNextValues(table, column, count);
+            });
   }
 
   @Override

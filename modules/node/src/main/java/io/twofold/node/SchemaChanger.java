@@ -41,8 +41,10 @@ record SchemaChanger(
     if (change instanceof SchemaChange.AttachAllTables(boolean isManagedOnly)) {
       return new BulkAttacher(this, token).attachAllTables(isManagedOnly);
     }
-    ChangeSubject subject = new ChangeSubject(describeSubject(change), listColumnNames(change));
-    Administration.Change request = topology.getAdministration().receive(token, change, subject);
+    if (change instanceof SchemaChange.AlterAndAttachTables(List<String> names)) {
+      return new BulkAttacher(this, token).alterAndAttachTables(names);
+    }
+    Administration.Change request = receiveChange(change, token);
     return switch (change) {
       case SchemaChange.SetBounds bounds ->
           topology
@@ -54,6 +56,8 @@ record SchemaChanger(
           new Attacher(this, request, Role.DOCUMENT, name).attach();
       case SchemaChange.DetachTable(String name) ->
           new Detacher(this).detach(request, change, Role.ROW, name);
+      case SchemaChange.DetachTables tables ->
+          new Detacher(this).detachTables(request, tables, token);
       case SchemaChange.DetachCollection(String name) ->
           new Detacher(this).detach(request, change, Role.DOCUMENT, name);
       case SchemaChange.ExpiryChange expiry -> changeExpiry(request, expiry);
@@ -62,10 +66,27 @@ record SchemaChanger(
           throw new IllegalArgumentException("only an attachment applies " + change);
       case SchemaChange.AddCollectionIndex add ->
           addIndex(request, add, add.name(), List.of(Feature.DOCUMENT_INDEXES));
-      case SchemaChange.DropIndex _, SchemaChange.DropCollectionIndex _ ->
+      case SchemaChange.DropCollectionIndex _ ->
           commitChange(request, change);
+      case SchemaChange.DropIndex drop -> fetchCatalog().thenCompose(catalog -> dropIndex(request, drop, catalog));
       default -> recordChange(request, change);
     };
+  }
+
+  Administration.Change receiveChange(SchemaChange change, @Nullable ChangeToken token) {
+    return topology
+        .getAdministration()
+        .receive(
+            token, change, new ChangeSubject(describeSubject(change), listColumnNames(change)));
+  }
+
+  /** Completes with whether none of {@code requests} was applied, and fails if one is stale. */
+  CompletableFuture<Boolean> checkApplicable(List<Administration.Change> requests) {
+    return requests.stream()
+        .map(Administration.Change::checkApplicable)
+        .reduce(
+            CompletableFuture.completedFuture(true),
+            (left, right) -> left.thenCombine(right, Boolean::logicalAnd));
   }
 
   CompletableFuture<Catalog> recordChange(
@@ -107,7 +128,15 @@ record SchemaChanger(
     };
   }
 
-  private CompletableFuture<Catalog> addIndex(
+  /** A database refuses to lose a constraint that its table's detachment must restore (R174). */
+  private CompletableFuture<Catalog> dropIndex(Administration.Change request, SchemaChange.DropIndex drop, Catalog catalog) {
+    Catalog.Table table = catalog.tables().get(drop.table());
+    boolean isConstraint = table != null && table.indexes().definitions().stream()
+            .anyMatch(index -> index.name().equals(drop.name()) && (index.isUnique() || index.parentTable() != null));
+    return isConstraint ? recordChange(request, drop) : commitChange(request, drop);
+  }
+
+private CompletableFuture<Catalog> addIndex(
       Administration.Change request, SchemaChange addition, String name, List<Feature> features) {
     PendingIndexes pending = new PendingIndexes(this, addition.findStore().orElseThrow(), name);
     return requireFeatures(features)
@@ -262,6 +291,9 @@ record SchemaChanger(
   }
 
   private static String describeSubject(SchemaChange change) {
+    if (change instanceof SchemaChange.DetachTables(List<String> names)) {
+      return StoreName.ofTable(names.getFirst()).toString();
+    }
     return change instanceof SchemaChange.ExpiryChange
         ? ChangeSubject.EXPIRY
         : change.findStore().map(StoreName::toString).orElse("all tables");

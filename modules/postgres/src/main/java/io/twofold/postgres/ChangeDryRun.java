@@ -44,6 +44,7 @@ final class ChangeDryRun {
           throw TwofoldException.invalid(
               ErrorCode.MALFORMED, TableMonitor.describeForeignChange(name));
         }
+        requireRevertible(table, changed, next);
         knownViolations.addAll(tables.inspect(name).listFlushViolations(table.schema()));
       }
     }
@@ -85,6 +86,32 @@ final class ChangeDryRun {
       }
     }
     return excludesViews;
+  }
+
+  /**
+   * The recorded DDL names columns, and holds only while Twofold enforces each constraint (R174).
+   */
+  private void requireRevertible(Catalog.Table table, Catalog.Table changed, Catalog next)
+      throws SQLException {
+    List<String> oldNames = TableDefinition.listColumnNames(table);
+    boolean keepsColumns =
+        TableDefinition.listColumnNames(changed).subList(0, oldNames.size()).equals(oldNames);
+    for (Alteration alteration : tables.getAlterations().listAlterations(table.schema().name())) {
+      boolean dropsIndex =
+          next.tables().containsKey(alteration.otherTable())
+              && hasIndex(table, alteration.indexName())
+              && !hasIndex(changed, alteration.indexName());
+      if (!keepsColumns || dropsIndex) {
+        throw TwofoldException.invalid(
+            ErrorCode.MALFORMED,
+            "the detachment of table %s must restore %s, so detach the table for this change"
+                .formatted(table.schema().name(), alteration.subject()));
+      }
+    }
+  }
+
+  private static boolean hasIndex(Catalog.Table table, String name) {
+    return table.indexes().definitions().stream().anyMatch(index -> index.name().equals(name));
   }
 
   /** A table without its guard may be in use by its owner, so only a detachment removes it. */

@@ -5,6 +5,7 @@ import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,10 +20,9 @@ final class CheckConstraints {
 
   private CheckConstraints() {}
 
-  /**
-   * Narrows the bounds in {@code columns}, and returns whether they then imply {@code expression}.
-   */
-  static boolean applyAsBounds(String expression, Map<String, Column> columns) {
+  /** Narrows the bounds in {@code storedColumns} if they then imply {@code expression}. */
+  static boolean applyAsBounds(String expression, Map<String, Column> storedColumns) {
+    Map<String, Column> columns = new HashMap<>(storedColumns);
     for (String comparison : expression.split(" AND ", -1)) {
       Matcher bound = BOUND.matcher(comparison);
       Column column = bound.matches() ? columns.get(bound.group("column")) : null;
@@ -33,16 +33,21 @@ final class CheckConstraints {
         columns.put(
             column.name(),
             applyBound(column, bound.group("operator"), new BigDecimal(bound.group("number"))));
-      } catch (ArithmeticException | TwofoldException _) {
+      } catch (ArithmeticException | NumberFormatException | TwofoldException _) {
         return false;
       }
     }
+    storedColumns.putAll(columns);
     return true;
   }
 
   private static Column applyBound(Column column, String operator, BigDecimal number) {
     boolean isLower = operator.startsWith(">");
     int step = operator.endsWith("=") ? 0 : isLower ? 1 : -1;
+    if (column.traits().isReal()
+        && (step != 0 || new BigDecimal(number.floatValue()).compareTo(number) != 0)) {
+      throw new ArithmeticException("rounding to real could cross the bound " + number);
+    }
     Value limit =
         switch (column.type()) {
           case INT64 -> Value.of(Math.addExact(number.longValueExact(), step));

@@ -101,6 +101,11 @@ record ClusterTables(SqlSession session, String foundingId, String schemaName) {
         "SELECT FROM twofold_internal.tables WHERE founding_id = ? AND name = ?", foundingId, name);
   }
 
+  /** Returns whether a table is recorded, or guarded for an attachment that is not yet. */
+  boolean isManaged(String name) throws SQLException {
+    return isRecorded(name) || foundingId.equals(TableGuard.findOwner(session, qualifyName(name)));
+  }
+
   boolean isRelationRecorded(String name) throws SQLException {
     return session.hasResult(
         "SELECT FROM twofold_internal.tables WHERE founding_id = ? AND relation = to_regclass(?)",
@@ -148,8 +153,22 @@ record ClusterTables(SqlSession session, String foundingId, String schemaName) {
     return owner != null;
   }
 
+  /** Throws INVALID unless {@code name} is a table that no other cluster guards. */
+  void requireAttachable(String name) throws SQLException {
+    if (!hasRelation(name)) {
+      throw TwofoldException.invalid(
+          ErrorCode.UNKNOWN_TABLE, "PostgreSQL has no table " + qualifyName(name));
+    }
+    inspect(name).requireOrdinaryTable();
+    isOwner(name);
+  }
+
   TableInspector inspect(String name) {
-    return new TableInspector(session, qualifyName(name), name);
+    return new TableInspector(session, foundingId, qualifyName(name), name);
+  }
+
+  Alterations getAlterations() {
+    return new Alterations(session, foundingId);
   }
 
   TableDefinition define(Catalog.Table table) {

@@ -51,7 +51,7 @@ record KeyBound(String operator, List<Value> values) {
       Value storable = roundDown(value);
       int length = Math.min(key.length, encoded.size());
       if (!Arrays.equals(key, 0, length, encoded.array(), 0, encoded.size())
-          || SqlType.findValidationError(storable) != null) {
+          || !SqlType.isStorableKey(column, storable)) {
         break;
       }
       values.add(storable);

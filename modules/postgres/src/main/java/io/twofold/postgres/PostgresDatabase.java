@@ -1,12 +1,15 @@
 package io.twofold.postgres;
 
+import io.twofold.model.AttachmentPlan;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.replication.external.InheritedFence;
 import io.twofold.replication.external.NodeLease;
+import io.twofold.rowstore.RowDryRun;
 import io.twofold.rowstore.external.DatabaseException;
 import io.twofold.rowstore.external.RowDatabase;
 import io.twofold.rowstore.external.ServerTimeline;
@@ -28,6 +31,7 @@ public final class PostgresDatabase implements RowDatabase {
 
   private final String clusterId;
   private final SessionPool pool;
+  private final SessionPool dryRunPool;
   private final RowCalls rows;
   private final ViewExclusion viewExclusion = new ViewExclusion();
   private volatile @Nullable NodeLease lease;
@@ -53,7 +57,8 @@ public final class PostgresDatabase implements RowDatabase {
     this.url = new PostgresUrl(url);
     this.clusterId = clusterId;
     this.pool = new SessionPool(this.url);
-    this.rows = new RowCalls(pool, snapshotIdleTimeoutMs);
+    this.dryRunPool = new SessionPool(this.url);
+    this.rows = new RowCalls(pool, dryRunPool, snapshotIdleTimeoutMs);
   }
 
   /** Makes every later change of the database require a lease, which joins {@code leases}. */
@@ -90,6 +95,29 @@ public final class PostgresDatabase implements RowDatabase {
   @Override
   public Rows read(Caller caller, List<byte[]> keys) throws DatabaseException {
     return rows.read(caller, keys);
+  }
+
+  @Override
+  public RowDryRun.Outcome tryWrite(Caller caller, RowDryRun dryRun) throws DatabaseException {
+    return rows.tryWrite(caller, dryRun);
+  }
+
+  @Override
+  public List<Long> fetchNextValues(String foundingId, String table, String column, int count)
+      throws DatabaseException {
+    List<Long> values =
+        runOnPooledSession(
+            session -> {
+              session.selectCluster(foundingId);
+              String schemaName = RecordedCatalog.querySchemaName(session, foundingId);
+              return new TableSequences(session, SqlSession.qualifyName(schemaName, table))
+                  .fetchNextValues(column, count);
+            });
+    if (values.isEmpty()) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED, "column %s of table %s has no sequence".formatted(column, table));
+    }
+    return values;
   }
 
   @Override
@@ -200,9 +228,34 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   @Override
-  public TableSchema attachTable(String foundingId, String name, Map<Integer, Long> minFences)
+  public AttachmentPlan planAttachment(String foundingId, List<String> names)
       throws DatabaseException {
-    return runAttachment(foundingId, minFences, attachment -> attachment.attachTable(name));
+    requireLease(foundingId);
+    return changeSchema(
+        session -> {
+          AttachmentPlan plan =
+              new AttachmentPlanner(
+                      ClusterTables.open(session, clusterId, foundingId, Catalog.EMPTY), names)
+                  .planGroups();
+          session.rollBack();
+          return plan;
+        });
+  }
+
+  @Override
+  public TableSchema attachTable(
+      String foundingId, String name, Map<Integer, Long> minFences, int clusterVersion)
+      throws DatabaseException {
+    return runAttachment(
+        foundingId, minFences, attachment -> attachment.attachTable(name, clusterVersion));
+  }
+
+  @Override
+  public List<SchemaChange> alterAndAttachTables(
+      String foundingId, List<String> names, Map<Integer, Long> minFences)
+      throws DatabaseException {
+    return runAttachment(
+        foundingId, minFences, attachment -> attachment.alterAndAttachTables(names));
   }
 
   @Override
@@ -289,6 +342,7 @@ public final class PostgresDatabase implements RowDatabase {
   public void close() {
     viewExclusion.closeSession();
     pool.closeIdleSessions();
+    dryRunPool.closeIdleSessions();
   }
 
   private void requireLease(String foundingId) throws DatabaseException {

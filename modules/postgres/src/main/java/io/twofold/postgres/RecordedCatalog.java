@@ -58,6 +58,15 @@ record RecordedCatalog(String schemaName, long version, List<StoredTable> tables
         .orElseThrow(() -> new SQLException("its record of this cluster was deleted"));
   }
 
+  static String querySchemaName(SqlSession session, String foundingId) throws SQLException {
+    return session
+        .queryStrings(
+            "SELECT schema_name FROM twofold_internal.clusters WHERE founding_id = ?", foundingId)
+        .stream()
+        .findAny()
+        .orElseThrow(() -> new SQLException("it has no record of this cluster"));
+  }
+
   /** Returns a cluster's catalog version, or -1 if it is not registered. */
   static long queryVersion(SqlSession session, String foundingId) throws SQLException {
     session.selectCluster(foundingId);

@@ -7,6 +7,7 @@ import io.twofold.model.TwofoldException;
 import io.twofold.postgres.migration.IncompleteGuards;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.replication.external.InheritedFence;
+import io.twofold.rowstore.RowDryRun;
 import io.twofold.rowstore.external.DatabaseException;
 import io.twofold.rowstore.external.RowDatabase.Batch;
 import io.twofold.rowstore.external.RowDatabase.Caller;
@@ -31,24 +32,36 @@ import org.jspecify.annotations.Nullable;
 /** The calls of {@link PostgresDatabase} that read and write rows. Thread-safe. */
 final class RowCalls {
   private final SessionPool pool;
+
+  /**
+   * Its sessions have {@link TableCopy} tables, which depend on the types and functions of users.
+   */
+  private final SessionPool dryRunPool;
+
   private final int snapshotIdleTimeoutMs;
   private final TableMonitor monitor = new TableMonitor();
 
   /** The tables as this node last found them. Every call verifies that they are still current. */
   private volatile @Nullable KnownTables knownTables;
 
-  private record KnownTables(long catalogVersion, String schemaName, Map<Integer, SqlTable> byId) {
+  private record KnownTables(
+      long catalogVersion,
+      String schemaName,
+      Set<String> partitionedNames,
+      Map<Integer, SqlTable> byId) {
     KnownTables withTables(Collection<Catalog.Table> tables) {
       if (tables.isEmpty()) {
         return this;
       }
       Map<Integer, SqlTable> extended = new HashMap<>(byId);
-      tables.forEach(
-          table ->
-              extended.put(
-                  table.id(),
-                  new SqlTable(SqlSession.qualifyName(schemaName, table.schema().name()), table)));
-      return new KnownTables(catalogVersion, schemaName, extended);
+      for (Catalog.Table table : tables) {
+        String name = table.schema().name();
+        extended.put(
+            table.id(),
+            new SqlTable(
+                SqlSession.qualifyName(schemaName, name), table, partitionedNames.contains(name)));
+      }
+      return new KnownTables(catalogVersion, schemaName, partitionedNames, extended);
     }
   }
 
@@ -56,7 +69,8 @@ final class RowCalls {
     T run(SqlSession session, KnownTables tables) throws SQLException, DatabaseException;
   }
 
-  RowCalls(SessionPool pool, int snapshotIdleTimeoutMs) {
+  RowCalls(SessionPool pool, SessionPool dryRunPool, int snapshotIdleTimeoutMs) {
+    this.dryRunPool = dryRunPool;
     this.pool = pool;
     this.snapshotIdleTimeoutMs = snapshotIdleTimeoutMs;
   }
@@ -91,6 +105,30 @@ final class RowCalls {
           pool.release(session);
           return new Rows(lowestFence, rows, unreadKeys);
         });
+  }
+
+  RowDryRun.Outcome tryWrite(Caller caller, RowDryRun dryRun) throws DatabaseException {
+    SqlSession session = null;
+    try {
+      session = dryRunPool.acquire();
+      session.selectCluster(caller.foundingId());
+      KnownTables tables = loadTables(session, caller);
+      SqlTable table = tables.byId().get(RowKeys.decodeTableId(dryRun.key().bytes()));
+      if (table == null) {
+        throw new DatabaseException("the table was dropped", null);
+      }
+      RowDryRun.Outcome outcome =
+          new TableCopy(session, caller.foundingId(), tables.schemaName(), table).tryWrite(dryRun);
+      session.rollBack();
+      requireOwnTables(FencingToken.query(session, caller, List.of(table)), caller);
+      return outcome;
+    } catch (SQLException e) {
+      throw SqlFailures.convertFailure(e);
+    } finally {
+      if (session != null) {
+        dryRunPool.rollBackAndRelease(session);
+      }
+    }
   }
 
   Inspection inspectTables(Caller caller) throws DatabaseException {
@@ -269,11 +307,16 @@ final class RowCalls {
       return known;
     }
     String schemaName = queryRecords(session, caller).schemaName();
+    List<String> partitionedNames =
+        session.queryStrings(
+            "SELECT relname FROM pg_partitioned_table JOIN pg_class c ON c.oid = partrelid JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = ?",
+            schemaName);
     KnownTables loaded =
-        new KnownTables(version, schemaName, Map.of())
+        new KnownTables(version, schemaName, Set.copyOf(partitionedNames), Map.of())
             .withTables(caller.catalog().tables().values());
     knownTables = loaded;
     monitor.forgetDroppedTables(caller.catalog());
+    dryRunPool.closeIdleSessions();
     return loaded;
   }
 

@@ -18,7 +18,7 @@ record SnapshotLocks(SqlSession session, boolean holdsTableLocks) {
       """
       SELECT FROM twofold_internal.tables JOIN pg_class c ON c.oid = relation
       WHERE founding_id = ? AND table_id = ? AND relation = to_regclass(?)
-        AND relfilenode = pg_relation_filenode(relation)
+        AND relfilenode = coalesce(pg_relation_filenode(relation), 0)
         AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = relation AND attnum > 0
           AND attname <> (pg_identify_object_as_address('pg_class'::regclass, attrelid, attnum)).object_names[3])
       """;

@@ -231,6 +231,12 @@ public final class SqlSession implements AutoCloseable {
             .formatted(key));
   }
 
+  /** Commits, and begins a transaction in the same server session, even behind a pooler. */
+  void commitAndChain() throws SQLException {
+    execute("COMMIT AND CHAIN");
+    settings.restoreInTransaction();
+  }
+
   /** Commits, and fails if the server stopped waiting for its synchronous standbys. */
   void commit() throws SQLException {
     connection.clearWarnings();

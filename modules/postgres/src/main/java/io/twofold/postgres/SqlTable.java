@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,10 @@ final class SqlTable {
   private final Catalog.Table table;
   private final TableLayout layout;
   private final String name;
+
+  /** Excludes child tables, but not partitions. */
+  private final String source;
+
   private final List<Column> keyColumns;
   private final List<Column> valueColumns;
   private final boolean hasVariableLengthValues;
@@ -58,7 +63,17 @@ final class SqlTable {
    */
   record Result(FencingToken fence, List<Entry> rows, List<byte[]> unreadKeys) {}
 
-  SqlTable(String qualifiedName, Catalog.Table table) {
+  /** A stored value that its column's type in Twofold cannot hold. */
+  static final class UnreadableValueException extends SQLException {
+    private static final long serialVersionUID = 1;
+
+    UnreadableValueException(String message) {
+      super(message);
+    }
+  }
+
+  SqlTable(String qualifiedName, Catalog.Table table, boolean isPartitioned) {
+    this.source = isPartitioned ? qualifiedName : "ONLY " + qualifiedName;
     this.table = table;
     this.layout = new TableLayout(table);
     this.name = qualifiedName;
@@ -92,6 +107,19 @@ final class SqlTable {
     return columnList;
   }
 
+  TableLayout getLayout() {
+    return layout;
+  }
+
+  /** Returns the select list for {@link #readRow}, from the alias {@code t}. */
+  String formatOutputs() {
+    return join(columns, SqlTable::formatOutput);
+  }
+
+  Entry readRow(ResultSet row, int firstIndex) throws SQLException {
+    return new Entry(readKey(row, firstIndex), readValues(row, firstIndex + keyColumns.size()));
+  }
+
   /** Returns the rows that exist for a prefix of {@code keys}, in their order. */
   Result readRows(SqlSession session, RowDatabase.Caller caller, List<byte[]> keys)
       throws SQLException {
@@ -99,7 +127,7 @@ final class SqlTable {
     List<List<Value>> decodedKeys = new ArrayList<>(keys.size());
     for (byte[] key : keys) {
       List<Value> decodedKey = decodeKey(key);
-      if (findValidationError(decodedKey) == null) {
+      if (isStorableKey(decodedKey)) {
         storableKeys.add(key);
         decodedKeys.add(decodedKey);
       }
@@ -114,9 +142,7 @@ final class SqlTable {
             row -> {
               int firstIndex = FencingToken.COLUMN_COUNT + 1;
               if (row.getObject(firstIndex) != null) {
-                rows.add(
-                    new Entry(
-                        readKey(row, firstIndex), readValues(row, firstIndex + keyColumns.size())));
+                rows.add(readRow(row, firstIndex));
                 int ordinalIndex = firstIndex + columns.size();
                 if (hasVariableLengthValues && row.getLong(ordinalIndex + 1) >= MAX_RESULT_BYTES) {
                   unreadKeys.addAll(
@@ -136,7 +162,7 @@ final class SqlTable {
     for (Entry row : rows) {
       List<Value> values = decodeRow(row);
       String validationError = findValidationError(values);
-      if (validationError == null) {
+      if (validationError == null && isStorableKey(values)) {
         storableRows.add(values);
         deletionFlags.add(row.value().length == 0);
       } else if (row.value().length > 0) {
@@ -236,8 +262,8 @@ final class SqlTable {
     String order =
         join(keyColumns, column -> "t." + formatSortKey(column) + (isReversed ? " DESC" : ""));
     return session.query(
-        "SELECT %s FROM ONLY %s t WHERE %s ORDER BY %s LIMIT ?"
-            .formatted(join(keyColumns, SqlTable::formatOutput), name, condition, order),
+        "SELECT %s FROM %s t WHERE %s ORDER BY %s LIMIT ?"
+            .formatted(join(keyColumns, SqlTable::formatOutput), source, condition, order),
         row -> readKey(row, 1),
         parameters.toArray());
   }
@@ -251,13 +277,13 @@ final class SqlTable {
     String lookup =
         """
         ROWS FROM (%s) WITH ORDINALITY s(%s, "#")
-        CROSS JOIN LATERAL (SELECT %s FROM ONLY %s t WHERE %s LIMIT 1) found
+        CROSS JOIN LATERAL (SELECT %s FROM %s t WHERE %s LIMIT 1) found
         """
             .formatted(
                 join(keyColumns, SqlTable::formatUnnest),
                 joinNames("", keyColumns),
-                join(columns, SqlTable::formatOutput),
-                name,
+                formatOutputs(),
+                source,
                 formatKeyEquality());
     if (!hasVariableLengthValues) {
       return """
@@ -283,11 +309,15 @@ final class SqlTable {
   }
 
   private String formatWrite() {
+    List<Column> updatedColumns = listWritableColumns(valueColumns);
+    List<Column> insertedColumns = listWritableColumns(columns);
     String update =
-        valueColumns.isEmpty()
+        updatedColumns.isEmpty()
             ? "DO NOTHING"
             : "UPDATE SET "
-                + join(valueColumns, column -> "%1$s = s.%1$s".formatted(quoteName(column.name())));
+                + join(
+                    updatedColumns,
+                    column -> quoteName(column.name()) + " = " + formatSource(column));
     return """
         MERGE INTO %s t USING ROWS FROM (%s, unnest(?::bool[])) s(%s, "is deleted") ON %s
         WHEN MATCHED AND s."is deleted" THEN DELETE
@@ -300,12 +330,26 @@ final class SqlTable {
             joinNames("", columns),
             formatKeyEquality(),
             update,
-            joinNames("", columns),
-            joinNames("s.", columns));
+            joinNames("", insertedColumns),
+            join(insertedColumns, SqlTable::formatSource));
   }
 
   private String formatKeyEquality() {
-    return "(%s) = (%s)".formatted(joinNames("t.", keyColumns), joinNames("s.", keyColumns));
+    return "(%s) = (%s)"
+        .formatted(joinNames("t.", keyColumns), join(keyColumns, SqlTable::formatSource));
+  }
+
+  private static String formatSource(Column column) {
+    return SqlType.formatInput(column, "s." + quoteName(column.name()));
+  }
+
+  private static List<Column> listWritableColumns(List<Column> columns) {
+    return columns.stream().filter(column -> !column.traits().isGenerated()).toList();
+  }
+
+  private boolean isStorableKey(List<Value> values) {
+    return IntStream.range(0, keyColumns.size())
+        .allMatch(index -> SqlType.isStorableKey(keyColumns.get(index), values.get(index)));
   }
 
   private List<Value> decodeKey(byte[] key) {
@@ -354,7 +398,7 @@ final class SqlTable {
   private Value readStoredValue(ResultSet row, int index, Column column) throws SQLException {
     Value value = SqlType.readValue(row, index, column);
     if (value == null || (value instanceof Value.Null && !column.nullable())) {
-      throw new SQLException(
+      throw new UnreadableValueException(
           "column %s of table %s has a value outside its type %s"
               .formatted(column.name(), layout.getName(), column.describeType()));
     }

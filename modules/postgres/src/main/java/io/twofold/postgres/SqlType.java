@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
+import io.twofold.model.SqlTraits;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import java.math.BigDecimal;
@@ -60,7 +61,8 @@ final class SqlType {
     return switch (column.type()) {
       case INT64, FLOAT64, BOOL, TIMESTAMP, DATE -> 8;
       case DECIMAL, UUID -> 16;
-      case STRING, BYTES -> 24;
+      // The longest built-in type of fixed size is name.
+      case STRING, BYTES -> column.traits().isOpaque() ? 72 : 24;
     };
   }
 
@@ -106,7 +108,21 @@ final class SqlType {
 
   /** Returns the SQL for a parameter from {@link #toJdbc}. */
   static String formatParameter(Column column) {
-    return "?::%s::%s".formatted(getTransportName(column), getName(column));
+    return formatInput(column, "?::%s::%s".formatted(getTransportName(column), getName(column)));
+  }
+
+  /** Converts an expression of the type {@link #getName} to one that the column accepts. */
+  static String formatInput(Column column, String expression) {
+    SqlTraits traits = column.traits();
+    return traits.type().isEmpty() || traits.isReal()
+        ? expression
+        : expression + "::" + traits.type();
+  }
+
+  /** Is {@link #findValidationError(Value)} for a key, which must equal no other key in SQL. */
+  static boolean isStorableKey(Column column, Value value) {
+    return findValidationError(value) == null
+        && !(column.traits().type().equals(SqlTraits.CHAR) && value.asString().endsWith(" "));
   }
 
   /** Returns the SQL for a parameter from {@link #createArray}. */

@@ -1,11 +1,12 @@
 package io.twofold.postgres;
 
 import io.twofold.model.Catalog;
-import io.twofold.model.ErrorCode;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.TableSchema;
-import io.twofold.model.TwofoldException;
 import io.twofold.postgres.RecordedCatalog.StoredTable;
+import io.twofold.runtime.Feature;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Checks and guards existing tables, before a catalog records their attachment. */
@@ -35,19 +36,53 @@ final class TableAttachment {
   }
 
   /** Guards an existing table, which the catalog that lists its schema then adopts. */
-  TableSchema attachTable(String name) throws SQLException {
-    // A pending drop would find the new guard, and so drop a table that was released.
-    if (tables.isRecorded(name)) {
-      throw ClusterTables.createPendingError(name);
+  TableSchema attachTable(String name, int clusterVersion) throws SQLException {
+    AttachmentPlanner planner = new AttachmentPlanner(tables, List.of(name));
+    tables.requireAttachable(name);
+    GroupPlan plan = planner.planGroup(List.of(name));
+    for (Alteration alteration : plan.getAlterations()) {
+      plan.addRefusal(
+          name,
+          "%s needs %s, which 'table attach --alter' runs"
+              .formatted(alteration.subject(), alteration.sql()));
     }
-    TableInspector inspector = tables.inspect(name);
-    requireOrdinaryTable(name);
+    plan.requireNoRefusal();
     if (tables.isOwner(name) && TableGuard.hasCheckedRows(session, tables.qualifyName(name))) {
-      return inspector.readSchema();
+      return tables.inspect(name).readSchema(clusterVersion);
     }
     ViewExclusion.requireNoChange(session, foundingId);
+    return guardTable(name, clusterVersion);
+  }
+
+  /** Implements {@link io.twofold.rowstore.external.RowDatabase#alterAndAttachTables}. */
+  List<SchemaChange> alterAndAttachTables(List<String> names) throws SQLException {
+    ViewExclusion.requireNoChange(session, foundingId);
+    GroupPlan plan = new AttachmentPlanner(tables, names).planGroup(names);
+    plan.requireNoRefusal();
+    for (Alteration alteration : plan.getAlterations()) {
+      tables.getAlterations().applyAlteration(alteration);
+    }
+    List<SchemaChange> changes = new ArrayList<>();
+    for (String name : names) {
+      TableSchema schema = guardTable(name, Feature.COLUMN_TYPES.getVersion());
+      for (SchemaChange.AddIndex index : plan.getIndexes()) {
+        if (index.table().equals(name)) {
+          tables
+              .inspect(name)
+              .requireIndexableRows(index.columns().stream().map(schema::getColumn).toList());
+        }
+      }
+      changes.add(new SchemaChange.CreateTable(schema));
+      changes.add(new SchemaChange.AttachTable(name));
+    }
+    plan.getIndexes().forEach(index -> changes.add(new SchemaChange.AdoptIndex(index)));
+    return changes;
+  }
+
+  private TableSchema guardTable(String name, int clusterVersion) throws SQLException {
     TableGuard.install(session, tables.qualifyName(name), foundingId);
-    TableSchema schema = inspector.readSchema();
+    TableInspector inspector = tables.inspect(name);
+    TableSchema schema = inspector.readSchema(clusterVersion);
     inspector.requireRepresentableRows(schema);
     tables.define(new Catalog.Table(0, schema)).prepareAttachedTable();
     TableGuard.recordRowCheck(session, tables.qualifyName(name));
@@ -58,6 +93,7 @@ final class TableAttachment {
   void cancelAttachment(String name) throws SQLException {
     if (!tables.isRelationRecorded(name)) {
       TableGuard.dropTriggers(session, tables.qualifyName(name), foundingId);
+      tables.getAlterations().revertReleased(tables, name);
     }
   }
 
@@ -74,7 +110,7 @@ final class TableAttachment {
         || recorded.listChanges(catalog).stream().anyMatch(change -> change.name().equals(name))) {
       throw ClusterTables.createPendingError(name);
     }
-    requireOrdinaryTable(name);
+    tables.requireAttachable(name);
     if (isTableChanged(table)
         && !tables.hasRecord(table.id(), name, TableGuard.HAS_PENDING_GUARD)) {
       installPendingGuard(table);
@@ -98,14 +134,6 @@ final class TableAttachment {
         TableGuard.dropTriggers(session, tables.qualifyName(name), foundingId);
       }
     }
-  }
-
-  private void requireOrdinaryTable(String name) throws SQLException {
-    if (!tables.hasRelation(name)) {
-      throw TwofoldException.invalid(
-          ErrorCode.UNKNOWN_TABLE, "PostgreSQL has no table " + tables.qualifyName(name));
-    }
-    tables.inspect(name).requireOrdinaryTable();
   }
 
   private void installPendingGuard(Catalog.Table table) throws SQLException {

@@ -120,6 +120,7 @@ final class TableChanges {
   private void dropCluster() throws SQLException {
     for (StoredTable table : tables.queryRecords().tables()) {
       removeTable(table, false);
+      tables.getAlterations().revertReleased(tables, table.name());
     }
     new GuardPublication(session, foundingId).dropPublication();
     session.update("DELETE FROM twofold_internal.fences WHERE founding_id = ?", foundingId);
@@ -140,6 +141,9 @@ final class TableChanges {
       new TableSequences(session, relation).advancePastStoredValues();
     }
     applyChange(change);
+    if (change.target() == null) {
+      tables.getAlterations().revertReleased(tables, change.name());
+    }
   }
 
   /** A standby that was promoted during a detachment keeps the guard until its replay has ended. */
@@ -153,6 +157,9 @@ final class TableChanges {
     String relation = findRelation(table);
     if (!isDetachment && isDeletable(table)) {
       session.execute("DROP TABLE " + tables.qualifyName(table.name()));
+      for (Alteration alteration : tables.getAlterations().listAlterations(table.name())) {
+        tables.getAlterations().deleteRecord(alteration);
+      }
     } else if (relation != null) {
       TableGuard.dropTriggers(session, relation, foundingId);
     }
@@ -206,7 +213,7 @@ final class TableChanges {
     }
     if (!tables.hasRelation(name)) {
       tables.define(table).createTable();
-    } else if (!tables.isOwner(name) || !tables.inspect(name).readSchema().equals(table.schema())) {
+    } else if (!tables.isOwner(name) || !tables.inspect(name).hasSchema(table.schema())) {
       throw tables.createExistsError(name);
     }
   }

@@ -20,10 +20,15 @@ public final class TableGuard {
       END $$
       """;
 
-  /** The names and types of the columns of {@code relation}, a column of the enclosing query. */
+  /**
+   * The names, types and enum labels of the columns of {@code relation}, a column of the enclosing
+   * query.
+   */
   public static final String COLUMN_SIGNATURE =
       """
-      (SELECT string_agg(quote_ident(attname) || ' ' || format_type(atttypid, atttypmod), ',' ORDER BY attnum)
+      (SELECT string_agg(quote_ident(attname) || ' ' || format_type(atttypid, atttypmod) || CASE WHEN atttypid < 16384 THEN '' ELSE
+          array_to_string(ARRAY(SELECT concat(' ', quote_literal(enumlabel)) FROM pg_type y JOIN pg_enum ON enumtypid = ANY (ARRAY[y.oid, typelem, typbasetype])
+            WHERE y.oid = atttypid ORDER BY enumsortorder), '') END, ',' ORDER BY attnum)
         FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped)
       """;
 
@@ -38,6 +43,21 @@ public final class TableGuard {
       """;
 
   /**
+   * For each partition of {@code relation}, the transaction that last wrote its guard and its entry
+   * in the guard publication, so that a dropped, added or unguarded partition shows (R175).
+   */
+  private static final String PARTITION_VERSIONS =
+      """
+      array_to_string(ARRAY(SELECT concat(';', inhrelid,
+          ':', (SELECT xmin FROM pg_trigger WHERE tgrelid = inhrelid AND tgname = 'twofold_guard'),
+          ':', (SELECT min(r.oid) FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid
+            WHERE prrelid = inhrelid AND starts_with(pubname, 'twofold_guard_')),
+          ':', EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = inhrelid), ':', i.xmin)
+        FROM pg_inherits i WHERE inhparent = relation AND (SELECT relispartition FROM pg_class WHERE oid = inhrelid)
+        ORDER BY inhrelid), '')
+      """;
+
+  /**
    * The transactions that last wrote the guard of {@code relation}, its row triggers and, after a
    * slash, its function, or null unless the guard is enabled. So it differs even after the guard
    * was disabled and enabled in one transaction. It is also null while a crash, a parent table or a
@@ -46,7 +66,7 @@ public final class TableGuard {
    */
   public static final String VERSION =
       """
-      (SELECT concat(g.xmin, %s, '/',
+      (SELECT concat(g.xmin, %s, %s, '/',
           (SELECT xmin FROM pg_depend
             WHERE classid = 'pg_proc'::regclass AND objid = tgfoid AND refclassid = 'pg_namespace'::regclass),
           (SELECT md5(proconfig::text) FROM pg_proc WHERE oid = tgfoid))
@@ -56,7 +76,7 @@ public final class TableGuard {
           AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = relation)
           AND NOT EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = relation))
       """
-          .formatted(ROW_TRIGGER_VERSIONS);
+          .formatted(ROW_TRIGGER_VERSIONS, PARTITION_VERSIONS);
 
   /** The OID of the entry of {@code relation} in the publication that the parameter names. */
   public static final String PUBLICATION_ENTRY =
@@ -158,6 +178,17 @@ public final class TableGuard {
     restoreFunction(session);
     replaceTrigger(session, qualifiedName, foundingId, columnList);
     installRowTriggers(session, qualifiedName, foundingId);
+    for (String partition : listPartitions(session, qualifiedName)) {
+      replaceTrigger(session, partition, foundingId, "");
+      new GuardPublication(session, foundingId).addTable(partition);
+    }
+  }
+
+  private static List<String> listPartitions(SqlSession session, String qualifiedName)
+      throws SQLException {
+    return session.queryStrings(
+        "SELECT oid::regclass::text FROM pg_inherits JOIN pg_class ON oid = inhrelid WHERE inhparent = to_regclass(?) AND relispartition AND relkind = 'r'",
+        qualifiedName);
   }
 
   /**
@@ -176,12 +207,15 @@ public final class TableGuard {
    * A statement trigger fires neither for a subscription nor for a write through a parent table.
    * These reject the first, and PostgreSQL gives no parent to a table with a transition table in a
    * row trigger. As replica triggers they do not fire in a flush. Skips a table that has a parent,
-   * which {@link TableInspector} reports. Also adds the table to the {@link GuardPublication}.
+   * which {@link TableInspector} reports, and a partitioned one, which rejects them. Also adds the
+   * table to the {@link GuardPublication}.
    */
   public static void installRowTriggers(SqlSession session, String qualifiedName, String foundingId)
       throws SQLException {
     new GuardPublication(session, foundingId).addTable(qualifiedName);
-    if (!session.hasResult("SELECT FROM pg_inherits WHERE inhrelid = ?::regclass", qualifiedName)) {
+    if (!session.hasResult(
+        "SELECT FROM pg_class WHERE oid = ?::regclass AND (relkind = 'p' OR oid IN (SELECT inhrelid FROM pg_inherits))",
+        qualifiedName)) {
       session.execute(
           """
       CREATE OR REPLACE TRIGGER twofold_guard_write AFTER INSERT OR UPDATE ON %1$s
@@ -199,6 +233,9 @@ public final class TableGuard {
    */
   static void dropTriggers(SqlSession session, String qualifiedName, String foundingId)
       throws SQLException {
+    for (String partition : listPartitions(session, qualifiedName)) {
+      dropTriggers(session, partition, foundingId);
+    }
     new GuardPublication(session, foundingId).removeTable(qualifiedName);
     for (String name :
         session.queryStrings(

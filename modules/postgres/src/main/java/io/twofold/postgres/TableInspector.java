@@ -7,89 +7,116 @@ import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
+import io.twofold.model.SqlTraits;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
-import io.twofold.model.Value;
+import io.twofold.replication.FeatureGate;
 import io.twofold.rowstore.format.TableLayout;
+import io.twofold.runtime.Feature;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /**
  * Derives the schema of an existing table. A flush must never fail after its transactions have
  * committed (R9), so whatever could reject a row and is not enforced by that schema is refused.
  */
 final class TableInspector {
-  private static final String VIOLATIONS =
+  /** Defines {@code t}, the table in parameter 1, and {@code family}, which adds its partitions. */
+  static final String WITH_FAMILY =
       """
-      WITH t AS (SELECT * FROM pg_class WHERE oid = ?::regclass)
-      SELECT 'it is UNLOGGED' FROM t WHERE relpersistence <> 'p'
-      UNION ALL SELECT 'it has row-level security' FROM t WHERE relrowsecurity
-      UNION ALL SELECT DISTINCT 'it has a parent or child table'
-        FROM t JOIN pg_inherits ON t.oid IN (inhrelid, inhparent)
-      UNION ALL SELECT format('constraint %I of %s is %s', conname, conrelid::regclass, pg_get_constraintdef(c.oid))
-        FROM t JOIN pg_constraint c ON t.oid IN (conrelid, confrelid)
-        WHERE contype IN ('f', 'x') OR condeferrable OR NOT convalidated
-      UNION ALL SELECT format('it has the trigger %I', tgname)
-        FROM t JOIN pg_trigger ON tgrelid = t.oid WHERE NOT tgisinternal
+      WITH t AS (SELECT * FROM pg_class WHERE oid = ?::regclass),
+      family AS (SELECT * FROM t UNION ALL
+        SELECT p.* FROM t JOIN pg_inherits ON inhparent = t.oid JOIN pg_class p ON p.oid = inhrelid AND p.relispartition)
+      """;
+
+  /** A condition on a row {@code c} of {@code pg_constraint}. Version 18 added the column. */
+  static final String IS_ENFORCED = "to_jsonb(c) ->> 'conenforced' IS DISTINCT FROM 'false'";
+
+  /** A condition on a row of {@code pg_index}: it is unique, and lacks a column of the key. */
+  static final String IS_UNIQUE_BEYOND_KEY =
+      """
+      indisunique AND NOT EXISTS (
+        SELECT FROM pg_constraint WHERE conrelid = indrelid AND contype = 'p'
+          AND NOT EXISTS (SELECT FROM unnest(conkey) k WHERE k <> ALL ((indkey::int2[])[0:indnkeyatts - 1])))
+      """;
+
+  /** The first column is the {@link Alteration#subject} that would remove the violation. */
+  private static final String VIOLATIONS =
+      WITH_FAMILY
+          + """
+      SELECT '', 'it is UNLOGGED' FROM family WHERE relpersistence <> 'p'
+      UNION ALL SELECT '', 'it has row-level security' FROM t WHERE relrowsecurity
+      UNION ALL SELECT DISTINCT '', 'it has a parent or child table'
+        FROM t JOIN pg_inherits ON t.oid = inhrelid OR t.oid = inhparent AND relkind <> 'p'
+      UNION ALL SELECT '', format('its partition %I is partitioned or foreign', relname)
+        FROM family WHERE relispartition AND relkind <> 'r'
+      UNION ALL SELECT 'default partition', 'it is partitioned, and some keys have no partition'
+        FROM t JOIN pg_partitioned_table ON partrelid = t.oid WHERE partdefid = 0 AND (
+          SELECT abs(sum(1.0 / substring(pg_get_expr(relpartbound, oid), '^FOR VALUES WITH .modulus (\\d+)')::int8) - 1) < 1e-12
+          FROM family WHERE relispartition) IS NOT TRUE
+      UNION ALL SELECT '', format('partition %I has its own constraint on column %I', f.relname, own.attname)
+        FROM t, family f JOIN pg_attribute own ON own.attrelid = f.oid AND own.attnum > 0
+        WHERE f.oid <> t.oid AND (
+          own.attnotnull AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = t.oid AND attname = own.attname AND NOT attnotnull)
+          OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = f.oid AND contype = 'c' AND coninhcount = 0 AND own.attnum = ANY (conkey)))
+      UNION ALL SELECT DISTINCT
+          CASE contype WHEN 'u' THEN format('index %I', conname) ELSE format('constraint %I of %s', conname, conrelid::regclass) END,
+          format('constraint %I of %s is %s', conname, conrelid::regclass, pg_get_constraintdef(c.oid))
+        FROM family f JOIN pg_constraint c ON f.oid IN (conrelid, confrelid)
+        WHERE conparentid = 0 AND (contype IN ('f', 'x') OR condeferrable OR NOT convalidated) AND IS_ENFORCED
+      UNION ALL SELECT DISTINCT format('trigger %I', tgname), format('it has the trigger %I', tgname)
+        FROM family f JOIN pg_trigger ON tgrelid = f.oid WHERE NOT tgisinternal AND tgenabled <> 'D'
           AND tgname NOT IN ('twofold_guard', 'twofold_guard_write', 'twofold_guard_delete')
-      UNION ALL SELECT format('it has the rule %I', rulename) FROM t JOIN pg_rewrite ON ev_class = t.oid
-      UNION ALL SELECT 'it has no replica identity, so a publication would reject its updates'
-        FROM t WHERE relreplident = 'n' OR relreplident = 'i'
-          AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = t.oid AND indisreplident)
-      UNION ALL SELECT format('publication %I has a row filter or a column list', pubname)
-        FROM t JOIN pg_publication_rel ON prrelid = t.oid JOIN pg_publication p ON p.oid = prpubid
+      UNION ALL SELECT '', format('it has the rule %I', rulename) FROM t JOIN pg_rewrite ON ev_class = t.oid
+      UNION ALL SELECT '', 'it has no replica identity, so a publication would reject its updates'
+        FROM family f WHERE relreplident = 'n' OR relreplident = 'i'
+          AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = f.oid AND indisreplident)
+      UNION ALL SELECT '', format('publication %I has a row filter or a column list', pubname)
+        FROM family f JOIN pg_publication_rel ON prrelid = f.oid JOIN pg_publication p ON p.oid = prpubid
         WHERE prqual IS NOT NULL OR prattrs IS NOT NULL
-      UNION ALL SELECT DISTINCT 'a subscription writes it' FROM t JOIN pg_subscription_rel ON srrelid = t.oid
-      UNION ALL SELECT format('column %I is generated', attname)
+      UNION ALL SELECT DISTINCT '', 'a subscription writes it' FROM family f JOIN pg_subscription_rel ON srrelid = f.oid
+      UNION ALL SELECT format('column %I', attname), format('column %I is generated always', attname)
         FROM t JOIN pg_attribute ON attrelid = t.oid LEFT JOIN pg_index ON indrelid = t.oid AND indisprimary
-        WHERE NOT attisdropped AND (attgenerated <> '' OR attidentity = 'a' AND attnum <> ALL (indkey))
-      UNION ALL SELECT format('column %I has STORAGE PLAIN, which rejects long values', attname)
-        FROM t JOIN pg_attribute ON attrelid = t.oid
+        WHERE NOT attisdropped AND attidentity = 'a' AND attnum <> ALL (indkey)
+      UNION ALL SELECT DISTINCT '', format('column %I has STORAGE PLAIN, which rejects long values', attname)
+        FROM family f JOIN pg_attribute ON attrelid = f.oid
         WHERE NOT attisdropped AND attstorage = 'p' AND attlen < 0
-      UNION ALL SELECT format('role %I lacks the privilege %s', current_user, privilege)
+      UNION ALL SELECT '', format('role %I lacks the privilege %s', current_user, privilege)
         FROM t, unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]) privilege
         WHERE NOT has_table_privilege(t.oid, privilege)
-      UNION ALL SELECT format('index %I %s', name, defect) FROM (
+      UNION ALL SELECT format('index %I', name), format('index %I %s', name, defect) FROM (
         SELECT i.relname AS name, CASE
-          WHEN indisunique AND NOT EXISTS (
-            SELECT FROM pg_constraint WHERE conrelid = t.oid AND contype = 'p'
-              AND NOT EXISTS (SELECT FROM unnest(conkey) k WHERE k <> ALL ((indkey::int2[])[0:indnkeyatts - 1])))
-            THEN 'is unique'
-          WHEN indexprs IS NOT NULL THEN 'has an expression, which could fail'
-          WHEN indpred IS NOT NULL THEN 'has a WHERE clause, which could fail'
+          WHEN IS_UNIQUE_BEYOND_KEY THEN 'is unique'
           WHEN indisunique AND EXISTS (
             SELECT FROM pg_collation c WHERE c.oid = ANY (indcollation) AND NOT collisdeterministic)
             THEN 'has a nondeterministic collation'
-          WHEN amname <> 'hash' AND EXISTS (
-            SELECT FROM pg_attribute JOIN pg_constraint ON conrelid = attrelid AND contype = 'p'
-            WHERE attrelid = t.oid AND attnum = ANY (indkey) AND attnum <> ALL (conkey)
-              AND attlen < 0 AND atttypid <> 'numeric'::regtype)
-            AND (amname = 'btree' AND (
-              SELECT 2600 >= sum(24 + CASE
-                WHEN attlen >= 0 OR atttypid = 'numeric'::regtype THEN 0
-                WHEN atttypid = 'varchar'::regtype AND atttypmod > 0 THEN 4 * (atttypmod - 4)
-                ELSE 2600 END)
-              FROM unnest(indkey) k JOIN pg_attribute ON attrelid = t.oid AND attnum = k)) IS NOT TRUE
-            THEN 'would reject a value of over 2,700 bytes, which a hash index would not'
           END AS defect
-        FROM t JOIN pg_index ON indrelid = t.oid JOIN pg_class i ON i.oid = indexrelid
-          JOIN pg_am am ON am.oid = i.relam) indexes
+        FROM family f JOIN pg_index ON indrelid = f.oid JOIN pg_class i ON i.oid = indexrelid
+        WHERE NOT i.relispartition) indexes
         WHERE defect IS NOT NULL
-      """;
-
-  private static final String COLUMNS =
       """
-      SELECT attname, format_type(atttypid, atttypmod), NOT attnotnull, pg_get_expr(adbin, adrelid)
-      FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) AND attgenerated = ''
-      WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum
+              .replace("IS_ENFORCED", IS_ENFORCED)
+              .replace("IS_UNIQUE_BEYOND_KEY", IS_UNIQUE_BEYOND_KEY);
+
+  /** Whether release 0.5.0 would refuse a table even if its columns have no {@link SqlTraits}. */
+  private static final String HAS_NEWER_OBJECTS =
+      WITH_FAMILY
+          + """
+          SELECT FROM t WHERE relkind = 'p'
+            OR EXISTS (SELECT FROM pg_constraint WHERE t.oid IN (conrelid, confrelid) AND NOT convalidated)
+            OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = t.oid AND NOT starts_with(tgname, 'twofold_guard'))
+            OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = t.oid AND atttypid >= 16384)
+          """;
+
+  private static final String MISSING_TEMPORARY_PRIVILEGE =
+      """
+      SELECT format('its dry runs need GRANT TEMPORARY ON DATABASE %I TO %I', current_database(), current_user)
+      WHERE NOT has_database_privilege(current_database(), 'TEMPORARY')
       """;
 
   private static final String KEY_NAMES =
@@ -98,32 +125,17 @@ final class TableInspector {
       WHERE conrelid = ?::regclass AND contype = 'p' ORDER BY array_position(conkey, attnum)
       """;
 
-  private static final String CHECKS =
-      "SELECT conname, pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE conrelid = ?::regclass AND contype = 'c' ORDER BY conname";
-
-  /** A literal, as {@code pg_get_expr} prints it. */
-  private static final Pattern CONSTANT =
-      Pattern.compile("(?:true|false|NULL|[\\d.]+|(?:'[^']*')+)(?:::[a-z ]+)?");
-
-  private static final Pattern DECIMAL_TYPE = Pattern.compile("numeric\\((\\d+),(\\d+)\\)");
-
-  private static final Pattern VARCHAR_TYPE = Pattern.compile("character varying\\((\\d+)\\)");
+  /** The longest encoding of a value of fixed size, which is that of a UUID, in an index entry. */
+  private static final int MAX_FIXED_INDEXED_BYTES = 36;
 
   private final SqlSession session;
+  private final String foundingId;
   private final String qualifiedName;
   private final String name;
 
-  private record SqlColumn(
-      String name, String type, boolean isNullable, @Nullable String defaultExpression) {}
-
-  private record Check(String name, String expression) {}
-
-  /** {@code columns} have the widest bounds that the table's types and constraints admit. */
-  private record StoredDefinition(
-      List<String> keyNames, Map<String, Column> columns, List<String> violations) {}
-
-  TableInspector(SqlSession session, String qualifiedName, String name) {
+  TableInspector(SqlSession session, String foundingId, String qualifiedName, String name) {
     this.session = session;
+    this.foundingId = foundingId;
     this.qualifiedName = qualifiedName;
     this.name = name;
   }
@@ -131,7 +143,7 @@ final class TableInspector {
   void requireOrdinaryTable() throws SQLException {
     requireNone(
         session.queryStrings(
-            "SELECT 'it is a view, is partitioned or is otherwise no ordinary table' FROM pg_class WHERE oid = ?::regclass AND relkind <> 'r'",
+            "SELECT 'it is a view or is otherwise no ordinary table' FROM pg_class WHERE oid = ?::regclass AND relkind NOT IN ('r', 'p')",
             qualifiedName));
   }
 
@@ -140,14 +152,48 @@ final class TableInspector {
    * INVALID {@link TwofoldException} that lists every violation.
    */
   TableSchema readSchema() throws SQLException {
-    StoredDefinition stored = readDefinition(true);
-    requireNone(stored.violations());
-    List<String> keyNames = stored.keyNames();
+    StoredDefinition stored = readDefinition(true, Set.of());
+    requireNone(stored.violations);
+    List<String> keyNames = stored.keyNames;
     return new TableSchema(
         name,
         keyNames.subList(0, 1),
         keyNames.subList(1, keyNames.size()),
-        List.copyOf(stored.columns().values()));
+        List.copyOf(stored.columns.values()));
+  }
+
+  /** Is {@link #readSchema} for what all nodes of a cluster with {@code clusterVersion} serve. */
+  TableSchema readSchema(int clusterVersion) throws SQLException {
+    TableSchema schema = readSchema();
+    if (Feature.COLUMN_TYPES.isEnabledAt(clusterVersion)) {
+      return schema;
+    }
+    TableSchema older = omitRequiredDefaults(schema);
+    if (older.columns().stream().anyMatch(column -> !column.traits().equals(SqlTraits.NONE))
+        || session.hasResult(HAS_NEWER_OBJECTS, qualifiedName)) {
+      FeatureGate.requireEnabled(Feature.COLUMN_TYPES, clusterVersion);
+    }
+    return older;
+  }
+
+  /** Returns whether an attachment under any cluster version yields {@code schema}. */
+  boolean hasSchema(TableSchema schema) throws SQLException {
+    return omitRequiredDefaults(readSchema()).equals(omitRequiredDefaults(schema));
+  }
+
+  /** Makes each write give the NOT NULL columns that have a computed default. */
+  private static TableSchema omitRequiredDefaults(TableSchema schema) {
+    return new TableSchema(
+        schema.name(),
+        schema.partitionKey(),
+        schema.clusteringKey(),
+        schema.columns().stream()
+            .map(
+                column ->
+                    column.nullable()
+                        ? column
+                        : column.withTraits(column.traits().withComputedDefault(false)))
+            .toList());
   }
 
   static String describeFlushViolations(String tableName, List<String> violations) {
@@ -157,16 +203,24 @@ final class TableInspector {
 
   /** Returns all that could reject or change a row that {@code schema} admits. */
   List<String> listFlushViolations(TableSchema schema) throws SQLException {
-    StoredDefinition stored = readDefinition(false);
-    List<String> violations = new ArrayList<>(stored.violations());
-    Map<String, Column> remainingColumns = new LinkedHashMap<>(stored.columns());
+    StoredDefinition stored = readDefinition(false, Set.of());
+    List<String> violations = new ArrayList<>(stored.violations);
+    Map<String, Column> remainingColumns = new LinkedHashMap<>(stored.columns);
     for (Column column : schema.columns()) {
       Column widest = remainingColumns.remove(column.name());
-      if (widest == null || !widest.describeType().equals(column.describeType())) {
+      if (widest == null
+          || !widest.describeType().equals(column.describeType())
+          || !widest.traits().type().equals(column.traits().type())) {
         violations.add(
             "column %s is missing or is no %s".formatted(column.name(), column.describeType()));
       } else if (column.nullable() && !widest.nullable()) {
         violations.add("column %s is NOT NULL only in PostgreSQL".formatted(column.name()));
+      } else if (!hasTraitsOf(column, widest.traits())) {
+        violations.add(
+            "%s, but column %s was attached without that"
+                .formatted(
+                    stored.traitReasons.getOrDefault(column.name(), "its generation has changed"),
+                    column.name()));
       } else if (!widest.isAsWideAs(column)) {
         violations.add(
             "the bounds of column %s exceed those of a CHECK constraint, or of its type smallint, integer or varchar"
@@ -176,11 +230,20 @@ final class TableInspector {
     remainingColumns
         .keySet()
         .forEach(extra -> violations.add("column %s exists only in PostgreSQL".formatted(extra)));
-    if (!stored.keyNames().stream().allMatch(schema::isKeyColumn)
-        || stored.keyNames().size() != listKeyColumns(schema).size()) {
+    if (!stored.keyNames.stream().allMatch(schema::isKeyColumn)
+        || stored.keyNames.size() != listKeyColumns(schema).size()) {
       violations.add("its primary key is not Twofold's key");
     }
     return violations;
+  }
+
+  /** Returns whether each write of {@code column} gets the checks that {@code needed} names. */
+  private static boolean hasTraitsOf(Column column, SqlTraits needed) {
+    SqlTraits traits = column.traits();
+    return (traits.isChecked() || !needed.isChecked())
+        && (traits.hasUpdateTrigger() || !needed.hasUpdateTrigger())
+        && traits.isGenerated() == needed.isGenerated()
+        && (needed.maxBytes() == 0 || traits.maxBytes() > 0 || traits.isChecked());
   }
 
   /** Throws unless the table can be served under {@code schema}, with the rows that it has. */
@@ -210,8 +273,23 @@ final class TableInspector {
         .map(SqlType::findValueCondition)
         .filter(Objects::nonNull)
         .forEach(conditions::add);
+    for (Column column : schema.columns()) {
+      if (column.traits().maxBytes() > 0) {
+        addSizeCondition(List.of(column), column.traits().maxBytes(), conditions);
+      }
+    }
     addSizeCondition(listKeyColumns(schema), Limits.MAX_KEY_BYTES, conditions);
     addSizeCondition(schema.columns(), Limits.MAX_ROW_BYTES, conditions);
+    requireRows(conditions);
+  }
+
+  /** Throws unless every row's values of {@code columns} fit an entry of Twofold's indexes. */
+  void requireIndexableRows(List<Column> columns) throws SQLException {
+    // An entry doubles each zero byte, and frames each value.
+    int maxBytes = Limits.MAX_INDEXED_BYTES - MAX_FIXED_INDEXED_BYTES * columns.size();
+    boolean hasBytes = columns.stream().anyMatch(column -> column.type() == ColumnType.BYTES);
+    List<String> conditions = new ArrayList<>();
+    addSizeCondition(columns, hasBytes ? maxBytes / 2 : maxBytes, conditions);
     requireRows(conditions);
   }
 
@@ -232,111 +310,40 @@ final class TableInspector {
     }
   }
 
-  private StoredDefinition readDefinition(boolean includesDefaults) throws SQLException {
-    List<String> violations = new ArrayList<>(session.queryStrings(VIOLATIONS, qualifiedName));
-    List<String> keyNames = session.queryStrings(KEY_NAMES, qualifiedName);
-    if (keyNames.isEmpty()) {
-      violations.add("it has no primary key");
-    }
-    Map<String, Column> columns = new LinkedHashMap<>();
-    for (SqlColumn stored : queryColumns()) {
-      try {
-        Column column =
-            stored.isNullable() ? convertType(stored).withNullable() : convertType(stored);
-        columns.put(stored.name(), includesDefaults ? addDefault(column, stored) : column);
-      } catch (TwofoldException e) {
-        violations.add(e.getError().message());
-      }
-    }
-    for (Check check :
+  /** Reads the table as it will be after the alterations of {@code plannedSubjects}. */
+  StoredDefinition readDefinition(boolean includesDefaults, Set<String> plannedSubjects)
+      throws SQLException {
+    StoredDefinition stored = new StoredDefinition(session.queryStrings(KEY_NAMES, qualifiedName));
+    for (Map.Entry<String, String> violation :
         session.query(
-            CHECKS, row -> new Check(row.getString(1), row.getString(2)), qualifiedName)) {
-      if (!CheckConstraints.applyAsBounds(check.expression(), columns)) {
-        violations.add(
-            "constraint %s is CHECK %s, which is not a constant bound of a number"
-                .formatted(check.name(), check.expression()));
+            VIOLATIONS, row -> Map.entry(row.getString(1), row.getString(2)), qualifiedName)) {
+      if (!plannedSubjects.contains(violation.getKey())) {
+        stored.violations.add(violation.getValue());
       }
     }
-    return new StoredDefinition(keyNames, columns, violations);
+    if (stored.keyNames.isEmpty()) {
+      stored.violations.add("it has no primary key");
+    }
+    new ColumnInspector(session, qualifiedName, stored).readColumns(includesDefaults);
+    new RowRuleInspector(session, qualifiedName, stored).readRules();
+    for (RowTrigger trigger : RowTrigger.queryAdopted(session, foundingId, qualifiedName, name)) {
+      for (String keyName : stored.keyNames) {
+        stored.changeTraits(
+            keyName,
+            "it has the " + trigger.subject(),
+            trigger.firesOnUpdate() ? SqlTraits::withUpdateTrigger : SqlTraits::withCheck);
+      }
+    }
+    if (stored.columns.values().stream()
+        .map(Column::traits)
+        .anyMatch(traits -> traits.isChecked() || traits.isComputed())) {
+      stored.violations.addAll(session.queryStrings(MISSING_TEMPORARY_PRIVILEGE));
+    }
+    return stored;
   }
 
   private static List<Column> listKeyColumns(TableSchema schema) {
     return new TableLayout(new Catalog.Table(0, schema)).getKeyColumns();
-  }
-
-  private List<SqlColumn> queryColumns() throws SQLException {
-    return session.query(
-        COLUMNS,
-        row ->
-            new SqlColumn(row.getString(1), row.getString(2), row.getBoolean(3), row.getString(4)),
-        qualifiedName);
-  }
-
-  /** A NOT NULL column loses a computed default, so that a write without it is refused. */
-  private Column addDefault(Column column, SqlColumn stored) throws SQLException {
-    String expression = stored.defaultExpression();
-    if (expression != null && CONSTANT.matcher(expression).matches()) {
-      // A cast to varchar(n) would truncate.
-      String sql =
-          "SELECT (%s)::%s".formatted(expression, SqlType.formatType(column.withMaxLength(0)));
-      return session
-          .query(sql, row -> Optional.ofNullable(SqlType.readValue(row, 1, column)))
-          .getFirst()
-          .map(column::withDefault)
-          .orElseThrow(
-              () ->
-                  TwofoldException.invalid(
-                      ErrorCode.MALFORMED,
-                      "the default of column %s is %s, which Twofold cannot represent"
-                          .formatted(stored.name(), expression)));
-    }
-    if (expression != null && stored.isNullable()) {
-      throw TwofoldException.invalid(
-          ErrorCode.MALFORMED,
-          "column %s is nullable and has the computed default %s, in whose place Twofold would write null"
-              .formatted(stored.name(), expression));
-    }
-    return column;
-  }
-
-  private static Column convertType(SqlColumn stored) {
-    String name = stored.name();
-    Matcher decimal = DECIMAL_TYPE.matcher(stored.type());
-    if (decimal.matches()) {
-      return Column.ofDecimal(
-          name, Integer.parseInt(decimal.group(1)), Integer.parseInt(decimal.group(2)));
-    }
-    Matcher varchar = VARCHAR_TYPE.matcher(stored.type());
-    if (varchar.matches()) {
-      return Column.of(name, ColumnType.STRING).withMaxLength(Integer.parseInt(varchar.group(1)));
-    }
-    return switch (stored.type().replace("timestamp(6)", "timestamp")) {
-      case "bigint" -> Column.of(name, ColumnType.INT64);
-      case "integer" -> createIntegerColumn(name, Integer.MIN_VALUE, Integer.MAX_VALUE);
-      case "smallint" -> createIntegerColumn(name, Short.MIN_VALUE, Short.MAX_VALUE);
-      case "double precision" -> Column.of(name, ColumnType.FLOAT64);
-      case "text", "character varying" -> Column.of(name, ColumnType.STRING);
-      case "boolean" -> Column.of(name, ColumnType.BOOL);
-      case "date" -> Column.of(name, ColumnType.DATE);
-      case "uuid" -> Column.of(name, ColumnType.UUID);
-      case "bytea" -> Column.of(name, ColumnType.BYTES);
-      case "timestamp with time zone", "timestamp without time zone" ->
-          Column.of(name, ColumnType.TIMESTAMP);
-      default ->
-          throw TwofoldException.invalid(
-              ErrorCode.MALFORMED,
-              "column %s has the unsupported type %s%s"
-                  .formatted(
-                      name,
-                      stored.type(),
-                      stored.type().startsWith("character")
-                          ? ", which can be altered to text"
-                          : ""));
-    };
-  }
-
-  private static Column createIntegerColumn(String name, long min, long max) {
-    return Column.of(name, ColumnType.INT64).withMin(Value.of(min)).withMax(Value.of(max));
   }
 
   private static void addSizeCondition(
@@ -352,8 +359,8 @@ final class TableInspector {
             .filter(SqlType::hasVariableLength)
             .map(
                 column ->
-                    "coalesce(octet_length(%s), 0)::int8"
-                        .formatted(SqlSession.quoteName(column.name())))
+                    "coalesce(octet_length(%s::%s), 0)::int8"
+                        .formatted(SqlSession.quoteName(column.name()), SqlType.getName(column)))
             .collect(joining(" + "));
     return sum.isEmpty() ? "0" : sum;
   }

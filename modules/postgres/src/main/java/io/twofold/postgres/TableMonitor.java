@@ -15,29 +15,38 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds what others have done to a cluster's tables. Thread-safe. */
 final class TableMonitor {
-  /** Locks no table. The last column changes with all that {@link TableInspector} looks at. */
+  /** Changes with all that {@link TableInspector} reads of {@code relation} and its partitions. */
+  static final String DEFINITION_VERSION =
+      """
+      (SELECT string_agg(concat(part,
+          (SELECT xmin FROM pg_class WHERE oid = part),
+          ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = part),
+          ARRAY(SELECT xmin FROM pg_attrdef WHERE adrelid = part),
+          ARRAY(SELECT xmin FROM pg_constraint WHERE conrelid = part),
+          ARRAY(SELECT c.xmin FROM pg_attribute JOIN pg_constraint c ON conrelid = 0 AND contypid = atttypid
+            WHERE attrelid = part AND atttypid >= 16384),
+          ARRAY(SELECT xmin FROM pg_index WHERE indrelid = part),
+          ARRAY(SELECT xmin FROM pg_trigger WHERE tgrelid = part),
+          ARRAY(SELECT xmin FROM pg_rewrite WHERE ev_class = part),
+          ARRAY(SELECT xmin FROM pg_inherits WHERE inhrelid = part),
+          ARRAY(SELECT xmin FROM pg_publication_rel WHERE prrelid = part),
+          ARRAY(SELECT xmin FROM pg_subscription_rel WHERE srrelid = part)), '' ORDER BY part)
+        FROM (SELECT relation::oid UNION ALL SELECT inhrelid FROM pg_inherits WHERE inhparent = relation) parts(part))
+      """;
+
+  /** Locks no table. */
   private static final String STATES =
       """
       SELECT table_id, used, %s, %s,
         has_table_privilege(relation, 'SELECT') AND NOT row_security_active(relation),
-        concat(
-          (SELECT xmin FROM pg_class WHERE oid = relation),
-          ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = relation),
-          ARRAY(SELECT xmin FROM pg_constraint WHERE conrelid = relation),
-          ARRAY(SELECT xmin FROM pg_index WHERE indrelid = relation),
-          ARRAY(SELECT xmin FROM pg_trigger WHERE tgrelid = relation),
-          ARRAY(SELECT xmin FROM pg_rewrite WHERE ev_class = relation),
-          ARRAY(SELECT xmin FROM pg_inherits WHERE inhrelid = relation),
-          ARRAY(SELECT xmin FROM pg_inherits WHERE inhparent = relation),
-          ARRAY(SELECT xmin FROM pg_publication_rel WHERE prrelid = relation),
-          ARRAY(SELECT xmin FROM pg_subscription_rel WHERE srrelid = relation),
-          ARRAY(SELECT has_table_privilege(relation, unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[])))),
+        concat(%s, ARRAY(SELECT has_table_privilege(relation, unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[])))),
         CASE guard_state WHEN 'GUARDED' THEN guard_version END
       FROM twofold_internal.tables JOIN twofold_internal.clusters USING (founding_id),
         format('%%I.%%I', schema_name, name) used
       WHERE founding_id = ? AND table_id = ANY (?)
       """
-          .formatted(TableGuard.HAS_RECORDED_COLUMNS, TableGuard.HAS_RECORDED_GUARD);
+          .formatted(
+              TableGuard.HAS_RECORDED_COLUMNS, TableGuard.HAS_RECORDED_GUARD, DEFINITION_VERSION);
 
   private static final String RECORD_CHANGE =
       """
@@ -82,7 +91,7 @@ final class TableMonitor {
         problems.put(table.id(), new TableProblem(describeForeignChange(name), false, false));
         continue;
       }
-      List<String> violations = listFlushViolations(session, state);
+      List<String> violations = listFlushViolations(session, foundingId, state);
       if (!state.hasRecordedGuard()) {
         String message =
             violations.isEmpty()
@@ -109,13 +118,14 @@ final class TableMonitor {
         .removeIf(approved -> !catalog.tables().containsKey(approved.table().schema().name()));
   }
 
-  private List<String> listFlushViolations(SqlSession session, State state) throws SQLException {
+  private List<String> listFlushViolations(SqlSession session, String foundingId, State state)
+      throws SQLException {
     Catalog.Table table = state.definition().table();
     if (state.definition().equals(approvedDefinitions.get(table.id()))) {
       return List.of();
     }
     List<String> violations =
-        new TableInspector(session, state.qualifiedName(), table.schema().name())
+        new TableInspector(session, foundingId, state.qualifiedName(), table.schema().name())
             .listFlushViolations(table.schema());
     if (violations.isEmpty()) {
       approvedDefinitions.put(table.id(), state.definition());

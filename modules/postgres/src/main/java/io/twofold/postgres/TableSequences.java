@@ -10,7 +10,7 @@ record TableSequences(SqlSession session, String qualifiedName) {
   private static final String SEQUENCES =
       """
       SELECT seqrelid::regclass::text, quote_ident(attname), seqincrement > 0, seqmin, seqmax,
-        has_sequence_privilege(seqrelid, 'SELECT') AND has_sequence_privilege(seqrelid, 'UPDATE')
+        has_sequence_privilege(seqrelid, 'SELECT') AND has_sequence_privilege(seqrelid, 'UPDATE'), attname
       FROM pg_attribute JOIN pg_sequence ON seqrelid IN (
         SELECT objid FROM pg_depend WHERE (classid, refclassid) = ('pg_class'::regclass, 'pg_class'::regclass)
           AND refobjid = attrelid AND refobjsubid = attnum
@@ -25,7 +25,8 @@ record TableSequences(SqlSession session, String qualifiedName) {
       boolean isAscending,
       long minValue,
       long maxValue,
-      boolean isWritable) {}
+      boolean isWritable,
+      String columnName) {}
 
   /** Throws INVALID unless the role may run {@link #advancePastStoredValues}. */
   void requirePrivileges() throws SQLException {
@@ -64,6 +65,20 @@ record TableSequences(SqlSession session, String qualifiedName) {
     }
   }
 
+  /** Returns no value if the column has no sequence. */
+  List<Long> fetchNextValues(String columnName, int count) throws SQLException {
+    for (Sequence sequence : querySequences()) {
+      if (sequence.columnName().equals(columnName)) {
+        return session.query(
+            "SELECT nextval(?::regclass) FROM generate_series(1, ?::int4)",
+            row -> row.getLong(1),
+            sequence.name(),
+            count);
+      }
+    }
+    return List.of();
+  }
+
   private List<Sequence> querySequences() throws SQLException {
     return session.query(
         SEQUENCES,
@@ -74,7 +89,8 @@ record TableSequences(SqlSession session, String qualifiedName) {
                 row.getBoolean(3),
                 row.getLong(4),
                 row.getLong(5),
-                row.getBoolean(6)),
+                row.getBoolean(6),
+                row.getString(7)),
         qualifiedName);
   }
 }

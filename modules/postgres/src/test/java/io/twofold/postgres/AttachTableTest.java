@@ -1,5 +1,7 @@
 package io.twofold.postgres;
 
+import io.twofold.model.SqlTraits;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -68,7 +70,7 @@ class AttachTableTest extends TestServer {
                           .withMin(Value.of("-2"))
                           .withMax(Value.of("99.5")),
                       Column.of("weight", ColumnType.FLOAT64).withNullable().withMin(Value.of(0.0)),
-                      Column.of("placed", ColumnType.TIMESTAMP))));
+                      Column.of("placed", ColumnType.TIMESTAMP).withTraits(SqlTraits.NONE.withComputedDefault(true)))));
       assertThat(cluster.scanTable("orders"))
           .extracting(row -> row.get("customer").asString())
           .containsExactly("B", "a");
@@ -109,29 +111,33 @@ class AttachTableTest extends TestServer {
         CREATE VIEW t AS SELECT 1 | is a view
         CREATE TABLE t (id int PRIMARY KEY) PARTITION BY HASH (id) | is partitioned
         CREATE TABLE t (id int) | no primary key
+        CREATE TABLE t (id int PRIMARY KEY, a money) | unsupported type money
+        CREATE TABLE t (id int PRIMARY KEY, a regclass[]) | unsupported type regclass
+        CREATE TYPE pair AS (a int); CREATE TABLE t (id int PRIMARY KEY, a pair) | unsupported type public.pair
+        CREATE TABLE t (id numeric PRIMARY KEY) | key column id has the type numeric
+        CREATE TABLE t (id real PRIMARY KEY) | key column id has the type real
+        CREATE TABLE t (id int PRIMARY KEY, a timestamptz CHECK (a < now())) | calls now(), which is not immutable; ALTER TABLE
+        CREATE TABLE t (id int PRIMARY KEY, a date CHECK (a < current_date)) | not known to be immutable
+        CREATE TABLE t (id int PRIMARY KEY, a text CHECK (a::date > '2027-01-01')) | not known to be immutable
+        CREATE TABLE t (id int PRIMARY KEY, a int CHECK (t NOTNULL)) | whole row
+        CREATE DOMAIN past AS timestamptz CHECK (VALUE < now()); CREATE TABLE t (id int PRIMARY KEY, a past[]) | ALTER DOMAIN
+        CREATE FUNCTION f(int) RETURNS int IMMUTABLE RETURN 1; CREATE TABLE t (id int PRIMARY KEY); CREATE INDEX i ON t (f(id)) | not built in; DROP INDEX
+        CREATE TABLE t (id int PRIMARY KEY, a text); CREATE INDEX i ON t USING brin (a) | index i uses brin
+        CREATE TABLE t (id int PRIMARY KEY, a int4range); CREATE INDEX i ON t USING gist (a) | index i uses gist
+        CREATE TABLE t (id int PRIMARY KEY, a text); CREATE INDEX ON t (a); INSERT INTO t VALUES (1, repeat('x', 2693)) | <= 2692
+        CREATE TABLE t (id int PRIMARY KEY, a text); CREATE UNIQUE INDEX i ON t (lower(a)) | index i is unique and has an expression
+        CREATE TABLE t (id int PRIMARY KEY, a jsonb UNIQUE) | only PostgreSQL can compare
+        CREATE TABLE t (id int PRIMARY KEY, a int REFERENCES t ON DELETE CASCADE) | has an ON DELETE action
+        CREATE TABLE t (id int PRIMARY KEY, a int UNIQUE, b int REFERENCES t (a)) | does not reference a primary key
+        CREATE SEQUENCE s; CREATE TABLE t (id int PRIMARY KEY, a int DEFAULT nextval('s')) | SET NOT NULL
+        CREATE TABLE t (id int PRIMARY KEY, a int) PARTITION BY LIST (id); CREATE TABLE p PARTITION OF t (CHECK (a > 0)) DEFAULT | partition p has its own constraint
         CREATE UNLOGGED TABLE t (id int PRIMARY KEY) | UNLOGGED
         CREATE TABLE t (id int PRIMARY KEY DEFERRABLE) | DEFERRABLE
-        CREATE TABLE t (id int PRIMARY KEY, a jsonb, b real) | type jsonb; column b has the unsupported type real
-        CREATE TABLE t (id int PRIMARY KEY, a char(9)) | altered to text
         CREATE TABLE t (id int PRIMARY KEY, a varchar(1) DEFAULT 'ab') | exceeds its max_length of 1
-        CREATE TABLE t (id int PRIMARY KEY, a varchar(645)); CREATE INDEX i ON t (a) | index i would reject
-        CREATE TABLE t (id int PRIMARY KEY, a varchar(400)); CREATE INDEX i ON t (a, a) | index i would reject
-        CREATE TABLE t (id int PRIMARY KEY, a numeric) | type numeric
-        CREATE TABLE t (id int PRIMARY KEY, a numeric(19, 2)) | precision from 1 to 18
-        CREATE TABLE t (id int PRIMARY KEY, a timestamptz(3)) | timestamp(3)
         CREATE TABLE t (id int PRIMARY KEY, "a b" int) | 'a b' must match
-        CREATE TABLE t (id int PRIMARY KEY, a int UNIQUE) | index t_a_key is unique
-        CREATE TABLE t (id int PRIMARY KEY, a text); CREATE INDEX i ON t (a) | index i would reject
-        CREATE TABLE t (id int PRIMARY KEY); CREATE INDEX i ON t ((1 / id)) | index i has an expression
-        CREATE TABLE t (id int PRIMARY KEY); CREATE INDEX i ON t (id) WHERE id > 0 | index i has a WHERE clause
-        CREATE TABLE t (id int PRIMARY KEY, n numeric(19,4)) | got precision 19 and scale 4
+        CREATE TABLE t (id int PRIMARY KEY, a int UNIQUE) | index t_a_key needs ALTER TABLE public.t DROP CONSTRAINT
         CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int REFERENCES t) | constraint u_id_fkey of public.u
         CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u () INHERITS (t) | child table
-        CREATE TABLE t (id int PRIMARY KEY, a int CHECK (a > id)) | CHECK (a > id)
-        CREATE TABLE t (id int PRIMARY KEY, CHECK (id < 0 OR id > 5)) | not a constant bound
-        CREATE TABLE t (id int PRIMARY KEY, CHECK (NOT (id > 0 AND id < 5))) | not a constant bound
-        CREATE TABLE t (id int PRIMARY KEY, a int GENERATED ALWAYS AS (id) STORED) | column a is generated
-        CREATE TABLE t (id int PRIMARY KEY, a date DEFAULT now()) | computed default now()
         CREATE TABLE t (id int PRIMARY KEY); ALTER TABLE t ENABLE ROW LEVEL SECURITY | row-level security
         CREATE TABLE t (id int PRIMARY KEY); CREATE RULE r AS ON DELETE TO t DO NOTHING | rule r
         CREATE TABLE t (id int PRIMARY KEY); CREATE TRIGGER g BEFORE UPDATE ON t EXECUTE FUNCTION suppress_redundant_updates_trigger() | trigger g
@@ -158,7 +164,8 @@ class AttachTableTest extends TestServer {
         String[] sqlAndError = line.split(" \\| ", 2);
         runSql(url, "DROP SCHEMA public CASCADE; CREATE SCHEMA public; " + sqlAndError[0]);
 
-        assertThatThrownBy(() -> database.attachTable("founding", "t", Map.of()), line)
+        assertThatThrownBy(
+                () -> database.attachTable("founding", "t", Map.of(), CLUSTER_VERSION), line)
             .isInstanceOf(TwofoldException.class)
             .hasMessageContaining(sqlAndError[1]);
         assertThat(runSql(url, "SELECT 1 FROM pg_trigger WHERE tgname = 'twofold_guard'"))
@@ -235,9 +242,9 @@ class AttachTableTest extends TestServer {
     String selectVersion = "SELECT xmin FROM pg_trigger WHERE tgname = 'twofold_guard'";
     runSql(url, "CREATE TABLE t (id int8 PRIMARY KEY, level float8); INSERT INTO t VALUES (1)");
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
-      database.attachTable("founding", "t", Map.of());
+      database.attachTable("founding", "t", Map.of(), CLUSTER_VERSION);
       var version = runSql(url, selectVersion);
-      database.attachTable("founding", "t", Map.of());
+      database.attachTable("founding", "t", Map.of(), CLUSTER_VERSION);
       assertThat(runSql(url, selectVersion)).isEqualTo(version);
 
       for (String statements :
@@ -246,7 +253,8 @@ class AttachTableTest extends TestServer {
               "ALTER TABLE t DROP extra, DISABLE TRIGGER USER; UPDATE t SET level = 'NaN'",
               "ALTER TABLE t ENABLE ALWAYS TRIGGER twofold_guard")) {
         runSql(url, statements);
-        assertThatThrownBy(() -> database.attachTable("founding", "t", Map.of()), statements)
+        assertThatThrownBy(
+                () -> database.attachTable("founding", "t", Map.of(), CLUSTER_VERSION), statements)
             .hasMessageContaining("a row violates");
       }
     }
@@ -260,10 +268,10 @@ class AttachTableTest extends TestServer {
         url,
         "CREATE TABLE t (id int8 PRIMARY KEY, note text); INSERT INTO t VALUES (1, repeat('x', 1025))");
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
-      database.attachTable("founding", "t", Map.of());
+      database.attachTable("founding", "t", Map.of(), CLUSTER_VERSION);
       runSql(url, "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (note)");
 
-      assertThatThrownBy(() -> database.attachTable("founding", "t", Map.of()))
+      assertThatThrownBy(() -> database.attachTable("founding", "t", Map.of(), CLUSTER_VERSION))
           .hasMessageContaining("<= 1024");
     }
   }
@@ -288,9 +296,9 @@ class AttachTableTest extends TestServer {
         "CREATE TABLE t (id text, line int8, PRIMARY KEY (id, line)); CREATE INDEX ON t "
             + ownIndex);
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
-      database.attachTable("founding", "t", Map.of());
+      database.attachTable("founding", "t", Map.of(), CLUSTER_VERSION);
       runSql(url, "DROP TRIGGER twofold_guard ON t");
-      database.attachTable("founding", "t", Map.of());
+      database.attachTable("founding", "t", Map.of(), CLUSTER_VERSION);
     }
 
     assertThat(runSql(url, "SELECT count(*) FROM pg_indexes WHERE tablename = 't'"))
@@ -360,7 +368,8 @@ class AttachTableTest extends TestServer {
         url,
         "CREATE TABLE t (id text PRIMARY KEY, a text); INSERT INTO t VALUES (repeat('x', 1024), ''), ('', repeat('x', 1048576))");
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
-      assertThat(database.attachTable("founding", "t", Map.of()).name()).isEqualTo("t");
+      assertThat(database.attachTable("founding", "t", Map.of(), CLUSTER_VERSION).name())
+          .isEqualTo("t");
     }
   }
 
@@ -369,10 +378,11 @@ class AttachTableTest extends TestServer {
     String url = createDatabase();
     runSql(url, "CREATE TABLE t (id text PRIMARY KEY, a int8 CHECK (a >= 0))");
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
-      TableSchema expected = database.attachTable("founding", "t", Map.of());
+      TableSchema expected = database.attachTable("founding", "t", Map.of(), CLUSTER_VERSION);
       runSql(url, "ALTER DATABASE " + getDatabaseName(url) + " SET quote_all_identifiers = on");
 
-      assertThat(database.attachTable("founding", "t", Map.of())).isEqualTo(expected);
+      assertThat(database.attachTable("founding", "t", Map.of(), CLUSTER_VERSION))
+          .isEqualTo(expected);
     }
   }
 
@@ -386,14 +396,16 @@ class AttachTableTest extends TestServer {
           first,
           "first",
           Catalog.EMPTY.apply(
-              new SchemaChange.CreateTable(first.attachTable("first", "t", Map.of()))));
+              new SchemaChange.CreateTable(
+                  first.attachTable("first", "t", Map.of(), CLUSTER_VERSION))));
       applyCatalog(
           second,
           "second",
           Catalog.EMPTY.apply(
-              new SchemaChange.CreateTable(second.attachTable("second", "u", Map.of()))));
+              new SchemaChange.CreateTable(
+                  second.attachTable("second", "u", Map.of(), CLUSTER_VERSION))));
 
-      assertThatThrownBy(() -> second.attachTable("second", "t", Map.of()))
+      assertThatThrownBy(() -> second.attachTable("second", "t", Map.of(), CLUSTER_VERSION))
           .hasMessageContaining("another Twofold cluster");
       second.dropClusters("temporary-1"::equals);
       assertThat(runSql(url, "SELECT tablename FROM pg_tables WHERE schemaname = 'public'"))

@@ -203,7 +203,8 @@ class PostgresDatabaseTest extends TestServer {
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
       Catalog catalog =
           Catalog.EMPTY.apply(
-              new SchemaChange.CreateTable(database.attachTable("founding", "t", Map.of())));
+              new SchemaChange.CreateTable(
+                  database.attachTable("founding", "t", Map.of(), CLUSTER_VERSION)));
       try (RowDatabase.Snapshot snapshot = openSnapshot(database, catalog)) {
         snapshot.scan(
             new RowRange(RowKeys.encodeTablePrefix(1), RowKeys.encodeTablePrefix(2), false),
@@ -230,7 +231,8 @@ class PostgresDatabaseTest extends TestServer {
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
       Catalog catalog =
           Catalog.EMPTY.apply(
-              new SchemaChange.CreateTable(database.attachTable("founding", "t", Map.of())));
+              new SchemaChange.CreateTable(
+                  database.attachTable("founding", "t", Map.of(), CLUSTER_VERSION)));
       try (RowDatabase.Snapshot snapshot = openSnapshot(database, catalog)) {
         snapshot.scan(
             new RowRange(RowKeys.encodeTablePrefix(1), RowKeys.encodeTablePrefix(2), false),

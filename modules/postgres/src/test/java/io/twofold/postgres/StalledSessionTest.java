@@ -62,7 +62,8 @@ class StalledSessionTest extends TestServer {
     try (PostgresDatabase database = new PostgresDatabase(url, "test", 3_000)) {
       Catalog catalog =
           Catalog.EMPTY.apply(
-              new SchemaChange.CreateTable(database.attachTable("founding", "t", Map.of())));
+              new SchemaChange.CreateTable(
+                  database.attachTable("founding", "t", Map.of(), CLUSTER_VERSION)));
       applyCatalog(database, "founding", catalog);
       Catalog next = catalog.apply(new SchemaChange.DropTable("t"));
       RowDatabase.Caller caller = new RowDatabase.Caller("founding", 0, catalog);

@@ -35,7 +35,7 @@ class SubscriptionTest extends TestServer {
     String publisherUrl = copyDatabase(url);
     String name = getDatabaseName(url);
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
-      database.attachTable("founding", "t", Map.of());
+      database.attachTable("founding", "t", Map.of(), CLUSTER_VERSION);
     }
     runSql(publisherUrl, "CREATE PUBLICATION p FOR TABLE t");
     runSql(

@@ -7,6 +7,7 @@ import io.twofold.databases.PostgresServer;
 import io.twofold.model.Catalog;
 import io.twofold.rowstore.external.DatabaseException;
 import io.twofold.rowstore.external.RowDatabase;
+import io.twofold.runtime.Feature;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -26,6 +27,8 @@ abstract class TestServer {
       ALTER TABLE twofold_internal.tables DROP guard_state, DROP publication_entry, DROP is_released;
       UPDATE twofold_internal.clusters SET format_version = 3;
       """;
+
+  static final int CLUSTER_VERSION = Feature.COLUMN_TYPES.getVersion();
 
   static PostgresServer server;
   private static int databaseCount;

@@ -123,6 +123,7 @@ final class ColumnBinder {
     for (int index = 0; index < entries.size(); index++) {
       long entry = entries.getLong(index);
       requireWritable(getColumn(layout, entry), getField(write.values(), entry));
+      requireNotGenerated(layout, getColumn(layout, entry));
     }
     return entries;
   }
@@ -134,6 +135,7 @@ final class ColumnBinder {
     for (int index = 0; index < entries.size(); index++) {
       Column column = getColumn(layout, entries.getLong(index));
       hasFloat |= column.type() == ColumnType.FLOAT64;
+      requireNotGenerated(layout, column);
       if (!column.type().isNumeric()) {
         throw createError(
             layout,
@@ -184,14 +186,26 @@ final class ColumnBinder {
   /** Throws unless {@code values} has every NOT NULL column without a default. */
   static void requireWholeRow(TableLayout layout, ColumnsView values) {
     for (Column column : layout.getValueColumns()) {
-      if (!column.nullable()
-          && column.defaultValue() == null
-          && values.find(column.name()) == null) {
+      if (isRequired(column) && values.find(column.name()) == null) {
         throw createError(
             layout,
             ErrorCode.MALFORMED,
             "values lacks column " + column.name() + ", which is NOT NULL and has no default");
       }
+    }
+  }
+
+  /** Returns whether an insert or put must give the column. */
+  static boolean isRequired(Column column) {
+    return !column.nullable() && column.defaultValue() == null && !column.traits().isComputed();
+  }
+
+  static void requireNotGenerated(TableLayout layout, Column column) {
+    if (column.traits().isGenerated()) {
+      throw createError(
+          layout,
+          ErrorCode.MALFORMED,
+          "column " + column.name() + " is generated and cannot be written");
     }
   }
 

@@ -41,6 +41,7 @@ final class CommandExecutor {
   private final EscrowAdd escrowAdd = new EscrowAdd(command);
   private final RowEvaluator evaluator = new RowEvaluator();
   private final IndexWriter indexWriter;
+  private final WriteCompleter completer;
   private final RowLoader loader;
   private final RowEditor editor = new RowEditor();
   private final ExecutionBudget budget = new ExecutionBudget();
@@ -59,6 +60,7 @@ final class CommandExecutor {
     this.rowMemory = participant.getRowMemory();
     this.loader = new RowLoader(participant, restrictions, editor);
     this.indexWriter = new IndexWriter(participant);
+    this.completer = new WriteCompleter(restrictions);
   }
 
   void start(RowBranch branch) {
@@ -112,6 +114,7 @@ final class CommandExecutor {
 
   /** Returns false if the request was refused for lack of memory. */
   private boolean completeCommand(RowBranch branch, byte[] result) throws Rejection {
+    branch.dryRunVerdict = null;
     boolean isKept = branch.reserveResult(result.length);
     requireWithinLimit(branch.getResultBytes(), Limits.MAX_RESULT_BYTES, "results");
     requireWithinLimit(branch.writtenBytes, Limits.MAX_REQUEST_BYTES, "written rows");
@@ -194,7 +197,10 @@ final class CommandExecutor {
       return null;
     }
     // The old row tells which index entries a put or delete changes.
-    boolean needsRow = command.needsRow() || !layout.getIndexes().isEmpty();
+    boolean needsRow =
+        command.needsRow()
+            || !layout.getIndexes().isEmpty()
+            || (command.getType() == RowCommand.Type.WRITE && !layout.getDryRunColumns().isEmpty());
     if (needsRow && hold.afterImage == null && !loader.loadRow(branch, hold, command.getKey())) {
       return null;
     }
@@ -233,11 +239,12 @@ final class CommandExecutor {
     }
     boolean isUpgraded =
         branch.upgradedKeys != null && branch.upgradedKeys.contains(new ByteKey(key.toByteArray()));
-    // An add under escrow does not know the value that its entry would have.
-    boolean addsToIndex =
+    // An add under escrow does not know the value that its entry or its dry run would have.
+    boolean needsSum =
         command.getType() == RowCommand.Type.ADD
-            && layout.getIndexes().hasAnyColumn(command.getValues());
-    LockMode mode = isUpgraded || addsToIndex ? LockMode.EXCLUSIVE : command.getLockMode();
+            && (layout.getIndexes().hasAnyColumn(command.getValues())
+                || layout.getDryRunColumns().affectsUpdate(command.getValues()));
+    LockMode mode = isUpgraded || needsSum ? LockMode.EXCLUSIVE : command.getLockMode();
     return (RowHold) lockTable.acquire(branch, key, mode, branch);
   }
 
@@ -251,13 +258,15 @@ final class CommandExecutor {
         evaluator.evaluateCheck(layout, command, row);
         yield finishRead(branch, hold, NO_RESULT);
       }
-      case WRITE -> writeRow(branch, layout, hold, evaluator.applyWrite(layout, command, row));
-      case ADD -> writeRow(branch, layout, hold, evaluator.applyAdd(layout, command, row));
+      case WRITE ->
+          completeWrite(
+              branch, layout, hold, row, evaluator.applyWrite(layout, command, row), NO_RESULT);
+      case ADD ->
+          completeWrite(
+              branch, layout, hold, row, evaluator.applyAdd(layout, command, row), NO_RESULT);
       case EXPRESSION_UPDATE, BOUNDED_ADD -> {
         RuleEvaluator.Effect effect = ruleEvaluator.applyCommand(layout, command, row);
-        yield writeRow(branch, layout, hold, effect.afterImage()) == null
-            ? null
-            : effect.feedWrite();
+        yield completeWrite(branch, layout, hold, row, effect.afterImage(), effect.feedWrite());
       }
       case DELETE -> {
         if (layout.getIndexes().isReferenced()) {
@@ -268,6 +277,25 @@ final class CommandExecutor {
       case SCAN, REVERSE_SCAN, LIST_PROBES, PROBE_VALUE, PROBE_PARENT ->
           throw new IllegalArgumentException(command.getType() + " is no command on one row");
     };
+  }
+
+  /** Returns the command's result, or null if the branch must wait or has ended. */
+  private byte @Nullable [] completeWrite(
+      RowBranch branch,
+      TableLayout layout,
+      RowHold hold,
+      byte @Nullable [] oldRow,
+      byte[] afterImage,
+      byte[] feedWrite)
+      throws Rejection {
+    if (layout.getDryRunColumns().isEmpty()) {
+      return writeRow(branch, layout, hold, afterImage) == null ? null : feedWrite;
+    }
+    RuleEvaluator.Effect effect =
+        completer.completeWrite(branch, layout, command, oldRow, afterImage);
+    return effect == null || writeRow(branch, layout, hold, effect.afterImage()) == null
+        ? null
+        : effect.feedWrite();
   }
 
   /** Unloads a large row, unless the attempt writes it or the next command uses it. */

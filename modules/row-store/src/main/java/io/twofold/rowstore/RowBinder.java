@@ -17,6 +17,7 @@ import io.twofold.model.ShardMap;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.rowstore.format.IndexLayouts;
+import io.twofold.rowstore.format.EncodedValues;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.rowstore.format.TableLayouts;
 import io.twofold.runtime.ByteWriter;
@@ -108,7 +109,7 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
       case ADD -> {
         command.writeEnum(RowCommand.Type.ADD).writeBytes(key);
         if (ColumnBinder.encodeDeltas(layout, operation.values(), bound)
-            && !addsToIndex(layout, command)) {
+            && !needsSum(layout, command)) {
           access = RowAccess.ESCROW;
         }
       }
@@ -131,15 +132,21 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
     if (operation.kind() == Kind.GET) {
       command.writeVarint(layout.getColumnCount());
       bound.fingerprintInputWriter().writeVarint(0);
+    } else if (!layout.getDryRunColumns().isEmpty()) {
+      requestReport(layout, catalog.hasFeed(), bound);
     }
   }
 
   private static void requestProbesIfNeeded(
       RowOperationView operation, TableLayout layout, BoundOperation bound) {
-    if (layout.getIndexes().hasConstraint()
-        && mayViolateConstraint(operation, layout.getIndexes())) {
-      bound.requestProbes(ProbeLister.COMMAND);
-    }
+    if (layout.getIndexes().hasConstraint() && (mayViolateConstraint(operation, layout.getIndexes()) || mayComputeConstrainedValue(operation, layout, bound))) { bound.requestProbes(ProbeLister.COMMAND); } }
+
+  /** A trigger or a generated column can change a column that the operation does not name. */
+  private static boolean mayComputeConstrainedValue(RowOperationView operation, TableLayout layout, BoundOperation bound) {
+    return (operation.kind() == Kind.UPDATE || operation.kind() == Kind.ADD)
+        && bound.getRowAccess() == RowAccess.EXCLUSIVE
+        && layout.getDryRunColumns().hasDryRuns()
+        && !layout.getIndexes().getConstrainedColumns().isEmpty();
   }
 
   private static boolean mayViolateConstraint(RowOperationView operation, IndexLayouts indexes) {
@@ -158,9 +165,26 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
     };
   }
 
-  private static boolean addsToIndex(TableLayout layout, ByteWriter add) {
-    return !layout.getIndexes().isEmpty()
-        && layout.getIndexes().hasAnyColumn(new RowCommand().wrap(add.toByteArray()).getValues());
+  private static boolean needsSum(TableLayout layout, ByteWriter add) {
+    if (layout.getIndexes().isEmpty() && layout.getDryRunColumns().isEmpty()) {
+      return false;
+    }
+    EncodedValues deltas = new RowCommand().wrap(add.toByteArray()).getValues();
+    return layout.getIndexes().hasAnyColumn(deltas)
+        || layout.getDryRunColumns().affectsUpdate(deltas);
+  }
+
+  /** Appends {@link RowCommand#reportsWrite} to a command that writes values or deltas (R171). */
+  private static void requestReport(TableLayout layout, boolean hasFeed, BoundOperation bound) {
+    RowCommand command = new RowCommand().wrap(bound.command());
+    if (command.getType().addsData()) {
+      boolean isWholeRow =
+          command.getType() == RowCommand.Type.WRITE
+              && command.getWriteKind() != RowCommand.WriteKind.UPDATE;
+      bound.setReportsWrite(
+          hasFeed && (isWholeRow || layout.getDryRunColumns().affectsUpdate(command.getValues())));
+      bound.commandWriter().writeBoolean(bound.reportsWrite());
+    }
   }
 
   @Override

@@ -52,6 +52,9 @@ final class RowBranch extends Branch implements Runnable {
 
   @Nullable ScanExecution runningScan;
 
+  /** The last dry run of the running command, or null. */
+  WriteCompleter.@Nullable Verdict dryRunVerdict;
+
   /** The external tables that its commands have used, or null if there is none. */
   private @Nullable Set<Integer> tableIds;
 

@@ -266,6 +266,14 @@ final class RowCommand {
     };
   }
 
+  /**
+   * Returns whether a write of a table with {@link io.twofold.rowstore.format.DryRunColumns} must
+   * report its effect for the feed. Each such command ends with that flag.
+   */
+  boolean reportsWrite() {
+    return key.array()[endOffset - 1] != 0;
+  }
+
   WriteKind getWriteKind() {
     return openArguments().readEnum(WRITE_KINDS);
   }

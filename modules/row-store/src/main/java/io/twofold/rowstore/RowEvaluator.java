@@ -50,13 +50,17 @@ final class RowEvaluator {
       values.copyValue(position, editor.replaceColumn(index));
     }
     byte[] newRow = editor.finish().toByteArray();
+    requireRowSize(layout, write, newRow);
+    return newRow;
+  }
+
+  static void requireRowSize(TableLayout layout, RowCommand write, byte[] newRow) throws Rejection {
     if (newRow.length > Limits.MAX_ROW_BYTES
         && !RowLimits.fitsRow(layout, new EncodedValues().wrapRow(newRow))) {
       throw new Rejection(
           ErrorCode.TOO_LARGE,
           describeRow(layout, write) + " would exceed " + Limits.MAX_ROW_BYTES + " bytes");
     }
-    return newRow;
   }
 
   /** Returns whether the values of an insert, put or update are within the limit of a row. */
@@ -200,7 +204,7 @@ final class RowEvaluator {
     }
   }
 
-  private static void requireWithinBounds(
+  static void requireWithinBounds(
       TableLayout layout, RowCommand command, Column column, Bounds bounds, Value stored)
       throws Rejection {
     Value value = column.fromStored(stored);

@@ -31,7 +31,9 @@ record RuleBinder(RowOperationView operation, TableLayout layout, BoundOperation
       encodeUpdate(command.writeEnum(RowCommand.Type.EXPRESSION_UPDATE).writeBytes(key));
     }
     bound.fingerprintInputWriter().writeRaw(command);
-    command.writeBoolean(hasFeed && operation.isComputed());
+    bound.setReportsWrite(
+        hasFeed && (operation.isComputed() || !layout.getDryRunColumns().isEmpty()));
+    command.writeBoolean(bound.reportsWrite());
   }
 
   /** Writes the deltas, whether to create the row, the minimums and the maximums. */
@@ -50,7 +52,7 @@ record RuleBinder(RowOperationView operation, TableLayout layout, BoundOperation
       ColumnBinder.requireWritable(column, requireNonNull(operation.key().find(column.name())));
     }
     for (Column column : layout.getValueColumns()) {
-      if (!column.nullable() && column.defaultValue() == null) {
+      if (ColumnBinder.isRequired(column)) {
         throw createError(
             ErrorCode.MALFORMED, "create needs a default for the NOT NULL column " + column.name());
       }
@@ -109,6 +111,7 @@ record RuleBinder(RowOperationView operation, TableLayout layout, BoundOperation
       throw createError(
           ErrorCode.MALFORMED, "key column " + name + " cannot be set by expressions");
     }
+    ColumnBinder.requireNotGenerated(layout, layout.getValueColumns().get(index));
     if (operation.values().find(name) != null) {
       throw createError(
           ErrorCode.MALFORMED, "column " + name + " is in both values and expressions");

@@ -186,7 +186,7 @@ final class RuleEvaluator {
     return values;
   }
 
-  private static Map<String, Value> decodeKey(TableLayout layout, RowCommand command) {
+  static Map<String, Value> decodeKey(TableLayout layout, RowCommand command) {
     Iterator<Value> stored = layout.decodeKey(command.getKey().toByteArray()).iterator();
     Map<String, Value> key = new LinkedHashMap<>();
     layout
@@ -202,7 +202,7 @@ final class RuleEvaluator {
     return valuesByName;
   }
 
-  private static byte[] encodeFeedWrite(Operation write) {
+  static byte[] encodeFeedWrite(Operation write) {
     return FeedWire.encodeOperations(List.of(write));
   }
 }

@@ -3,6 +3,7 @@ package io.twofold.rowstore;
 import io.twofold.model.TransactionError;
 import io.twofold.rowstore.format.TableLayout;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -69,5 +70,11 @@ public interface StoreRestrictions {
   /** Returns why a row cannot be stored exactly, or null. Asked before the vote (R9). */
   default @Nullable String findValidationError(TableLayout layout, byte[] key, byte[] row) {
     return layout.findLengthError(key, row);
+  }
+
+  /** Tries a write of a table with {@link io.twofold.model.SqlTraits}, and calls back later. */
+  default void startDryRun(
+      RowDryRun dryRun, BooleanSupplier isNeeded, Consumer<RowDryRun.Outcome> callback) {
+    throw new IllegalStateException("only an attached table has dry runs");
   }
 }

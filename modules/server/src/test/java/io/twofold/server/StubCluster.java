@@ -7,6 +7,7 @@ import io.twofold.client.TwofoldClient;
 import io.twofold.coordinator.gateway.CallService;
 import io.twofold.coordinator.gateway.ClientCall;
 import io.twofold.model.ArchiveService;
+import io.twofold.model.AttachmentPlan;
 import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
@@ -217,6 +218,16 @@ final class StubCluster implements ClusterService, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> forgetResults(String id) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<AttachmentPlan> planAttachment(List<String> tableNames) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<List<Long>> fetchNextValues(String table, String column, int count) {
     throw new UnsupportedOperationException();
   }
 }

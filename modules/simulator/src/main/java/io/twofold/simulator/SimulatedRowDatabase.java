@@ -2,13 +2,16 @@ package io.twofold.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.model.AttachmentPlan;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.replication.external.InheritedFence;
+import io.twofold.rowstore.RowDryRun;
 import io.twofold.rowstore.external.DatabaseException;
 import io.twofold.rowstore.external.RowDatabase;
 import io.twofold.rowstore.external.RowRange;
@@ -310,12 +313,38 @@ public final class SimulatedRowDatabase implements RowDatabase {
   }
 
   @Override
-  public TableSchema attachTable(String foundingId, String name, Map<Integer, Long> minFences) {
+  public TableSchema attachTable(
+      String foundingId, String name, Map<Integer, Long> minFences, int clusterVersion) {
     Catalog.Table table = detachedTables.get(name);
     if (table == null) {
       throw TwofoldException.invalid(ErrorCode.UNKNOWN_TABLE, "the database has no table " + name);
     }
     return table.schema();
+  }
+
+  @Override
+  public AttachmentPlan planAttachment(String foundingId, List<String> names) {
+    return new AttachmentPlan(
+        names.stream()
+            .map(name -> new AttachmentPlan.Group(List.of(name), List.of(), List.of()))
+            .toList());
+  }
+
+  @Override
+  public List<SchemaChange> alterAndAttachTables(
+      String foundingId, List<String> names, Map<Integer, Long> minFences) {
+    throw new UnsupportedOperationException("no simulated table needs DDL");
+  }
+
+  @Override
+  public List<Long> fetchNextValues(String foundingId, String table, String column, int count) {
+    throw TwofoldException.invalid(ErrorCode.MALFORMED, "no simulated column has a sequence");
+  }
+
+  @Override
+  public RowDryRun.Outcome tryWrite(Caller caller, RowDryRun dryRun) throws DatabaseException {
+    beginCall(caller);
+    return new RowDryRun.Accepted(dryRun.newRow());
   }
 
   @Override

@@ -19,6 +19,7 @@ public final class BoundOperation {
   private RowAccess rowAccess = RowAccess.NONE;
   private int rowKeyHash;
   private byte @Nullable [] probeListCommand;
+  private boolean reportsWrite;
 
   /** How an operation locks a single row. */
   public enum RowAccess {
@@ -54,8 +55,19 @@ public final class BoundOperation {
     return probeListCommand;
   }
 
+  
+  /** Sets whether the command's result is the write that the feed stores (R101). */
+  public void setReportsWrite(boolean isReported) {
+    reportsWrite = isReported;
+  }
+
+  public boolean reportsWrite() {
+    return reportsWrite;
+  }
+
   public void clear() {
-    probeListCommand = null;
+ probeListCommand = null;
+    reportsWrite = false;
     rowAccess = RowAccess.NONE;
     command.truncate(0);
     fingerprintInput.truncate(0);

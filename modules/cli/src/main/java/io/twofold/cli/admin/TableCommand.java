@@ -1,6 +1,7 @@
 package io.twofold.cli.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import io.twofold.client.TwofoldClient;
 import io.twofold.configuration.CommandException;
@@ -8,9 +9,11 @@ import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.SqlTraits;
 import io.twofold.model.StoreName;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
+import io.twofold.server.json.AttachmentJson;
 import io.twofold.server.json.ReplyJson;
 import io.twofold.server.json.SchemaJson;
 import java.io.IOException;
@@ -26,7 +29,8 @@ import picocli.CommandLine.Parameters;
 /** {@code twofold table}. */
 @Command(
     name = "table",
-    description = "List, describe, create, alter, attach, detach and drop tables.")
+    description = "List, describe, create, alter, attach, detach and drop tables.",
+    subcommands = {AttachTableCommand.class, DetachTableCommand.class})
 public final class TableCommand {
   private static final String TABLE_HELP = "The table's name.";
   private static final String COLUMN_HELP = "The column's name.";
@@ -39,7 +43,7 @@ public final class TableCommand {
     printTables(options, options.call(TwofoldClient::getCatalog));
   }
 
-  private static void printTables(AdminOptions options, Catalog catalog) {
+  static void printTables(AdminOptions options, Catalog catalog) {
     TextTable text = new TextTable("TABLE", "PARTITION KEY", "CLUSTERING KEY", "COLUMNS");
     for (Catalog.Table table : catalog.tables().values()) {
       TableSchema schema = table.schema();
@@ -75,43 +79,23 @@ public final class TableCommand {
   }
 
   @Command(
-      name = "attach",
-      description = "Take over an existing PostgreSQL table. Other programs can then only read it.")
-  void attachTable(
-      @Parameters(paramLabel = "TABLE", arity = "0..1", description = TABLE_HELP)
-          @Nullable String name,
-      @Option(names = "--all", description = "Attach every table of the PostgreSQL schema.")
-          boolean attachesAll,
+      name = "next-values",
+      description =
+          "Draw values from the sequence of an attached table's serial or identity column.")
+  void fetchNextValues(
+      @Parameters(paramLabel = "TABLE", description = TABLE_HELP) String tableName,
+      @Parameters(paramLabel = "COLUMN", description = COLUMN_HELP) String name,
       @Option(
-              names = "--managed",
-              description =
-                  "With --all: only accept the tables that Twofold already manages, as after a move.")
-          boolean isManagedOnly,
+              names = "--count",
+              paramLabel = "N",
+              defaultValue = "1",
+              description = "How many, up to 10000. Default: 1.")
+          int count,
       @Mixin AdminOptions options) {
-    if (attachesAll == (name != null) || (isManagedOnly && !attachesAll)) {
-      throw new CommandException("give either TABLE, or --all with an optional --managed");
-    }
-    if (name == null) {
-      printTables(
-          options,
-          options.call(
-              client -> client.changeSchema(new SchemaChange.AttachAllTables(isManagedOnly))));
-    } else {
-      printTable(
-          options,
-          options.call(client -> client.changeSchema(new SchemaChange.AttachTable(name))),
-          name);
-    }
-  }
-
-  @Command(
-      name = "detach",
-      description = "Hand a table back to its owner in PostgreSQL, with all committed rows.")
-  void detachTable(
-      @Parameters(paramLabel = "TABLE", description = TABLE_HELP) String name,
-      @Mixin AdminOptions options) {
-    options.call(client -> client.changeSchema(new SchemaChange.DetachTable(name)));
-    options.print(SchemaJson.encodeName(name), "Detached table " + name);
+    List<Long> values = options.call(client -> client.fetchNextValues(tableName, name, count));
+    options.print(
+        AttachmentJson.encodeValues(values),
+        values.stream().map(String::valueOf).collect(joining("\n")));
   }
 
   @Command(
@@ -308,7 +292,7 @@ public final class TableCommand {
     return text == null ? null : SchemaJson.parseUnquotedValue(optionName, type, text);
   }
 
-  private static void printTable(AdminOptions options, Catalog catalog, String name) {
+  static void printTable(AdminOptions options, Catalog catalog, String name) {
     TableSchema schema = catalog.getTable(name).schema();
     TextTable text = new TextTable("COLUMN", "TYPE", "KEY", "NULLABLE", "DEFAULT", "MIN", "MAX");
     for (Column column : schema.columns()) {
@@ -316,7 +300,10 @@ public final class TableCommand {
       text.addRow(
           column.name(),
           column.describeType()
-              + (column.maxLength() > 0 ? ", max_length " + column.maxLength() : ""),
+              + (column.maxLength() > 0 ? ", max_length " + column.maxLength() : "")
+              + (column.traits().equals(SqlTraits.NONE)
+                  ? ""
+                  : " (" + column.traits().describe() + ")"),
           schema.partitionKey().contains(column.name()) ? "partition" : keyKind,
           column.nullable() ? "yes" : "no",
           formatValue(column.defaultValue()),

@@ -93,7 +93,9 @@ public final class OperationCodec {
     for (int index = 0; index < request.getOperationCount(); index++) {
       OperationView operation = request.readOperation(index);
       InternalArgument argument = arguments.isEmpty() ? null : arguments.get(index);
-      bindOperation(operation, argument, index, catalog, builder.beginOperation());
+      BoundOperation bound = builder.beginOperation();
+      bindOperation(operation, argument, index, catalog, bound);
+      boolean isReported = bound.reportsWrite();
       builder.endOperation(operation instanceof RowOperationView, operation.isWrite());
       onlyWrites &= operation.isWrite();
       canJoinRowGroup &= operation.isWrite() || !isScan(operation);
@@ -105,7 +107,7 @@ public final class OperationCodec {
                 : groupKey | Work.MULTIPLE_DOCUMENTS_FLAG;
       }
       if (feedWrites != null && operation.isWrite()) {
-        if (operation.isComputed()) {
+        if (isReported || operation.isComputed()) {
           feedGaps = feedGaps == null ? new IntArrayList() : feedGaps;
           feedGaps.add(index);
           feedGaps.add(feedWrites.size());

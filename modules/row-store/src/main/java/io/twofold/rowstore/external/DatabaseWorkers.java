@@ -19,6 +19,7 @@ record DatabaseWorkers(
     Executor scanners,
     Executor viewReaders,
     Executor writers,
+    Executor dryRunners,
     Executor prober) {
 
   private static final int THREAD_COUNT = 3;
@@ -33,6 +34,7 @@ record DatabaseWorkers(
         runtime.createWorker("row-database-scanner", THREAD_COUNT),
         runtime.createWorker("row-database-view", THREAD_COUNT),
         runtime.createWorker("row-database-writer", THREAD_COUNT),
+        runtime.createWorker("row-database-dry-run", THREAD_COUNT),
         runtime.createWorker("row-database-probe", 1));
   }
 }

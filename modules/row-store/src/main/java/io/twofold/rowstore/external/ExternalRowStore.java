@@ -12,6 +12,7 @@ import io.twofold.replication.external.FlushCheck;
 import io.twofold.replication.external.ForwardingStore;
 import io.twofold.replication.external.OldestWriteTime;
 import io.twofold.replication.external.WriteBehind;
+import io.twofold.rowstore.RowDryRun;
 import io.twofold.rowstore.StoreRestrictions;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
@@ -50,6 +51,7 @@ final class ExternalRowStore extends ForwardingStore
   private final Flusher flusher;
   private final BatchReplayer replayer;
   private final DatabaseReads reads;
+  private final DryRunQueue dryRuns;
   private final WriteBehind writeBehind;
   private BooleanSupplier outdatedAddCheck = () -> false;
   private IntPredicate preparedWriteCheck = _ -> true;
@@ -69,6 +71,7 @@ final class ExternalRowStore extends ForwardingStore
     this.link = replicaLink.withLoop(store.loop());
     this.replicaLoop = replicaLink.loop();
     this.monitor = monitor;
+    this.dryRuns = new DryRunQueue(link);
     this.cache = new RowCache(store.getCache(), link::getCatalog);
     this.dirtySet = new DirtySet(store, dirtyRecords, oldestWrite, dirtyMemory);
     this.pendingTables = new PendingTables(link);
@@ -282,6 +285,12 @@ final class ExternalRowStore extends ForwardingStore
       }
     }
     return StoreRestrictions.super.findValidationError(layout, key, row);
+  }
+
+  @Override
+  public void startDryRun(
+      RowDryRun dryRun, BooleanSupplier isNeeded, Consumer<RowDryRun.Outcome> callback) {
+    dryRuns.addDryRun(dryRun, isNeeded, callback);
   }
 
   long getDirtyBytes() {

@@ -2,6 +2,7 @@ package io.twofold.rowstore.external;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.model.AttachmentPlan;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
@@ -51,6 +52,10 @@ public final class ExternalRows implements ExternalStore {
 
   private interface SchemaCall {
     void run(RowDatabase database) throws DatabaseException;
+  }
+
+  private interface AttachmentCall<T> {
+    T run(RowDatabase database, Map<Integer, Long> minFences) throws DatabaseException;
   }
 
   /** {@code foundingId} tells this cluster's tables and fences from those of any other. */
@@ -205,22 +210,58 @@ public final class ExternalRows implements ExternalStore {
 
   @Override
   public CompletableFuture<SchemaChange> attach(String name) {
-    if (servers.size() > 1) {
-      return CompletableFuture.failedFuture(
-          TwofoldException.invalid(
-              ErrorCode.MALFORMED,
-              "cannot attach table %s: this cluster spreads rows over %d servers by a hash of their keys; import the rows instead"
-                  .formatted(name, servers.size())));
+    return callAfterFenceCheck(
+        name,
+        (database, minFences) ->
+            new SchemaChange.CreateTable(
+                database.attachTable(
+                    foundingId.get(), name, minFences, timerLoop.getClusterVersion())));
+  }
+
+  /** See {@link RowDatabase#alterAndAttachTables}. */
+  public CompletableFuture<List<SchemaChange>> alterAndAttachTables(List<String> names) {
+    return callAfterFenceCheck(
+        names.getFirst(),
+        (database, minFences) -> database.alterAndAttachTables(foundingId.get(), names, minFences));
+  }
+
+  public CompletableFuture<AttachmentPlan> planAttachment(List<String> names) {
+    if (names.isEmpty()) {
+      return CompletableFuture.completedFuture(new AttachmentPlan(List.of()));
     }
-    RowDatabase database = servers.getFirst().database();
-    return confirmFences(servers.getFirst())
+    RowDatabase database = getOnlyServer("attach table " + names.getFirst()).database();
+    return submit(database, () -> database.planAttachment(foundingId.get(), names));
+  }
+
+  public CompletableFuture<List<Long>> fetchNextValues(String table, String column, int count) {
+    DatabaseWorkers server = servers.getFirst();
+    RowDatabase database = server.database();
+    return submit(
+        database,
+        () -> database.fetchNextValues(foundingId.get(), table, column, count),
+        server.dryRunners());
+  }
+
+  private <T> CompletableFuture<T> callAfterFenceCheck(String name, AttachmentCall<T> call) {
+    return CompletableFuture.completedFuture("attach table " + name)
+        .thenApply(this::getOnlyServer)
         .thenCompose(
-            minFences ->
-                submit(
-                    database,
-                    () ->
-                        new SchemaChange.CreateTable(
-                            database.attachTable(foundingId.get(), name, minFences))));
+            server ->
+                confirmFences(server)
+                    .thenCompose(
+                        minFences ->
+                            submit(
+                                server.database(), () -> call.run(server.database(), minFences))));
+  }
+
+  private DatabaseWorkers getOnlyServer(String action) {
+    if (servers.size() > 1) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED,
+          "cannot %s: this cluster spreads rows over %d servers by a hash of their keys; import the rows instead"
+              .formatted(action, servers.size()));
+    }
+    return servers.getFirst();
   }
 
   @Override

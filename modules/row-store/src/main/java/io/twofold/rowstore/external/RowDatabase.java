@@ -1,10 +1,13 @@
 package io.twofold.rowstore.external;
 
+import io.twofold.model.AttachmentPlan;
 import io.twofold.model.Catalog;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.replication.external.InheritedFence;
+import io.twofold.rowstore.RowDryRun;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -149,6 +152,13 @@ public interface RowDatabase extends AutoCloseable {
 
   Rows read(Caller caller, List<byte[]> keys) throws DatabaseException;
 
+  /** Checks a write and computes its values, as a flush would store them. Changes nothing. */
+  RowDryRun.Outcome tryWrite(Caller caller, RowDryRun dryRun) throws DatabaseException;
+
+  /** Draws values from the sequence of a column, or throws INVALID if it has none. */
+  List<Long> fetchNextValues(String foundingId, String table, String column, int count)
+      throws DatabaseException;
+
   /** Call only after a fence check. Reads and writes check their own tables regardless. */
   Inspection inspectTables(Caller caller) throws DatabaseException;
 
@@ -194,6 +204,9 @@ public interface RowDatabase extends AutoCloseable {
   /** Returns the names of the tables in a cluster's schema that belong to no other cluster. */
   List<String> listTableNames(String foundingId) throws DatabaseException;
 
+  /** Returns what attaching {@code names}, which no catalog lists, needs. Changes nothing. */
+  AttachmentPlan planAttachment(String foundingId, List<String> names) throws DatabaseException;
+
   FlushBarrier openFlushBarrier(String foundingId) throws DatabaseException;
 
   /**
@@ -201,10 +214,21 @@ public interface RowDatabase extends AutoCloseable {
    *
    * @param minFences by shard index; the call fails and changes nothing if a fence is lower
    */
-  TableSchema attachTable(String foundingId, String name, Map<Integer, Long> minFences)
+  TableSchema attachTable(
+      String foundingId, String name, Map<Integer, Long> minFences, int clusterVersion)
       throws DatabaseException;
 
-  /** Reopens a table of {@link #attachTable} to other writers, unless a catalog has adopted it. */
+  /**
+   * Is {@link #attachTable} for all tables of a group of {@link #planAttachment} or none, and runs
+   * and records its statements. Returns the changes that one update of the catalog must apply.
+   */
+  List<SchemaChange> alterAndAttachTables(
+      String foundingId, List<String> names, Map<Integer, Long> minFences) throws DatabaseException;
+
+  /**
+   * Reopens an attached table to other writers and reverts its DDL, unless a catalog has adopted
+   * it.
+   */
   void cancelAttachment(String foundingId, String name) throws DatabaseException;
 
   /**

@@ -58,6 +58,7 @@ public final class TableLayout {
   private final int rowExpansionBytes;
   private final IndexLayouts indexes;
   private final List<Column> lengthLimitedColumns;
+  private final DryRunColumns dryRunColumns;
 
   public TableLayout(Catalog.Table table) {
     this.table = table;
@@ -72,7 +73,9 @@ public final class TableLayout {
       }
     }
     this.lengthLimitedColumns =
-        schema.columns().stream().filter(column -> column.maxLength() > 0).toList();
+        schema.columns().stream()
+            .filter(column -> column.maxLength() > 0 || column.traits().maxBytes() > 0)
+            .toList();
     this.valueIndexes = table.mapValueIndexes();
     this.storedIndexes =
         schema.columns().stream().mapToInt(column -> findStoredIndex(column.name())).toArray();
@@ -107,7 +110,12 @@ public final class TableLayout {
                         + column.name().length()
                         + column.getDefaultByteCount())
             .sum();
+    this.dryRunColumns = new DryRunColumns(keyColumns, valueColumns);
     this.indexes = new IndexLayouts(this, table.id(), table.indexes());
+  }
+
+  public DryRunColumns getDryRunColumns() {
+    return dryRunColumns;
   }
 
   public IndexLayouts getIndexes() {

@@ -6,6 +6,7 @@ import io.twofold.api.wire.RequestWire;
 import io.twofold.model.ArchiveService;
 import io.twofold.model.ArchiveStatus;
 import io.twofold.model.ArchiveVerification;
+import io.twofold.model.AttachmentPlan;
 import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
@@ -24,6 +25,7 @@ import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.RequestMemory;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -240,6 +242,17 @@ public final class Session {
         "change_schema", change, () -> services.cluster().changeSchema(change, token));
   }
 
+  public CompletableFuture<AttachmentPlan> planAttachment(List<String> tableNames) {
+    return runAdminCall(
+        "plan_attachment", tableNames, () -> services.cluster().planAttachment(tableNames));
+  }
+
+  public CompletableFuture<List<Long>> fetchNextValues(String table, String column, int count) {
+    requirePermission(Permission.WRITE);
+    requireScope(new ClusterService.Target.Row(table, Map.of()));
+    return services.cluster().fetchNextValues(table, column, count);
+  }
+
   public CompletableFuture<byte[]> exchangeBackupMessage(byte[] message) {
     admitRepeatedAdminCall("backup");
     return services.cluster().exchangeBackupMessage(message);
@@ -306,6 +319,11 @@ public final class Session {
   }
 
   public CompletableFuture<ClusterStatus.ShardStatus> locate(ClusterService.Target target) {
+    requireScope(target);
+    return services.cluster().locate(target);
+  }
+
+  private void requireScope(ClusterService.Target target) {
     Scope scope = getCaller().scope();
     if (scope != null) {
       try {
@@ -314,7 +332,6 @@ public final class Session {
         throw recordRefusal(e);
       }
     }
-    return services.cluster().locate(target);
   }
 
   public CompletableFuture<Inspection> inspect() {

@@ -12,6 +12,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.twofold.api.ArchiveProtos;
+import io.twofold.api.AttachmentProtos;
 import io.twofold.api.GrpcErrors;
 import io.twofold.api.ImportProtos;
 import io.twofold.api.InspectionProtos;
@@ -136,6 +137,25 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
                 SchemaProtos.fromProto(request),
                 request.hasChangeToken() ? ChangeToken.parse(request.getChangeToken()) : null),
         SchemaProtos::toProto);
+  }
+
+  @Override
+  public void planAttachment(
+      Proto.TableNames request, StreamObserver<Proto.AttachmentPlan> observer) {
+    respond(
+        observer,
+        session -> session.planAttachment(request.getNamesList()),
+        AttachmentProtos::toProto);
+  }
+
+  @Override
+  public void fetchNextValues(
+      Proto.NextValuesRequest request, StreamObserver<Proto.NextValues> observer) {
+    respond(
+        observer,
+        session ->
+            session.fetchNextValues(request.getTable(), request.getColumn(), request.getCount()),
+        values -> Proto.NextValues.newBuilder().addAllValues(values).build());
   }
 
   @Override

@@ -186,6 +186,10 @@ final class Routes {
     add("POST", "/v1/expiry/resume", ExpiryRoutes::resumePolicies);
     addIndexRoutes("/v1/tables/*/indexes", new IndexRoutes(true));
     addIndexRoutes("/v1/collections/*/indexes", new IndexRoutes(false));
+    add("POST", "/v1/attachments/plan", AttachmentRoutes::planAttachment);
+    add("POST", "/v1/attachments/altered-tables", AttachmentRoutes::alterAndAttachTables);
+    add("POST", "/v1/detachments/tables", AttachmentRoutes::detachTables);
+    add("POST", "/v1/tables/*/next-values", AttachmentRoutes::fetchNextValues);
     add("POST", "/v1/tables/*/expiry", ExpiryRoutes::setTablePolicy);
     add("POST", "/v1/collections/*/expiry", ExpiryRoutes::setCollectionPolicy);
     add("GET", "/v1/archive", ArchiveRoutes::getStatus);

@@ -246,6 +246,8 @@ public final class SchemaJson {
             case SchemaChange.DropCollection drop ->
                 writeCollectionChange(json, "collection.drop", drop.name());
             case SchemaChange.AttachAllTables _,
+                SchemaChange.AlterAndAttachTables _,
+                SchemaChange.DetachTables _,
                 SchemaChange.ExpiryChange _,
                 SchemaChange.IndexChange _,
                 SchemaChange.CollectionIndexChange _,
@@ -289,7 +291,7 @@ public final class SchemaJson {
         });
   }
 
-  private static List<String> readStrings(JsonInput input) {
+  static List<String> readStrings(JsonInput input) {
     return input.asList().stream().map(JsonInput::asString).toList();
   }
 

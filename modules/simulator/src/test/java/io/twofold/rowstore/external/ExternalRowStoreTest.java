@@ -77,8 +77,7 @@ class ExternalRowStoreTest {
             Runnable::run,
             Runnable::run,
             heldViewCalls::add,
-            heldFlushes::add,
-            Runnable::run);
+            heldFlushes::add, Runnable::run, Runnable::run);
     store =
         new ExternalRowStore(
             addEmptyViews(replicated),

@@ -1,0 +1,108 @@
+package io.twofold.model;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * What a column of an attached PostgreSQL table has beyond its {@link ColumnType}. Only an
+ * attachment sets it, and neither a restore nor an export keeps it.
+ *
+ * @param type {@link #REAL}, {@link #CHAR}, the name of a type whose values travel as strings, or
+ *     empty
+ * @param maxBytes the most bytes of a string or bytes value that an index can hold, or 0
+ * @param isChecked whether a write of the column needs a dry run in the database
+ * @param hasComputedDefault whether a dry run computes the value that an insert or put omits
+ * @param isGenerated whether only a dry run may compute the value
+ * @param hasUpdateTrigger on a key column: whether every update of the row needs a dry run
+ */
+public record SqlTraits(
+    String type,
+    int maxBytes,
+    boolean isChecked,
+    boolean hasComputedDefault,
+    boolean isGenerated,
+    boolean hasUpdateTrigger) {
+  public static final SqlTraits NONE = new SqlTraits("", 0, false, false, false, false);
+
+  /** A float64 that is rounded to 32 bits. */
+  public static final String REAL = "real";
+
+  /** A {@code char(n)}, which is a string without trailing spaces. */
+  public static final String CHAR = "bpchar";
+
+  public boolean isReal() {
+    return type.equals(REAL);
+  }
+
+  /** Returns whether only the database can parse and compare the values. */
+  public boolean isOpaque() {
+    return !type.isEmpty() && !isReal() && !type.equals(CHAR);
+  }
+
+  /** Returns whether an insert or put may omit the column, which a dry run then computes. */
+  public boolean isComputed() {
+    return hasComputedDefault || isGenerated;
+  }
+
+  public SqlTraits withType(String newType) {
+    return new SqlTraits(
+        newType, maxBytes, isChecked, hasComputedDefault, isGenerated, hasUpdateTrigger);
+  }
+
+  public SqlTraits withMaxBytes(int byteCount) {
+    return new SqlTraits(
+        type, byteCount, isChecked, hasComputedDefault, isGenerated, hasUpdateTrigger);
+  }
+
+  public SqlTraits withCheck() {
+    return new SqlTraits(type, maxBytes, true, hasComputedDefault, isGenerated, hasUpdateTrigger);
+  }
+
+  public SqlTraits withComputedDefault(boolean isPresent) {
+    return new SqlTraits(type, maxBytes, isChecked, isPresent, isGenerated, hasUpdateTrigger);
+  }
+
+  public SqlTraits withGeneration() {
+    return new SqlTraits(type, maxBytes, true, hasComputedDefault, true, hasUpdateTrigger);
+  }
+
+  public SqlTraits withUpdateTrigger() {
+    return new SqlTraits(type, maxBytes, true, hasComputedDefault, isGenerated, true);
+  }
+
+  /** Returns a list such as {@code jsonb, dry run}, which is empty for {@link #NONE}. */
+  public String describe() {
+    return Stream.of(
+            type.equals(CHAR) ? "char" : type,
+            maxBytes > 0 ? "at most " + maxBytes + " bytes" : "",
+            hasComputedDefault ? "computed default" : "",
+            isGenerated ? "generated" : "",
+            hasUpdateTrigger ? "dry run of every write" : isChecked ? "dry run" : "")
+        .filter(part -> !part.isEmpty())
+        .collect(joining(", "));
+  }
+
+  /** Returns {@code catalog} for a cluster whose tables Twofold creates itself. */
+  public static Catalog removeTraits(Catalog catalog) {
+    Map<String, Catalog.Table> tables = new LinkedHashMap<>(catalog.tables());
+    tables.replaceAll(
+        (name, table) ->
+            table
+                .withSchema(
+                    new TableSchema(
+                        name,
+                        table.schema().partitionKey(),
+                        table.schema().clusteringKey(),
+                        removeTraits(table.schema().columns())))
+                .withCheckedColumns(removeTraits(table.checkedColumns())));
+    return catalog.withTables(catalog.version(), tables);
+  }
+
+  private static List<Column> removeTraits(List<Column> columns) {
+    return columns.stream().map(column -> column.withTraits(NONE)).toList();
+  }
+}

@@ -1,0 +1,246 @@
+package io.twofold.postgres;
+
+import static io.twofold.postgres.SqlSession.quoteName;
+
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.SqlTraits;
+import io.twofold.model.TwofoldException;
+import io.twofold.model.Value;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the types and defaults of a table's columns. */
+record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinition stored) {
+  /** A domain has its base type. */
+  private static final String COLUMNS =
+      """
+      SELECT attnum, attname, format_type(base.id, base.modifier), format_type(base.id, -1), NOT attnotnull,
+        coalesce(pg_get_expr(adbin, adrelid), (SELECT pg_get_expr(typdefaultbin, 0) FROM pg_type WHERE oid = atttypid)),
+        attgenerated <> ''
+      FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum),
+        LATERAL (
+          WITH RECURSIVE chain(id, modifier, depth) AS (
+            SELECT atttypid, atttypmod, 0
+            UNION ALL SELECT typbasetype, typtypmod, depth + 1 FROM chain JOIN pg_type ON oid = id AND typtype = 'd')
+          SELECT * FROM chain ORDER BY depth DESC LIMIT 1) base
+      WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum
+      """;
+
+  /**
+   * Each type within a column's type, with each constraint of a domain. The text of a supported
+   * type means the same value in every later session, and {@link TableGuard#COLUMN_SIGNATURE} has
+   * the labels of a supported enum.
+   */
+  private static final String TYPE_PARTS =
+      """
+      WITH RECURSIVE parts(name, column_type, id) AS (
+        SELECT attname, atttypid, atttypid FROM pg_attribute WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped
+        UNION SELECT name, column_type, part FROM parts JOIN pg_type ON oid = id,
+          unnest(ARRAY[typbasetype, CASE typcategory WHEN 'A' THEN typelem END,
+            (SELECT rngsubtype FROM pg_range WHERE id IN (rngtypid, rngmultitypid))]) part
+        WHERE part > 0)
+      SELECT name, format_type(id, NULL), CASE
+          WHEN typtype = 'e' THEN (SELECT id IN (oid, typelem, typbasetype) FROM pg_type WHERE oid = column_type)
+          WHEN typtype <> 'b' OR typcategory = 'A' THEN typtype NOT IN ('c', 'p')
+          WHEN id < 16384 THEN typname !~ '^(reg|pg_|money$|aclitem$)'
+          ELSE (SELECT provolatile = 'i' FROM pg_proc WHERE oid = typinput) END,
+        typnotnull OR conbin NOTNULL, conname, conbin::text, convalidated
+      FROM parts JOIN pg_type y ON y.oid = id LEFT JOIN pg_constraint ON contypid = id AND contype = 'c'
+      ORDER BY name, id, conname
+      """;
+
+  /** A literal, as {@code pg_get_expr} prints it. */
+  private static final Pattern CONSTANT =
+      Pattern.compile("(?:true|false|NULL|[\\d.]+|(?:'[^']*')+)(?:::[a-z ]+)?");
+
+  private static final Pattern DECIMAL_TYPE = Pattern.compile("numeric\\((\\d+),(\\d+)\\)");
+  private static final Pattern LENGTH_TYPE = Pattern.compile("character( varying)?\\((\\d+)\\)");
+  private static final Pattern ROUNDED_TIMESTAMP_TYPE =
+      Pattern.compile("timestamp\\([0-5]\\) with(out)? time zone");
+  private static final int MAX_DECIMAL_PRECISION = 18;
+
+  /** {@code castType} lacks the modifier, since a cast to that would truncate. */
+  private record SqlColumn(
+      int number,
+      String name,
+      String type,
+      String castType,
+      boolean isNullable,
+      @Nullable String defaultExpression,
+      boolean isGenerated) {}
+
+  private record TypePart(
+      String column,
+      String type,
+      boolean isSupported,
+      boolean isConstrained,
+      @Nullable String constraint,
+      @Nullable String tree,
+      boolean isValidated) {}
+
+  void readColumns(boolean includesDefaults) throws SQLException {
+    for (SqlColumn sql :
+        session.query(
+            COLUMNS,
+            row ->
+                new SqlColumn(
+                    row.getInt(1),
+                    row.getString(2),
+                    row.getString(3),
+                    row.getString(4),
+                    row.getBoolean(5),
+                    row.getString(6),
+                    row.getBoolean(7)),
+            qualifiedName)) {
+      stored.columnNames.put(sql.number(), sql.name());
+      try {
+        Column column = sql.isNullable() ? convertType(sql).withNullable() : convertType(sql);
+        requireKeyType(column, sql);
+        if (sql.isGenerated()) {
+          column = column.withTraits(column.traits().withGeneration());
+        } else if (includesDefaults) {
+          column = addDefault(column, sql);
+        }
+        stored.columns.put(sql.name(), column);
+      } catch (TwofoldException e) {
+        stored.violations.add(e.getError().message());
+      }
+    }
+    for (TypePart part :
+        session.query(
+            TYPE_PARTS,
+            row ->
+                new TypePart(
+                    row.getString(1),
+                    row.getString(2),
+                    row.getBoolean(3),
+                    row.getBoolean(4),
+                    row.getString(5),
+                    row.getString(6),
+                    row.getBoolean(7)),
+            qualifiedName)) {
+      checkTypePart(part);
+    }
+  }
+
+  private void checkTypePart(TypePart part) throws SQLException {
+    if (!part.isSupported()) {
+      stored.violations.add(
+          "column %s has the unsupported type %s; ALTER TABLE %s ALTER %s TYPE text replaces it"
+              .formatted(part.column(), part.type(), qualifiedName, quoteName(part.column())));
+    }
+    if (part.isConstrained()) {
+      stored.requireDryRun(List.of(part.column()), "domain " + part.type() + " has a constraint");
+    }
+    if (part.tree() != null && part.constraint() != null) {
+      String defect =
+          part.isValidated() ? new ExpressionTree(part.tree()).findDefect(session) : "is NOT VALID";
+      if (defect != null) {
+        stored.violations.add(
+            "constraint %1$s of domain %2$s %3$s; ALTER DOMAIN %2$s DROP CONSTRAINT %1$s removes it"
+                .formatted(quoteName(part.constraint()), part.type(), defect));
+      }
+    }
+  }
+
+  private void requireKeyType(Column column, SqlColumn sql) {
+    if (stored.keyNames.contains(sql.name())
+        && (column.traits().isOpaque() || column.traits().isReal() || sql.isGenerated())) {
+      throw createError(
+          "key column %s %s, so Twofold cannot compare its values"
+              .formatted(
+                  sql.name(), sql.isGenerated() ? "is generated" : "has the type " + sql.type()));
+    }
+  }
+
+  /**
+   * A key precedes the dry run, and a dry run cannot advance a sequence. So such a column loses its
+   * computed default, and a write without it is refused.
+   */
+  private Column addDefault(Column column, SqlColumn sql) throws SQLException {
+    String expression = sql.defaultExpression();
+    if (expression == null) {
+      return column;
+    }
+    if (!column.traits().isOpaque() && CONSTANT.matcher(expression).matches()) {
+      // A cast to varchar(n) would truncate.
+      return session
+          .query(
+              "SELECT (%s)::%s".formatted(expression, SqlType.formatType(column.withMaxLength(0))),
+              row -> Optional.ofNullable(SqlType.readValue(row, 1, column)))
+          .getFirst()
+          .map(column::withDefault)
+          .orElseThrow(
+              () ->
+                  createError(
+                      "the default of column %s is %s, which Twofold cannot represent"
+                          .formatted(sql.name(), expression)));
+    }
+    boolean usesSequence = expression.contains("nextval(");
+    if (usesSequence && sql.isNullable()) {
+      throw createError(
+          "column %s is nullable and has the default %s, in whose place Twofold would write null; ALTER TABLE %s ALTER %s SET NOT NULL makes each write give it"
+              .formatted(sql.name(), expression, qualifiedName, quoteName(sql.name())));
+    }
+    return column.withTraits(
+        column
+            .traits()
+            .withComputedDefault(!usesSequence && !stored.keyNames.contains(sql.name())));
+  }
+
+  private static Column convertType(SqlColumn sql) {
+    String name = sql.name();
+    Matcher decimal = DECIMAL_TYPE.matcher(sql.type());
+    if (decimal.matches()) {
+      int precision = Integer.parseInt(decimal.group(1));
+      int scale = Integer.parseInt(decimal.group(2));
+      if (precision <= MAX_DECIMAL_PRECISION && scale <= precision) {
+        return Column.ofDecimal(name, precision, scale);
+      }
+    }
+    Matcher length = LENGTH_TYPE.matcher(sql.type());
+    if (length.matches()) {
+      return Column.of(name, ColumnType.STRING)
+          .withMaxLength(Integer.parseInt(length.group(2)))
+          .withTraits(SqlTraits.NONE.withType(length.group(1) == null ? SqlTraits.CHAR : ""));
+    }
+    if (ROUNDED_TIMESTAMP_TYPE.matcher(sql.type()).matches()) {
+      return Column.of(name, ColumnType.TIMESTAMP).withTraits(SqlTraits.NONE.withCheck());
+    }
+    return switch (sql.type().replace("timestamp(6)", "timestamp")) {
+      case "bigint" -> Column.of(name, ColumnType.INT64);
+      case "integer" -> createIntegerColumn(name, Integer.MIN_VALUE, Integer.MAX_VALUE);
+      case "smallint" -> createIntegerColumn(name, Short.MIN_VALUE, Short.MAX_VALUE);
+      case "double precision" -> Column.of(name, ColumnType.FLOAT64);
+      case "real" ->
+          Column.of(name, ColumnType.FLOAT64).withTraits(SqlTraits.NONE.withType(SqlTraits.REAL));
+      case "text", "character varying" -> Column.of(name, ColumnType.STRING);
+      case "boolean" -> Column.of(name, ColumnType.BOOL);
+      case "date" -> Column.of(name, ColumnType.DATE);
+      case "uuid" -> Column.of(name, ColumnType.UUID);
+      case "bytea" -> Column.of(name, ColumnType.BYTES);
+      case "timestamp with time zone", "timestamp without time zone" ->
+          Column.of(name, ColumnType.TIMESTAMP);
+      case "bpchar" -> createOpaqueColumn(name, "pg_catalog.bpchar");
+      default -> createOpaqueColumn(name, sql.castType());
+    };
+  }
+
+  private static Column createOpaqueColumn(String name, String type) {
+    return Column.of(name, ColumnType.STRING).withTraits(SqlTraits.NONE.withType(type).withCheck());
+  }
+
+  private static Column createIntegerColumn(String name, long min, long max) {
+    return Column.of(name, ColumnType.INT64).withMin(Value.of(min)).withMax(Value.of(max));
+  }
+
+  private static TwofoldException createError(String message) {
+    return TwofoldException.invalid(ErrorCode.MALFORMED, message);
+  }
+}

@@ -1,0 +1,85 @@
+package io.twofold.postgres;
+
+import java.sql.SQLException;
+import java.util.List;
+
+/**
+ * A user's trigger. An attachment <em>adopts</em> a {@code BEFORE} row trigger: it disables it on
+ * the table, and each dry run fires it on the copy.
+ *
+ * @param type the bits of {@code tgtype}
+ * @param state {@code tgenabled}
+ */
+record RowTrigger(String quotedName, String relation, int type, String state, String definition) {
+  /** The setting under which the copy takes a row without its triggers. */
+  static final String SKIP_SETTING = "twofold.skips_triggers";
+
+  private static final int BEFORE_EACH_ROW = 1 | 2;
+  private static final int ON_DELETE = 8;
+  private static final int ON_UPDATE = 16;
+
+  static List<RowTrigger> queryAll(SqlSession session, String qualifiedName) throws SQLException {
+    return session.query(
+        """
+        SELECT quote_ident(tgname), tgrelid::regclass::text, tgtype, tgenabled, pg_get_triggerdef(oid) FROM pg_trigger
+        WHERE tgrelid = ?::regclass AND NOT tgisinternal AND NOT starts_with(tgname, 'twofold_guard') ORDER BY tgname
+        """,
+        row ->
+            new RowTrigger(
+                row.getString(1),
+                row.getString(2),
+                row.getInt(3),
+                row.getString(4),
+                row.getString(5)),
+        qualifiedName);
+  }
+
+  static List<RowTrigger> queryAdopted(
+      SqlSession session, String foundingId, String qualifiedName, String tableName)
+      throws SQLException {
+    List<RowTrigger> triggers = queryAll(session, qualifiedName);
+    List<Alteration> alterations =
+        triggers.isEmpty()
+            ? List.of()
+            : new Alterations(session, foundingId).listAlterations(tableName);
+    return triggers.stream()
+        .filter(RowTrigger::isAdoptable)
+        .filter(
+            trigger ->
+                alterations.stream()
+                    .anyMatch(alteration -> alteration.subject().equals(trigger.subject())))
+        .toList();
+  }
+
+  String subject() {
+    return "trigger " + quotedName;
+  }
+
+  boolean isDisabled() {
+    return state.equals("D");
+  }
+
+  boolean isAdoptable() {
+    return (type & (BEFORE_EACH_ROW | ON_DELETE)) == BEFORE_EACH_ROW && !state.equals("R");
+  }
+
+  boolean firesOnUpdate() {
+    return (type & ON_UPDATE) != 0;
+  }
+
+  /** Returns the statement that creates this trigger on {@code copyName}. */
+  String formatCopy(String copyName) {
+    String target = " ON %s FOR EACH ROW ".formatted(relation);
+    int index = definition.indexOf(target);
+    String action = definition.substring(index + target.length());
+    // The definition's own condition is fully parenthesized.
+    return "%s ON %s FOR EACH ROW WHEN (current_setting('%s', true) IS DISTINCT FROM 'on'%s"
+        .formatted(
+            definition.substring(0, index),
+            copyName,
+            SKIP_SETTING,
+            action.startsWith("WHEN (")
+                ? " AND " + action.substring("WHEN (".length())
+                : ") " + action);
+  }
+}

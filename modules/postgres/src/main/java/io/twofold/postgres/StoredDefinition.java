@@ -1,0 +1,48 @@
+package io.twofold.postgres;
+
+import io.twofold.model.Column;
+import io.twofold.model.SqlTraits;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+
+/** A table as the inspectors read it from the system catalogs. They fill it in turn. */
+final class StoredDefinition {
+  final List<String> keyNames;
+
+  /** With the widest bounds that the table's types and constraints admit. */
+  final Map<String, Column> columns = new LinkedHashMap<>();
+
+  /** The column names by {@code attnum}. */
+  final Map<Integer, String> columnNames = new HashMap<>();
+
+  /** By column, the first object because of which it has a dry run or a limit in bytes. */
+  final Map<String, String> traitReasons = new HashMap<>();
+
+  final List<String> violations = new ArrayList<>();
+
+  StoredDefinition(List<String> keyNames) {
+    this.keyNames = keyNames;
+  }
+
+  void changeTraits(String columnName, String reason, UnaryOperator<SqlTraits> change) {
+    traitReasons.putIfAbsent(columnName, reason);
+    columns.computeIfPresent(
+        columnName, (_, column) -> column.withTraits(change.apply(column.traits())));
+  }
+
+  /** Makes insertions, and the writes of {@code names}, take a dry run. */
+  void requireDryRun(List<String> names, String reason) {
+    for (String name : names.isEmpty() ? keyNames : names) {
+      changeTraits(name, reason, SqlTraits::withCheck);
+    }
+  }
+
+  List<String> listColumnNames(List<Integer> numbers) {
+    return numbers.stream().map(columnNames::get).filter(Objects::nonNull).toList();
+  }
+}

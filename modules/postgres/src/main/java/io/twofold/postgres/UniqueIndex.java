@@ -1,0 +1,103 @@
+package io.twofold.postgres;
+
+import static io.twofold.postgres.SqlSession.quoteText;
+
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A unique index or constraint that lacks a column of the primary key. It becomes a plain index,
+ * because the flushes of two shards would both fail on a swap of values.
+ *
+ * @param constraintDefinition null for an index without a constraint
+ * @param defect why Twofold cannot enforce it, or null
+ */
+record UniqueIndex(
+    String name,
+    String quotedName,
+    String qualifiedName,
+    String relation,
+    List<String> columns,
+    String definition,
+    @Nullable String constraintDefinition,
+    @Nullable String comment,
+    @Nullable String defect) {
+  private static final String QUERY =
+      TableInspector.WITH_FAMILY
+          + """
+          SELECT i.relname, quote_ident(i.relname), indexrelid::regclass::text, indrelid::regclass::text,
+            ARRAY(SELECT attname::text FROM unnest((indkey::int2[])[0:indnkeyatts - 1]) WITH ORDINALITY k(number, ordinal)
+              JOIN pg_attribute ON attrelid = indrelid AND attnum = number ORDER BY ordinal),
+            pg_get_indexdef(indexrelid), pg_get_constraintdef(c.oid),
+            coalesce(obj_description(c.oid, 'pg_constraint'), obj_description(indexrelid, 'pg_class')),
+            CASE
+              WHEN indexprs NOTNULL OR indpred NOTNULL THEN 'has an expression or a WHERE clause'
+              WHEN indnullsnotdistinct THEN 'is NULLS NOT DISTINCT'
+              WHEN indisreplident THEN 'is the replica identity'
+              WHEN f.relispartition THEN 'belongs to one partition'
+              WHEN NOT indisvalid THEN 'is invalid'
+              WHEN i.relam <> (SELECT oid FROM pg_am WHERE amname = 'btree') THEN 'is no B-tree'
+              WHEN EXISTS (SELECT FROM pg_opclass WHERE oid = ANY (indclass) AND oid >= 16384) THEN 'has its own operator class'
+              WHEN EXISTS (SELECT FROM pg_collation WHERE oid = ANY (indcollation) AND NOT collisdeterministic)
+                THEN 'has a nondeterministic collation'
+              END
+          FROM family f JOIN pg_index ON indrelid = f.oid JOIN pg_class i ON i.oid = indexrelid
+            LEFT JOIN pg_constraint c ON c.conindid = indexrelid AND c.contype = 'u'
+          WHERE NOT i.relispartition AND %s ORDER BY i.relname
+          """
+              .formatted(TableInspector.IS_UNIQUE_BEYOND_KEY);
+
+  static List<UniqueIndex> queryAll(SqlSession session, String qualifiedTableName)
+      throws SQLException {
+    return session.query(
+        QUERY,
+        row ->
+            new UniqueIndex(
+                row.getString(1),
+                row.getString(2),
+                row.getString(3),
+                row.getString(4),
+                List.of((String[]) row.getArray(5).getArray()),
+                row.getString(6),
+                row.getString(7),
+                row.getString(8),
+                row.getString(9)),
+        qualifiedTableName);
+  }
+
+  String subject() {
+    return "index " + quotedName;
+  }
+
+  String formatDrop() {
+    return constraintDefinition == null
+        ? "DROP INDEX " + qualifiedName
+        : "ALTER TABLE %s DROP CONSTRAINT %s".formatted(relation, quotedName);
+  }
+
+  Alteration toAlteration(String table, String indexName) {
+    // With ONLY, the index of a partitioned table would not reach its partitions.
+    String creation = definition.replace(" ON ONLY " + relation, " ON " + relation);
+    String restoration =
+        constraintDefinition == null
+            ? creation
+            : "ALTER TABLE %s ADD CONSTRAINT %s %s"
+                .formatted(relation, quotedName, constraintDefinition);
+    String commentTarget =
+        constraintDefinition == null
+            ? "INDEX " + qualifiedName
+            : "CONSTRAINT %s ON %s".formatted(quotedName, relation);
+    return new Alteration(
+        table,
+        table,
+        subject(),
+        formatDrop() + "; " + creation.replaceFirst("^CREATE UNIQUE ", "CREATE "),
+        "DROP INDEX IF EXISTS %s; %s".formatted(qualifiedName, restoration)
+            + (comment == null
+                ? ""
+                : "; COMMENT ON %s IS %s".formatted(commentTarget, quoteText(comment))),
+        "",
+        indexName);
+  }
+}

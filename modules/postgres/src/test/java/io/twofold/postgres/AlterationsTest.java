@@ -1,0 +1,169 @@
+package io.twofold.postgres;
+
+import io.twofold.model.Operation;
+import io.twofold.model.Status;
+import org.junit.jupiter.api.Test;
+import io.twofold.model.TwofoldException;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.Catalog;
+import org.junit.jupiter.api.AfterEach;
+import java.util.Map;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Value;
+import java.util.concurrent.CompletableFuture;
+import io.twofold.model.ChangeToken;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.List;
+import io.twofold.model.AttachmentPlan;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/** Attachments that run DDL, and the detachments that revert it, as a role that is no superuser. */
+class AlterationsTest extends TestServer {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE depots (id serial PRIMARY KEY, code varchar(8) CONSTRAINT "one code" UNIQUE DEFERRABLE, chief int,
+        number int8 GENERATED ALWAYS AS IDENTITY);
+      CREATE TABLE drivers (id int PRIMARY KEY, depot int REFERENCES depots, badge text, mentor int REFERENCES drivers);
+      ALTER TABLE depots ADD FOREIGN KEY (chief) REFERENCES drivers NOT VALID;
+      CREATE UNIQUE INDEX badges ON drivers (badge); COMMENT ON INDEX badges IS 'it''s printed';
+      CREATE TABLE shifts (day date, id int, driver int NOT NULL, PRIMARY KEY (day, id)) PARTITION BY RANGE (day);
+      CREATE TABLE shifts_2027 PARTITION OF shifts FOR VALUES FROM ('2027-01-01') TO ('2028-01-01');
+      ALTER TABLE shifts_2027 ADD FOREIGN KEY (driver) REFERENCES drivers;
+      CREATE UNIQUE INDEX ON shifts (day, driver);
+      CREATE TABLE notes (id int PRIMARY KEY);
+      INSERT INTO depots (code) VALUES ('north'); INSERT INTO drivers VALUES (1, 1, 'a', NULL)
+      """;
+
+  private static final String DEFINITIONS =
+      """
+      SELECT concat(conrelid::regclass, conname, pg_get_constraintdef(oid)) FROM pg_constraint WHERE connamespace = 'public'::regnamespace
+      UNION ALL SELECT concat(indexdef, obj_description(quote_ident(indexname)::regclass)) FROM pg_indexes WHERE schemaname = 'public'
+      UNION ALL SELECT concat(attrelid::regclass, attname, attidentity) FROM pg_attribute WHERE attname = 'number'
+      UNION ALL SELECT tgname FROM pg_trigger WHERE NOT tgisinternal ORDER BY 1
+      """;
+
+  private static final SchemaChange ATTACH_ALL = new SchemaChange.AlterAndAttachTables(List.of());
+  private static final SchemaChange DETACH_ALL = new SchemaChange.DetachTables(List.of("depots", "drivers", "notes", "shifts"));
+
+  private String url = "";
+  private List<String> originalDefinitions = List.of();
+  private RowCluster cluster;
+
+  @BeforeEach
+  void createSchema() {
+    String adminUrl = createDatabase();
+    String name = getDatabaseName(adminUrl);
+    runSql(adminUrl, "CREATE ROLE %1$s LOGIN PASSWORD 'secret'; ALTER DATABASE %1$s OWNER TO %1$s".formatted(name));
+    url = adminUrl.replaceFirst("//[^@]*@", "//" + name + ":secret@");
+    runSql(url, SCHEMA);
+    originalDefinitions = runSql(url, DEFINITIONS);
+    cluster = RowCluster.createOnPostgres(1, url);
+    cluster.cluster.waitUntilHealthy();
+  }
+
+  @AfterEach
+  void closeCluster() {
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @Test
+  void onlyAlterChangesTheConstraints() {
+    AttachmentPlan plan = cluster.cluster.waitFor("the plan arrives", cluster.getService().planAttachment(List.of()));
+
+    assertThat(plan.groups()).extracting(AttachmentPlan.Group::tables).containsExactly(List.of("depots", "drivers", "shifts"), List.of("notes"));
+    assertThat(plan.groups().getFirst().refusals()).isEmpty();
+    assertThat(plan.groups().getFirst().statements()).hasSize(9);
+    assertThatThrownBy(() -> cluster.changeSchema(new SchemaChange.AttachTable("drivers"))).hasMessageContainingAll("links it to table depots", "index badges needs DROP INDEX", "--alter");
+    assertThatThrownBy(() -> cluster.changeSchema(new SchemaChange.AlterAndAttachTables(List.of("depots", "drivers"))))
+        .hasMessageContainingAll("0 of 2 tables", "links it to table shifts");
+    assertThat(runSql(url, DEFINITIONS)).isEqualTo(originalDefinitions);
+  }
+
+  @Test
+  void constraintsHoldWhileAttachedAndReturnAtTheDetachment() {
+    cluster.changeSchema(ATTACH_ALL);
+    cluster.world.runFor(2_000);
+    assertThat(cluster.cluster.waitFor("values arrive", cluster.getService().fetchNextValues("depots", "id", 2))).containsExactly(2L, 3L);
+
+    cluster.commit(putDriver(2, 1, "b"));
+    cluster.commit(putDriver(1, 1, "b"), putDriver(2, 1, "a"));
+    cluster.commit(new Operation.RowPut("depots", createKey(70), Map.of("number", Value.of(80))));
+    for (Operation write : List.of(putDriver(3, 1, "a"), putDriver(3, 9, "c"), new Operation.RowDelete("depots", createKey(1)))) {
+      assertThat(cluster.execute(List.of(write)).status()).isEqualTo(Status.ABORTED);
+    }
+    for (SchemaChange change : List.of(new SchemaChange.RenameColumn("drivers", "badge", "tag"), new SchemaChange.DropIndex("drivers", "badges"))) {
+      assertThatThrownBy(() -> cluster.changeSchema(change)).hasMessageContaining("must restore");
+    }
+    cluster.changeSchema(DETACH_ALL);
+
+    assertThat(runSql(url, DEFINITIONS)).isEqualTo(originalDefinitions);
+    assertThat(runSql(url, "SELECT badge FROM drivers ORDER BY id")).containsExactly("b", "a");
+    assertThat(runSql(url, "INSERT INTO depots DEFAULT VALUES RETURNING id || ' ' || number")).containsExactly("71 81");
+  }
+
+  @Test
+  void interruptedOrRefusedAttachmentLosesNoConstraint() {
+    for (TwofoldException failure : List.of(TwofoldException.unavailable("injected"), TwofoldException.invalid(ErrorCode.TOO_LARGE, "injected"))) {
+      cluster.afterNextDryRun =
+          () -> {
+            throw failure;
+          };
+      assertThatThrownBy(() -> cluster.changeSchema(ATTACH_ALL)).hasMessageContaining("injected");
+      assertThat(runSql(url, DEFINITIONS).equals(originalDefinitions)).isEqualTo(failure.getStatus() == Status.INVALID);
+    }
+  }
+
+  @Test
+  void tablesDetachInAnyOrderAndAttachAgainInBetween() {
+    cluster.changeSchema(ATTACH_ALL);
+    cluster.changeSchema(new SchemaChange.DetachTable("depots"));
+    cluster.changeSchema(ATTACH_ALL);
+    cluster.world.runFor(2_000);
+    assertThat(cluster.execute(List.of(putDriver(3, 9, "c"))).status()).isEqualTo(Status.ABORTED);
+    cluster.commit(putDriver(3, 1, "c"));
+
+    for (String name : List.of("drivers", "notes", "shifts", "depots")) {
+      cluster.changeSchema(new SchemaChange.DetachTable(name));
+    }
+
+    assertThat(runSql(url, DEFINITIONS)).isEqualTo(originalDefinitions);
+  }
+
+  @Test
+  void foreignKeyThatTheOwnerViolatesBetweenTwoDetachmentsReturnsAsNotValid() {
+    cluster.changeSchema(ATTACH_ALL);
+    cluster.changeSchema(new SchemaChange.DetachTable("drivers"));
+    runSql(url, "UPDATE drivers SET depot = 9");
+
+    cluster.changeSchema(new SchemaChange.DetachTable("depots"));
+
+    assertThat(runSql(url, "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'drivers_depot_fkey'"))
+        .containsExactly("FOREIGN KEY (depot) REFERENCES depots(id) NOT VALID");
+  }
+
+  @Test
+  void delayedRequestsUndoNoLaterChange() {
+    ChangeToken token = cluster.cluster.waitFor("a token is issued", cluster.getService().issueChangeToken());
+    cluster.cluster.waitFor("the tables attach", cluster.getService().changeSchema(ATTACH_ALL, token));
+    for (SchemaChange change : List.of(DETACH_ALL, new SchemaChange.DetachTable("shifts"))) {
+      assertThatThrownBy(() -> cluster.cluster.waitFor("the request ends", cluster.getService().changeSchema(change, token))).hasMessageContaining("chang");
+    }
+    cluster.changeSchema(DETACH_ALL);
+
+    CompletableFuture<Catalog> copy = cluster.getService().changeSchema(ATTACH_ALL, token);
+    cluster.cluster.waitUntil("the copy ends", 10_000, copy::isDone);
+
+    assertThat(runSql(url, DEFINITIONS)).isEqualTo(originalDefinitions);
+  }
+
+  private static Operation putDriver(int id, int depot, String badge) {
+    return new Operation.RowPut("drivers", createKey(id), Map.of("depot", Value.of(depot), "badge", Value.of(badge)));
+  }
+
+  private static Map<String, Value> createKey(int id) {
+    return Map.of("id", Value.of(id));
+  }
+}

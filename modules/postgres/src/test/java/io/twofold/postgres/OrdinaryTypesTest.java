@@ -1,0 +1,287 @@
+package io.twofold.postgres;
+
+import java.util.Random;
+import io.twofold.model.Column;
+import io.twofold.model.Operation;
+import org.junit.jupiter.api.io.TempDir;
+import io.twofold.model.ColumnType;
+import io.twofold.model.Status;
+import io.twofold.model.Result;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import io.twofold.model.Request;
+import io.twofold.backup.Backup;
+import java.util.ArrayList;
+import java.nio.file.Path;
+import io.twofold.model.FeedTransaction;
+import io.twofold.model.SchemaChange;
+import org.junit.jupiter.api.AfterEach;
+import java.util.Map;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Value;
+import io.twofold.model.Reply;
+import java.util.List;
+import io.twofold.rowstore.external.DatabaseException;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/** Types, checks, defaults, indexes and triggers that hold natively or by a dry run. */
+class OrdinaryTypesTest extends TestServer {
+  private static final Map<String, Value> KEY = Map.of("id", Value.of(1));
+
+  /** Does not compress. */
+  private static final String RANDOM_TEXT =
+      new Random(1).ints(4_000, '0', 'z').mapToObj(Character::toString).collect(joining());
+
+  private String url = "";
+  private RowCluster cluster;
+
+  private void attachTables(String sql) {
+    url = createDatabase();
+    runSql(url, sql);
+    cluster = RowCluster.createOnPostgres(1, url);
+    cluster.changeSchema(new SchemaChange.AlterAndAttachTables(List.of()));
+  }
+
+  @AfterEach
+  void closeCluster() {
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @Test
+  void eachWriteIsRejectedOrReadsTheSameAfterItsFlush() {
+    attachTables(
+        """
+        CREATE TYPE mood AS ENUM ('sad', 'glad');
+        CREATE DOMAIN code AS varchar(3) CHECK (VALUE ~ '^[A-Z]+$');
+        CREATE TABLE t (id int PRIMARY KEY, plain json, parsed jsonb CHECK ((parsed->>'n')::int > 0), mood mood,
+          code code, codes varchar(2)[], words tsvector, wide numeric(30, 2), span interval, clock time(0),
+          address inet, days daterange, padded char(4), instant timestamptz(0), title text, label text);
+        CREATE INDEX ON t USING gin (parsed); CREATE INDEX ON t USING gist (words); CREATE INDEX ON t (title);
+        CREATE INDEX ON t (lower(label)) WHERE label <> ''
+        """);
+    cluster.commit(new Operation.RowInsert("t", KEY, Map.of()));
+    String cases =
+        """
+        plain | {"b": 1,  "a": 2} | {"b": 1,  "a": 2}
+        plain | {"b": | TYPE_MISMATCH
+        parsed | {"z":1,"n":2} | {"n": 2, "z": 1}
+        parsed | {"n":0} | BOUND_VIOLATED
+        parsed | {"n":"x"} | TYPE_MISMATCH
+        mood | glad | glad
+        mood | mad | TYPE_MISMATCH
+        code | AB | AB
+        code | ab | BOUND_VIOLATED
+        code | ABCD | TYPE_MISMATCH
+        codes | { a , bc } | {a,bc}
+        codes | {abc} | TYPE_MISMATCH
+        words | b a:1 | 'a':1 'b'
+        words | a: | TYPE_MISMATCH
+        wide | 12345678901234567890.129 | 12345678901234567890.13
+        wide | 1e40 | TYPE_MISMATCH
+        span | 36 hours 1 month | 1 mon 36:00:00
+        clock | 1:02:03.7 pm | 13:02:04
+        address | 192.0.2.1 | 192.0.2.1/32
+        days | [2027-01-01,2027-01-02] | [2027-01-01,2027-01-03)
+        padded | ab | ab
+        padded | ab  | TYPE_MISMATCH
+        instant | 2027-01-07T10:00:00.6Z | 2027-01-07T10:00:01Z
+        instant | 9999-12-31T23:59:59.6Z | TYPE_MISMATCH
+        title | %1$s | %1$s
+        title | %1$sx | TYPE_MISMATCH
+        label | %1$s | %1$s
+        label | %2$s | TOO_LARGE
+        """
+            .formatted(RANDOM_TEXT.substring(0, 2_692), RANDOM_TEXT);
+    for (String line : cases.lines().toList()) {
+      String[] parts = line.split(" \\| ", 3);
+      Reply reply = cluster.execute(List.of(new Operation.RowUpdate("t", KEY, Map.of(parts[0], Value.of(parts[1])))));
+      Value value = readRow().get(parts[0]);
+      String text = value instanceof Value.Text ? value.asString() : value.describe();
+      assertThat(reply.isCommitted() ? text : reply.error().code().name()).as("%.80s: %s", line, reply).isEqualTo(parts[2]);
+    }
+    assertFlushKeepsRows();
+  }
+
+  @Test
+  void realIsRoundedAndCharKeyIsUnpadded() {
+    attachTables("CREATE TABLE t (id char(3) PRIMARY KEY, level real CHECK (level >= 0)); INSERT INTO t VALUES ('a', 0.1), (E'a\\t', 7.038531e-26)");
+    Map<String, Value> key = Map.of("id", Value.of("a"));
+    Map<String, Value> paddedKey = Map.of("id", Value.of("a "));
+
+    cluster.commit(new Operation.RowAdd("t", key, Map.of("level", Value.of(0.2))), new Operation.RowDelete("t", paddedKey));
+
+    assertThat(cluster.scanTable("t").getFirst()).containsEntry("level", Value.of(0.3));
+    assertThat(cluster.commit(new Operation.RowGet("t", Map.of("id", Value.of("a  ")), false))).isEqualTo(Result.NONE);
+    assertThat(cluster.scan("t", Map.of(), Map.of(), paddedKey, 10, false)).hasSize(2);
+    for (double level : new double[] {1e39, 1e-46, -1}) {
+      assertThat(cluster.execute(List.of(new Operation.RowUpdate("t", key, Map.of("level", Value.of(level))))).isCommitted()).isFalse();
+    }
+    Operation largeAdd = new Operation.RowAdd("t", key, Map.of("level", Value.of(3e38)));
+    assertRejected(ErrorCode.BOUND_VIOLATED, "real", largeAdd, largeAdd);
+    assertFlushKeepsRows();
+    assertThat(cluster.scanTable("t")).hasSize(2);
+  }
+
+  @Test
+  void feedHasTheComputedValues() {
+    attachTables(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, low int NOT NULL DEFAULT 1, high int NOT NULL DEFAULT 2 + 3, hits int8 NOT NULL DEFAULT 0,
+          width int GENERATED ALWAYS AS (high - low) STORED, CHECK (low <= high OR high = 0))
+        """);
+    String cursor = cluster.submit(new Request.EnableFeed(null)).findFeedPage().cursor();
+    List<String> dryRuns = new ArrayList<>();
+    cluster.afterCall = name -> dryRuns.addAll(name.equals("tryWrite") ? List.of(name) : List.of());
+
+    cluster.commit(new Operation.RowInsert("t", KEY, Map.of()));
+    cluster.commit(new Operation.RowAdd("t", KEY, Map.of("low", Value.of(2))));
+    cluster.commit(new Operation.RowAdd("t", KEY, Map.of("hits", Value.of(1))));
+
+    assertThat(dryRuns).hasSize(2);
+    assertRejected(ErrorCode.BOUND_VIOLATED, "t_check", new Operation.RowAdd("t", KEY, Map.of("low", Value.of(3))));
+    assertRejected(ErrorCode.MALFORMED, "generated", new Operation.RowUpdate("t", KEY, Map.of("width", Value.of(3))));
+    cluster.world.runFor(2_000);
+    assertThat(cluster.submit(new Request.ReadFeed(cursor, 10, 0, 1)).findFeedPage().transactions())
+        .flatExtracting(FeedTransaction::operations)
+        .containsExactly(
+            new Operation.RowInsert("t", KEY, Map.of("low", Value.of(1), "high", Value.of(5), "hits", Value.of(0), "width", Value.of(4))),
+            new Operation.RowUpdate("t", KEY, Map.of("low", Value.of(3), "width", Value.of(2))),
+            new Operation.RowAdd("t", KEY, Map.of("hits", Value.of(1))));
+    assertFlushKeepsRows();
+  }
+
+  @Test
+  void triggerFiresOnceForEachWriteAndCannotLeaveItsRow() {
+    attachTables(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, action text, revision int NOT NULL DEFAULT 0);
+        CREATE SCHEMA other; CREATE TABLE other.log (id int);
+        CREATE FUNCTION revise() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          NEW.revision = coalesce(OLD.revision, 10) + 1;
+          CASE NEW.action
+            WHEN 'write' THEN INSERT INTO other.log VALUES (1);
+            WHEN 'read' THEN PERFORM FROM t;
+            WHEN 'move' THEN NEW.id = 2;
+            WHEN 'raise' THEN RAISE 'no such action';
+            WHEN 'skip' THEN RETURN NULL;
+            ELSE END CASE;
+          RETURN NEW; END $$;
+        CREATE TRIGGER revise BEFORE INSERT OR UPDATE ON t FOR EACH ROW WHEN (NEW.action ISNULL OR NEW.action <> 'quiet') EXECUTE FUNCTION revise()
+        """);
+    cluster.commit(new Operation.RowInsert("t", KEY, Map.of()));
+    cluster.commit(createAction("a"), createAction("a"), createAction("quiet"));
+    cluster.commit(new Operation.RowPut("t", KEY, Map.of()));
+
+    assertThat(readRow()).containsEntry("revision", Value.of(14));
+    assertRejected(ErrorCode.TYPE_MISMATCH, "read-only", createAction("write"));
+    assertRejected(ErrorCode.TYPE_MISMATCH, "reads table", createAction("read"));
+    assertRejected(ErrorCode.TYPE_MISMATCH, "changes the key", createAction("move"));
+    assertRejected(ErrorCode.BOUND_VIOLATED, "no such action", createAction("raise"));
+    assertRejected(ErrorCode.BOUND_VIOLATED, "skips", createAction("skip"));
+    assertFlushKeepsRows();
+    cluster.changeSchema(new SchemaChange.AddColumn("t", Column.of("extra", ColumnType.INT64).withNullable()));
+    cluster.commit(new Operation.RowUpdate("t", KEY, Map.of("extra", Value.of(1))));
+    cluster.changeSchema(new SchemaChange.DetachTable("t"));
+    assertThat(runSql(url, "UPDATE t SET extra = 2 RETURNING revision")).containsExactly("16");
+  }
+
+  @Test
+  void dryRunsFollowOutsideChangesOrStopTheTable() {
+    attachTables("CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE t (id int PRIMARY KEY, mood mood, data jsonb, plain text)");
+    cluster.commit(new Operation.RowPut("t", KEY, Map.of("data", Value.of("1"))));
+    cluster.waitUntilFlushed();
+    Operation write = new Operation.RowPut("t", KEY, Map.of("mood", Value.of("glad")));
+
+    runSql(url, "ALTER TABLE t ADD CHECK (data <> '2')");
+    assertRejected(ErrorCode.BOUND_VIOLATED, "t_data_check", new Operation.RowPut("t", KEY, Map.of("data", Value.of("2"))));
+
+    runSql(url, "ALTER TYPE mood RENAME VALUE 'sad' TO 'glad'");
+    assertThat(cluster.execute(List.of(write)).status()).isEqualTo(Status.RETRY);
+    cluster.changeSchema(new SchemaChange.AttachTable("t"));
+    cluster.commit(write);
+    cluster.waitUntilFlushed();
+
+    runSql(url, "ALTER TABLE t ADD CHECK (plain <> '')");
+    cluster.world.runFor(3_000);
+    assertRejected(ErrorCode.UNAVAILABLE, "column plain was attached without that", write);
+  }
+
+  @Test
+  void partitionedTableTakesEveryKeyAndGuardsItsPartitions() {
+    attachTables(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, note text) PARTITION BY RANGE (id);
+        CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (10); INSERT INTO t VALUES (1), (2)
+        """);
+    cluster.commit(new Operation.RowPut("t", Map.of("id", Value.of(50)), Map.of()), new Operation.RowDelete("t", KEY));
+    assertFlushKeepsRows();
+    assertThat(runSql(url, "SELECT tableoid::regclass FROM t ORDER BY id")).containsExactly("low", "t_twofold_default");
+    assertThatThrownBy(() -> runSql(url, "DELETE FROM low")).hasMessageContaining("is managed by Twofold");
+    assertThatThrownBy(() -> runSql(url, "ALTER TABLE low SET UNLOGGED")).hasMessageContaining("publication");
+
+    runSql(url, "DROP TABLE low");
+    assertRejected(ErrorCode.UNAVAILABLE, "outside Twofold", new Operation.RowGet("t", Map.of("id", Value.of(7)), false));
+    cluster.changeSchema(new SchemaChange.AttachTable("t"));
+    assertThat(cluster.scanTable("t")).hasSize(1);
+    cluster.changeSchema(new SchemaChange.DetachTable("t"));
+    assertThat(runSql(url, "DELETE FROM t_twofold_default RETURNING id")).containsExactly("50");
+  }
+
+  @Test
+  void restoredTableHasPlainColumns(@TempDir Path directory) throws IOException {
+    attachTables("CREATE TABLE t (id int PRIMARY KEY, data jsonb DEFAULT '[ ]', level real)");
+    cluster.commit(new Operation.RowPut("t", KEY, Map.of("level", Value.of(0.1))));
+    Backup backup = cluster.takeBackup(directory, () -> {});
+
+    try (RowCluster restored = RowCluster.createSimulated(2, 0)) {
+      restored.restore(backup);
+      assertThat(restored.scanTable("t")).isEqualTo(cluster.scanTable("t"));
+      restored.commit(new Operation.RowUpdate("t", KEY, Map.of("data", Value.of("any text"))));
+    }
+  }
+
+  @Test
+  void clusterOfVersion5AttachesOnlyWhatItsOlderNodesServe() throws DatabaseException {
+    url = createDatabase();
+    runSql(
+        url,
+        """
+        CREATE TABLE old (id int PRIMARY KEY, created timestamptz NOT NULL DEFAULT now());
+        CREATE TABLE rounded (id int PRIMARY KEY, level real);
+        CREATE TABLE parted (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE rest PARTITION OF parted DEFAULT
+        """);
+    try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
+      assertThat(database.attachTable("founding", "old", Map.of(), 5).getColumn("created")).isEqualTo(Column.of("created", ColumnType.TIMESTAMP));
+      for (String name : List.of("rounded", "parted")) {
+        assertThatThrownBy(() -> database.attachTable("founding", name, Map.of(), 5)).hasMessageContaining("needs cluster version 6");
+      }
+    }
+  }
+
+  private static Operation createAction(String action) {
+    return new Operation.RowUpdate("t", KEY, Map.of("action", Value.of(action)));
+  }
+
+  private Map<String, Value> readRow() {
+    return ((Result.Row) cluster.commit(new Operation.RowGet("t", KEY, false))).columns();
+  }
+
+  private void assertRejected(ErrorCode code, String messagePart, Operation... operations) {
+    Reply reply = cluster.execute(List.of(operations));
+    assertThat(reply.error()).as("%s", reply).isNotNull();
+    assertThat(reply.error().message()).contains(messagePart);
+    assertThat(reply.error().code()).isEqualTo(code);
+  }
+
+  /** The restart empties the caches, so the second scan has PostgreSQL's values. */
+  private void assertFlushKeepsRows() {
+    List<Map<String, Value>> rows = cluster.scanTable("t");
+    cluster.waitUntilFlushed();
+    cluster.restartNodes();
+    assertThat(cluster.scanTable("t")).isEqualTo(rows);
+  }
+}

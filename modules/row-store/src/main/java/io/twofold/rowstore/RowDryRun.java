@@ -1,0 +1,32 @@
+package io.twofold.rowstore;
+
+import io.twofold.model.ErrorCode;
+import io.twofold.model.TransactionError;
+import io.twofold.runtime.ByteKey;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A write that the database tries on an empty copy of its table, before the vote (R170).
+ *
+ * @param oldRow null for an insertion
+ * @param writtenIndexes the value indexes that the write sets; a column trigger depends on them
+ * @param omittedIndexes the value indexes that take their computed default
+ */
+public record RowDryRun(
+    ByteKey key,
+    @Nullable ByteKey oldRow,
+    ByteKey newRow,
+    BitSet writtenIndexes,
+    BitSet omittedIndexes) {
+  public sealed interface Outcome {}
+
+  /** The database can store {@code row}, which has the computed values. */
+  public record Accepted(ByteKey row) implements Outcome {}
+
+  /** The row violates a constraint or a type, so its transaction aborts. */
+  public record Rejected(ErrorCode code, String message) implements Outcome {}
+
+  /** The database gave no verdict, so the transaction gets RETRY. */
+  public record Failed(TransactionError error) implements Outcome {}
+}

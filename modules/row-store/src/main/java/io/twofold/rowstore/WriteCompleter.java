@@ -1,0 +1,190 @@
+package io.twofold.rowstore;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.model.Column;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Operation;
+import io.twofold.model.TransactionError;
+import io.twofold.model.TwofoldException;
+import io.twofold.model.Value;
+import io.twofold.rowstore.format.DryRunColumns;
+import io.twofold.rowstore.format.RowCodec;
+import io.twofold.rowstore.format.TableLayout;
+import io.twofold.runtime.ByteKey;
+import io.twofold.transaction.CommandResults;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a write of an attached table the values that PostgreSQL will store: it rounds sums of
+ * {@code real} columns, and has the database check and compute the others in a dry run (R170).
+ */
+final class WriteCompleter {
+  private final StoreRestrictions restrictions;
+
+  /** A finished dry run, which the command finds when it starts again. */
+  record Verdict(TableLayout layout, RowDryRun dryRun, RowDryRun.Outcome outcome) {}
+
+  WriteCompleter(StoreRestrictions restrictions) {
+    this.restrictions = restrictions;
+  }
+
+  /**
+   * Returns the row to store, with the write for the feed if the command asks for it (R171).
+   * Returns null if the branch must wait or has ended. The branch holds the row's exclusive lock.
+   */
+  RuleEvaluator.@Nullable Effect completeWrite(
+      RowBranch branch,
+      TableLayout layout,
+      RowCommand command,
+      byte @Nullable [] oldRow,
+      byte[] afterImage)
+      throws Rejection {
+    boolean isWholeRow = oldRow == null || isPut(command);
+    BitSet writtenIndexes = DryRunColumns.listIndexes(command.getValues());
+    if (!isWholeRow) {
+      addChangedIndexes(layout, requireNonNull(oldRow), afterImage, writtenIndexes);
+    }
+    byte[] row = roundReals(layout, afterImage, writtenIndexes);
+    DryRunColumns columns = layout.getDryRunColumns();
+    if (columns.needsDryRun(writtenIndexes, isWholeRow)) {
+      BitSet omittedIndexes =
+          isWholeRow ? columns.listOmittedIndexes(writtenIndexes) : new BitSet();
+      if (isWholeRow) {
+        writtenIndexes.set(0, layout.getValueColumns().size());
+      }
+      row =
+          findCheckedRow(
+              branch,
+              layout,
+              command,
+              new RowDryRun(
+                  new ByteKey(command.getKey().toByteArray()),
+                  oldRow == null ? null : new ByteKey(oldRow),
+                  new ByteKey(row),
+                  writtenIndexes,
+                  omittedIndexes));
+      if (row == null) {
+        return null;
+      }
+    }
+    return new RuleEvaluator.Effect(
+        row,
+        command.reportsWrite()
+            ? encodeFeedWrite(layout, command, isWholeRow ? null : oldRow, row)
+            : CommandResults.EMPTY);
+  }
+
+  private byte @Nullable [] findCheckedRow(
+      RowBranch branch, TableLayout layout, RowCommand command, RowDryRun dryRun) throws Rejection {
+    Verdict verdict = branch.dryRunVerdict;
+    if (verdict == null || !verdict.layout().equals(layout) || !verdict.dryRun().equals(dryRun)) {
+      requireValid(layout, dryRun.key().bytes(), dryRun.newRow().bytes());
+      restrictions.startDryRun(
+          dryRun,
+          branch::isActive,
+          outcome -> {
+            branch.dryRunVerdict = new Verdict(layout, dryRun, outcome);
+            branch.run();
+          });
+      return null;
+    }
+    return switch (verdict.outcome()) {
+      case RowDryRun.Accepted(ByteKey row) -> {
+        requireAllowedChanges(layout, command, dryRun.newRow().bytes(), row.bytes());
+        yield row.bytes();
+      }
+      case RowDryRun.Rejected(ErrorCode code, String message) ->
+          throw new Rejection(
+              code,
+              "PostgreSQL rejects %s: %s"
+                  .formatted(RowEvaluator.describeRow(layout, command), message));
+      case RowDryRun.Failed(TransactionError error) -> {
+        branch.refuse(error);
+        yield null;
+      }
+    };
+  }
+
+  private void requireValid(TableLayout layout, byte[] key, byte[] row) throws Rejection {
+    String validationError = restrictions.findValidationError(layout, key, row);
+    if (validationError != null) {
+      throw new Rejection(ErrorCode.TYPE_MISMATCH, validationError);
+    }
+  }
+
+  /** A computed value must also satisfy Twofold's own bounds and limits. */
+  private static void requireAllowedChanges(
+      TableLayout layout, RowCommand command, byte[] givenRow, byte[] row) throws Rejection {
+    BitSet changedIndexes = new BitSet();
+    addChangedIndexes(layout, givenRow, row, changedIndexes);
+    Value[] values = layout.decodeValues(row);
+    for (int index : changedIndexes.stream().toArray()) {
+      RowEvaluator.requireWithinBounds(
+          layout,
+          command,
+          layout.getValueColumns().get(index),
+          layout.getValueBounds(index),
+          values[index]);
+    }
+    RowEvaluator.requireRowSize(layout, command, row);
+  }
+
+  private static byte[] roundReals(TableLayout layout, byte[] row, BitSet writtenIndexes)
+      throws Rejection {
+    Value[] values = layout.decodeValues(row);
+    for (int index : writtenIndexes.stream().toArray()) {
+      Column column = layout.getValueColumns().get(index);
+      try {
+        values[index] = column.traits().isReal() ? column.convert(values[index]) : values[index];
+      } catch (TwofoldException e) {
+        throw new Rejection(ErrorCode.BOUND_VIOLATED, e.getError().message());
+      }
+    }
+    return RowCodec.encode(values);
+  }
+
+  /** {@code oldRow} is null if the write has set the whole row. */
+  private static byte[] encodeFeedWrite(
+      TableLayout layout, RowCommand command, byte @Nullable [] oldRow, byte[] row) {
+    BitSet indexes = DryRunColumns.listIndexes(command.getValues());
+    if (oldRow == null) {
+      indexes.set(0, layout.getValueColumns().size());
+    } else {
+      addChangedIndexes(layout, oldRow, row, indexes);
+    }
+    Value[] stored = layout.decodeValues(row);
+    Map<String, Value> values = new LinkedHashMap<>();
+    for (int index : indexes.stream().filter(each -> !layout.isDropped(each)).toArray()) {
+      Column column = layout.getValueColumns().get(index);
+      values.put(column.name(), column.fromStored(stored[index]));
+    }
+    Map<String, Value> key = RuleEvaluator.decodeKey(layout, command);
+    if (oldRow != null) {
+      return RuleEvaluator.encodeFeedWrite(new Operation.RowUpdate(layout.getName(), key, values));
+    }
+    return RuleEvaluator.encodeFeedWrite(
+        isPut(command)
+            ? new Operation.RowPut(layout.getName(), key, values)
+            : new Operation.RowInsert(layout.getName(), key, values));
+  }
+
+  private static void addChangedIndexes(
+      TableLayout layout, byte[] oldRow, byte[] newRow, BitSet indexes) {
+    Value[] oldValues = layout.decodeValues(oldRow);
+    Value[] newValues = layout.decodeValues(newRow);
+    for (int index = 0; index < layout.getValueColumns().size(); index++) {
+      if (!layout.isDropped(index) && !oldValues[index].equals(newValues[index])) {
+        indexes.set(index);
+      }
+    }
+  }
+
+  private static boolean isPut(RowCommand command) {
+    return command.getType() == RowCommand.Type.WRITE
+        && command.getWriteKind() == RowCommand.WriteKind.PUT;
+  }
+}

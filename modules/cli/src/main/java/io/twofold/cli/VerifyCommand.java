@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.twofold.archive.ArchiveSettings;
 import io.twofold.checker.workload.WorkloadOptions;
 import io.twofold.cli.verify.ArchiveCheck;
+import io.twofold.cli.verify.DryRunCheck;
 import io.twofold.cli.verify.Fault;
 import io.twofold.cli.verify.FaultInjector;
 import io.twofold.cli.verify.RollingUpgrade;
@@ -144,6 +145,8 @@ final class VerifyCommand implements Callable<Integer> {
       FaultInjector injector =
           new FaultInjector(
               cluster, databases, temporary.getDirectory().resolve("image"), seed, System.err);
+      Runnable injectFaults = planFaults(injector, listFaults(layout));
+      DryRunCheck dryRuns = new DryRunCheck(cluster, seed);
       Verification.Report report =
           new Verification(
                   cluster,
@@ -151,9 +154,19 @@ final class VerifyCommand implements Callable<Integer> {
                   rate,
                   WORKLOAD.withExternalDocuments(!urls.documentStores().isEmpty()),
                   System.err)
-              .run(planFaults(injector, listFaults(layout)), injector.getAttachmentPermit());
+              .run(
+                  databases == null || previousRelease != null
+                      ? injectFaults
+                      : () ->
+                          dryRuns.runDuring(
+                              databases.postgres(), injector.getAttachmentPermit(), injectFaults),
+                  injector.getAttachmentPermit());
       Map<String, Object> fields = summarize(report, injector.getFaultCounts());
       List<String> violations = new ArrayList<>(report.violations());
+      violations.addAll(dryRuns.getReport().violations());
+      fields.put("violations", violations.size());
+      fields.put("dry_run_commits", dryRuns.getReport().commitCount());
+      fields.put("dry_run_rejections", dryRuns.getReport().rejectionCount());
       if (archive != null && violations.isEmpty()) {
         ArchiveCheck.Report restores = archive.checkRestores(checkedRestoreCount);
         violations.addAll(restores.violations());

@@ -48,6 +48,22 @@ public final class PostgresServer extends ServerProcess {
     }
   }
 
+  /** Runs statements in the database of {@link #getUrl}. */
+  public void runSql(String sql) {
+    try {
+      runCommand(
+          "sh",
+          "-c",
+          "PGPASSWORD=$(cat password) psql --no-psqlrc --username=twofold \"$@\"",
+          "psql",
+          "--host=" + Ports.LOOPBACK,
+          "--port=" + port,
+          "--command=" + sql);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot run SQL on " + this, e);
+    }
+  }
+
   /** Starts an asynchronous streaming standby of this running server. */
   public PostgresServer startStandby(int standbyPort) {
     PostgresServer standby = new PostgresServer(directory.resolve("standby"), standbyPort);

@@ -281,7 +281,7 @@ public record Catalog(
     return policies;
   }
 
-    Catalog withExpiryPolicies(List<ExpiryPolicy> newPolicies) {
+  Catalog withExpiryPolicies(List<ExpiryPolicy> newPolicies) {
     return new Catalog(
         version,
         nextId,

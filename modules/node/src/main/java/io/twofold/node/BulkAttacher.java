@@ -55,10 +55,12 @@ record BulkAttacher(SchemaChanger changer, @Nullable ChangeToken token) {
   /** {@code names} is empty for all tables. */
   CompletableFuture<Catalog> alterAndAttachTables(List<String> names) {
     return changer
-        .fetchCatalog()
+        .topology()
+        .fetchMetadata()
         .thenCompose(
-            catalog -> {
-              FeatureGate.requireEnabled(Feature.COLUMN_TYPES, changer.loop().getClusterVersion());
+            metadata -> {
+              FeatureGate.requireEnabled(Feature.COLUMN_TYPES, metadata.state().clusterVersion());
+              Catalog catalog = metadata.catalog();
               Stream<Step> managed =
                   catalog.tables().keySet().stream()
                       .filter(name -> names.isEmpty() || names.contains(name))

@@ -46,6 +46,7 @@ record Detacher(SchemaChanger changer) {
       Administration.Change request,
       SchemaChange.DetachTables change,
       @Nullable ChangeToken token) {
+    // A metadata leader of release 0.5.0 would finish these detachments one by one, which is safe.
     return detachStores(
         request,
         change,

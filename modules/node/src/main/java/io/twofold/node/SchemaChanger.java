@@ -66,9 +66,9 @@ record SchemaChanger(
           throw new IllegalArgumentException("only an attachment applies " + change);
       case SchemaChange.AddCollectionIndex add ->
           addIndex(request, add, add.name(), List.of(Feature.DOCUMENT_INDEXES));
-      case SchemaChange.DropCollectionIndex _ ->
-          commitChange(request, change);
-      case SchemaChange.DropIndex drop -> fetchCatalog().thenCompose(catalog -> dropIndex(request, drop, catalog));
+      case SchemaChange.DropCollectionIndex _ -> commitChange(request, change);
+      case SchemaChange.DropIndex drop ->
+          fetchCatalog().thenCompose(catalog -> dropIndex(request, drop, catalog));
       default -> recordChange(request, change);
     };
   }
@@ -129,14 +129,20 @@ record SchemaChanger(
   }
 
   /** A database refuses to lose a constraint that its table's detachment must restore (R174). */
-  private CompletableFuture<Catalog> dropIndex(Administration.Change request, SchemaChange.DropIndex drop, Catalog catalog) {
+  private CompletableFuture<Catalog> dropIndex(
+      Administration.Change request, SchemaChange.DropIndex drop, Catalog catalog) {
     Catalog.Table table = catalog.tables().get(drop.table());
-    boolean isConstraint = table != null && table.indexes().definitions().stream()
-            .anyMatch(index -> index.name().equals(drop.name()) && (index.isUnique() || index.parentTable() != null));
+    boolean isConstraint =
+        table != null
+            && table.indexes().definitions().stream()
+                .anyMatch(
+                    index ->
+                        index.name().equals(drop.name())
+                            && (index.isUnique() || index.parentTable() != null));
     return isConstraint ? recordChange(request, drop) : commitChange(request, drop);
   }
 
-private CompletableFuture<Catalog> addIndex(
+  private CompletableFuture<Catalog> addIndex(
       Administration.Change request, SchemaChange addition, String name, List<Feature> features) {
     PendingIndexes pending = new PendingIndexes(this, addition.findStore().orElseThrow(), name);
     return requireFeatures(features)

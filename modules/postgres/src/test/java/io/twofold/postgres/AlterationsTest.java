@@ -1,22 +1,23 @@
 package io.twofold.postgres;
 
-import io.twofold.model.Operation;
-import io.twofold.model.Status;
-import org.junit.jupiter.api.Test;
-import io.twofold.model.TwofoldException;
-import io.twofold.model.SchemaChange;
-import io.twofold.model.Catalog;
-import org.junit.jupiter.api.AfterEach;
-import java.util.Map;
-import io.twofold.model.ErrorCode;
-import io.twofold.model.Value;
-import java.util.concurrent.CompletableFuture;
-import io.twofold.model.ChangeToken;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.List;
-import io.twofold.model.AttachmentPlan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twofold.model.AttachmentPlan;
+import io.twofold.model.Catalog;
+import io.twofold.model.ChangeToken;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Operation;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.Status;
+import io.twofold.model.TwofoldException;
+import io.twofold.model.Value;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Attachments that run DDL, and the detachments that revert it, as a role that is no superuser. */
 class AlterationsTest extends TestServer {
@@ -44,7 +45,8 @@ class AlterationsTest extends TestServer {
       """;
 
   private static final SchemaChange ATTACH_ALL = new SchemaChange.AlterAndAttachTables(List.of());
-  private static final SchemaChange DETACH_ALL = new SchemaChange.DetachTables(List.of("depots", "drivers", "notes", "shifts"));
+  private static final SchemaChange DETACH_ALL =
+      new SchemaChange.DetachTables(List.of("depots", "drivers", "notes", "shifts"));
 
   private String url = "";
   private List<String> originalDefinitions = List.of();
@@ -54,7 +56,10 @@ class AlterationsTest extends TestServer {
   void createSchema() {
     String adminUrl = createDatabase();
     String name = getDatabaseName(adminUrl);
-    runSql(adminUrl, "CREATE ROLE %1$s LOGIN PASSWORD 'secret'; ALTER DATABASE %1$s OWNER TO %1$s".formatted(name));
+    runSql(
+        adminUrl,
+        "CREATE ROLE %1$s LOGIN PASSWORD 'secret'; ALTER DATABASE %1$s OWNER TO %1$s"
+            .formatted(name));
     url = adminUrl.replaceFirst("//[^@]*@", "//" + name + ":secret@");
     runSql(url, SCHEMA);
     originalDefinitions = runSql(url, DEFINITIONS);
@@ -71,13 +76,21 @@ class AlterationsTest extends TestServer {
 
   @Test
   void onlyAlterChangesTheConstraints() {
-    AttachmentPlan plan = cluster.cluster.waitFor("the plan arrives", cluster.getService().planAttachment(List.of()));
+    AttachmentPlan plan =
+        cluster.cluster.waitFor("the plan arrives", cluster.getService().planAttachment(List.of()));
 
-    assertThat(plan.groups()).extracting(AttachmentPlan.Group::tables).containsExactly(List.of("depots", "drivers", "shifts"), List.of("notes"));
+    assertThat(plan.groups())
+        .extracting(AttachmentPlan.Group::tables)
+        .containsExactly(List.of("depots", "drivers", "shifts"), List.of("notes"));
     assertThat(plan.groups().getFirst().refusals()).isEmpty();
     assertThat(plan.groups().getFirst().statements()).hasSize(9);
-    assertThatThrownBy(() -> cluster.changeSchema(new SchemaChange.AttachTable("drivers"))).hasMessageContainingAll("links it to table depots", "index badges needs DROP INDEX", "--alter");
-    assertThatThrownBy(() -> cluster.changeSchema(new SchemaChange.AlterAndAttachTables(List.of("depots", "drivers"))))
+    assertThatThrownBy(() -> cluster.changeSchema(new SchemaChange.AttachTable("drivers")))
+        .hasMessageContainingAll(
+            "links it to table depots", "index badges needs DROP INDEX", "--alter");
+    assertThatThrownBy(
+            () ->
+                cluster.changeSchema(
+                    new SchemaChange.AlterAndAttachTables(List.of("depots", "drivers"))))
         .hasMessageContainingAll("0 of 2 tables", "links it to table shifts");
     assertThat(runSql(url, DEFINITIONS)).isEqualTo(originalDefinitions);
   }
@@ -86,33 +99,48 @@ class AlterationsTest extends TestServer {
   void constraintsHoldWhileAttachedAndReturnAtTheDetachment() {
     cluster.changeSchema(ATTACH_ALL);
     cluster.world.runFor(2_000);
-    assertThat(cluster.cluster.waitFor("values arrive", cluster.getService().fetchNextValues("depots", "id", 2))).containsExactly(2L, 3L);
+    assertThat(
+            cluster.cluster.waitFor(
+                "values arrive", cluster.getService().fetchNextValues("depots", "id", 2)))
+        .containsExactly(2L, 3L);
 
     cluster.commit(putDriver(2, 1, "b"));
     cluster.commit(putDriver(1, 1, "b"), putDriver(2, 1, "a"));
     cluster.commit(new Operation.RowPut("depots", createKey(70), Map.of("number", Value.of(80))));
-    for (Operation write : List.of(putDriver(3, 1, "a"), putDriver(3, 9, "c"), new Operation.RowDelete("depots", createKey(1)))) {
+    for (Operation write :
+        List.of(
+            putDriver(3, 1, "a"),
+            putDriver(3, 9, "c"),
+            new Operation.RowDelete("depots", createKey(1)))) {
       assertThat(cluster.execute(List.of(write)).status()).isEqualTo(Status.ABORTED);
     }
-    for (SchemaChange change : List.of(new SchemaChange.RenameColumn("drivers", "badge", "tag"), new SchemaChange.DropIndex("drivers", "badges"))) {
+    for (SchemaChange change :
+        List.of(
+            new SchemaChange.RenameColumn("drivers", "badge", "tag"),
+            new SchemaChange.DropIndex("drivers", "badges"))) {
       assertThatThrownBy(() -> cluster.changeSchema(change)).hasMessageContaining("must restore");
     }
     cluster.changeSchema(DETACH_ALL);
 
     assertThat(runSql(url, DEFINITIONS)).isEqualTo(originalDefinitions);
     assertThat(runSql(url, "SELECT badge FROM drivers ORDER BY id")).containsExactly("b", "a");
-    assertThat(runSql(url, "INSERT INTO depots DEFAULT VALUES RETURNING id || ' ' || number")).containsExactly("71 81");
+    assertThat(runSql(url, "INSERT INTO depots DEFAULT VALUES RETURNING id || ' ' || number"))
+        .containsExactly("71 81");
   }
 
   @Test
   void interruptedOrRefusedAttachmentLosesNoConstraint() {
-    for (TwofoldException failure : List.of(TwofoldException.unavailable("injected"), TwofoldException.invalid(ErrorCode.TOO_LARGE, "injected"))) {
+    for (TwofoldException failure :
+        List.of(
+            TwofoldException.unavailable("injected"),
+            TwofoldException.invalid(ErrorCode.TOO_LARGE, "injected"))) {
       cluster.afterNextDryRun =
           () -> {
             throw failure;
           };
       assertThatThrownBy(() -> cluster.changeSchema(ATTACH_ALL)).hasMessageContaining("injected");
-      assertThat(runSql(url, DEFINITIONS).equals(originalDefinitions)).isEqualTo(failure.getStatus() == Status.INVALID);
+      assertThat(runSql(url, DEFINITIONS).equals(originalDefinitions))
+          .isEqualTo(failure.getStatus() == Status.INVALID);
     }
   }
 
@@ -140,16 +168,25 @@ class AlterationsTest extends TestServer {
 
     cluster.changeSchema(new SchemaChange.DetachTable("depots"));
 
-    assertThat(runSql(url, "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'drivers_depot_fkey'"))
+    assertThat(
+            runSql(
+                url,
+                "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'drivers_depot_fkey'"))
         .containsExactly("FOREIGN KEY (depot) REFERENCES depots(id) NOT VALID");
   }
 
   @Test
   void delayedRequestsUndoNoLaterChange() {
-    ChangeToken token = cluster.cluster.waitFor("a token is issued", cluster.getService().issueChangeToken());
-    cluster.cluster.waitFor("the tables attach", cluster.getService().changeSchema(ATTACH_ALL, token));
+    ChangeToken token =
+        cluster.cluster.waitFor("a token is issued", cluster.getService().issueChangeToken());
+    cluster.cluster.waitFor(
+        "the tables attach", cluster.getService().changeSchema(ATTACH_ALL, token));
     for (SchemaChange change : List.of(DETACH_ALL, new SchemaChange.DetachTable("shifts"))) {
-      assertThatThrownBy(() -> cluster.cluster.waitFor("the request ends", cluster.getService().changeSchema(change, token))).hasMessageContaining("chang");
+      assertThatThrownBy(
+              () ->
+                  cluster.cluster.waitFor(
+                      "the request ends", cluster.getService().changeSchema(change, token)))
+          .hasMessageContaining("chang");
     }
     cluster.changeSchema(DETACH_ALL);
 
@@ -160,7 +197,8 @@ class AlterationsTest extends TestServer {
   }
 
   private static Operation putDriver(int id, int depot, String badge) {
-    return new Operation.RowPut("drivers", createKey(id), Map.of("depot", Value.of(depot), "badge", Value.of(badge)));
+    return new Operation.RowPut(
+        "drivers", createKey(id), Map.of("depot", Value.of(depot), "badge", Value.of(badge)));
   }
 
   private static Map<String, Value> createKey(int id) {

@@ -1,7 +1,5 @@
 package io.twofold.postgres;
 
-import io.twofold.model.SqlTraits;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +11,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Operation;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.SqlTraits;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
@@ -70,7 +69,8 @@ class AttachTableTest extends TestServer {
                           .withMin(Value.of("-2"))
                           .withMax(Value.of("99.5")),
                       Column.of("weight", ColumnType.FLOAT64).withNullable().withMin(Value.of(0.0)),
-                      Column.of("placed", ColumnType.TIMESTAMP).withTraits(SqlTraits.NONE.withComputedDefault(true)))));
+                      Column.of("placed", ColumnType.TIMESTAMP)
+                          .withTraits(SqlTraits.NONE.withComputedDefault(true)))));
       assertThat(cluster.scanTable("orders"))
           .extracting(row -> row.get("customer").asString())
           .containsExactly("B", "a");

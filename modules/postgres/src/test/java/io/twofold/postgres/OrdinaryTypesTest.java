@@ -1,30 +1,31 @@
 package io.twofold.postgres;
 
-import java.util.Random;
-import io.twofold.model.Column;
-import io.twofold.model.Operation;
-import org.junit.jupiter.api.io.TempDir;
-import io.twofold.model.ColumnType;
-import io.twofold.model.Status;
-import io.twofold.model.Result;
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
-import io.twofold.model.Request;
-import io.twofold.backup.Backup;
-import java.util.ArrayList;
-import java.nio.file.Path;
-import io.twofold.model.FeedTransaction;
-import io.twofold.model.SchemaChange;
-import org.junit.jupiter.api.AfterEach;
-import java.util.Map;
-import io.twofold.model.ErrorCode;
-import io.twofold.model.Value;
-import io.twofold.model.Reply;
-import java.util.List;
-import io.twofold.rowstore.external.DatabaseException;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twofold.backup.Backup;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.FeedTransaction;
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.Result;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.Status;
+import io.twofold.model.Value;
+import io.twofold.rowstore.external.DatabaseException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Types, checks, defaults, indexes and triggers that hold natively or by a dry run. */
 class OrdinaryTypesTest extends TestServer {
@@ -98,27 +99,40 @@ class OrdinaryTypesTest extends TestServer {
             .formatted(RANDOM_TEXT.substring(0, 2_692), RANDOM_TEXT);
     for (String line : cases.lines().toList()) {
       String[] parts = line.split(" \\| ", 3);
-      Reply reply = cluster.execute(List.of(new Operation.RowUpdate("t", KEY, Map.of(parts[0], Value.of(parts[1])))));
+      Reply reply =
+          cluster.execute(
+              List.of(new Operation.RowUpdate("t", KEY, Map.of(parts[0], Value.of(parts[1])))));
       Value value = readRow().get(parts[0]);
       String text = value instanceof Value.Text ? value.asString() : value.describe();
-      assertThat(reply.isCommitted() ? text : reply.error().code().name()).as("%.80s: %s", line, reply).isEqualTo(parts[2]);
+      assertThat(reply.isCommitted() ? text : reply.error().code().name())
+          .as("%.80s: %s", line, reply)
+          .isEqualTo(parts[2]);
     }
     assertFlushKeepsRows();
   }
 
   @Test
   void realIsRoundedAndCharKeyIsUnpadded() {
-    attachTables("CREATE TABLE t (id char(3) PRIMARY KEY, level real CHECK (level >= 0)); INSERT INTO t VALUES ('a', 0.1), (E'a\\t', 7.038531e-26)");
+    attachTables(
+        "CREATE TABLE t (id char(3) PRIMARY KEY, level real CHECK (level >= 0)); INSERT INTO t VALUES ('a', 0.1), (E'a\\t', 7.038531e-26)");
     Map<String, Value> key = Map.of("id", Value.of("a"));
     Map<String, Value> paddedKey = Map.of("id", Value.of("a "));
 
-    cluster.commit(new Operation.RowAdd("t", key, Map.of("level", Value.of(0.2))), new Operation.RowDelete("t", paddedKey));
+    cluster.commit(
+        new Operation.RowAdd("t", key, Map.of("level", Value.of(0.2))),
+        new Operation.RowDelete("t", paddedKey));
 
     assertThat(cluster.scanTable("t").getFirst()).containsEntry("level", Value.of(0.3));
-    assertThat(cluster.commit(new Operation.RowGet("t", Map.of("id", Value.of("a  ")), false))).isEqualTo(Result.NONE);
+    assertThat(cluster.commit(new Operation.RowGet("t", Map.of("id", Value.of("a  ")), false)))
+        .isEqualTo(Result.NONE);
     assertThat(cluster.scan("t", Map.of(), Map.of(), paddedKey, 10, false)).hasSize(2);
     for (double level : new double[] {1e39, 1e-46, -1}) {
-      assertThat(cluster.execute(List.of(new Operation.RowUpdate("t", key, Map.of("level", Value.of(level))))).isCommitted()).isFalse();
+      assertThat(
+              cluster
+                  .execute(
+                      List.of(new Operation.RowUpdate("t", key, Map.of("level", Value.of(level)))))
+                  .isCommitted())
+          .isFalse();
     }
     Operation largeAdd = new Operation.RowAdd("t", key, Map.of("level", Value.of(3e38)));
     assertRejected(ErrorCode.BOUND_VIOLATED, "real", largeAdd, largeAdd);
@@ -142,13 +156,30 @@ class OrdinaryTypesTest extends TestServer {
     cluster.commit(new Operation.RowAdd("t", KEY, Map.of("hits", Value.of(1))));
 
     assertThat(dryRuns).hasSize(2);
-    assertRejected(ErrorCode.BOUND_VIOLATED, "t_check", new Operation.RowAdd("t", KEY, Map.of("low", Value.of(3))));
-    assertRejected(ErrorCode.MALFORMED, "generated", new Operation.RowUpdate("t", KEY, Map.of("width", Value.of(3))));
+    assertRejected(
+        ErrorCode.BOUND_VIOLATED,
+        "t_check",
+        new Operation.RowAdd("t", KEY, Map.of("low", Value.of(3))));
+    assertRejected(
+        ErrorCode.MALFORMED,
+        "generated",
+        new Operation.RowUpdate("t", KEY, Map.of("width", Value.of(3))));
     cluster.world.runFor(2_000);
     assertThat(cluster.submit(new Request.ReadFeed(cursor, 10, 0, 1)).findFeedPage().transactions())
         .flatExtracting(FeedTransaction::operations)
         .containsExactly(
-            new Operation.RowInsert("t", KEY, Map.of("low", Value.of(1), "high", Value.of(5), "hits", Value.of(0), "width", Value.of(4))),
+            new Operation.RowInsert(
+                "t",
+                KEY,
+                Map.of(
+                    "low",
+                    Value.of(1),
+                    "high",
+                    Value.of(5),
+                    "hits",
+                    Value.of(0),
+                    "width",
+                    Value.of(4))),
             new Operation.RowUpdate("t", KEY, Map.of("low", Value.of(3), "width", Value.of(2))),
             new Operation.RowAdd("t", KEY, Map.of("hits", Value.of(1))));
     assertFlushKeepsRows();
@@ -183,7 +214,8 @@ class OrdinaryTypesTest extends TestServer {
     assertRejected(ErrorCode.BOUND_VIOLATED, "no such action", createAction("raise"));
     assertRejected(ErrorCode.BOUND_VIOLATED, "skips", createAction("skip"));
     assertFlushKeepsRows();
-    cluster.changeSchema(new SchemaChange.AddColumn("t", Column.of("extra", ColumnType.INT64).withNullable()));
+    cluster.changeSchema(
+        new SchemaChange.AddColumn("t", Column.of("extra", ColumnType.INT64).withNullable()));
     cluster.commit(new Operation.RowUpdate("t", KEY, Map.of("extra", Value.of(1))));
     cluster.changeSchema(new SchemaChange.DetachTable("t"));
     assertThat(runSql(url, "UPDATE t SET extra = 2 RETURNING revision")).containsExactly("16");
@@ -191,13 +223,17 @@ class OrdinaryTypesTest extends TestServer {
 
   @Test
   void dryRunsFollowOutsideChangesOrStopTheTable() {
-    attachTables("CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE t (id int PRIMARY KEY, mood mood, data jsonb, plain text)");
+    attachTables(
+        "CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE t (id int PRIMARY KEY, mood mood, data jsonb, plain text)");
     cluster.commit(new Operation.RowPut("t", KEY, Map.of("data", Value.of("1"))));
     cluster.waitUntilFlushed();
     Operation write = new Operation.RowPut("t", KEY, Map.of("mood", Value.of("glad")));
 
     runSql(url, "ALTER TABLE t ADD CHECK (data <> '2')");
-    assertRejected(ErrorCode.BOUND_VIOLATED, "t_data_check", new Operation.RowPut("t", KEY, Map.of("data", Value.of("2"))));
+    assertRejected(
+        ErrorCode.BOUND_VIOLATED,
+        "t_data_check",
+        new Operation.RowPut("t", KEY, Map.of("data", Value.of("2"))));
 
     runSql(url, "ALTER TYPE mood RENAME VALUE 'sad' TO 'glad'");
     assertThat(cluster.execute(List.of(write)).status()).isEqualTo(Status.RETRY);
@@ -217,14 +253,22 @@ class OrdinaryTypesTest extends TestServer {
         CREATE TABLE t (id int PRIMARY KEY, note text) PARTITION BY RANGE (id);
         CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (10); INSERT INTO t VALUES (1), (2)
         """);
-    cluster.commit(new Operation.RowPut("t", Map.of("id", Value.of(50)), Map.of()), new Operation.RowDelete("t", KEY));
+    cluster.commit(
+        new Operation.RowPut("t", Map.of("id", Value.of(50)), Map.of()),
+        new Operation.RowDelete("t", KEY));
     assertFlushKeepsRows();
-    assertThat(runSql(url, "SELECT tableoid::regclass FROM t ORDER BY id")).containsExactly("low", "t_twofold_default");
-    assertThatThrownBy(() -> runSql(url, "DELETE FROM low")).hasMessageContaining("is managed by Twofold");
-    assertThatThrownBy(() -> runSql(url, "ALTER TABLE low SET UNLOGGED")).hasMessageContaining("publication");
+    assertThat(runSql(url, "SELECT tableoid::regclass FROM t ORDER BY id"))
+        .containsExactly("low", "t_twofold_default");
+    assertThatThrownBy(() -> runSql(url, "DELETE FROM low"))
+        .hasMessageContaining("is managed by Twofold");
+    assertThatThrownBy(() -> runSql(url, "ALTER TABLE low SET UNLOGGED"))
+        .hasMessageContaining("publication");
 
     runSql(url, "DROP TABLE low");
-    assertRejected(ErrorCode.UNAVAILABLE, "outside Twofold", new Operation.RowGet("t", Map.of("id", Value.of(7)), false));
+    assertRejected(
+        ErrorCode.UNAVAILABLE,
+        "outside Twofold",
+        new Operation.RowGet("t", Map.of("id", Value.of(7)), false));
     cluster.changeSchema(new SchemaChange.AttachTable("t"));
     assertThat(cluster.scanTable("t")).hasSize(1);
     cluster.changeSchema(new SchemaChange.DetachTable("t"));
@@ -255,9 +299,11 @@ class OrdinaryTypesTest extends TestServer {
         CREATE TABLE parted (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE rest PARTITION OF parted DEFAULT
         """);
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
-      assertThat(database.attachTable("founding", "old", Map.of(), 5).getColumn("created")).isEqualTo(Column.of("created", ColumnType.TIMESTAMP));
+      assertThat(database.attachTable("founding", "old", Map.of(), 5).getColumn("created"))
+          .isEqualTo(Column.of("created", ColumnType.TIMESTAMP));
       for (String name : List.of("rounded", "parted")) {
-        assertThatThrownBy(() -> database.attachTable("founding", name, Map.of(), 5)).hasMessageContaining("needs cluster version 6");
+        assertThatThrownBy(() -> database.attachTable("founding", name, Map.of(), 5))
+            .hasMessageContaining("needs cluster version 6");
       }
     }
   }

@@ -16,8 +16,8 @@ import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
-import io.twofold.rowstore.format.IndexLayouts;
 import io.twofold.rowstore.format.EncodedValues;
+import io.twofold.rowstore.format.IndexLayouts;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.rowstore.format.TableLayouts;
 import io.twofold.runtime.ByteWriter;
@@ -139,10 +139,16 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
 
   private static void requestProbesIfNeeded(
       RowOperationView operation, TableLayout layout, BoundOperation bound) {
-    if (layout.getIndexes().hasConstraint() && (mayViolateConstraint(operation, layout.getIndexes()) || mayComputeConstrainedValue(operation, layout, bound))) { bound.requestProbes(ProbeLister.COMMAND); } }
+    if (layout.getIndexes().hasConstraint()
+        && (mayViolateConstraint(operation, layout.getIndexes())
+            || mayComputeConstrainedValue(operation, layout, bound))) {
+      bound.requestProbes(ProbeLister.COMMAND);
+    }
+  }
 
   /** A trigger or a generated column can change a column that the operation does not name. */
-  private static boolean mayComputeConstrainedValue(RowOperationView operation, TableLayout layout, BoundOperation bound) {
+  private static boolean mayComputeConstrainedValue(
+      RowOperationView operation, TableLayout layout, BoundOperation bound) {
     return (operation.kind() == Kind.UPDATE || operation.kind() == Kind.ADD)
         && bound.getRowAccess() == RowAccess.EXCLUSIVE
         && layout.getDryRunColumns().hasDryRuns()

@@ -202,7 +202,7 @@ final class RuleEvaluator {
     return valuesByName;
   }
 
-  static byte[] encodeFeedWrite(Operation write) {
+  private static byte[] encodeFeedWrite(Operation write) {
     return FeedWire.encodeOperations(List.of(write));
   }
 }

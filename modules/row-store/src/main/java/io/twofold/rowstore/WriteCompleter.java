@@ -2,6 +2,7 @@ package io.twofold.rowstore;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.api.wire.FeedWire;
 import io.twofold.model.Column;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
@@ -15,6 +16,7 @@ import io.twofold.runtime.ByteKey;
 import io.twofold.transaction.CommandResults;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -163,13 +165,15 @@ final class WriteCompleter {
       values.put(column.name(), column.fromStored(stored[index]));
     }
     Map<String, Value> key = RuleEvaluator.decodeKey(layout, command);
+    Operation write;
     if (oldRow != null) {
-      return RuleEvaluator.encodeFeedWrite(new Operation.RowUpdate(layout.getName(), key, values));
+      write = new Operation.RowUpdate(layout.getName(), key, values);
+    } else if (isPut(command)) {
+      write = new Operation.RowPut(layout.getName(), key, values);
+    } else {
+      write = new Operation.RowInsert(layout.getName(), key, values);
     }
-    return RuleEvaluator.encodeFeedWrite(
-        isPut(command)
-            ? new Operation.RowPut(layout.getName(), key, values)
-            : new Operation.RowInsert(layout.getName(), key, values));
+    return FeedWire.encodeOperations(List.of(write));
   }
 
   private static void addChangedIndexes(

@@ -315,6 +315,9 @@ public final class SimulatedRowDatabase implements RowDatabase {
   @Override
   public TableSchema attachTable(
       String foundingId, String name, Map<Integer, Long> minFences, int clusterVersion) {
+    if (name.equals(IntervalTable.SCHEMA.name())) {
+      return IntervalTable.SCHEMA;
+    }
     Catalog.Table table = detachedTables.get(name);
     if (table == null) {
       throw TwofoldException.invalid(ErrorCode.UNKNOWN_TABLE, "the database has no table " + name);
@@ -344,7 +347,7 @@ public final class SimulatedRowDatabase implements RowDatabase {
   @Override
   public RowDryRun.Outcome tryWrite(Caller caller, RowDryRun dryRun) throws DatabaseException {
     beginCall(caller);
-    return new RowDryRun.Accepted(dryRun.newRow());
+    return IntervalTable.tryWrite(dryRun);
   }
 
   @Override
@@ -460,7 +463,13 @@ public final class SimulatedRowDatabase implements RowDatabase {
       return false;
     }
     NavigableMap<ByteKey, byte[]> rows = new TreeMap<>(history.getValue().rows());
+    Catalog.Table intervals = caller.catalog().tables().get(IntervalTable.SCHEMA.name());
     for (Entry row : batch.rows()) {
+      if (intervals != null
+          && intervals.id() == RowKeys.decodeTableId(row.key())
+          && row.value().length > 0) {
+        IntervalTable.requireFlushable(row.value());
+      }
       boolean isDetached =
           batch.detachedTables().stream()
               .anyMatch(table -> table.id() == RowKeys.decodeTableId(row.key()));

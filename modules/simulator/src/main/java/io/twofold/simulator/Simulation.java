@@ -137,6 +137,7 @@ public final class Simulation {
     Optional<ArchiveTrial> archive = ArchiveTrial.startAtRandom(cluster, timeline);
     LongConsumer roundRunner =
         world.random().nextInt(3) == 0 ? startImports()::runFor : world::runFor;
+    Optional<DryRunTrial> dryRuns = DryRunTrial.startAtRandom(cluster, client);
     DetachmentWorkload detachments = startDetachments();
     Optional<ExpiryTrial> expiry = ExpiryTrial.startAtRandom(cluster, client, timeline);
     FaultInjector faults = new FaultInjector(cluster, scenario, timeline);
@@ -173,6 +174,7 @@ public final class Simulation {
 
     schemaWriter.stop();
     expiry.ifPresent(ExpiryTrial::stopWorkloads);
+    dryRuns.ifPresent(trial -> trial.checkRows(timeline));
     CompletableFuture<DetachmentWorkload.Report> detachmentReport = detachments.finish();
     archive.ifPresent(ArchiveTrial::endFaults);
     checkHistory(finishWorkload());

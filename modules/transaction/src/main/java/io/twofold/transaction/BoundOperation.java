@@ -55,7 +55,6 @@ public final class BoundOperation {
     return probeListCommand;
   }
 
-  
   /** Sets whether the command's result is the write that the feed stores (R101). */
   public void setReportsWrite(boolean isReported) {
     reportsWrite = isReported;
@@ -66,7 +65,7 @@ public final class BoundOperation {
   }
 
   public void clear() {
- probeListCommand = null;
+    probeListCommand = null;
     reportsWrite = false;
     rowAccess = RowAccess.NONE;
     command.truncate(0);

@@ -16,6 +16,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "attach",
     description = "Take over existing PostgreSQL tables. Other programs can then only read them.")
+@SuppressWarnings("NullAway.Init")
 final class AttachTableCommand implements Runnable {
   @Parameters(
       paramLabel = "TABLE",
@@ -46,7 +47,7 @@ final class AttachTableCommand implements Runnable {
     if (attachesAll != names.isEmpty() || (isManagedOnly && !attachesAll)) {
       throw new CommandException("give either TABLE, or --all with an optional --managed");
     }
-    if (isDryRun || altersTables ? isManagedOnly : names.size() > 1) {
+    if ((isDryRun || altersTables) ? isManagedOnly : names.size() > 1) {
       throw new CommandException(
           "several tables need --alter or --dry-run, and --managed takes neither");
     }

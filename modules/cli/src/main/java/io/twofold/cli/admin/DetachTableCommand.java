@@ -16,6 +16,7 @@ import picocli.CommandLine.Parameters;
     name = "detach",
     description =
         "Hand tables back to their owner in PostgreSQL, with all committed rows and their constraints.")
+@SuppressWarnings("NullAway.Init")
 final class DetachTableCommand implements Runnable {
   @Parameters(
       paramLabel = "TABLE",

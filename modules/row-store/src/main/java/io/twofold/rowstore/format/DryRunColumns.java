@@ -40,7 +40,7 @@ public final class DryRunColumns {
     return checksUpdates || !checkedIndexes.isEmpty();
   }
 
-/** Returns whether a write of the columns with these value indexes needs a dry run (R170). */
+  /** Returns whether a write of the columns with these value indexes needs a dry run (R170). */
   public boolean needsDryRun(BitSet writtenIndexes, boolean isWholeRow) {
     return isWholeRow
         ? checksInsertions || !listOmittedIndexes(writtenIndexes).isEmpty()

@@ -11,6 +11,7 @@ import io.twofold.model.ShardCounts;
 import io.twofold.model.TableSchema;
 import io.twofold.replication.ClusterContext;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Feature;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.Settings;
 import java.lang.reflect.Proxy;
@@ -85,7 +86,10 @@ final class StalledAttachmentTest {
     EventLoop loop =
         createStub(
             EventLoop.class,
-            (_, arguments) -> {
+            (name, arguments) -> {
+              if (name.equals("getClusterVersion")) {
+                return Feature.COLUMN_TYPES.getVersion();
+              }
               ((Runnable) arguments[arguments.length - 1]).run();
               return null;
             });

@@ -77,7 +77,9 @@ class ExternalRowStoreTest {
             Runnable::run,
             Runnable::run,
             heldViewCalls::add,
-            heldFlushes::add, Runnable::run, Runnable::run);
+            heldFlushes::add,
+            Runnable::run,
+            Runnable::run);
     store =
         new ExternalRowStore(
             addEmptyViews(replicated),

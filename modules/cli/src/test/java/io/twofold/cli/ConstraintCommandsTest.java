@@ -73,6 +73,50 @@ class ConstraintCommandsTest {
     }
   }
 
+  @Test
+  void documentIndexesAreAddedAndSurviveAnExport() throws Exception {
+    Path backup = directory.resolve("backup");
+    try (SingleNodeCluster source = startCluster("source")) {
+      runOn(source, "collection create trips").assertSuccess();
+      assertThat(findErrorCode(source, "load", putTrip("a", 1), putTrip("b", 2), putTrip("c", 3)))
+          .isNull();
+      runOn(source, "collection add-index trips by_driver /driver/id --unique")
+          .assertFailure("documents 'a' and 'b' have the same values at /driver/id");
+      runOn(source, "collection add-index trips by_driver /driver/id /day").assertSuccess();
+      runOn(source, "collection add-index trips unused /other").assertSuccess();
+      runOn(source, "collection drop-index trips unused").assertSuccess();
+      String body = "{'name':'by_day','paths':['/day'],'unique':true}";
+      assertThat(source.post("/v1/collections/trips/indexes", body).text().replace('"', '\''))
+          .isEqualToIgnoringWhitespace(
+              "{'indexes':[{'name':'by_driver','paths':['/driver/id','/day']},%s]}"
+                  .formatted(body));
+      runOn(source, "backup --output " + backup).assertSuccess();
+    }
+    Path export = directory.resolve("export");
+    run("export", "--backup", backup, "--output", export).assertSuccess();
+
+    try (SingleNodeCluster copy = startCluster("copy")) {
+      runOn(copy, "import " + export).assertSuccess();
+
+      assertThat(runOn(copy, "collection list-indexes trips").assertSuccess())
+          .containsPattern("by_day +/day +unique");
+      assertThat(findErrorCode(copy, "duplicate", putTrip("d", 3)))
+          .isEqualTo(ErrorCode.ALREADY_EXISTS);
+      String lookup =
+          """
+          {'operations': [{'op': 'document.scan', 'collection': 'trips', 'index': 'by_driver', 'path': '/day',
+            'key': {'/driver/id': 'x'}, 'from': {'/day': 2}, 'to': {'/day': 3}}]}
+          """;
+      assertThat(copy.post("/v1/transactions", lookup).text().replace('"', '\''))
+          .containsIgnoringWhitespaces("'documents':[{'key':'b','value':2}]");
+    }
+  }
+
+  private static Operation putTrip(String key, int day) {
+    return new Operation.DocumentPut(
+        "trips", key, "{\"driver\":{\"id\":\"x\"},\"day\":" + day + "}");
+  }
+
   private SingleNodeCluster startCluster(String name) throws Exception {
     return new SingleNodeCluster(Files.createDirectory(directory.resolve(name)));
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.UpdateOptions;
 import io.twofold.client.Operations;
 import io.twofold.client.Snapshot;
 import io.twofold.client.TwofoldClient;
@@ -14,6 +15,7 @@ import io.twofold.configuration.credentials.SecretFiles;
 import io.twofold.databases.MongoReplicaSet;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.FeedTransaction;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
@@ -69,7 +71,15 @@ class MongoClusterTest {
           BsonArray.parse("['userAdminAnyDatabase', {role: 'readWrite', db: 'restricted'}]");
       for (String name :
           List.of(
-              "attached", "first", "second", "third", "revoked", "rejected", "feed", "detached")) {
+              "attached",
+              "first",
+              "second",
+              "third",
+              "revoked",
+              "rejected",
+              "feed",
+              "detached",
+              "indexed")) {
         roles.add(BsonDocument.parse("{role: 'dbAdmin', db: '" + name + "'}"));
         roles.add(BsonDocument.parse("{role: 'readWrite', db: '" + name + "'}"));
       }
@@ -192,6 +202,58 @@ class MongoClusterTest {
           .map(FeedTransaction::schemaChange)
           .containsExactly(null, new SchemaChange.AttachCollection("trips"), null);
     }
+  }
+
+  @Test
+  void indexFollowsTypedValuesAndIsRebuiltAfterAForeignWrite() throws IOException {
+    String driver = "{\"$oid\":\"0123456789abcdef01234567\"}";
+    MongoCollection<BsonDocument> trips = getTrips("indexed");
+    trips.insertOne(BsonDocument.parse("{_id: 'old', driver: " + driver + "}"));
+    try (EmbeddedCluster cluster = new EmbeddedCluster(writeConfig("indexed"), true)) {
+      String address = cluster.getGrpcAddress();
+      run("collection", "attach", "trips", "--connect", address).assertSuccess();
+      run(
+              "collection",
+              "add-index",
+              "trips",
+              "by_driver",
+              "/driver",
+              "--unique",
+              "--connect",
+              address)
+          .assertSuccess();
+      cluster.commit(
+          "put", new Operation.DocumentPut("trips", "k", "{\"driver\":{\"$numberLong\":\"7\"}}"));
+      for (String value : List.of(driver, "7.0")) {
+        Operation duplicate = new Operation.DocumentSet("trips", "other", "/driver", value, true);
+        assertThat(cluster.submit("claim " + value, duplicate).join().error().code())
+            .isEqualTo(ErrorCode.ALREADY_EXISTS);
+      }
+      assertThat(lookUpDriver(cluster, driver)).containsExactly("old");
+      waitUntil(() -> trips.countDocuments() == 2);
+
+      trips.updateOne(
+          BsonDocument.parse("{_id: 'k'}"),
+          BsonDocument.parse("{$set: {driver: 8}}"),
+          new UpdateOptions().bypassDocumentValidation(true));
+      MongoCollection<Document> metadata =
+          client.getDatabase("indexed").getCollection("twofold.metadata");
+      BsonDocument finding = BsonDocument.parse("{_id: 'changed/trips', accepted: false}");
+      waitUntil(() -> metadata.countDocuments(finding) == 1);
+      metadata.updateOne(finding, BsonDocument.parse("{$set: {accepted: true}}"));
+
+      waitUntil(() -> lookUpDriver(cluster, "8").equals(List.of("k")));
+    }
+  }
+
+  /** Returns no key if the lookup is refused. */
+  private static List<String> lookUpDriver(EmbeddedCluster cluster, String json) {
+    Operation lookup =
+        Operations.lookUpDocuments("trips", "by_driver", Map.of("/driver", json), 0, null);
+    return cluster.submit(null, lookup).join().results().stream()
+        .flatMap(page -> ((Result.Documents) page).documents().stream())
+        .map(Result.ScannedDocument::key)
+        .toList();
   }
 
   private static List<String> readFeedIds(EmbeddedCluster cluster, String cursor) {

@@ -26,6 +26,7 @@ class NeighborWorkloadsTest {
             "write-burst",
             "drop-table",
             "index-build",
+            "document-index-build",
             "large-puts",
             "large-edit",
             "sparse-scan",
@@ -35,7 +36,9 @@ class NeighborWorkloadsTest {
     try (SingleNodeCluster cluster = new SingleNodeCluster(directory)) {
       BenchmarkTarget target = new BenchmarkTarget(cluster.client, cluster.client, () -> 0, null);
       for (String workload : workloads) {
-        BenchmarkOptions options = BenchmarkOptions.of(workload, 50, 1, 0, 2_000, 7);
+        BenchmarkOptions options =
+            BenchmarkOptions.of(
+                workload, 50, 1, workload.equals("document-index-build") ? 1 : 0, 2_000, 7);
         assertThat(new Benchmark(options, target, progress).execute())
             .containsEntry("audit_passed", true)
             .containsKeys("neighbor", "p99_ms", "elections");

@@ -1,5 +1,6 @@
 package io.twofold.bench.neighbor;
 
+import io.twofold.bench.BenchmarkRun;
 import io.twofold.bench.fleet.IndexedData;
 import io.twofold.bench.load.Arrival;
 import java.util.ArrayList;
@@ -14,13 +15,13 @@ public record IndexBuild(IndexedData.Factory dataFactory) implements Neighbor {
   private static final int CHECKED_VEHICLE_COUNT = 100;
 
   @Override
-  public void load(NeighborRun run) {
-    createData(run).load(run.benchmark.getTarget().cluster());
+  public void loadWithFleet(BenchmarkRun run) {
+    createData(run).load(run.getTarget().cluster());
   }
 
   @Override
   public Map<String, Object> measure(NeighborRun run) {
-    IndexedData data = createData(run);
+    IndexedData data = createData(run.benchmark);
     RandomGenerator random = new SplittableRandom(run.benchmark.getOptions().seed());
     List<Double> buildSeconds = new ArrayList<>();
     long windowStartNanos = System.nanoTime();
@@ -44,7 +45,7 @@ public record IndexBuild(IndexedData.Factory dataFactory) implements Neighbor {
     return Map.of("build_seconds", buildSeconds);
   }
 
-  private IndexedData createData(NeighborRun run) {
-    return dataFactory.createData(run.benchmark.getFleet(), run.benchmark.getLedger(), run.service);
+  private IndexedData createData(BenchmarkRun run) {
+    return dataFactory.createData(run.getFleet(), run.getLedger(), run.getTarget().transactions());
   }
 }

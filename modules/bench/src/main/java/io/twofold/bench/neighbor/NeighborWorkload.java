@@ -1,6 +1,7 @@
 package io.twofold.bench.neighbor;
 
 import io.twofold.bench.BenchmarkRun;
+import io.twofold.bench.fleet.FleetLoader;
 import io.twofold.bench.load.Phase;
 import io.twofold.bench.workload.Workload;
 import java.util.Map;
@@ -13,6 +14,11 @@ public record NeighborWorkload(Neighbor neighbor) implements Workload {
   @Override
   public boolean isSteady() {
     return false;
+  }
+
+  @Override
+  public void load(BenchmarkRun run, FleetLoader loader) {
+    neighbor.loadWithFleet(run);
   }
 
   @Override

@@ -19,10 +19,10 @@ final class DeadlockHistory {
   private static final int RETENTION_MS = 10_000;
 
   /** Deadlocks are frequent above one in this many attempts. */
-  private static final int ATTEMPTS_PER_DEADLOCK = 200;
+  private static final int ATTEMPTS_PER_DEADLOCK = 50;
 
   private static final int MAX_EXCESS_DEADLOCK_COUNT = 4;
-  private static final int GENERAL_ORDER_MS = 3_000;
+  private static final int GENERAL_ORDER_MS = 1_000;
 
   private final EventLoop loop;
 

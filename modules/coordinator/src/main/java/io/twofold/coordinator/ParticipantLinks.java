@@ -95,6 +95,10 @@ public final class ParticipantLinks {
         router.getLeaderNodeId(Endpoint.PARTICIPANT, ShardId.fromCode(shardCode)), timeoutMs);
   }
 
+  public long getZoneRoundTripMs() {
+    return router.getZoneRoundTripMs();
+  }
+
   public boolean hasResendBudget() {
     return resendBudget > 0;
   }

@@ -34,6 +34,8 @@ import io.twofold.raft.RaftSettings;
 import io.twofold.raft.log.LogSettings;
 import io.twofold.raft.log.Redundancy;
 import io.twofold.replication.ClusterContext;
+import io.twofold.replication.EarlyMessages;
+import io.twofold.replication.Endpoint;
 import io.twofold.replication.LeaderService;
 import io.twofold.replication.ReplicaHost;
 import io.twofold.replication.ReplicatedStore;
@@ -407,6 +409,9 @@ public final class Node implements AutoCloseable {
             externalRows == null ? MAX_VIEW_COUNT : MAX_DATABASE_VIEW_COUNT,
             gateway::findLocalLeader);
     List<LeaderService> services = new ArrayList<>();
+    if (shard.role() != Role.METADATA) {
+      services.add(store -> EarlyMessages.holdMessages(store, getTransactionEndpoint(shard)));
+    }
     switch (shard.role()) {
       case ROW ->
           services.add(externalRows == null ? rowStore : externalRows.createService(loop, views));
@@ -450,6 +455,17 @@ public final class Node implements AutoCloseable {
             shardCreations.startOnceRecorded(store, splitter.guardService(all));
           }
         };
+  }
+
+  private Endpoint getTransactionEndpoint(ShardId shard) {
+    if (shard.role() == Role.COORDINATOR) {
+      return Endpoint.COORDINATOR;
+    }
+    return shard.role() == Role.ROW
+            || context.settings().get(DocumentSettings.PLACEMENT)
+                == DocumentSettings.ParticipantHost.STORE
+        ? Endpoint.PARTICIPANT
+        : Endpoint.DOCUMENT_STORE;
   }
 
   private static UnaryOperator<ShardId> getParticipantHosts(ClusterConfig config) {

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ final class TermEventLoop implements EventLoop {
   private final EventLoop loop;
   private final Map<Integer, Cancellable> registrations =
       Collections.synchronizedMap(new TreeMap<>());
+  private final Map<Integer, EarlyMessages> earlyMessagesByAddress = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
   /** The head of a circular list of the pending timers. */
@@ -148,6 +150,13 @@ final class TermEventLoop implements EventLoop {
     }
     Cancellable registration = loop.register(address, handler);
     registrations.put(address, registration);
+    EarlyMessages replaced =
+        handler instanceof EarlyMessages early
+            ? earlyMessagesByAddress.put(address, early)
+            : earlyMessagesByAddress.remove(address);
+    if (replaced != null) {
+      replaced.deliverMessages(handler);
+    }
     return registration;
   }
 

@@ -2,6 +2,8 @@ package io.twofold.bench.workload;
 
 import io.twofold.bench.load.Figures;
 import io.twofold.bench.load.Outcome;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Times the recovery of check-ins from the end of an outage. Thread-safe. */
@@ -46,6 +48,17 @@ final class OutageRecovery {
       hasRecovered |= totalCounts[--count] > 0;
     }
     return hasRecovered ? Figures.round(count * (INTERVAL_NANOS / 1e9)) : null;
+  }
+
+  /** Returns the percentage of late check-ins in each interval, up to the last one with any. */
+  synchronized List<Long> listLatePercents() {
+    int count = lateCounts.length;
+    while (count > 0 && lateCounts[count - 1] == 0) {
+      count--;
+    }
+    return IntStream.range(0, count)
+        .mapToObj(index -> Math.round(100.0 * lateCounts[index] / Math.max(1, totalCounts[index])))
+        .toList();
   }
 
   /** Returns when the last check-in from before the end of the outage got its outcome. */

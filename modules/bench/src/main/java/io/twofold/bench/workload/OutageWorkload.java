@@ -88,6 +88,7 @@ public final class OutageWorkload implements Workload {
           recoverySeconds != null
               ? recoverySeconds
               : Double.valueOf(run.getOptions().durationSeconds() - END_SECOND));
+      report.put("late_percent_by_100_ms", requireNonNull(recovery).listLatePercents());
       report.put("resolved_ids", unacknowledged.size());
       report.put("resolve_seconds", Figures.round(resolveNanos / 1e9));
       report.put("backlog_seconds", requireNonNull(recovery).getBacklogSeconds());

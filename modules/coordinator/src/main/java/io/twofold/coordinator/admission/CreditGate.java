@@ -205,6 +205,7 @@ public final class CreditGate {
       int shardCode = participant.code();
       ParticipantState state = getState(shardCode);
       CreditWindow window = state.window;
+      window.setZoneRoundTripMs(links.getZoneRoundTripMs());
       if (links.hasLeaderChangedSince(shardCode, lastTickMs + 1)) {
         window.recordLeaderChange();
       }

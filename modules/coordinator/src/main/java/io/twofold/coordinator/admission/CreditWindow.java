@@ -41,6 +41,7 @@ public final class CreditWindow {
   private final int initialLimit;
   private double limit;
   private long baseDelayMs = Integer.MAX_VALUE;
+  private long zoneRoundTripMs;
 
   /** All send sequences wrap around, so only their differences are meaningful. */
   private int lastSentSequence;
@@ -88,6 +89,10 @@ public final class CreditWindow {
   /** A congested participant grants no credit to a request that {@code writes} (R73). */
   public boolean hasCredit(boolean writes) {
     return countInFlight() < limit && !(writes && isCongested) && !isSilent();
+  }
+
+  void setZoneRoundTripMs(long roundTripMs) {
+    zoneRoundTripMs = roundTripMs;
   }
 
   boolean isSilent() {
@@ -284,7 +289,12 @@ public final class CreditWindow {
   }
 
   private double getTargetMs() {
-    return BASE_DELAY_FACTOR * (double) baseDelayMs + TARGET_QUEUE_MS;
+    return getUnqueuedDelayMs() + TARGET_QUEUE_MS;
+  }
+
+  /** Once a near zone fails, each vote awaits the farthest one, whatever the shortest delay was. */
+  private double getUnqueuedDelayMs() {
+    return BASE_DELAY_FACTOR * (double) Math.max(baseDelayMs, zoneRoundTripMs);
   }
 
   /**
@@ -294,7 +304,7 @@ public final class CreditWindow {
   private double estimateLimit(long delayMs) {
     double ratePerMs = sampleInFlightCount / (double) Math.max(1, delayMs);
     double estimate = ratePerMs * getTargetMs();
-    if (delayMs > BASE_DELAY_FACTOR * (double) baseDelayMs + LONG_QUEUE_MS) {
+    if (delayMs > getUnqueuedDelayMs() + LONG_QUEUE_MS) {
       return estimate;
     }
     double floor = Math.max(limit, estimate + ratePerMs * SMALL_WINDOW_EXTRA_QUEUE_MS);

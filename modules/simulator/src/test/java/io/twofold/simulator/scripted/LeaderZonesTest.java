@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.model.ClusterChange;
+import io.twofold.model.Reply;
 import io.twofold.model.Role;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulator.Host;
@@ -11,6 +12,8 @@ import io.twofold.simulator.NodeLayout;
 import io.twofold.snapshot.cut.DriverRequest;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +77,37 @@ class LeaderZonesTest extends ScriptedCluster {
     world.runFor(10_000);
     assertThat(listLeaderZones()).containsOnly(0);
     assertThat((double) world.getCounter("twofold.raft.elections")).isEqualTo(electionCount);
+  }
+
+  /** R156. A new document leader needs a round trip to the distant zone before it can serve. */
+  @Test
+  void requestsThatReachANewLeaderBeforeItServesAwaitNoResendTimeout() {
+    startWithLeaderZones("zone-0 + zone-1");
+    Tally document = createTallyInOtherStore();
+    world.runFor(20_000);
+    getLeader(document.shard()).machine().pause();
+    long startMs = world.nowMs();
+
+    assertThat(waitFor(submit(ID, document.increment())).isCommitted()).isTrue();
+
+    assertThat(world.getCounter("twofold.coordinator.resends")).isOne();
+    assertThat(world.nowMs() - startMs).isLessThan(900);
+  }
+
+  @Test
+  void backlogDrainsWhileVotesAwaitTheDistantZone() {
+    distantRoundTripMs = 200;
+    startCluster(StoreKind.ROWS, "admission_window=16");
+    changeLeaderZones("zone-0");
+    commit(first.increment());
+    listHosts(1).forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
+    world.runFor(1_000);
+
+    List<CompletableFuture<Reply>> replies =
+        Stream.generate(() -> submit(createId(), first.increment())).limit(1_000).toList();
+    world.runFor(3_000);
+
+    assertThat(replies).allMatch(reply -> reply.isDone() && reply.join().isCommitted());
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.twofold.api.wire.ValueWire;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
+import io.twofold.model.KeyType;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.SqlTraits;
 import io.twofold.model.TableSchema;
@@ -30,7 +31,20 @@ public final class SchemaProtos {
     if (change instanceof SchemaChange.CreateTable create) {
       proto.setCreateTable(toProto(create.schema(), false));
     } else if (change instanceof SchemaChange.CreateCollection create) {
-      proto.setCreateCollection(create.name());
+      if (create.keyType() == KeyType.STRING) {
+        proto.setCreateCollection(create.name());
+      } else {
+        proto
+            .getCreateCollectionWithOptionsBuilder()
+            .setName(create.name())
+            .setKeyType(create.keyType().getLabel());
+      }
+    } else if (change instanceof SchemaChange.AttachCollectionWithOptions attach) {
+      proto
+          .getAttachCollectionWithOptionsBuilder()
+          .setName(attach.name())
+          .setKeyType(attach.keyType() == null ? "" : attach.keyType().getLabel())
+          .setAlter(attach.mayAlter());
     } else if (change instanceof SchemaChange.AttachTable attach) {
       proto.setAttachTable(attach.name());
     } else if (change instanceof SchemaChange.AttachCollection attach) {
@@ -120,7 +134,9 @@ public final class SchemaProtos {
               .addCollectionsBuilder()
               .setId(collection.id())
               .setName(collection.name())
-              .setAlteredVersion(collection.alteredVersion());
+              .setAlteredVersion(collection.alteredVersion())
+              .setKeyType(
+                  collection.keyType() == KeyType.STRING ? "" : collection.keyType().getLabel());
       IndexProtos.encodeIndexes(collection.indexes(), builder::getSecondaryIndexesBuilder);
     }
     return proto.build();
@@ -185,6 +201,18 @@ public final class SchemaProtos {
     return switch (proto.getKindCase()) {
       case CREATE_TABLE -> new SchemaChange.CreateTable(fromProto(proto.getCreateTable(), false));
       case CREATE_COLLECTION -> new SchemaChange.CreateCollection(proto.getCreateCollection());
+      case CREATE_COLLECTION_WITH_OPTIONS -> {
+        Proto.CollectionOptions options = proto.getCreateCollectionWithOptions();
+        yield new SchemaChange.CreateCollection(
+            options.getName(), decodeKeyType(options.getKeyType()));
+      }
+      case ATTACH_COLLECTION_WITH_OPTIONS -> {
+        Proto.CollectionOptions options = proto.getAttachCollectionWithOptions();
+        yield new SchemaChange.AttachCollectionWithOptions(
+            options.getName(),
+            options.getKeyType().isEmpty() ? null : KeyType.parseLabel(options.getKeyType()),
+            options.getAlter());
+      }
       case ADD_COLUMN ->
           new SchemaChange.AddColumn(
               proto.getAddColumn().getTable(), fromProto(proto.getAddColumn().getColumn(), false));
@@ -231,6 +259,10 @@ public final class SchemaProtos {
     };
   }
 
+  private static KeyType decodeKeyType(String label) {
+    return label.isEmpty() ? KeyType.STRING : KeyType.parseLabel(label);
+  }
+
   public static Catalog fromProto(Proto.Catalog proto) {
     Map<String, Catalog.Table> tables = new LinkedHashMap<>();
     for (Proto.Catalog.Table table : proto.getTablesList()) {
@@ -244,7 +276,8 @@ public final class SchemaProtos {
               collection.getId(),
               collection.getName(),
               IndexProtos.fromProto(collection.getSecondaryIndexes()),
-              collection.getAlteredVersion()));
+              collection.getAlteredVersion(),
+              decodeKeyType(collection.getKeyType())));
     }
     return new Catalog(
         proto.getVersion(),

@@ -274,6 +274,7 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
     return change instanceof SchemaChange.SetBounds
             || change instanceof SchemaChange.AddIndex
             || change instanceof SchemaChange.AddCollectionIndex
+            || change instanceof SchemaChange.AttachCollectionWithOptions
             || change instanceof SchemaChange.AttachCollection
             || change instanceof SchemaChange.AttachTable
             || change instanceof SchemaChange.AttachAllTables

@@ -145,9 +145,10 @@ public record Catalog(
    *
    * @param alteredVersion the last version that ended the open transactions on it, or 0
    */
-  public record DocumentCollection(int id, String name, TableIndexes indexes, long alteredVersion) {
+  public record DocumentCollection(
+      int id, String name, TableIndexes indexes, long alteredVersion, KeyType keyType) {
     public DocumentCollection(int id, String name) {
-      this(id, name, TableIndexes.NONE, 0);
+      this(id, name, TableIndexes.NONE, 0, KeyType.STRING);
     }
 
     /** Returns an index, or throws an INVALID {@link TwofoldException}. */
@@ -156,11 +157,11 @@ public record Catalog(
     }
 
     DocumentCollection withIndexes(TableIndexes newIndexes) {
-      return new DocumentCollection(id, name, newIndexes, alteredVersion);
+      return new DocumentCollection(id, name, newIndexes, alteredVersion, keyType);
     }
 
     DocumentCollection withAlteredVersion(long newVersion) {
-      return new DocumentCollection(id, name, indexes, newVersion);
+      return new DocumentCollection(id, name, indexes, newVersion, keyType);
     }
   }
 
@@ -584,7 +585,18 @@ public record Catalog(
     } else if (change instanceof SchemaChange.CreateCollection create) {
       storeId = nextId;
       requireValidName(create.name(), "collection");
-      newCollections.putIfAbsent(create.name(), new DocumentCollection(nextId, create.name()));
+      DocumentCollection existing =
+          newCollections.putIfAbsent(
+              create.name(),
+              new DocumentCollection(
+                  nextId, create.name(), TableIndexes.NONE, 0, create.keyType()));
+      requireSameDefinition(
+          existing == null
+              || create.keyType() == KeyType.STRING
+              || create.keyType() == existing.keyType,
+          "collection " + create.name());
+      // The feed omits the key type, whose change a client of release 0.5.0 could not decode.
+      change = new SchemaChange.CreateCollection(create.name());
     } else if (change instanceof SchemaChange.ColumnChange alter) {
       // The rest of an export might not fit the changed table.
       imports.requireUnlocked(StoreName.ofTable(alter.table()));

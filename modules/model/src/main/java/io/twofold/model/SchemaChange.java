@@ -15,6 +15,7 @@ public sealed interface SchemaChange {
         || this instanceof AttachAllTables
         || this instanceof AlterAndAttachTables
         || this instanceof AttachCollection
+        || this instanceof AttachCollectionWithOptions
         || this instanceof AddColumn
         || this instanceof AddCollectionIndex
         || this instanceof AddIndex;
@@ -41,6 +42,8 @@ public sealed interface SchemaChange {
       store = StoreName.ofCollection(create.name());
     } else if (this instanceof AttachCollection attach) {
       store = StoreName.ofCollection(attach.name());
+    } else if (this instanceof AttachCollectionWithOptions attach) {
+      store = StoreName.ofCollection(attach.name());
     } else if (this instanceof DetachCollection detach) {
       store = StoreName.ofCollection(detach.name());
     } else if (this instanceof DropCollection drop) {
@@ -55,13 +58,27 @@ public sealed interface SchemaChange {
 
   record CreateTable(TableSchema schema) implements SchemaChange {}
 
-  record CreateCollection(String name) implements SchemaChange {}
+  /** With {@link KeyType#STRING}, an existing collection may have any key type. */
+  record CreateCollection(String name, KeyType keyType) implements SchemaChange {
+    public CreateCollection(String name) {
+      this(name, KeyType.STRING);
+    }
+  }
 
   /** Takes over a table that exists in the cluster's PostgreSQL database, with its rows. */
   record AttachTable(String name) implements SchemaChange {}
 
   /** Takes over a collection that exists in the cluster's MongoDB database, with its documents. */
   record AttachCollection(String name) implements SchemaChange {}
+
+  /**
+   * Is {@link AttachCollection} with options.
+   *
+   * @param keyType null for that of the documents
+   * @param mayAlter whether Twofold takes over its unique indexes until the detachment
+   */
+  record AttachCollectionWithOptions(String name, @Nullable KeyType keyType, boolean mayAlter)
+      implements SchemaChange {}
 
   /**
    * Attaches each table of the cluster's PostgreSQL schema in turn. If any is refused, the request

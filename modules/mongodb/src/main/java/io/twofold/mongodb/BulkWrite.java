@@ -3,7 +3,6 @@ package io.twofold.mongodb;
 import static io.twofold.document.external.DocumentDatabase.NO_RECORD;
 
 import io.twofold.document.external.DocumentDatabase.Write;
-import io.twofold.document.store.DocumentKeys;
 import io.twofold.mongodb.Registration.ManagedCollection;
 import java.util.HashMap;
 import java.util.List;
@@ -35,24 +34,33 @@ final class BulkWrite {
    * compares the version, since a filter on more than the _id would double the server's work.
    */
   void addWrite(ManagedCollection managed, Write write) {
-    String collection = managed.name();
-    int index = namespaceIndexes.computeIfAbsent(collection, this::addNamespace).getValue();
-    namespaces.get(index).asDocument().put("collectionUUID", managed.uuid());
-    String name = DocumentKeys.getName(write.key());
+    BsonValue id = DocumentIds.toId(managed.keyType(), write.key());
     BsonDocument metadata = RecordFormat.encodeMetadata(write.version(), write.writeTimeMs());
     if (write.expectedVersion() == NO_RECORD) {
-      addOperation("insert", collection)
-          .put("document", createRecord(name, metadata, (MongoPatch.Replacement) write.patch()));
-      return;
-    }
-    BsonDocument filter = new BsonDocument(RecordFormat.ID, new BsonString(name));
-    if (write.version() == NO_RECORD) {
-      addOperation("delete", collection).put("filter", filter);
-    } else if (write.patch() == null) {
-      addUpdate(collection, filter, RecordFormat.encodeVersionUpdate(write.version()));
+      addInsert(managed, id, metadata, (MongoPatch.Replacement) write.patch());
+    } else if (write.version() == NO_RECORD) {
+      addDelete(managed, id);
     } else {
-      addUpdate(collection, filter, encodeUpdate(name, metadata, (MongoPatch) write.patch()));
+      addOperation("update", managed)
+          .append("filter", new BsonDocument(RecordFormat.ID, id))
+          .put(
+              "updateMods",
+              write.patch() == null
+                  ? RecordFormat.encodeVersionUpdate(write.version())
+                  : encodeUpdate(id, metadata, (MongoPatch) write.patch()));
     }
+  }
+
+  void addInsert(
+      ManagedCollection managed,
+      BsonValue id,
+      BsonDocument metadata,
+      MongoPatch.@Nullable Replacement body) {
+    addOperation("insert", managed).put("document", createRecord(id, metadata, body));
+  }
+
+  void addDelete(ManagedCollection managed, BsonValue id) {
+    addOperation("delete", managed).put("filter", new BsonDocument(RecordFormat.ID, id));
   }
 
   void addUpdate(String collection, BsonDocument filter, BsonValue update) {
@@ -70,9 +78,10 @@ final class BulkWrite {
         .append("bypassDocumentValidation", BsonBoolean.TRUE);
   }
 
-  private static BsonValue encodeUpdate(String name, BsonDocument metadata, MongoPatch patch) {
+  private static BsonValue encodeUpdate(BsonValue id, BsonDocument metadata, MongoPatch patch) {
     if (patch instanceof MongoPatch.Replacement replacement) {
-      BsonDocument record = createRecord(name, metadata, replacement);
+      // Without an _id, the stored one stays an int or a long.
+      BsonDocument record = createRecord(id.isNumber() ? null : id, metadata, replacement);
       // A plain replacement may not have names that start with '$'.
       return new BsonArray(
           List.of(new BsonDocument("$replaceWith", new BsonDocument("$literal", record))));
@@ -86,9 +95,18 @@ final class BulkWrite {
   }
 
   private static BsonDocument createRecord(
-      String name, BsonDocument metadata, MongoPatch.@Nullable Replacement body) {
+      @Nullable BsonValue id, BsonDocument metadata, MongoPatch.@Nullable Replacement body) {
     byte[] fields = body != null ? body.fields() : RecordFormat.toBytes(new BsonDocument());
-    return RecordFormat.encodeRecord(name, metadata, fields);
+    return RecordFormat.encodeRecord(id, metadata, fields);
+  }
+
+  private BsonDocument addOperation(String kind, ManagedCollection managed) {
+    BsonDocument operation = addOperation(kind, managed.name());
+    namespaces
+        .get(operation.getInt32(kind).getValue())
+        .asDocument()
+        .put("collectionUUID", managed.uuid());
+    return operation;
   }
 
   private BsonDocument addOperation(String kind, String collection) {

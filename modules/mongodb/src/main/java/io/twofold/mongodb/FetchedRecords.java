@@ -17,7 +17,7 @@ record FetchedRecords(
       RawBsonDocument result = (RawBsonDocument) value;
       BsonValue id = result.get(RecordFormat.ID);
       if (id != null) {
-        records.put(id, result);
+        records.put(DocumentIds.normalizeId(id), result);
       } else {
         fences.put(result.getString(FencingTokens.FENCE_ID), FencingTokens.decodeFence(result));
       }

@@ -211,14 +211,14 @@ final class FlushSession {
       if (write.expectedVersion() != NO_RECORD) {
         groups
             .computeIfAbsent(getCollection(collections, write), _ -> new LinkedHashMap<>())
-            .put(new BsonString(DocumentKeys.getName(write.key())), write);
+            .put(toId(collections, write), write);
       }
     }
     for (Map.Entry<ManagedCollection, Map<BsonValue, Write>> group : groups.entrySet()) {
       Map<BsonValue, Write> unmatched = group.getValue();
       for (BsonValue record : readMetadata(group.getKey(), List.copyOf(unmatched.keySet()))) {
         unmatched.computeIfPresent(
-            record.asDocument().get(RecordFormat.ID),
+            DocumentIds.normalizeId(requireNonNull(record.asDocument().get(RecordFormat.ID))),
             (_, write) ->
                 RecordFormat.hasVersion(record.asDocument(), write.expectedVersion())
                     ? null
@@ -253,7 +253,7 @@ final class FlushSession {
       Map<Integer, ManagedCollection> collections, Write write) {
     foreignWriteLog.recordWrite(
         getCollection(collections, write),
-        new BsonString(DocumentKeys.getName(write.key())),
+        toId(collections, write),
         requireNonNull(session.getOperationTime()));
     return new WriteResult.Rejected(write, "another program has changed or deleted it");
   }
@@ -273,6 +273,10 @@ final class FlushSession {
   private static boolean isDuplicateId(BsonDocument failure) {
     return failure.getNumber("code").intValue() == DUPLICATE_KEY
         && ID_PATTERN.equals(failure.get("keyPattern"));
+  }
+
+  private static BsonValue toId(Map<Integer, ManagedCollection> collections, Write write) {
+    return DocumentIds.toId(getCollection(collections, write).keyType(), write.key());
   }
 
   private static ManagedCollection getCollection(

@@ -2,14 +2,15 @@ package io.twofold.mongodb;
 
 import io.twofold.document.json.EditException;
 import io.twofold.model.ErrorCode;
+import io.twofold.mongodb.Registration.ManagedCollection;
 import java.util.ArrayList;
 import java.util.List;
 import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
 
 /** The indexes of one collection that are supported, but cannot hold every document (R9). */
-record IndexRestrictions(List<Index> indexes) {
-  static final IndexRestrictions NONE = new IndexRestrictions(List.of());
+record IndexRestrictions(List<Index> indexes, StructureRules structure) {
+  static final IndexRestrictions NONE = new IndexRestrictions(List.of(), StructureRules.NONE);
 
   /**
    * A collation key grows with its string's decomposition (NFKD), and the server limits its size.
@@ -28,22 +29,26 @@ record IndexRestrictions(List<Index> indexes) {
 
   record Index(String name, IndexCoverage coverage, boolean isWildcard, boolean hasCollation) {}
 
-  static IndexRestrictions read(MongoConnection connection, String collectionName) {
+  static IndexRestrictions read(MongoConnection connection, ManagedCollection collection) {
     List<Index> indexes = new ArrayList<>();
-    for (BsonDocument index :
-        connection.database().getCollection(collectionName).listIndexes(BsonDocument.class)) {
-      for (String path : index.getDocument("key").keySet()) {
+    List<IndexDefinition> definitions = IndexDefinition.listAll(connection, collection.name());
+    for (IndexDefinition index : definitions) {
+      for (String path : index.getKey().keySet()) {
         indexes.add(
             new Index(
-                index.getString("name").getValue(),
+                index.getName(),
                 new IndexCoverage(
-                    path, index.getDocument("wildcardProjection", new BsonDocument())),
+                    path,
+                    index.description().getDocument("wildcardProjection", new BsonDocument())),
                 path.endsWith(IndexCoverage.WILDCARD),
-                index.containsKey("collation")));
+                index.hasCollation()));
       }
     }
     indexes.removeIf(index -> !index.isWildcard && !index.hasCollation);
-    return new IndexRestrictions(indexes);
+    List<IndexDefinition> suspended =
+        new UniqueIndexes(connection, collection.name(), collection.uuid())
+            .selectSuspended(definitions);
+    return new IndexRestrictions(indexes, new StructureRules(definitions, suspended));
   }
 
   /**
@@ -52,12 +57,14 @@ record IndexRestrictions(List<Index> indexes) {
    */
   boolean tryValidate(MongoPatch patch) {
     if (patch instanceof MongoPatch.Push push) {
-      return indexes.stream()
-          .noneMatch(
-              index ->
-                  (index.isWildcard && push.storedSize() >= MIN_MEASURED_SIZE)
-                      || (index.hasCollation && mayViolateCollation(push, index)));
+      return structure.ignoresAppend(push)
+          && indexes.stream()
+              .noneMatch(
+                  index ->
+                      (index.isWildcard && push.storedSize() >= MIN_MEASURED_SIZE)
+                          || (index.hasCollation && mayViolateCollation(push, index)));
     }
+    structure.requireUniqueScalars((MongoPatch.Replacement) patch);
     if (!indexes.isEmpty()) {
       RawBsonDocument fields = new RawBsonDocument(((MongoPatch.Replacement) patch).fields());
       indexes.forEach(index -> requireIndexable(summarizeKeys(fields, index), index));

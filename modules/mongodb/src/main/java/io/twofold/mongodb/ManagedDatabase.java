@@ -4,9 +4,11 @@ import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
 import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
+import io.twofold.document.external.CollectionAttachment;
 import io.twofold.document.store.CollectionDirectory;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.KeyType;
 import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.Registration.ManagedCollection;
 import io.twofold.replication.external.NodeLease;
@@ -71,6 +73,7 @@ final class ManagedDatabase {
   private final Semaphore replyPermits;
   private final Semaphore slowReplyPermits;
   private final Map<Integer, ReadLimiter> slowReadLimiters = new ConcurrentHashMap<>();
+  private volatile long indexesCatalogVersion;
   private volatile @Nullable NodeLease lease;
   private volatile @Nullable Registration verified;
   private volatile @Nullable UpdateFailure updateFailure;
@@ -189,10 +192,13 @@ final class ManagedDatabase {
     Set<Integer> ids = new HashSet<>();
     for (ManagedCollection collection : registration.collections()) {
       ids.add(collection.id());
-      indexesByCollectionId.put(
-          collection.id(), IndexRestrictions.read(connection, collection.name()));
+      indexesByCollectionId.put(collection.id(), IndexRestrictions.read(connection, collection));
     }
-    indexesByCollectionId.keySet().retainAll(ids);
+    // A caller's registration can be older than a collection that shards already write.
+    if (registration.catalogVersion() >= indexesCatalogVersion) {
+      indexesCatalogVersion = registration.catalogVersion();
+      indexesByCollectionId.keySet().retainAll(ids);
+    }
   }
 
   String getFoundingId() {
@@ -212,15 +218,18 @@ final class ManagedDatabase {
   }
 
   /** Checks a collection, and lets the next creation of {@code name} keep its documents. */
-  void prepareAttachment(String name) {
+  CollectionAttachment prepareAttachment(String name, @Nullable KeyType keyType, boolean mayAlter) {
     if (readRegistration(Catalog.EMPTY).collections().stream()
         .anyMatch(managed -> managed.name().equals(name))) {
       throw TwofoldException.unavailable("a schema change of collection " + name + " is pending");
     }
     new DetachedCollections(connection).finishDetachments();
-    attachments.add(
-        name,
-        new MongoCollections(connection, connection.getDatabaseForScans()).requireAttachable(name));
+    AttachmentCheck check =
+        new AttachmentCheck(
+            new MongoCollections(connection, connection.getDatabaseForScans()), name);
+    CollectionAttachment attachment = check.requireAttachable(keyType, mayAlter);
+    attachments.add(name, check.getUuid());
+    return attachment;
   }
 
   void checkCatalog(Catalog current, Catalog next) {

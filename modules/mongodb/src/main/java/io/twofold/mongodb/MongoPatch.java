@@ -24,7 +24,8 @@ sealed interface MongoPatch extends DocumentDatabase.EncodedPatch {
   int EMPTY_CONTAINER_BYTES = 5;
 
   /** Appends to one array, which needs no read of the body. */
-  record Push(String field, RawBsonDocument each, int storedSize, int requestSize)
+  record Push(
+      String field, RawBsonDocument each, int storedSize, int requestSize, boolean createsDocument)
       implements MongoPatch {}
 
   /** Replaces all of a body's top-level fields, which stay encoded while they are queued. */
@@ -91,7 +92,12 @@ sealed interface MongoPatch extends DocumentDatabase.EncodedPatch {
     int baseSize = storedSize > 0 ? storedSize : emptyBodySize;
     long size = (long) baseSize + each.length + (long) MAX_EXTRA_INDEX_BYTES * patch.size();
     return size <= RecordFormat.MAX_BODY_SIZE
-        ? new Push(String.join(".", tokens), new RawBsonDocument(each), (int) size, each.length)
+        ? new Push(
+            String.join(".", tokens),
+            new RawBsonDocument(each),
+            (int) size,
+            each.length,
+            storedSize == 0)
         : null;
   }
 

@@ -79,6 +79,31 @@ record MongoShard(
   }
 
   @Override
+  public boolean restrictsStructure(int collectionId, EncodedPatch patch) {
+    return database.getIndexRestrictions(collectionId).structure().appliesTo((MongoPatch) patch);
+  }
+
+  @Override
+  public boolean needsDryRun(int collectionId, EncodedPatch patch) {
+    return patch instanceof MongoPatch.Replacement body
+        && database.getIndexRestrictions(collectionId).structure().needsDryRun(body);
+  }
+
+  @Override
+  public CompletableFuture<DryRunResult> dryRun(
+      Catalog catalog, int collectionId, List<EncodedPatch> bodies) {
+    return call(
+        () -> {
+          ManagedCollection collection = getCollections(catalog, LATEST).get(collectionId);
+          if (collection == null) {
+            throw TwofoldException.unavailable("it lacks the collection with id " + collectionId);
+          }
+          return new DryRunner(database.getConnection(), collection)
+              .runBodies(bodies.stream().map(MongoPatch.Replacement.class::cast).toList());
+        });
+  }
+
+  @Override
   public DocumentDatabase withMinReadTimeout(long timeoutMs) {
     return new MongoShard(
         database,

@@ -3,12 +3,14 @@ package io.twofold.mongodb;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.mongodb.MongoException;
+import io.twofold.document.external.CollectionAttachment;
 import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.DocumentDatabases;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.KeyType;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
@@ -27,6 +29,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A node's connections to its cluster's MongoDB databases. Shard i is in database i mod n. */
 public final class MongoStore implements DocumentDatabases {
@@ -157,7 +160,8 @@ public final class MongoStore implements DocumentDatabases {
   }
 
   @Override
-  public CompletableFuture<SchemaChange> attach(String name) {
+  public CompletableFuture<CollectionAttachment> attachCollection(
+      String name, @Nullable KeyType keyType, boolean mayAlter) {
     if (databases.size() > 1) {
       return CompletableFuture.failedFuture(
           TwofoldException.invalid(
@@ -165,14 +169,14 @@ public final class MongoStore implements DocumentDatabases {
               "a collection can be attached only with one MongoDB database, because its documents"
                   + " are not on their shards' servers; import it instead"));
     }
-    SchemaChange change = new SchemaChange.CreateCollection(name);
+    CompletableFuture<CollectionAttachment> attachment = new CompletableFuture<>();
     return runOnAll(
             database -> {
               // The first call validates the name, and the second one the ownership.
-              Catalog.EMPTY.apply(change);
-              database.prepareAttachment(name);
+              Catalog.EMPTY.apply(new SchemaChange.CreateCollection(name));
+              attachment.complete(database.prepareAttachment(name, keyType, mayAlter));
             })
-        .thenApply(_ -> change);
+        .thenCompose(_ -> attachment);
   }
 
   @Override

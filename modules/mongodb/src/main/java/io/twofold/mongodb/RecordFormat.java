@@ -28,7 +28,6 @@ import org.bson.BsonDateTime;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
 import org.bson.BsonNumber;
-import org.bson.BsonString;
 import org.bson.BsonType;
 import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
@@ -167,8 +166,12 @@ final class RecordFormat {
   }
 
   /** Joins a key, metadata and the result of a {@link FieldEncoder}, without decoding that. */
-  static RawBsonDocument encodeRecord(String name, BsonDocument metadata, byte[] fields) {
-    byte[] header = toBytes(new BsonDocument(ID, new BsonString(name)).append(METADATA, metadata));
+  static RawBsonDocument encodeRecord(
+      @Nullable BsonValue id, BsonDocument metadata, byte[] fields) {
+    byte[] header =
+        toBytes(
+            (id == null ? new BsonDocument() : new BsonDocument(ID, id))
+                .append(METADATA, metadata));
     // A BSON document is its size, its elements and a zero byte.
     int size = header.length - 1 + fields.length - Integer.BYTES;
     return new RawBsonDocument(

@@ -4,6 +4,7 @@ import com.mongodb.ReadConcern;
 import com.mongodb.client.MongoCollection;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.KeyType;
 import io.twofold.model.TwofoldException;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,9 @@ record Registration(
    */
   static final int FORMAT_VERSION = 3;
 
+  /** Is absent for strings, which are all that a cluster below version 6 has. */
+  private static final String KEY_TYPE = "keyType";
+
   /**
    * A collection of the catalog.
    *
@@ -50,7 +54,12 @@ record Registration(
    * @param hasIntentIndex whether release 0.2.0 has managed it, and may have left intents in it
    */
   record ManagedCollection(
-      int id, String name, BsonBinary uuid, long startTime, boolean hasIntentIndex) {}
+      int id,
+      String name,
+      BsonBinary uuid,
+      long startTime,
+      boolean hasIntentIndex,
+      KeyType keyType) {}
 
   static MongoCollection<BsonDocument> getCollection(MongoConnection connection) {
     return connection.database().getCollection(COLLECTION, BsonDocument.class);
@@ -116,12 +125,16 @@ record Registration(
   BsonDocument encode() {
     BsonArray entries = new BsonArray();
     for (ManagedCollection collection : collections) {
-      entries.add(
+      BsonDocument entry =
           new BsonDocument("id", new BsonInt32(collection.id))
               .append("name", new BsonString(collection.name))
               .append("uuid", collection.uuid)
               .append("startTime", new BsonTimestamp(collection.startTime))
-              .append("hasIntentIndex", BsonBoolean.valueOf(collection.hasIntentIndex)));
+              .append("hasIntentIndex", BsonBoolean.valueOf(collection.hasIntentIndex));
+      if (collection.keyType != KeyType.STRING) {
+        entry.append(KEY_TYPE, new BsonString(collection.keyType.getLabel()));
+      }
+      entries.add(entry);
     }
     return FILTER
         .clone()
@@ -155,7 +168,10 @@ record Registration(
                         entry.getString("name").getValue(),
                         entry.getBinary("uuid"),
                         entry.getTimestamp("startTime").getValue(),
-                        entry.getBoolean("hasIntentIndex", BsonBoolean.TRUE).getValue()))
+                        entry.getBoolean("hasIntentIndex", BsonBoolean.TRUE).getValue(),
+                        entry.get(KEY_TYPE) instanceof BsonString label
+                            ? KeyType.parseLabel(label.getValue())
+                            : KeyType.STRING))
             .toList());
   }
 }

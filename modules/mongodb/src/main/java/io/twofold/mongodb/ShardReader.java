@@ -17,6 +17,7 @@ import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.Registration.ManagedCollection;
 import io.twofold.runtime.ByteKey;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -271,15 +272,27 @@ record ShardReader(
       List<ByteKey> keys) {
     int collectionId = DocumentKeys.getCollectionId(fromKey);
     int pageSize = Math.min(MAX_SCANNED_KEYS, limit * shardMap.getShardCount(Role.DOCUMENT));
+    IdScanner scanner =
+        new IdScanner(
+            getCollection(collectionId).keyType(),
+            (condition, isDescending, count) ->
+                findField(
+                        collectionId,
+                        new BsonDocument(RecordFormat.ID, condition),
+                        "_id_",
+                        isDescending,
+                        count,
+                        RecordFormat.ID)
+                    .map(record -> decodeListedKey(collectionId, record))
+                    .toList());
     while (keys.size() < limit && isBelow(fromKey, toKey)) {
       if (isCancelled.getAsBoolean()) {
         throw new CancellationException();
       }
-      BsonDocument query = createIdQuery("$gte", new BsonString(DocumentKeys.getName(fromKey)));
       List<ByteKey> page =
           filter == KeyFilter.WITH_BODY
-              ? findKeys(collectionId, query, "_id_", pageSize)
-              : findIntentKeys(collectionId, query, limit);
+              ? scanner.listKeys(fromKey, pageSize)
+              : findIntentKeys(fromKey, limit);
       if (page.isEmpty()) {
         return;
       }
@@ -292,7 +305,9 @@ record ShardReader(
   }
 
   /** Creates a dropped index again, since a scan without it reads the whole collection. */
-  private List<ByteKey> findIntentKeys(int collectionId, BsonDocument query, int limit) {
+  private List<ByteKey> findIntentKeys(ByteKey fromKey, int limit) {
+    int collectionId = DocumentKeys.getCollectionId(fromKey);
+    BsonDocument query = createIdQuery("$gte", toId(fromKey));
     query.append(RecordFormat.SHARD_PATH, new BsonInt32(shard.index()));
     try {
       return findKeys(collectionId, query, MongoCollections.INTENT_INDEX, limit);
@@ -314,7 +329,7 @@ record ShardReader(
     BsonDocument query =
         createIdQuery("$in", ids)
             .append(RecordFormat.ABSENT_PATH, new BsonDocument("$exists", BsonBoolean.FALSE));
-    return findKeys(collectionId, query, "_id_", keys.size());
+    return findKeys(collectionId, query, "_id_", keys.size()).stream().sorted().toList();
   }
 
   List<WriteTimeStore.Stamp> readWriteTimes(List<ByteKey> keys) {
@@ -326,23 +341,30 @@ record ShardReader(
             collectionId,
             createIdQuery("$in", toIds(keys)),
             "_id_",
+            false,
             keys.size(),
             RecordFormat.METADATA)
         .map(record -> RecordFormat.decodeStamp(toKey(collectionId, record), record))
+        .sorted(Comparator.comparing(WriteTimeStore.Stamp::key))
         .toList();
   }
 
   private List<ByteKey> findKeys(int collectionId, BsonDocument query, String index, int limit) {
-    return findField(collectionId, query, index, limit, RecordFormat.ID)
+    return findField(collectionId, query, index, false, limit, RecordFormat.ID)
         .map(record -> decodeListedKey(collectionId, record))
         .toList();
   }
 
-  /** Returns the _id and {@code field} of each match, in key order. */
+  /** Returns the _id and {@code field} of each match, in the order of the ids. */
   private Stream<RawBsonDocument> findField(
-      int collectionId, BsonDocument query, String index, int limit, String field) {
+      int collectionId,
+      BsonDocument query,
+      String index,
+      boolean isDescending,
+      int limit,
+      String field) {
     ManagedCollection collection = requireNonNull(collections.get(collectionId));
-    BsonDocument idField = new BsonDocument(RecordFormat.ID, new BsonInt32(1));
+    BsonDocument order = new BsonDocument(RecordFormat.ID, new BsonInt32(isDescending ? -1 : 1));
     BsonDocument reply =
         runQuery(
             collection.startTime(),
@@ -350,7 +372,7 @@ record ShardReader(
                 .append("collectionUUID", collection.uuid())
                 .append("filter", query)
                 .append("hint", new BsonString(index))
-                .append("sort", idField)
+                .append("sort", order)
                 .append("projection", new BsonDocument(field, new BsonInt32(1)))
                 .append("limit", new BsonInt32(limit))
                 .append("batchSize", new BsonInt32(limit))
@@ -377,12 +399,16 @@ record ShardReader(
         .append("cursor", new BsonDocument("batchSize", new BsonInt32(resultCount + 1)));
   }
 
-  private static BsonArray toIds(List<ByteKey> keys) {
-    return new BsonArray(keys.stream().map(ShardReader::toId).toList());
+  private BsonArray toIds(List<ByteKey> keys) {
+    return new BsonArray(keys.stream().map(this::toId).toList());
   }
 
-  private static BsonString toId(ByteKey key) {
-    return new BsonString(DocumentKeys.getName(key));
+  private BsonValue toId(ByteKey key) {
+    return DocumentIds.toId(getCollection(DocumentKeys.getCollectionId(key)).keyType(), key);
+  }
+
+  private ManagedCollection getCollection(int collectionId) {
+    return requireNonNull(collections.get(collectionId));
   }
 
   /**
@@ -406,6 +432,7 @@ record ShardReader(
   }
 
   private static ByteKey toKey(int collectionId, BsonDocument document) {
-    return DocumentKeys.encode(collectionId, document.getString(RecordFormat.ID).getValue());
+    return DocumentKeys.encode(
+        collectionId, DocumentIds.toName(requireNonNull(document.get(RecordFormat.ID))));
   }
 }

@@ -21,7 +21,8 @@ final class WrittenIds {
 
   /** A hash has a fixed size, and is no operator in a query, whatever the type of {@code id}. */
   static BsonBinary hashId(BsonValue id) {
-    return new BsonBinary(UUID.nameUUIDFromBytes(BsonToJson.format(id).getBytes(UTF_8)));
+    return new BsonBinary(
+        UUID.nameUUIDFromBytes(BsonToJson.format(DocumentIds.normalizeId(id)).getBytes(UTF_8)));
   }
 
   void addId(BsonValue id, boolean isInsert) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
+import org.bson.BsonString;
 import org.bson.RawBsonDocument;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -175,7 +176,8 @@ final class ConversionMemoryTest {
   private static void checkRoundTrip(String json) {
     byte[] text = json.getBytes(UTF_8);
     RawBsonDocument record =
-        RecordFormat.encodeRecord("key", RecordFormat.encodeMetadata(2, 0), encodeFields(text));
+        RecordFormat.encodeRecord(
+            new BsonString("key"), RecordFormat.encodeMetadata(2, 0), encodeFields(text));
     assertThat(Arrays.equals(RecordFormat.decodeRecord(record).text(), text)).isTrue();
   }
 
@@ -186,7 +188,8 @@ final class ConversionMemoryTest {
     IndexRestrictions.Index wildcard =
         new IndexRestrictions.Index(
             "all", new IndexCoverage("$**", new BsonDocument()), true, true);
-    assertThat(new IndexRestrictions(List.of(wildcard)).tryValidate(patch)).isTrue();
+    assertThat(new IndexRestrictions(List.of(wildcard), StructureRules.NONE).tryValidate(patch))
+        .isTrue();
     return ((MongoPatch.Replacement) patch).fields();
   }
 }

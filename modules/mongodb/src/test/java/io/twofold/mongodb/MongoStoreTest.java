@@ -14,6 +14,7 @@ import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.model.Catalog;
+import io.twofold.model.KeyType;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
@@ -94,11 +95,12 @@ final class MongoStoreTest {
           {create: 'c', collation: {locale: 'fr'}} | the option collation
           {createIndexes: 'c', indexes: [{name: 'i', key: {a: 1}, unique: true}]} | index i is unique
           {createIndexes: 'c', indexes: [{name: 'i', key: {a: 1}, expireAfterSeconds: 9}]} | index i is a TTL
-          {createIndexes: 'c', indexes: [{name: 'i', key: {a: 1, b: 1}}]} | index i is compound
-          {createIndexes: 'c', indexes: [{name: 'i', key: {a: '2dsphere'}}]} | 2dsphere
+          {createIndexes: 'c', indexes: [{name: 'i', key: {a: 1}, unique: true, partialFilterExpression: {b: 1}}]} | dropIndex("i")
+          {createIndexes: 'c', indexes: [{name: 'i', key: {a: '2dsphere'}, partialFilterExpression: {_id: 1}}]} | has a filter on _id
           {createIndexes: 'c', indexes: [{name: 'i', key: {a: 1}, prepareUnique: true}]} | index i is unique
-          {createIndexes: 'c', indexes: [{name: 'i', key: {'a.0': 1}}]} | index i has a numeric path
-          {insert: 'c', documents: [{_id: 7}]} | document 7 (INT32) has an _id that is not a string
+          {createIndexes: 'c', indexes: [{name: 'i', key: {'a.0': 1}, unique: true}]} | index i is unique and has the key
+          {insert: 'c', documents: [{_id: 7}, {_id: '7'}]} | document "7" (STRING) has an _id outside key_type integer
+          {insert: 'c', documents: [{_id: 7.5}]} | document 7.5 (DOUBLE) has an _id outside
           {insert: 'c', documents: [{_id: ''}]} | has an _id that is empty
           {insert: 'c', documents: [{_id: 'k', _twofold: 1}]} | starts with _twofold
           {aggregate: 1, pipeline: [{$documents: [{_id: 'k', a: {$arrayToObject: {$literal: [['$numberInt', '5']]}}}]}, {$out: 'c'}], cursor: {}} | Extended JSON
@@ -440,7 +442,7 @@ final class MongoStoreTest {
     for (int collectionId : new int[] {1, 2, 1}) {
       foreignWriteLog.recordWrite(
           new Registration.ManagedCollection(
-              collectionId, "c", new BsonBinary(new byte[16]), 0, false),
+              collectionId, "c", new BsonBinary(new byte[16]), 0, false, KeyType.STRING),
           null,
           new BsonTimestamp(7, 1));
     }

@@ -17,7 +17,21 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one request to attach a table or collection, which may overlap others. Thread-safe. */
-record Attacher(SchemaChanger changer, Administration.Change request, Role role, String name) {
+record Attacher(
+    SchemaChanger changer,
+    Administration.Change request,
+    Role role,
+    String name,
+    SchemaChange.AttachCollectionWithOptions collectionOptions) {
+  Attacher(SchemaChanger changer, Administration.Change request, Role role, String name) {
+    this(
+        changer,
+        request,
+        role,
+        name,
+        new SchemaChange.AttachCollectionWithOptions(name, null, false));
+  }
+
   /** A copy of an applied request must not guard a table that has been detached since. */
   CompletableFuture<Catalog> attach() {
     return changer
@@ -112,6 +126,9 @@ record Attacher(SchemaChanger changer, Administration.Change request, Role role,
               if (stores.installsGuards(role)) {
                 requireIntactFences();
               }
+              if (role == Role.DOCUMENT && findEntry(catalog) == null) {
+                return new CollectionAttacher(changer, request).attachCollection(collectionOptions);
+              }
               return findEntry(catalog) == null
                   ? stores.attach(role, name).thenCompose(this::recordAttachment)
                   : stores
@@ -151,9 +168,6 @@ record Attacher(SchemaChanger changer, Administration.Change request, Role role,
 
   /** Keeps a guard after a RETRY or an UNKNOWN, since a resend may be recording its table. */
   private CompletableFuture<Catalog> recordAttachment(SchemaChange creation) {
-    if (role == Role.DOCUMENT) {
-      return changer.commitChange(request, creation, new SchemaChange.AttachCollection(name));
-    }
     return recordTables(List.of(name), creation, new SchemaChange.AttachTable(name));
   }
 

@@ -8,6 +8,7 @@ import io.twofold.model.ChangeToken;
 import io.twofold.model.Column;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ExpiryChanges;
+import io.twofold.model.KeyType;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.StoreName;
@@ -58,6 +59,11 @@ record SchemaChanger(
           new Detacher(this).detach(request, change, Role.ROW, name);
       case SchemaChange.DetachTables tables ->
           new Detacher(this).detachTables(request, tables, token);
+      case SchemaChange.AttachCollectionWithOptions attach ->
+          new Attacher(this, request, Role.DOCUMENT, attach.name(), attach).attach();
+      case SchemaChange.CreateCollection create when create.keyType() != KeyType.STRING ->
+          requireFeatures(List.of(Feature.DOCUMENT_KEY_TYPES))
+              .thenCompose(_ -> recordChange(request, create));
       case SchemaChange.DetachCollection(String name) ->
           new Detacher(this).detach(request, change, Role.DOCUMENT, name);
       case SchemaChange.ExpiryChange expiry -> changeExpiry(request, expiry);

@@ -30,7 +30,10 @@ public enum Feature {
   DOCUMENT_INDEXES(6),
 
   /** MongoDB collections whose ids are not strings. */
-  DOCUMENT_KEY_TYPES(6);
+  DOCUMENT_KEY_TYPES(6),
+
+  /** MongoDB collections whose indexes reject some documents. */
+  DOCUMENT_DRY_RUNS(6);
 
   private final int version;
 

@@ -1,11 +1,14 @@
 package io.twofold.simulator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.document.external.CollectionAttachment;
 import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.DocumentDatabases;
 import io.twofold.document.external.StoredDocument;
 import io.twofold.document.json.Edit;
+import io.twofold.document.json.EditException;
 import io.twofold.document.store.CollectionDirectory;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore;
@@ -13,8 +16,8 @@ import io.twofold.document.store.DocumentStore.KeyFilter;
 import io.twofold.document.store.WriteTimeStore;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.KeyType;
 import io.twofold.model.Role;
-import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
@@ -84,6 +87,15 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
     @Override
     public int requestSize() {
       return storedSize();
+    }
+
+    /** Every collection has a compound index on these members, which rejects parallel arrays. */
+    boolean hasParallelArrays() {
+      return hasIndexedArray("left") && hasIndexedArray("right");
+    }
+
+    boolean hasIndexedArray(String member) {
+      return text != null && new String(text, UTF_8).contains('"' + member + "\":[");
     }
   }
 
@@ -159,9 +171,10 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
   }
 
   @Override
-  public CompletableFuture<SchemaChange> attach(String name) {
+  public CompletableFuture<CollectionAttachment> attachCollection(
+      String name, @Nullable KeyType keyType, boolean mayAlter) {
     if (idsByName.containsKey(name)) {
-      return call(() -> new SchemaChange.CreateCollection(name));
+      return call(() -> new CollectionAttachment(KeyType.STRING, List.of(), false));
     }
     return CompletableFuture.failedFuture(
         TwofoldException.invalid(ErrorCode.UNKNOWN_COLLECTION, "it has no collection " + name));
@@ -314,6 +327,32 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
       boolean discardsBody = !patch.isEmpty() && patch.getFirst().discardsBody();
       StoredDocument base = document == null && discardsBody ? StoredDocument.MISSING : document;
       return base == null ? null : new NewBody(base.editBody(patch).read(""));
+    }
+
+    @Override
+    public boolean restrictsStructure(int collectionId, EncodedPatch patch) {
+      return needsDryRun(collectionId, patch);
+    }
+
+    @Override
+    public boolean needsDryRun(int collectionId, EncodedPatch patch) {
+      return ((NewBody) patch).hasIndexedArray("left");
+    }
+
+    @Override
+    public CompletableFuture<DryRunResult> dryRun(
+        Catalog catalog, int collectionId, List<EncodedPatch> bodies) {
+      return call(
+          () -> {
+            int count = 0;
+            for (; count < bodies.size() && (count == 0 || !drawFailure()); count++) {
+              if (((NewBody) bodies.get(count)).hasParallelArrays()) {
+                return new DryRunResult(
+                    count, new EditException(ErrorCode.TYPE_MISMATCH, "it has parallel arrays"));
+              }
+            }
+            return new DryRunResult(count, null);
+          });
     }
 
     @Override
@@ -479,6 +518,8 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
           current.version() == write.expectedVersion(),
           "a leader that passes the fence knows each record's version");
       byte[] text = write.patch() instanceof NewBody body ? body.text() : current.text();
+      Invariants.check(
+          !new NewBody(text).hasParallelArrays(), "the indexes accept each committed body (R193)");
       int storedSize = text == null ? 0 : text.length;
       if (write.version() == NO_RECORD) {
         records.remove(write.key());

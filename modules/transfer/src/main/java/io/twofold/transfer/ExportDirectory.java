@@ -92,8 +92,14 @@ public record ExportDirectory(Path path) {
                 .formatted(file, schema.name()));
       }
     }
+    Catalog source =
+        findOutcomes().map(files -> files.readSource().catalog()).orElse(Catalog.EMPTY);
     for (String name : listFiles(COLLECTIONS, DATA_SUFFIX).keySet()) {
-      creations.add(new SchemaChange.CreateCollection(name));
+      Catalog.DocumentCollection exported = source.collections().get(name);
+      creations.add(
+          exported == null || catalog.collections().containsKey(name)
+              ? new SchemaChange.CreateCollection(name)
+              : new SchemaChange.CreateCollection(name, exported.keyType()));
     }
     return creations;
   }

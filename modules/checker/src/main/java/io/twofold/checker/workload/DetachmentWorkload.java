@@ -41,6 +41,10 @@ public final class DetachmentWorkload {
                   NAME, List.of("id"), List.of(), List.of(Column.of("id", ColumnType.INT64)))),
           new SchemaChange.CreateCollection(NAME));
 
+  /** A database with a compound index on both members must reject the last one before its vote. */
+  private static final List<String> BODIES =
+      List.of("{}", "{\"left\":[1]}", "{\"left\":[1],\"right\":[2]}");
+
   private static final int MAX_WRITE_INTERVAL_MS = 100;
   private static final int MAX_CHANGE_INTERVAL_MS = 2_000;
   private static final int RETRY_DELAY_MS = 100;
@@ -114,7 +118,8 @@ public final class DetachmentWorkload {
     List<Operation> writes =
         List.of(
             new Operation.RowPut(NAME, createRowKey(key), Map.of()),
-            new Operation.DocumentPut(NAME, Integer.toString(key), "{}"));
+            new Operation.DocumentPut(
+                NAME, Integer.toString(key), BODIES.get(key % BODIES.size())));
     var _ =
         transactions
             .submit(new Request.OneShot(NAME + "-" + key, writes, TIMEOUT_MS))

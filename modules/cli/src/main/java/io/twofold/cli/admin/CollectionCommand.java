@@ -3,10 +3,13 @@ package io.twofold.cli.admin;
 import io.twofold.client.TwofoldClient;
 import io.twofold.configuration.CommandException;
 import io.twofold.model.Catalog;
+import io.twofold.model.KeyType;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.StoreName;
+import io.twofold.server.json.CollectionJson;
 import io.twofold.server.json.SchemaJson;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -17,22 +20,32 @@ import picocli.CommandLine.Parameters;
     name = "collection",
     description = "List, create, index, attach, detach and drop collections of documents.")
 public final class CollectionCommand {
+  private static final String KEY_TYPE_HELP =
+      "The type of its _ids in MongoDB: string, object_id or integer. Default: ";
   private static final String COLLECTION_HELP = "The collection's name.";
   private static final String INDEX_HELP = "The index's name.";
 
   @Command(name = "list", description = "List the collections. A collection has no schema.")
   void listCollections(@Mixin AdminOptions options) {
     Catalog catalog = options.call(TwofoldClient::getCatalog);
-    TextTable text = new TextTable("COLLECTION");
-    catalog.collections().keySet().forEach(text::addRow);
-    options.print(SchemaJson.encodeCollections(catalog), text.format());
+    TextTable text = new TextTable("COLLECTION", "KEY TYPE");
+    catalog
+        .collections()
+        .values()
+        .forEach(each -> text.addRow(each.name(), each.keyType().getLabel()));
+    options.print(CollectionJson.encodeCollections(catalog), text.format());
   }
 
   @Command(name = "create", description = "Create a collection, unless it exists.")
   void createCollection(
       @Parameters(paramLabel = "COLLECTION", description = COLLECTION_HELP) String name,
+      @Option(names = "--key-type", paramLabel = "TYPE", description = KEY_TYPE_HELP + "string.")
+          @Nullable String keyType,
       @Mixin AdminOptions options) {
-    options.call(client -> client.changeSchema(new SchemaChange.CreateCollection(name)));
+    SchemaChange change =
+        new SchemaChange.CreateCollection(
+            name, keyType == null ? KeyType.STRING : KeyType.parseLabel(keyType));
+    options.call(client -> client.changeSchema(change));
     options.print(SchemaJson.encodeName(name), "Collection " + name + " exists");
   }
 
@@ -42,8 +55,21 @@ public final class CollectionCommand {
           "Take over an existing MongoDB collection. Other programs must then only read it.")
   void attachCollection(
       @Parameters(paramLabel = "COLLECTION", description = COLLECTION_HELP) String name,
+      @Option(
+              names = "--key-type",
+              paramLabel = "TYPE",
+              description = KEY_TYPE_HELP + "that of its documents.")
+          @Nullable String keyType,
+      @Option(
+              names = "--alter",
+              description =
+                  "Make its unique indexes non-unique in MongoDB, and enforce them in Twofold until the detachment.")
+          boolean mayAlter,
       @Mixin AdminOptions options) {
-    options.call(client -> client.changeSchema(new SchemaChange.AttachCollection(name)));
+    SchemaChange change =
+        CollectionJson.createAttachment(
+            name, keyType == null ? null : KeyType.parseLabel(keyType), mayAlter);
+    options.call(client -> client.changeSchema(change));
     options.print(SchemaJson.encodeName(name), "Attached collection " + name);
   }
 

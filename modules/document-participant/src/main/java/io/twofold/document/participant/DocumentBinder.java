@@ -15,6 +15,7 @@ import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.RangeLister;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.KeyType;
 import io.twofold.model.Limits;
 import io.twofold.model.Operation;
 import io.twofold.model.Result;
@@ -120,14 +121,17 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
 
   private ByteWriter bindKey(
       DocumentOperationView operation, Catalog catalog, BoundOperation bound) {
-    int collectionId = operation.getStoreId(catalog);
+    Catalog.DocumentCollection collection = operation.getCollection(catalog);
     TextView name = operation.key();
     if (name.length() == 0) {
       throw createError("document key is empty");
     }
     requireKeyLength(name.length(), "document key");
+    if (collection.keyType() != KeyType.STRING) {
+      collection.keyType().requireValidKey(collection.name(), name.toString());
+    }
     ByteWriter key = bound.takeScratch();
-    DocumentKeys.encode(collectionId, name.array(), name.offset(), name.length(), key);
+    DocumentKeys.encode(collection.id(), name.array(), name.offset(), name.length(), key);
     bound.addShard(DocumentKeys.locate(key, catalog.getShardMap(foundingMap)));
     bound.fingerprintInputWriter().writeByte(FINGERPRINT_INPUT_TAG);
     return key;

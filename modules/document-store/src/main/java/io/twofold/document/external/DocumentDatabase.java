@@ -1,6 +1,7 @@
 package io.twofold.document.external;
 
 import io.twofold.document.json.Edit;
+import io.twofold.document.json.EditException;
 import io.twofold.document.json.ValueMapping;
 import io.twofold.document.json.WriteTimes;
 import io.twofold.document.store.DocumentStore.KeyFilter;
@@ -100,6 +101,13 @@ public interface DocumentDatabase {
     record Rejected(Write write, String problem) implements WriteResult {}
   }
 
+  /**
+   * The result of {@link #dryRun}, which decides at least one body.
+   *
+   * @param rejection that of the body after the accepted ones, or null if that is undecided
+   */
+  record DryRunResult(int acceptedCount, @Nullable EditException rejection) {}
+
   /** Returns the database's URL, without any secret. */
   String getName();
 
@@ -136,6 +144,26 @@ public interface DocumentDatabase {
   default int countStorableValues(int collectionId, EncodedPatch body, List<EncodedPatch> values) {
     return values.size();
   }
+
+  /**
+   * Returns whether a body that consists of parts of the result of {@code patch} could be invalid.
+   * May be called on any thread.
+   */
+  default boolean restrictsStructure(int collectionId, EncodedPatch patch) {
+    return false;
+  }
+
+  /**
+   * Returns whether a patch that has passed {@link #tryCheckIndexes} also needs a {@link #dryRun}.
+   * May be called on any thread.
+   */
+  default boolean needsDryRun(int collectionId, EncodedPatch patch) {
+    return false;
+  }
+
+  /** Asks whether a collection's indexes accept whole bodies, and changes nothing. */
+  CompletableFuture<DryRunResult> dryRun(
+      Catalog catalog, int collectionId, List<EncodedPatch> bodies);
 
   /** Returns this shard for reads that may take {@code timeoutMs}, and delay no transaction. */
   default DocumentDatabase withMinReadTimeout(long timeoutMs) {

@@ -1,5 +1,7 @@
 package io.twofold.document.external;
 
+import io.twofold.model.KeyType;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.replication.external.ExternalStore;
@@ -7,11 +9,27 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The external databases of all document shards. Thread-safe. */
 public interface DocumentDatabases extends ExternalStore {
   /** Returns a shard's part of its database, without contacting it. */
   DocumentDatabase getDatabase(ShardId shard);
+
+  /**
+   * Checks an existing collection, and lets the next creation of {@code name} keep its documents.
+   *
+   * @param keyType null for that of its documents
+   * @param mayAlter whether its unique indexes may be suspended
+   */
+  CompletableFuture<CollectionAttachment> attachCollection(
+      String name, @Nullable KeyType keyType, boolean mayAlter);
+
+  @Override
+  default CompletableFuture<SchemaChange> attach(String name) {
+    return attachCollection(name, null, false)
+        .thenApply(attachment -> new SchemaChange.CreateCollection(name, attachment.keyType()));
+  }
 
   /**
    * Sets the function that is called, at least once, with the id of a collection in which an

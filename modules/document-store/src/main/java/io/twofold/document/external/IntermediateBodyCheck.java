@@ -60,7 +60,9 @@ final class IntermediateBodyCheck {
     if (!(plan instanceof PatchPlan.Ready ready)) {
       return plan;
     }
-    if (!removedValues.isEmpty()) {
+    if (editCount > 1 && database.restrictsStructure(collectionId, ready.patch())) {
+      recordUnverified(0);
+    } else if (!removedValues.isEmpty()) {
       int storableCount = database.countStorableValues(collectionId, ready.patch(), removedValues);
       if (storableCount < removedValues.size()) {
         recordUnverified(lastEditIndexes.get(storableCount));

@@ -31,6 +31,7 @@ final class PatchPlanner {
   private final DocumentDatabase database;
   private final DatabaseSession session;
   private final BodyWorker worker;
+  private final DryRunQueue dryRuns;
   private final ByteWindow.Share planWindow;
 
   PatchPlanner(ExternalDocumentStore store, BodyWorker worker, BodyWindows windows) {
@@ -38,6 +39,7 @@ final class PatchPlanner {
     this.database = store.database;
     this.session = store.session;
     this.worker = worker;
+    this.dryRuns = new DryRunQueue(store.loop, database, session);
     this.planWindow = windows.largeRewrites().openShare(store.loop, Long.MAX_VALUE);
     store.log.onClose(planWindow::close);
   }
@@ -56,11 +58,22 @@ final class PatchPlanner {
         purpose,
         false,
         isNeeded,
-        (_, plan) ->
-            callback.accept(
-                plan instanceof PatchPlan.Invalid(var cause, int validCount)
-                    ? new Violation(cause, Math.min(validCount, patch.editCount() - 1))
-                    : null),
+        (_, plan) -> {
+          int lastIndex = patch.editCount() - 1;
+          int collectionId = DocumentKeys.getCollectionId(key);
+          if (plan instanceof PatchPlan.Invalid(var cause, int validCount)) {
+            callback.accept(new Violation(cause, Math.min(validCount, lastIndex)));
+          } else if (plan instanceof PatchPlan.Ready ready
+              && database.needsDryRun(collectionId, ready.patch())) {
+            dryRuns.submitBody(
+                collectionId,
+                ready.patch(),
+                isNeeded,
+                cause -> callback.accept(cause == null ? null : new Violation(cause, lastIndex)));
+          } else {
+            callback.accept(null);
+          }
+        },
         () -> callback.accept(null));
   }
 

@@ -39,6 +39,10 @@ record HttpCall(
   }
 
   /** Parses the body as JSON whatever its content type, so that plain {@code curl -d} works. */
+  boolean hasBody() {
+    return body.length > 0;
+  }
+
   JsonInput parseBody() {
     return JsonInput.parse("the request body", body);
   }

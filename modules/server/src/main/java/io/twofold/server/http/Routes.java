@@ -25,6 +25,7 @@ import io.twofold.server.access.GuardedServices;
 import io.twofold.server.access.IdentityCheck;
 import io.twofold.server.access.Permission;
 import io.twofold.server.access.Session;
+import io.twofold.server.json.CollectionJson;
 import io.twofold.server.json.FeedJson;
 import io.twofold.server.json.JsonInput;
 import io.twofold.server.json.JsonOutput;
@@ -149,15 +150,14 @@ final class Routes {
     add(
         "GET",
         "/v1/collections",
-        call -> respond(call.openSession().getCatalog(), SchemaJson::encodeCollections));
+        call -> respond(call.openSession().getCatalog(), CollectionJson::encodeCollections));
     add(
         "POST",
         "/v1/collections",
-        call ->
-            changeByName(
-                call,
-                SchemaJson.readCollectionName(call.parseBody()),
-                SchemaChange.CreateCollection::new));
+        call -> {
+          SchemaChange.CreateCollection creation = CollectionJson.readCreation(call.parseBody());
+          return changeByName(call, creation.name(), _ -> creation);
+        });
     add(
         "DELETE",
         "/v1/collections/*",
@@ -169,7 +169,14 @@ final class Routes {
     add(
         "POST",
         "/v1/collections/*/attach",
-        call -> changeByName(call, call.name(), SchemaChange.AttachCollection::new));
+        call ->
+            changeByName(
+                call,
+                call.name(),
+                name ->
+                    call.hasBody()
+                        ? CollectionJson.readAttachment(name, call.parseBody())
+                        : new SchemaChange.AttachCollection(name)));
 
     add(
         "GET",

@@ -115,10 +115,6 @@ public final class SchemaJson {
         fields.getBooleanOrFalse("unique"));
   }
 
-  public static String readCollectionName(JsonInput input) {
-    return input.asObject().allowOnly("name").getString("name");
-  }
-
   public static ColumnType parseType(String label) {
     for (ColumnType type : ColumnType.values()) {
       if (type.getLabel().equals(label)) {
@@ -155,13 +151,6 @@ public final class SchemaJson {
         json ->
             JsonOutput.writeArrayField(
                 json, "tables", catalog.tables().values(), table -> encodeTable(table.schema())));
-  }
-
-  public static JsonOutput encodeCollections(Catalog catalog) {
-    return JsonOutput.ofObject(
-        json ->
-            JsonOutput.writeArrayField(
-                json, "collections", catalog.collections().keySet(), SchemaJson::encodeName));
   }
 
   public static JsonOutput encodeIndexes(Catalog catalog, StoreName store) {
@@ -252,6 +241,7 @@ public final class SchemaJson {
                 SchemaChange.IndexChange _,
                 SchemaChange.CollectionIndexChange _,
                 SchemaChange.DetachTable _,
+                SchemaChange.AttachCollectionWithOptions _,
                 SchemaChange.DetachCollection _ ->
                 throw new IllegalArgumentException("no feed entry has the change " + change);
           }

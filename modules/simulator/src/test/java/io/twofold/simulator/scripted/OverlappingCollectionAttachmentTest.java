@@ -2,10 +2,12 @@ package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.document.external.CollectionAttachment;
 import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.DocumentDatabases;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.KeyType;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
@@ -22,10 +24,11 @@ final class OverlappingCollectionAttachmentTest extends ScriptedCluster {
 
   /** Leaves the result of each attachment's scan to the test. */
   private record ScriptedDatabases(
-      DocumentDatabases delegate, List<CompletableFuture<SchemaChange>> scans)
+      DocumentDatabases delegate, List<CompletableFuture<CollectionAttachment>> scans)
       implements DocumentDatabases {
     @Override
-    public CompletableFuture<SchemaChange> attach(String name) {
+    public CompletableFuture<CollectionAttachment> attachCollection(
+        String name, KeyType keyType, boolean mayAlter) {
       scans.add(new CompletableFuture<>());
       return scans.getLast();
     }
@@ -76,7 +79,7 @@ final class OverlappingCollectionAttachmentTest extends ScriptedCluster {
       cluster.waitUntil("the scan starts", 5_000, () -> databases.scans.size() == replies.size());
     }
 
-    databases.scans.getFirst().complete(new SchemaChange.CreateCollection(NAME));
+    databases.scans.getFirst().complete(new CollectionAttachment(KeyType.STRING, List.of(), false));
     waitFor(replies.getFirst());
     databases
         .scans

@@ -6,6 +6,7 @@ import io.twofold.api.v1.Proto;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
+import io.twofold.model.KeyType;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
@@ -55,7 +56,10 @@ public final class CatalogCodec {
   private static boolean needsClusterVersion6(Catalog catalog) {
     return catalog.tables().values().stream().anyMatch(table -> table.indexes().hasConstraint())
         || catalog.collections().values().stream()
-            .anyMatch(collection -> !collection.indexes().equals(TableIndexes.NONE));
+            .anyMatch(
+                collection ->
+                    !collection.indexes().equals(TableIndexes.NONE)
+                        || collection.keyType() != KeyType.STRING);
   }
 
   public static Catalog decode(ByteReader reader) {

@@ -1,0 +1,125 @@
+package io.twofold.mongodb;
+
+import io.twofold.document.json.EditException;
+import io.twofold.model.ErrorCode;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.bson.BsonArray;
+import org.bson.BsonDocument;
+import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/** What a collection's compound, geospatial, text, hashed and unique indexes ask of a document. */
+final class StructureRules {
+  static final StructureRules NONE = new StructureRules(List.of(), List.of());
+
+  /** See {@link IndexDefinition#getSafeArrayCount}. */
+  private record DryRunIndex(List<String> paths, int safeArrayCount) {}
+
+  private final List<DryRunIndex> dryRunIndexes = new ArrayList<>();
+  private final List<IndexDefinition> uniqueIndexes;
+  private final List<IndexCoverage> coverages = new ArrayList<>();
+  private final Set<String> languageFields = new HashSet<>();
+
+  /** {@code uniqueIndexes} are those that a detachment makes unique again. */
+  StructureRules(List<IndexDefinition> indexes, List<IndexDefinition> uniqueIndexes) {
+    this.uniqueIndexes = uniqueIndexes;
+    for (IndexDefinition index : indexes) {
+      if (index.needsDryRuns()) {
+        dryRunIndexes.add(new DryRunIndex(index.listDataPaths(), index.getSafeArrayCount()));
+        Stream.ofNullable(index.findLanguageField()).forEach(languageFields::add);
+      }
+      if (index.needsDryRuns() || uniqueIndexes.contains(index)) {
+        Stream.concat(index.listDataPaths().stream(), index.listFilterPaths().stream())
+            .forEach(path -> coverages.add(new IndexCoverage(path, new BsonDocument())));
+      }
+    }
+  }
+
+  /** Returns whether an append leaves a valid document valid, whatever else that holds. */
+  boolean ignoresAppend(MongoPatch.Push push) {
+    if (coverages.isEmpty()) {
+      return true;
+    }
+    List<String> path = splitPath(push.field());
+    return !(push.createsDocument() && !uniqueIndexes.isEmpty())
+        && path.stream().noneMatch(languageFields::contains)
+        && coverages.stream().noneMatch(coverage -> coverage.coversPath(path));
+  }
+
+  /** Returns whether the rules apply to the result of a patch that has been validated. */
+  boolean appliesTo(MongoPatch patch) {
+    return !coverages.isEmpty() && patch instanceof MongoPatch.Replacement;
+  }
+
+  /** Returns whether only the server can tell that its indexes accept a body. */
+  boolean needsDryRun(MongoPatch.Replacement body) {
+    if (dryRunIndexes.isEmpty() || body.storedSize() == 0) {
+      return false;
+    }
+    RawBsonDocument fields = new RawBsonDocument(body.fields());
+    return dryRunIndexes.stream()
+        .anyMatch(
+            index ->
+                index.paths.stream()
+                        .filter(path -> findValue(fields, path) instanceof BsonArray)
+                        .count()
+                    > index.safeArrayCount);
+  }
+
+  /**
+   * Throws {@link EditException} unless Twofold's unique indexes cover a body. MongoDB counts a
+   * missing value and each element of an array, so it could not make its index unique again (R194).
+   */
+  void requireUniqueScalars(MongoPatch.Replacement body) {
+    if (uniqueIndexes.isEmpty() || body.storedSize() == 0) {
+      return;
+    }
+    RawBsonDocument fields = new RawBsonDocument(body.fields());
+    for (IndexDefinition index : uniqueIndexes) {
+      Set<String> paths = index.getKey().keySet();
+      if (index.isSparse() && paths.stream().allMatch(path -> findValue(fields, path) == null)) {
+        continue;
+      }
+      for (String path : paths) {
+        BsonValue value = findValue(fields, path);
+        if (value == null || !isScalar(value)) {
+          throw new EditException(
+              ErrorCode.TYPE_MISMATCH,
+              "MongoDB's unique index %s needs a string, finite number, boolean, $oid, $date or $binary at %s"
+                  .formatted(index.getName(), path));
+        }
+      }
+    }
+  }
+
+  /** Returns whether Twofold's indexes have an entry for {@code value} that can conflict. */
+  static boolean isScalar(BsonValue value) {
+    return switch (value.getBsonType()) {
+      case STRING, INT32, INT64, BOOLEAN, OBJECT_ID, DATE_TIME, BINARY -> true;
+      case DOUBLE -> Double.isFinite(value.asDouble().getValue());
+      case DECIMAL128 -> value.asDecimal128().getValue().isFinite();
+      default -> false;
+    };
+  }
+
+  /** Returns the value at a dotted path, or the first array on the way there, or null. */
+  static @Nullable BsonValue findValue(BsonDocument fields, String path) {
+    BsonValue value = fields;
+    for (String name : splitPath(path)) {
+      if (value instanceof BsonArray) {
+        break;
+      }
+      value = value instanceof BsonDocument members ? members.get(name) : null;
+    }
+    return value;
+  }
+
+  private static List<String> splitPath(String path) {
+    return List.of(path.split("\\.", -1));
+  }
+}

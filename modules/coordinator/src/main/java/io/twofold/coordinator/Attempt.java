@@ -333,6 +333,11 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
     return phase == Phase.EXECUTING;
   }
 
+  /** Returns the step that orders a retry among the claims of one unique value (R167), or null. */
+  @Nullable Work findOrderingWork() {
+    return probeRound == null ? null : probeRound.getOrderingWork();
+  }
+
   int getRequestNumber() {
     return requestNumber;
   }

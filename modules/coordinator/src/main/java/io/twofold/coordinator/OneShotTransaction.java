@@ -30,6 +30,9 @@ final class OneShotTransaction extends Transaction {
   /** The group whose writes the attempt runs, this transaction's first, or null. */
   private @Nullable GroupExecution group;
 
+  /** A step that precedes the commands, once the claim of a unique value has deadlocked (R167). */
+  private @Nullable Work orderingWork;
+
   /** The key by which {@link WriteGroups} joins it with others. */
   int groupKey;
 
@@ -67,7 +70,11 @@ final class OneShotTransaction extends Transaction {
   }
 
   void run() {
-    attempt.runStep(work, !preparesSeparately, getDeadlineMs());
+    if (orderingWork == null) {
+      attempt.runStep(work, !preparesSeparately, getDeadlineMs());
+    } else {
+      attempt.runStep(orderingWork, false, getDeadlineMs());
+    }
   }
 
   /** Runs a group that starts with this transaction. */
@@ -251,7 +258,10 @@ final class OneShotTransaction extends Transaction {
 
   @Override
   void onStepSucceeded() {
-    if (attempt.getStepCount() == 1
+    int commandStepNumber = orderingWork == null ? 1 : 2;
+    if (attempt.getStepCount() < commandStepNumber) {
+      attempt.runStep(work, true, getDeadlineMs());
+    } else if (attempt.getStepCount() == commandStepNumber
         && !(group == null ? acceptResults(attempt.getResults()) : group.distributeResults())) {
       onRejected(FeedLog.OVERSIZE_WRITES);
     } else if (attempt.isLastStep()) {
@@ -334,6 +344,11 @@ final class OneShotTransaction extends Transaction {
 
   private void restart() {
     coordinator.retryCounter.increment();
+    Work latest = attempt.findOrderingWork();
+    // A step of a newer catalog would hide from the shards that the commands predate a split (R60).
+    if (latest != null && latest.catalogVersion() == work.catalogVersion()) {
+      orderingWork = latest;
+    }
     replaceAttempt();
     runAfter(getRetryDelayMs());
     retryCount++;

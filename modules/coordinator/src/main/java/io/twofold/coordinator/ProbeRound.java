@@ -44,14 +44,26 @@ final class ProbeRound {
   private final List<ShardProbe> probes = new ArrayList<>();
   private final List<ShardResult> clientResults = new ArrayList<>();
 
+  private @Nullable ShardProbe orderingLock;
+
   /** Holds the memory of {@link #clientResults}. */
   private @Nullable StepResults firstResults;
+
+  /** What a retry runs before its commands (R167), or null. */
+  private @Nullable Work orderingWork;
 
   private long reservedBytes;
   private boolean isListing;
   private boolean isProbing;
 
-  private record ShardProbe(Role role, Probe probe) {}
+  private record ShardProbe(Role role, Probe probe) {
+    List<ShardId> locateShards(ShardMap shardMap) {
+      byte[] key = probe.routingKey();
+      return key == null
+          ? shardMap.listShards(role)
+          : List.of(shardMap.locateKey(role, key, 0, key.length));
+    }
+  }
 
   ProbeRound(Attempt attempt, Coordinator coordinator) {
     this.attempt = attempt;
@@ -102,6 +114,9 @@ final class ProbeRound {
         ShardId source = ShardId.fromCode(result.operationIndex() - FIRST_LIST_INDEX);
         Probe.Report report = Probe.decodeReport(result.bytes());
         version = Math.max(version, report.catalogVersion());
+        if (orderingLock == null && report.orderingLock() != null) {
+          orderingLock = new ShardProbe(source.role(), report.orderingLock());
+        }
         report.probes().forEach(probe -> probes.add(new ShardProbe(source.role(), probe)));
       }
     }
@@ -114,6 +129,10 @@ final class ProbeRound {
             routeProbes(requiredVersion, runner);
           }
         });
+  }
+
+  @Nullable Work getOrderingWork() {
+    return orderingWork;
   }
 
   /** Returns the error of a participant as the client sees it. */
@@ -148,11 +167,7 @@ final class ProbeRound {
     long byteCount = 0;
     for (ShardProbe listed : probes) {
       Probe probe = listed.probe();
-      byte[] key = probe.routingKey();
-      List<ShardId> shards =
-          key == null
-              ? shardMap.listShards(listed.role())
-              : List.of(shardMap.locateKey(listed.role(), key, 0, key.length));
+      List<ShardId> shards = listed.locateShards(shardMap);
       byteCount += (long) shards.size() * (probe.command().length + FRAMING_BYTES);
       if (byteCount > Limits.MAX_REQUEST_BYTES) {
         attempt.transaction.onRejected(OVERSIZE_PROBES);
@@ -173,6 +188,11 @@ final class ProbeRound {
       return;
     }
     reservedBytes = byteCount;
+    if (orderingLock != null) {
+      int shardCode = orderingLock.locateShards(shardMap).getFirst().code();
+      Command lock = new Command(EARLIER_STEP_INDEX, orderingLock.probe().command());
+      orderingWork = Work.NONE.appendReads(catalog.version(), Map.of(shardCode, List.of(lock)));
+    }
     runner.accept(Work.NONE.appendReads(catalog.version(), commandsByShardCode));
   }
 }

@@ -274,7 +274,7 @@ final class CommandExecutor {
         }
         yield writeRow(branch, layout, hold, RowHold.DELETION);
       }
-      case SCAN, REVERSE_SCAN, LIST_PROBES, PROBE_VALUE, PROBE_PARENT ->
+      case SCAN, REVERSE_SCAN, LIST_PROBES, PROBE_VALUE, PROBE_PARENT, ORDERING_LOCK ->
           throw new IllegalArgumentException(command.getType() + " is no command on one row");
     };
   }

@@ -42,10 +42,23 @@ record ProbeExecution(RowParticipant participant, RowLoader loader) {
         .toByteArray();
   }
 
+  /** Returns a command that locks a key which is neither a value key nor an entry key. */
+  static byte[] encodeOrderingLock(byte[] valueKey) {
+    return new ByteWriter()
+        .writeEnum(RowCommand.Type.ORDERING_LOCK)
+        .writeBytes(KeyCodec.getSuccessor(valueKey))
+        .toByteArray();
+  }
+
   boolean runProbe(RowBranch branch, TableLayout layout, RowCommand probe) throws Rejection {
-    return probe.getType() == RowCommand.Type.PROBE_VALUE
-        ? probeValue(branch, layout, probe)
-        : probeParent(branch, layout, probe);
+    return switch (probe.getType()) {
+      case PROBE_VALUE -> probeValue(branch, layout, probe);
+      case PROBE_PARENT -> probeParent(branch, layout, probe);
+      case ORDERING_LOCK ->
+          participant.getLockTable().acquire(branch, probe.getKey(), LockMode.EXCLUSIVE, branch)
+              != null;
+      default -> throw new IllegalArgumentException(probe.getType() + " is no probe");
+    };
   }
 
   /** Locks the value like a lookup, but locks and reads no row (R162). */

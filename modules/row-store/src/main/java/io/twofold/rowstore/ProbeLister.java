@@ -31,6 +31,7 @@ final class ProbeLister {
   private final TableLayouts layouts;
   private final List<Probe> probes = new ArrayList<>();
   private final Set<ByteKey> listedCommands = new HashSet<>();
+  private @Nullable Probe orderingLock;
   private @Nullable String refusal;
 
   /** The command that last set an entry of an enforced index, or deleted a referenced row. */
@@ -64,7 +65,7 @@ final class ProbeLister {
       branch.refuse(new TransactionError(ErrorCode.UNAVAILABLE, refusal));
       return null;
     }
-    return Probe.encodeReport(catalog.version(), probes);
+    return Probe.encodeReport(catalog.version(), probes, orderingLock);
   }
 
   private void addEntryProbes(TableLayout layout, byte[] entryKey, int operationIndex) {
@@ -82,6 +83,10 @@ final class ProbeLister {
           operationIndex,
           index.findRoutingKey(values),
           ProbeExecution.encodeValueProbe(valueKey, IndexKeys.toRowKey(entryKey)));
+      if (orderingLock == null) {
+        orderingLock =
+            new Probe(operationIndex, valueKey, ProbeExecution.encodeOrderingLock(valueKey));
+      }
     }
     String parentName = index.getDefinition().parentTable();
     if (parentName == null) {

@@ -46,7 +46,9 @@ final class RowCommand {
     LIST_PROBES,
     /** The arguments of both are those of {@link ProbeExecution}. */
     PROBE_VALUE,
-    PROBE_PARENT;
+    PROBE_PARENT,
+    /** Only locks its key, which names no stored record. */
+    ORDERING_LOCK;
 
     boolean addsData() {
       return this == ADD || this == WRITE || this == EXPRESSION_UPDATE || this == BOUNDED_ADD;
@@ -248,7 +250,9 @@ final class RowCommand {
   }
 
   boolean isProbe() {
-    return getType() == Type.PROBE_VALUE || getType() == Type.PROBE_PARENT;
+    return getType() == Type.PROBE_VALUE
+        || getType() == Type.PROBE_PARENT
+        || getType() == Type.ORDERING_LOCK;
   }
 
   /** Returns whether the command's effect depends on the stored row. */
@@ -260,7 +264,7 @@ final class RowCommand {
     return switch (getType()) {
       case ADD -> hasOnlyIntegers() ? LockMode.ESCROW : LockMode.EXCLUSIVE;
       case GET -> openArguments().readBoolean() ? LockMode.EXCLUSIVE : LockMode.SHARED;
-      case WRITE, DELETE, EXPRESSION_UPDATE, BOUNDED_ADD -> LockMode.EXCLUSIVE;
+      case WRITE, DELETE, EXPRESSION_UPDATE, BOUNDED_ADD, ORDERING_LOCK -> LockMode.EXCLUSIVE;
       case CHECK, SCAN, REVERSE_SCAN, LIST_PROBES, PROBE_VALUE -> LockMode.SHARED;
       case PROBE_PARENT -> LockMode.ESCROW;
     };

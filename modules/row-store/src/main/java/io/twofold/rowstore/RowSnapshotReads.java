@@ -28,7 +28,8 @@ public final class RowSnapshotReads {
           BOUNDED_ADD,
           LIST_PROBES,
           PROBE_VALUE,
-          PROBE_PARENT ->
+          PROBE_PARENT,
+          ORDERING_LOCK ->
           throw new IllegalArgumentException("a snapshot is read-only");
     };
   }

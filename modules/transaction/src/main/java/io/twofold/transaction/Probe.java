@@ -15,22 +15,35 @@ import org.jspecify.annotations.Nullable;
  * @param command has no result, and is rejected if the constraint is violated
  */
 public record Probe(int operationIndex, byte @Nullable [] routingKey, byte[] command) {
-  /** The probes of one shard, whose commands need {@code catalogVersion}. */
-  public record Report(long catalogVersion, List<Probe> probes) {}
+  /**
+   * The probes of one shard, whose commands need {@code catalogVersion}.
+   *
+   * @param orderingLock takes an exclusive lock that is equal for all claims of one of the values
+   *     (R167). It has a {@link #routingKey}.
+   */
+  public record Report(long catalogVersion, List<Probe> probes, @Nullable Probe orderingLock) {}
 
   /** Returns the result of a command that {@link BoundOperation#requestProbes} has named. */
   public static byte[] encodeReport(long catalogVersion, List<Probe> probes) {
+    return encodeReport(catalogVersion, probes, null);
+  }
+
+  /** Like the other {@code encodeReport}, with a {@link Report#orderingLock}. */
+  public static byte[] encodeReport(
+      long catalogVersion, List<Probe> probes, @Nullable Probe orderingLock) {
     return probes.isEmpty()
         ? CommandResults.EMPTY
         : new ByteWriter()
             .writeVarint(catalogVersion)
             .writeList(probes, Probe::encode)
+            .writeOptional(orderingLock, Probe::encode)
             .toByteArray();
   }
 
   public static Report decodeReport(byte[] result) {
     ByteReader reader = new ByteReader(result);
-    return new Report(reader.readVarint(), reader.readList(Probe::decode));
+    return new Report(
+        reader.readVarint(), reader.readList(Probe::decode), reader.readOptional(Probe::decode));
   }
 
   private void encode(ByteWriter writer) {

@@ -90,7 +90,7 @@ final class ConstrainedRows {
     Map<String, Value> key = toKey(random.applyAsInt(ROW_COUNT));
     Value code = drawValue(random, CODE_COUNT);
     Value owner = drawValue(random, ROW_COUNT);
-    return switch (random.applyAsInt(8)) {
+    return switch (random.applyAsInt(10)) {
       case 0, 1 -> new Operation.RowDelete(table, key);
       case 2 -> new Operation.RowUpdate(table, key, Map.of("owner", owner));
       case 3 ->

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  */
 final class ConstraintClient {
   private static final int RACER_COUNT = 3;
-  private static final int MAX_ROUND_DELAY_MS = 120;
+  private static final int MAX_ROUND_DELAY_MS = 60;
   private static final int MAX_ADDITION_DELAY_MS = 500;
   private static final int ADDITION_TIMEOUT_MS = 5_000;
   private static final int POLL_INTERVAL_MS = 20;
@@ -148,7 +148,7 @@ final class ConstraintClient {
 
   private List<Operation> drawWrites() {
     return Stream.generate(() -> ConstrainedRows.drawWrite(session::drawInt))
-        .limit(1 + session.drawInt(3))
+        .limit(1 + session.drawInt(1 + session.drawInt(3)))
         .toList();
   }
 

@@ -4,6 +4,7 @@ import static io.twofold.model.ErrorCode.ALREADY_EXISTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
@@ -28,6 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Unique indexes across shards: their probes (R160 to R162) and their addition (R164). */
 final class UniqueIndexTest extends ConstrainedCluster {
+  private static final int CLAIM_COUNT = 32;
+
   /** R160 and R161. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
@@ -70,18 +73,20 @@ final class UniqueIndexTest extends ConstrainedCluster {
         .isEqualTo(TransactionError.NO_OPERATION);
   }
 
-  /** R162. */
+  /** R162 and R167. */
   @Test
   void oneOfManyConcurrentClaimsCommits() {
     createTables();
     cluster.changeSchema(UNIQUE_PLATE);
 
     List<CompletableFuture<Reply>> claims =
-        LongStream.range(0, 16).mapToObj(id -> submit(createId(), putCar(id, 1))).toList();
+        LongStream.range(0, CLAIM_COUNT).mapToObj(id -> submit(createId(), putCar(id, 1))).toList();
 
     assertThat(claims.stream().map(claim -> waitFor(claim).status()))
         .containsOnly(Status.COMMITTED, Status.ABORTED)
         .containsOnlyOnce(Status.COMMITTED);
+    MeterRegistry meters = getLeader(COORDINATOR).machine().runtime().meters();
+    assertThat(meters.counter("twofold.coordinator.retries").count()).isLessThan(2 * CLAIM_COUNT);
   }
 
   /** R162: the entry of a decided claim is only in a prepare record. */

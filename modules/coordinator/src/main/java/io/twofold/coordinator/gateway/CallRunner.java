@@ -55,7 +55,8 @@ final class CallRunner {
     this.binder = new RequestBinder(codec, context.foundingMap(), context.router());
     this.responder = new CallResponder(codec, context.meters());
     this.refresher =
-        new CatalogRefresher(timerLoop, context.catalog(), catalogFetcher, responder, this::rerun);
+        new CatalogRefresher(
+            timerLoop, context.router(), context.catalog(), catalogFetcher, responder, this::rerun);
     this.idChecker = new IdChecker(timerLoop, context, router, responder, refresher);
     this.replyDecoder =
         new ReplyDecoder(

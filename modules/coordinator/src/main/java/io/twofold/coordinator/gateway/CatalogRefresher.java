@@ -7,7 +7,9 @@ import io.twofold.api.wire.RequestView;
 import io.twofold.coordinator.Coordinator;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.model.Catalog;
+import io.twofold.model.ShardId;
 import io.twofold.model.Status;
+import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +25,7 @@ import java.util.function.Supplier;
  */
 record CatalogRefresher(
     EventLoop timerLoop,
+    ShardRouter router,
     Supplier<Catalog> localCatalog,
     Supplier<CompletableFuture<Catalog>> catalogFetcher,
     CallResponder responder,
@@ -32,6 +35,8 @@ record CatalogRefresher(
 
   /** Lets a request with a short timeout still get INVALID, or the results of its commit. */
   private static final int MIN_FETCH_TIMEOUT_MS = 1_000;
+
+  private static final int LEADER_POLL_INTERVAL_MS = 100;
 
   /** Returns whether the request has a write that could precede its schema in the feed. */
   static boolean hasPendingChange(RequestView request, Catalog catalog) {
@@ -114,6 +119,21 @@ record CatalogRefresher(
             () ->
                 fetch.completeExceptionally(
                     new TimeoutException("the metadata shard did not answer within timeout_ms")));
-    var _ = fetch.whenComplete((_, _) -> timerLoop.execute(timer::cancel));
+    Cancellable poller =
+        timerLoop.scheduleRepeating(LEADER_POLL_INTERVAL_MS, () -> failIfLeaderless(fetch));
+    var _ =
+        fetch.whenComplete(
+            (_, _) -> {
+              timerLoop.execute(timer::cancel);
+              timerLoop.execute(poller::cancel);
+            });
+  }
+
+  /** As for any other shard, so that the client can turn to a node that reaches the cluster. */
+  private void failIfLeaderless(CompletableFuture<Catalog> fetch) {
+    if (router.getAvailability(ShardId.METADATA) == ShardRouter.Availability.UNAVAILABLE) {
+      fetch.completeExceptionally(
+          new TimeoutException("the metadata shard has no reachable leader"));
+    }
   }
 }

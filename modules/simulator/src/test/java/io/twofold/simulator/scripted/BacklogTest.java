@@ -9,6 +9,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
+import io.twofold.model.Role;
 import io.twofold.model.Status;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
@@ -157,6 +158,18 @@ class BacklogTest extends ScriptedCluster {
     world.runFor(150);
     leader.machine().resume();
     world.runFor(100);
+
+    assertThat(read).isCompletedWithValueMatching(reply -> reply.status() == Status.RETRY);
+  }
+
+  @Test
+  void nodeThatReachesNoMetadataLeaderRefusesLongBeforeTheTimeout() {
+    startCluster(StoreKind.ROWS);
+    Host unadded = cluster.startJoiningHost(List.of(Role.COORDINATOR));
+    world.runFor(2_500);
+
+    CompletableFuture<Reply> read = submitTo(unadded, first.read());
+    world.runFor(200);
 
     assertThat(read).isCompletedWithValueMatching(reply -> reply.status() == Status.RETRY);
   }

@@ -123,7 +123,7 @@ public final class ExternalDocumentStore
     this.planner = new PatchPlanner(this, worker, windows);
     this.scanner = new KeyScanner(this, changes, collections);
     this.entries =
-        new ShardEntries(log, this, worker, catalog, Versions.getFirstVersion(log.term()));
+        new ShardEntries(log, this, null, worker, catalog, Versions.getFirstVersion(log.term()));
     WriteBehind.Options options =
         new WriteBehind.Options(
             MIN_FLUSH_DELAY_MS,

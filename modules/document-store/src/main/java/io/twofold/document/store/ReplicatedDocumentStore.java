@@ -131,7 +131,8 @@ public final class ReplicatedDocumentStore
     this.firstVersion = Versions.getFirstVersion(epoch);
     this.absentVersions = new AbsentVersions(records.loop(), firstVersion);
     this.deletions = new RecentDeletions(records.loop(), firstVersion);
-    this.entries = new ShardEntries(records, this, worker, catalog, firstVersion);
+    this.entries =
+        new ShardEntries(records, this, new BodyScanner(records), worker, catalog, firstVersion);
   }
 
   /** Claims a new epoch and loads the attachments, then passes the store to {@code callback}. */

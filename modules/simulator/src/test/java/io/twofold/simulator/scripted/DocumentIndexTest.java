@@ -19,6 +19,8 @@ import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
 import io.twofold.transaction.ParticipantRequest;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -231,6 +233,39 @@ final class DocumentIndexTest extends IndexedCollectionCluster {
     assertThat(call(createCommit(reader, first.read())).status()).isEqualTo(Status.RETRY);
     assertThat(call(new Request.OneShot(null, List.of(ALL))).error().code())
         .isEqualTo(ErrorCode.UNKNOWN_INDEX);
+  }
+
+  @Test
+  void buildReadsDocumentsOfEverySize() {
+    startCluster(Deployment.BUILT_IN);
+    List<String> keys = new ArrayList<>();
+    for (int size : new int[] {10, 200_000, 200_000, 10, 400_000, 10, 10, 400_000}) {
+      String key = "t" + keys.size();
+      commit(
+          putTrip(key, keys.size()),
+          new Operation.DocumentAppend(
+              COLLECTION, key, "/readings", '"' + "x".repeat(size) + '"', false));
+      keys.add(key);
+    }
+
+    cluster.changeSchema(ADDITION);
+
+    assertThat(listKeys(ALL, null)).isEqualTo(keys);
+  }
+
+  @Test
+  void expiredDocumentReleasesItsEntry() {
+    startCluster(Deployment.BUILT_IN);
+    cluster.changeSchema(ADDITION);
+    commit(putTrip(key0, 1));
+    cluster.changeSchema(SchemaChange.SetExpiry.ofCollection(COLLECTION, Duration.ofSeconds(5)));
+    cluster.waitUntil(
+        "the document expires", 120_000, () -> world.getCounter("twofold.expiry.deleted") >= 3);
+    world.runFor(100);
+
+    beginWith(ID, putTrip(key0, 2));
+
+    assertThat(getKeys(call(createOneShot(null, SHORT_TIMEOUT_MS, lookUpDriver(1))))).isEmpty();
   }
 
   /** R115. */

@@ -1,6 +1,7 @@
 package io.twofold.document.store.index;
 
 import io.twofold.document.json.JsonTree;
+import io.twofold.document.store.BodyScanner;
 import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.Document;
 import io.twofold.document.store.DocumentKeys;
@@ -26,6 +27,7 @@ final class DocumentIndexSource implements IndexBuilder.Source {
   private static final int CONCURRENT_READ_COUNT = 32;
 
   private final DocumentStore store;
+  private final @Nullable BodyScanner bodyScanner;
   private final BodyWorker worker;
   private final DocumentIndex index;
   private final ByteKey firstKey;
@@ -39,8 +41,13 @@ final class DocumentIndexSource implements IndexBuilder.Source {
 
   private boolean isPolling;
 
-  DocumentIndexSource(DocumentStore store, BodyWorker worker, DocumentIndex index) {
+  DocumentIndexSource(
+      DocumentStore store,
+      @Nullable BodyScanner bodyScanner,
+      BodyWorker worker,
+      DocumentIndex index) {
     this.store = store;
+    this.bodyScanner = bodyScanner;
     this.worker = worker;
     this.index = index;
     this.firstKey = DocumentKeys.encode(index.collectionId(), "");
@@ -97,11 +104,37 @@ final class DocumentIndexSource implements IndexBuilder.Source {
 
   @Override
   public void readPage(byte[] fromKey, int maxCount, Consumer<IndexBuilder.Page> onRead) {
-    listKeys(
-        new ByteKey(fromKey),
-        DocumentStore.KeyFilter.WITH_BODY,
-        maxCount,
-        keys -> new PageRead(keys, onRead).readFrom(0));
+    if (bodyScanner == null) {
+      listKeys(
+          new ByteKey(fromKey),
+          DocumentStore.KeyFilter.WITH_BODY,
+          maxCount,
+          keys -> new PageRead(keys, keys, new ArrayList<>(), onRead).readFrom(0));
+    } else {
+      bodyScanner.scanBodies(
+          new ByteKey(fromKey),
+          maxCount,
+          bodies ->
+              worker.run(
+                  Long.MAX_VALUE, () -> indexBodies(bodies, onRead), read -> read.readFrom(0)));
+    }
+  }
+
+  /** Runs on a worker, and returns the read of the bodies that the scan has omitted. */
+  private PageRead indexBodies(List<BodyScanner.Body> bodies, Consumer<IndexBuilder.Page> onRead) {
+    List<ByteKey> unreadKeys = new ArrayList<>();
+    List<byte[]> entryKeys = new ArrayList<>();
+    for (BodyScanner.Body scanned : bodies) {
+      JsonTree body = scanned.decodeBody();
+      ByteKey entryKey = body == null ? null : index.findEntry(scanned.key(), body);
+      if (body == null) {
+        unreadKeys.add(scanned.key());
+      } else if (entryKey != null) {
+        entryKeys.add(entryKey.bytes());
+      }
+    }
+    return new PageRead(
+        bodies.stream().map(BodyScanner.Body::key).toList(), unreadKeys, entryKeys, onRead);
   }
 
   private void listKeys(
@@ -116,15 +149,23 @@ final class DocumentIndexSource implements IndexBuilder.Source {
         keys -> onListed.accept(keys.stream().filter(key -> key.compareTo(endKey) < 0).toList()));
   }
 
+  /** Completes a page by a get of each unread document. */
   private final class PageRead {
     private final String readPath = index.getReadPath();
     private final List<ByteKey> keys;
+    private final List<ByteKey> unreadKeys;
     private final Consumer<IndexBuilder.Page> onRead;
-    private final List<byte[]> entryKeys = new ArrayList<>();
+    private final List<byte[]> entryKeys;
     private boolean hasLostBody;
 
-    PageRead(List<ByteKey> keys, Consumer<IndexBuilder.Page> onRead) {
+    PageRead(
+        List<ByteKey> keys,
+        List<ByteKey> unreadKeys,
+        List<byte[]> entryKeys,
+        Consumer<IndexBuilder.Page> onRead) {
       this.keys = keys;
+      this.unreadKeys = unreadKeys;
+      this.entryKeys = entryKeys;
       this.onRead = onRead;
     }
 
@@ -133,13 +174,13 @@ final class DocumentIndexSource implements IndexBuilder.Source {
         onRead.accept(
             new IndexBuilder.Page(
                 List.of(), keys.getFirst().bytes(), "a document " + Document.LOST_BODY_MESSAGE));
-      } else if (fromIndex == keys.size()) {
+      } else if (fromIndex == unreadKeys.size()) {
         byte[] nextKey = keys.isEmpty() ? null : DocumentKeys.getSuccessor(keys.getLast()).bytes();
         onRead.accept(new IndexBuilder.Page(entryKeys, nextKey, null));
       } else {
-        int toIndex = Math.min(keys.size(), fromIndex + CONCURRENT_READ_COUNT);
+        int toIndex = Math.min(unreadKeys.size(), fromIndex + CONCURRENT_READ_COUNT);
         Countdown.runAll(
-            keys.subList(fromIndex, toIndex),
+            unreadKeys.subList(fromIndex, toIndex),
             this::readDocument,
             () -> worker.loop().execute(() -> readFrom(toIndex)));
       }

@@ -1,5 +1,6 @@
 package io.twofold.document.store.index;
 
+import io.twofold.document.store.BodyScanner;
 import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The index entries of one document shard, for one term. It follows the catalog of its node. */
 public final class ShardEntries {
@@ -27,6 +29,7 @@ public final class ShardEntries {
 
   private final ReplicatedStore records;
   private final DocumentStore documents;
+  private final @Nullable BodyScanner bodyScanner;
   private final BodyWorker worker;
   private final Supplier<Catalog> catalog;
   private final WrittenCatalogVersion writtenCatalogVersion;
@@ -35,15 +38,20 @@ public final class ShardEntries {
   private final RecentDeletions removals;
   private IndexDirectory directory = IndexDirectory.EMPTY;
 
-  /** {@code firstVersion} is above every version of an earlier instance. */
+  /**
+   * {@code bodyScanner} is null for an external database. {@code firstVersion} is above every
+   * version of an earlier instance.
+   */
   public ShardEntries(
       ReplicatedStore records,
       DocumentStore documents,
+      @Nullable BodyScanner bodyScanner,
       BodyWorker worker,
       Supplier<Catalog> catalog,
       long firstVersion) {
     this.records = records;
     this.documents = documents;
+    this.bodyScanner = bodyScanner;
     this.worker = worker;
     this.catalog = catalog;
     this.writtenCatalogVersion =
@@ -160,7 +168,7 @@ public final class ShardEntries {
         builder.addBuild(
             index.getPrefix(),
             DocumentKeys.encode(index.collectionId(), "").bytes(),
-            () -> new DocumentIndexSource(documents, worker, index));
+            () -> new DocumentIndexSource(documents, bodyScanner, worker, index));
       }
     }
   }

@@ -102,6 +102,21 @@ final class ConstrainedRows {
     };
   }
 
+  /** Returns writes that are each valid after {@link #listResets}, and invalid together. */
+  static List<Operation> drawConflictingPair(IntUnaryOperator random) {
+    int id = random.applyAsInt(ROW_COUNT);
+    Map<String, Value> otherKey = toKey((id + 1 + random.applyAsInt(ROW_COUNT - 1)) % ROW_COUNT);
+    Map<String, Value> values = new TreeMap<>(Map.of("code", Value.of(0), "owner", Value.of(id)));
+    String table = random.applyAsInt(2) == 0 ? OWNERS : ITEMS;
+    return random.applyAsInt(3) == 0
+        ? List.of(
+            new Operation.RowPut(ITEMS, otherKey, values),
+            new Operation.RowDelete(OWNERS, toKey(id)))
+        : List.of(
+            new Operation.RowPut(table, otherKey, values),
+            new Operation.RowPut(table, toKey(id), values));
+  }
+
   /** Applies a result of {@link #drawWrite}, and returns false if it needs an absent row. */
   boolean applyWrite(Operation write) {
     Map<Long, Map<String, Value>> table = getRows(((Operation.RowOperation) write).table());

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 final class ConstraintClient {
   private static final int RACER_COUNT = 3;
   private static final int MAX_ROUND_DELAY_MS = 60;
-  private static final int MAX_ADDITION_DELAY_MS = 500;
+  private static final int MAX_ADDITION_DELAY_MS = 200;
   private static final int ADDITION_TIMEOUT_MS = 5_000;
   private static final int POLL_INTERVAL_MS = 20;
 
@@ -76,17 +76,25 @@ final class ConstraintClient {
       return;
     }
     // Writes are rare while violations would keep undoing an addition.
-    int racerCount = addedCount == ConstrainedRows.CONSTRAINTS.size() ? RACER_COUNT : 1;
+    int racerCount =
+        addedCount == ConstrainedRows.CONSTRAINTS.size() ? RACER_COUNT : session.drawInt(4) / 3;
     for (int count = 0; count < racerCount && runningCount < 2 * RACER_COUNT; count++) {
       runningCount++;
       Runnable onFinished = () -> readRows(() -> runningCount--);
       switch (session.drawInt(6)) {
         case 0 -> runInteractive(ConstrainedRows.READS, onFinished);
         case 1 -> runInteractive(drawWrites(), onFinished);
+        case 2 -> sendOneShot(ConstrainedRows.listResets(), _ -> sendConflictingPair(onFinished));
         default -> sendOneShot(drawWrites(), reply -> recordOutcome(reply, onFinished));
       }
     }
     session.schedule(session.drawInt(MAX_ROUND_DELAY_MS), this::startRound);
+  }
+
+  private void sendConflictingPair(Runnable onFinished) {
+    List<Operation> writes = ConstrainedRows.drawConflictingPair(session::drawInt);
+    sendOneShot(writes.subList(0, 1), reply -> recordOutcome(reply, () -> readRows(() -> {})));
+    sendOneShot(writes.subList(1, 2), reply -> recordOutcome(reply, onFinished));
   }
 
   private void runInteractive(List<Operation> firstStep, Runnable onFinished) {

@@ -100,12 +100,13 @@ final class UniqueIndexTest extends ConstrainedCluster {
     pauseLeader(SHARD_0);
 
     CompletableFuture<Reply> claim = submit(ID, putCar(id1, 1));
+    world.runFor(200);
     commits.release();
 
     requireAbort(ALREADY_EXISTS, waitFor(claim));
   }
 
-  /** R160: a group would commit both, since its last member removes the duplicate. */
+  /** R160: the final state of a group of these writes would have no duplicate. */
   @Test
   void concurrentWritesOfOneRowAreCheckedSeparately() {
     createTables();

@@ -62,10 +62,12 @@ public final class DatabaseReachability {
     return reachableDatabases;
   }
 
-  public void onHeartbeatInterval(long nowMs, List<Report> ownReports) {
+  public void onHeartbeatInterval(long nowMs, List<Report> localReports) {
+    List<Report> ownReports = localReports.stream().filter(this::isInShardMap).toList();
     List<Report> peerReports =
         peers.listHeartbeatsExcept(nodeId).stream()
             .flatMap(peer -> peer.databases().stream())
+            .filter(this::isInShardMap)
             .toList();
     Set<ShardId> failingDatabases =
         Stream.concat(
@@ -86,6 +88,11 @@ public final class DatabaseReachability {
       retryTimeMs = nowMs + RETRY_DELAY_MS;
     }
     isCutOff = nowMs < retryTimeMs;
+  }
+
+  /** A peer reports the new shard of a split before this node's catalog has it. */
+  private boolean isInShardMap(Report report) {
+    return report.shard().index() < shardMap.get().getShardCount(report.shard().role());
   }
 
   /** A start or a load is no failure, and a new leader would begin it again. */

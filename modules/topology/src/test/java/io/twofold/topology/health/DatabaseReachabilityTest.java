@@ -48,6 +48,13 @@ final class DatabaseReachabilityTest {
   }
 
   @Test
+  void reportOfAShardThatTheShardMapLacksIsIgnored() {
+    Heartbeat child = createHeartbeat(false, createReports(8, REFUSED), true);
+
+    assertThat(isCutOffWith(REFUSED, SERVING, child)).isTrue();
+  }
+
+  @Test
   void nodeHandsOverIfItLeadsAllShardsOfItsDatabase() {
     assertThat(isCutOffWith(REFUSED, FOLLOWER)).isTrue();
   }

@@ -1,5 +1,6 @@
 package io.twofold.archive.driver;
 
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.archive.ArchiveTarget;
@@ -152,11 +153,19 @@ final class PointWriter {
   private CompletableFuture<?> extendChains(LogCut cut) {
     long newChainId =
         lastTimeMs * CHAIN_IDS_PER_MS + context.loop().random().nextInt(CHAIN_IDS_PER_MS);
-    return CompletableFuture.allOf(
-            cut.positions().stream()
-                .map(position -> getProgress(position.shard()).chain.extendTo(position, newChainId))
-                .toArray(CompletableFuture<?>[]::new))
-        .whenComplete((_, _) -> onChainsExtended(cut));
+    // All uploads at once would take the nodes' cores and disks from the commits for a moment.
+    List<LogCut.ShardPosition> positions = new ArrayList<>(cut.positions());
+    Collections.shuffle(positions, context.loop().random());
+    long spreadMs = context.loop().getLimit(ArchiveDriver.POINT_INTERVAL_MS) / 2;
+    CompletableFuture<?>[] uploads = new CompletableFuture<?>[positions.size()];
+    for (int index = 0; index < uploads.length; index++) {
+      LogCut.ShardPosition position = positions.get(index);
+      CompletableFuture<Boolean> due = new CompletableFuture<>();
+      context.loop().schedule(spreadMs * index / uploads.length, () -> due.complete(true));
+      uploads[index] =
+          due.thenCompose(_ -> getProgress(position.shard()).chain.extendTo(position, newChainId));
+    }
+    return CompletableFuture.allOf(uploads).whenComplete((_, _) -> onChainsExtended(cut));
   }
 
   private void onChainsExtended(LogCut cut) {

@@ -1,6 +1,6 @@
 package io.twofold.archive.driver;
 
-import java.util.Collections;
+import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.archive.ArchiveTarget;
@@ -154,8 +154,8 @@ final class PointWriter {
     long newChainId =
         lastTimeMs * CHAIN_IDS_PER_MS + context.loop().random().nextInt(CHAIN_IDS_PER_MS);
     // All uploads at once would take the nodes' cores and disks from the commits for a moment.
-    List<LogCut.ShardPosition> positions = new ArrayList<>(cut.positions());
-    Collections.shuffle(positions, context.loop().random());
+    List<LogCut.ShardPosition> positions =
+        cut.positions().stream().sorted(Comparator.comparingInt(position -> position.shard().index())).toList();
     long spreadMs = context.loop().getLimit(ArchiveDriver.POINT_INTERVAL_MS) / 2;
     CompletableFuture<?>[] uploads = new CompletableFuture<?>[positions.size()];
     for (int index = 0; index < uploads.length; index++) {

@@ -1,5 +1,6 @@
 package io.twofold.archive.upload;
 
+import io.twofold.runtime.Cancellable;
 import io.twofold.archive.BlockingTask;
 import io.twofold.archive.PolledJob;
 import io.twofold.archive.format.ChainEnd;
@@ -25,11 +26,15 @@ final class SegmentUploader {
   static final InternalLimit MAX_SEGMENT_BYTES =
       new InternalLimit("archive_segment_bytes", 8 << 20, 4 << 10);
 
+  /** After this long without an upload, the archive has stopped or uses another replica. */
+  private static final int PIN_TIMEOUT_MS = 10_000;
+
   private final NodeUploader node;
   private final LocalReplica replica;
   private final GroupLog log;
   private final ByteWindow.Share memory;
   private final PolledJob<Message> job;
+  private Cancellable unpinTimer = () -> {};
 
   SegmentUploader(NodeUploader node, LocalReplica replica) {
     this.node = node;
@@ -38,6 +43,7 @@ final class SegmentUploader {
     this.memory = node.segmentWindow.openShare(replica.getLoop(), Long.MAX_VALUE);
     this.job = new PolledJob<>(replica.getLoop());
     replica.onStop(memory::close);
+    replica.onStop(() -> unpinTimer.cancel());
   }
 
   /** The key omits {@code maxIndex}, so that a slow upload still counts after the next cut. */
@@ -70,11 +76,28 @@ final class SegmentUploader {
     return entries
         .thenCompose(
             read ->
-                BlockingTask.<Message>submit(
+                BlockingTask.submit(
                     node.segmentWorker,
                     replica.getLoop(),
                     () -> putSegment(request, read, maxIndex)))
-        .whenComplete((_, _) -> memory.releaseBytes(byteCount));
+        .whenComplete(
+            (result, _) -> {
+              memory.releaseBytes(byteCount);
+              if (result != null) {
+                pinUnarchivedEntries(result.end().getIndex());
+              }
+            })
+        .thenApply(result -> result);
+  }
+
+  /**
+   * The log bypasses the page cache. Reading a point's entries back would load every replica's
+   * recent entries at once, and the log's syncs would wait for the disk.
+   */
+  private void pinUnarchivedEntries(long endIndex) {
+    log.pinCache(endIndex);
+    unpinTimer.cancel();
+    unpinTimer = replica.getLoop().schedule(PIN_TIMEOUT_MS, () -> log.pinCache(Long.MAX_VALUE));
   }
 
   /** Returns the size of a read that reaches {@code minIndex}, unless {@code maxIndex} is lower. */

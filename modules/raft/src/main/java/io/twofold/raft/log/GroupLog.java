@@ -60,6 +60,12 @@ public interface GroupLog {
   void evictCache(long index);
 
   /**
+   * Keeps the entries from {@code index} on in memory despite {@link #evictCache}, while they fit
+   * the group's share of the cache. {@link Long#MAX_VALUE} ends that.
+   */
+  void pinCache(long index);
+
+  /**
    * Signals that a durable checkpoint covers entries up to {@code index}. The log discards them,
    * raising the base index, when it needs the space; until then they serve lagging replicas.
    */

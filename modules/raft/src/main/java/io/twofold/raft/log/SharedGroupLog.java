@@ -43,6 +43,7 @@ final class SharedGroupLog implements GroupLog {
   private long syncedWriteCount;
   private long evictableIndex;
   private long releasedIndex;
+  private long pinnedIndex = Long.MAX_VALUE;
   private long retainedPosition;
   private long reclaimPosition;
 
@@ -189,6 +190,12 @@ final class SharedGroupLog implements GroupLog {
   }
 
   @Override
+  public void pinCache(long index) {
+    pinnedIndex = index;
+    trimCache();
+  }
+
+  @Override
   public void release(long index) {
     releasedIndex = Math.max(releasedIndex, Math.min(index, getLastIndex()));
     compact();
@@ -323,7 +330,7 @@ final class SharedGroupLog implements GroupLog {
   private void trimCache() {
     for (LogEntry oldest = cache.peekOldest(); oldest != null; oldest = cache.peekOldest()) {
       boolean needed =
-          oldest.index() > evictableIndex && cache.getByteCount() <= log.getCacheSizePerGroup();
+          (oldest.index() > evictableIndex || oldest.index() >= pinnedIndex) && cache.getByteCount() <= log.getCacheSizePerGroup();
       if (needed || entries.getPosition(oldest.index()) < 0) {
         return;
       }

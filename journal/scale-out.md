@@ -228,3 +228,25 @@ the suspect by location only, and it may amplify a backlog that began elsewhere.
 **Question.** Credits, the newest-first client and deadlock probes have run only on loopback. Their windows follow measured delays, which one machine cannot give 36 coordinator
 shards at 1,000,000 check-ins a second: it saturates at a third of that. Does that rate hold for 5 minutes on 24 machines at a p99 of 100 ms, does a vote still take 22 ms
 over a network of 3 ms, and does a slow machine still make leaders move? The target names 24 machines, and the rate needs five generators.
+
+All runs were at `78a6603e`, on one set of machines with 5,000,000 vehicles, and passed their audits. Steal is in cores, for the worst server.
+
+| Run | Warm-up, s | Seconds | Failed | p50 | p99 | Row vote, document vote, decision: mean ms | Handovers | Steal |
+|---|--:|--:|--:|--:|--:|---|--:|--:|
+| First | 60 | 60 | 0 | 35 | 134 | 16, 16, 11 | 17 | 2.4 |
+| Second, on the same cluster | 30 | 300 | 0.7% | 41 | 639 | 21, 24, 12 | 264 | 1.2 |
+| A new cluster, with the variants below | 60 | 315 | 1.0% | 46 | 1,114 | 24, 24, 11 | 138 | 4.5 in one phase |
+
+So credits and probes carry the rate, at 2 to 4.4 busy cores on a server. The median fell from the 54 to 69 ms of 0.3.0, on other machines. Most calm seconds had a p99 of 55 to 100 ms.
+The second run began with a backlog of 36 s, and had another of 18 s. Leaders moved dozens of times during both, and each new row leader read its rows from the disk.
+
+My guess was that these moves caused the backlogs. The third run changed every 35 s what a node reports as its utilization: the last 0.5 s as now, a mean of 10 s, or nothing, which stops all shedding.
+
+| Reported | Median of the seconds' p99, ms | Steal of all servers, cores | Handovers |
+|---|---|---|---|
+| Nothing | 3,228; 84; 204 | 13.6; 7.0; 7.6 | 0; 4; 6 |
+| The last 0.5 s | 893; 142; 82 | 11.9; 10.6; 9.5 | 64; 42; 2 |
+| The mean | 717; 76; 397 | 13.4; 6.7; 13.0 | 20; 0; 0 |
+
+The guess was wrong: the tail follows the steal, and is no better without shedding. So the rule stays. A backlog carries over into the next phase, so the variants cannot be ranked.
+A backlog also raises the deadlocks between check-ins of one vehicle, from 290 a second to over 1,200 on average, which was not examined.

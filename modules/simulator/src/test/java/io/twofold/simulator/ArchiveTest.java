@@ -115,6 +115,20 @@ class ArchiveTest {
   }
 
   @Test
+  void currentArchiveReadsNoEntryFromTheDisk() {
+    startArchive("14d");
+    trial.awaitNextPoint();
+    trial.awaitNextPoint();
+    long readCount = world.getCounter("twofold.log.disk.reads");
+    long byteCount = world.getCounter("twofold.archive.log.bytes");
+
+    world.runFor(6_000);
+
+    assertThat(world.getCounter("twofold.archive.log.bytes")).isGreaterThan(byteCount);
+    assertThat(world.getCounter("twofold.log.disk.reads")).isEqualTo(readCount);
+  }
+
+  @Test
   void cutWhoseHoldLapsesGivesNoPoint() {
     startArchive("14d");
     delayMarks(COORDINATOR_SHARD, 100);

@@ -1,6 +1,5 @@
 package io.twofold.archive.driver;
 
-import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.archive.ArchiveTarget;
@@ -18,6 +17,7 @@ import io.twofold.topology.split.SplitOrigin;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -155,7 +155,9 @@ final class PointWriter {
         lastTimeMs * CHAIN_IDS_PER_MS + context.loop().random().nextInt(CHAIN_IDS_PER_MS);
     // All uploads at once would take the nodes' cores and disks from the commits for a moment.
     List<LogCut.ShardPosition> positions =
-        cut.positions().stream().sorted(Comparator.comparingInt(position -> position.shard().index())).toList();
+        cut.positions().stream()
+            .sorted(Comparator.comparingInt(position -> position.shard().index()))
+            .toList();
     long spreadMs = context.loop().getLimit(ArchiveDriver.POINT_INTERVAL_MS) / 2;
     CompletableFuture<?>[] uploads = new CompletableFuture<?>[positions.size()];
     for (int index = 0; index < uploads.length; index++) {

@@ -1,6 +1,5 @@
 package io.twofold.archive.upload;
 
-import io.twofold.runtime.Cancellable;
 import io.twofold.archive.BlockingTask;
 import io.twofold.archive.PolledJob;
 import io.twofold.archive.format.ChainEnd;
@@ -13,6 +12,7 @@ import io.twofold.raft.log.GroupLog;
 import io.twofold.raft.log.LogEntry;
 import io.twofold.replication.LocalReplica;
 import io.twofold.runtime.ByteWindow;
+import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.Checksums;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Message;

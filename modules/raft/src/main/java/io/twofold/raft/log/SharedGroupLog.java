@@ -330,7 +330,8 @@ final class SharedGroupLog implements GroupLog {
   private void trimCache() {
     for (LogEntry oldest = cache.peekOldest(); oldest != null; oldest = cache.peekOldest()) {
       boolean needed =
-          (oldest.index() > evictableIndex || oldest.index() >= pinnedIndex) && cache.getByteCount() <= log.getCacheSizePerGroup();
+          (oldest.index() > evictableIndex || oldest.index() >= pinnedIndex)
+              && cache.getByteCount() <= log.getCacheSizePerGroup();
       if (needed || entries.getPosition(oldest.index()) < 0) {
         return;
       }

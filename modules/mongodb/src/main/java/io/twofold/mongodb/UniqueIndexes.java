@@ -1,5 +1,6 @@
 package io.twofold.mongodb;
 
+import com.mongodb.client.MongoDatabase;
 import com.mongodb.MongoCommandException;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.UpdateOptions;
@@ -84,8 +85,9 @@ record UniqueIndexes(MongoConnection connection, String collectionName, BsonBina
                 new BsonDocument("name", new BsonString(index.getName()))
                     .append(flag, BsonBoolean.valueOf(value)))
             .append("writeConcern", MongoConnection.WRITE_CONCERN.asDocument());
-    MongoConnection.requireDurable(
-        connection.getDatabaseForScans().runCommand(command, BsonDocument.class));
+    // Only the conversion to a unique index reads the collection.
+    MongoDatabase database = flag.equals("unique") ? connection.getDatabaseForScans() : connection.database();
+    MongoConnection.requireDurable(database.runCommand(command, BsonDocument.class));
   }
 
   private BsonDocument createFilter() {

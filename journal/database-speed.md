@@ -55,7 +55,7 @@ At that cost, 80,000/s needs 10 cores. A p99 of 25 ms needs most check-ins to sk
 
 Offered 80,000/s, the cluster kept committing 74,000/s. A sudden loss of capacity is still bad. On four shared cores at 2,500/s, four busy loops on mongod's core left it 0.1 cores.
 Commits fell to zero within 6 s, calls timed out, and the lag grew for all 40 s. Admission stops only after 3 s of lag, and by then the backlog is half a minute or more of the remaining capacity.
-With 14 busy loops, the code before these changes did the same. A limit on the backlog that follows the measured flush rate was not tried.
+With 14 busy loops, the code before these changes did the same. [A later entry](database-overload.md) has the fix.
 
 JFR's method tracing of a record class gave `NoSuchFieldError` and then crashed JDK 25.0.3, so the stages of a read were not timed.
 

@@ -1,8 +1,8 @@
 package io.twofold.mongodb;
 
-import com.mongodb.client.MongoDatabase;
 import com.mongodb.MongoCommandException;
 import com.mongodb.client.MongoCollection;
+import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
 import io.twofold.model.TableIndexes;
@@ -86,7 +86,8 @@ record UniqueIndexes(MongoConnection connection, String collectionName, BsonBina
                     .append(flag, BsonBoolean.valueOf(value)))
             .append("writeConcern", MongoConnection.WRITE_CONCERN.asDocument());
     // Only the conversion to a unique index reads the collection.
-    MongoDatabase database = flag.equals("unique") ? connection.getDatabaseForScans() : connection.database();
+    MongoDatabase database =
+        flag.equals("unique") ? connection.getDatabaseForScans() : connection.database();
     MongoConnection.requireDurable(database.runCommand(command, BsonDocument.class));
   }
 

@@ -222,6 +222,10 @@ final class DatabaseSession {
     return isVerified;
   }
 
+  boolean isDatabaseSaturated() {
+    return permit.isContended();
+  }
+
   boolean isWriting() {
     return isWriting;
   }

@@ -21,6 +21,7 @@ public final class FlushLimiter {
   private final List<Permit> running = new ArrayList<>();
 
   private final List<Permit> waiting = new ArrayList<>();
+  private volatile boolean hasWaiter;
   private int limit = MAX_LIMIT;
   private long minDurationMs = Integer.MAX_VALUE;
 
@@ -42,9 +43,11 @@ public final class FlushLimiter {
           waiting.add(this);
         }
         if (running.size() + waiting.indexOf(this) >= limit) {
+          hasWaiter = true;
           return false;
         }
         waiting.remove(this);
+        hasWaiter = !waiting.isEmpty();
         running.add(this);
         startMs = nowMs;
         concurrency = 0;
@@ -74,7 +77,13 @@ public final class FlushLimiter {
       synchronized (FlushLimiter.this) {
         running.remove(this);
         waiting.remove(this);
+        hasWaiter = !waiting.isEmpty();
       }
+    }
+
+    /** Returns whether any of the node's shards waits for its turn. */
+    boolean isContended() {
+      return hasWaiter;
     }
   }
 

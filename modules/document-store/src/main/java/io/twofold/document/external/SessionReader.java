@@ -23,6 +23,11 @@ final class SessionReader {
       new InternalLimit("document_worker_body_bytes", 8 << 20, 1);
 
   private static final long CHECK_INTERVAL_MS = 500;
+  private static final int MIN_UNDEFERRED_KEY_COUNT = 100;
+  private static final long READ_PERIOD_MS = 400;
+
+  /** Exceeds the interval at which the session schedules its calls. */
+  private static final long READ_WINDOW_MS = 40;
 
   private final EventLoop loop;
   private final DatabaseSession session;
@@ -165,7 +170,21 @@ final class SessionReader {
     return hasReads()
         && session.isVerified()
         && !session.hasNewCatalog()
-        && !(needsExclusiveRead && session.isWriting());
+        && !(needsExclusiveRead && session.isWriting())
+        && !defersReads();
+  }
+
+  /**
+   * A call costs as much as dozens of keys in it. So on a saturated database, all shards of a node
+   * send their small reads at the start of the same periods, and share calls.
+   */
+  private boolean defersReads() {
+    return session.isDatabaseSaturated()
+        && !needsExclusiveRead
+        && reads.getKeyCount() < Math.min(MIN_UNDEFERRED_KEY_COUNT, batchSizer.getLimit())
+        && Math.floorMod(loop.nowMs(), READ_PERIOD_MS) >= READ_WINDOW_MS
+        // The repetition of a failed flush reads first, and its collection waits for it.
+        && problems.findAny() == null;
   }
 
   private void sendReads() {

@@ -1,0 +1,10 @@
+# A test's `mongod` lost the reservation of its port
+
+**Symptom.** Once in CI, `mongod` did not return after `MongoClusterTest` had killed it. The next test's cluster failed to start and leaked a node, which halted the JVM.
+
+**Cause.** Not proven, since the failure had no log. A process reserved only its last four port ranges, and each test of that class takes one. So the server's range was free for
+other forks while it was down, and a node's peer port is the first of its range, as `mongod`'s is.
+
+**Fix.** A range stays reserved while a server listens on it. `EmbeddedCluster` closes its nodes if its start fails. Each failure to start or stop a server quotes its log.
+
+**Test.** `PortsTest.rangeStaysReservedWhileItsServerRuns`.

@@ -1,0 +1,36 @@
+# An overloaded database
+
+## Problem
+
+When `mongod` lost most of its CPU, commits stopped for tens of seconds. On four shared cores with 32 document shards, logs of each call showed why:
+
+- All shards flushed at once. The server divides its time evenly, so every transaction passed its timeout of 5 s, its work was lost, and its shard dropped its cache.
+- The reads that followed had up to 500 keys for each shard, and timed out in turn.
+- Admission was on or off: off above 3 s of lag and 500 writes on a shard, until that backlog was flushed.
+
+## Design
+
+| Mechanism | Rule |
+|---|---|
+| `BacklogLimit` | Above 2 s of lag, a shard admits 15 writes for each 16 that it flushes. A faster drain would cost more than a tenth of the goodput, so after a deep fall the lag stays high for minutes. |
+| `FlushLimiter` | A node's shards take turns, with as many flushes at once as end in 750 ms. A fixed two, as in the prototype, would cap `mongod` at six cores. |
+| `BatchSizer` | Reads shrink like writes. Without it, the simulator's twentyfold fall had 17 timeouts, and with it 11. |
+| Deferred reads | While a flush waits, small reads start only every 400 ms. |
+
+Without the first or the second, `DatabaseOverloadTest` fails. Its twentyfold fall still has about 10 s with few commits: the flushes that were running time out once.
+
+## Results on four shared cores
+
+2,500 check-ins a second were offered, and `mongod` ran for 20 ms of each 100, with SIGSTOP between. One run each, on a busy host:
+
+| Code | Commits/s | Documents flushed/s | Aggregations/s | Unflushed writes |
+|---|--:|--:|--:|---|
+| 0.5.0 | about 1,900 | 950 | 3 | 21,600 and rising |
+| The first three mechanisms | about 700 | 650 | | |
+| Reads deferred while the shard's own flush waits | about 900 | 800 | 27 | 5,700 and falling |
+| Reads deferred while any of the node's flushes waits | about 1,100 | 970 | 15 | 8,400 and falling |
+
+So at a fifth of a core, 0.5.0 did not collapse within 40 s, and committed more: it borrowed from a growing backlog, in which more writes to one document merged.
+Its bursts of admission also made large reads, which pacing had turned into a trickle of small ones. That was found only by running the old release on the same load.
+
+With 0.1 cores or less, old and new code both stop. 32 idle shards alone take 0.08 cores. Beside four busy loops, a read of 93 keys yielded 63 times and took seconds for 17 ms of CPU time.

@@ -38,3 +38,18 @@ because the gateway that encodes a lookup's key does not know the store's mappin
 ## Found by the simulator
 
 The version gate read the node's own cluster version, which is 0 just after a start, so `add-index` was INVALID in one of the first 150 seeds. It now asks the metadata, for row constraints too.
+
+Removing each clause of R180 to R185 in turn (eight mutations) failed `DocumentIndexTest` each time.
+
+## The build
+
+These figures are from four shared, saturated cores, with one replica, 300,000 trips and 4,000 check-ins a second, so only their ratio means something.
+
+| Reading the documents | Successive builds (s) |
+|---|---|
+| A get of each: three point reads, through the read cache | 4.7, 3.0, 2.4 |
+| A scan of heads and one of bodies, parsed on a worker | 3.1, 2.6, 2.3, 1.7 |
+
+I expected more, but this data fits the cache, where a get is cheap. The scans stay because they leave the cache to the check-ins. MongoDB and large documents still use gets.
+
+The first `document-index-build` failed its audit with 90,866 violations. The fault was the workload's: it put its trips after the warm-up, over the readings that they already had.

@@ -166,6 +166,9 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
   private Column addDefault(Column column, SqlColumn sql) throws SQLException {
     String expression = sql.defaultExpression();
     if (expression == null) {
+      if (!sql.isNullable() && !stored.keyNames.contains(sql.name())) {
+        stored.requiredNames.add(sql.name());
+      }
       return column;
     }
     if (!column.traits().isOpaque() && CONSTANT.matcher(expression).matches()) {

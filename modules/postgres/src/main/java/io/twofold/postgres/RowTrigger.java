@@ -15,7 +15,8 @@ record RowTrigger(String quotedName, String relation, int type, String state, St
   static final String SKIP_SETTING = "twofold.skips_triggers";
 
   private static final int BEFORE_EACH_ROW = 1 | 2;
-  private static final int ON_DELETE = 8;
+  private static final int ON_INSERT = 4;
+private static final int ON_DELETE = 8;
   private static final int ON_UPDATE = 16;
 
   static List<RowTrigger> queryAll(SqlSession session, String qualifiedName) throws SQLException {
@@ -63,7 +64,9 @@ record RowTrigger(String quotedName, String relation, int type, String state, St
     return (type & (BEFORE_EACH_ROW | ON_DELETE)) == BEFORE_EACH_ROW && !state.equals("R");
   }
 
-  boolean firesOnUpdate() {
+  boolean firesOnInsert() { return (type & ON_INSERT) != 0; }
+
+boolean firesOnUpdate() {
     return (type & ON_UPDATE) != 0;
   }
 

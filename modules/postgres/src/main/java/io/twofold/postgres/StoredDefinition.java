@@ -23,7 +23,10 @@ final class StoredDefinition {
   /** By column, the first object because of which it has a dry run or a limit in bytes. */
   final Map<String, String> traitReasons = new HashMap<>();
 
-  final List<String> violations = new ArrayList<>();
+  /** The NOT NULL columns outside the key that have no default. */
+  final List<String> requiredNames = new ArrayList<>();
+
+final List<String> violations = new ArrayList<>();
 
   StoredDefinition(List<String> keyNames) {
     this.keyNames = keyNames;

@@ -189,7 +189,7 @@ class OrdinaryTypesTest extends TestServer {
   void triggerFiresOnceForEachWriteAndCannotLeaveItsRow() {
     attachTables(
         """
-        CREATE TABLE t (id int PRIMARY KEY, action text, revision int NOT NULL DEFAULT 0);
+        CREATE TABLE t (id int PRIMARY KEY, action text, revision int NOT NULL);
         CREATE SCHEMA other; CREATE TABLE other.log (id int);
         CREATE FUNCTION revise() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
           NEW.revision = coalesce(OLD.revision, 10) + 1;

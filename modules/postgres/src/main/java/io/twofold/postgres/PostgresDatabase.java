@@ -105,14 +105,12 @@ public final class PostgresDatabase implements RowDatabase {
   @Override
   public List<Long> fetchNextValues(String foundingId, String table, String column, int count)
       throws DatabaseException {
-    List<Long> values =
-        runOnPooledSession(
-            session -> {
-              session.selectCluster(foundingId);
-              String schemaName = RecordedCatalog.querySchemaName(session, foundingId);
-              return new TableSequences(session, SqlSession.qualifyName(schemaName, table))
-                  .fetchNextValues(column, count);
-            });
+    List<Long> values;
+    try {
+      values = runOnPooledSession( session -> { session.selectCluster(foundingId); String schemaName = RecordedCatalog.querySchemaName(session, foundingId); return new TableSequences(session, SqlSession.qualifyName(schemaName, table)).fetchNextValues(column, count); });
+    } catch (DatabaseException e) {
+      throw throwIfPermanent(e);
+    }
     if (values.isEmpty()) {
       throw TwofoldException.invalid(
           ErrorCode.MALFORMED, "column %s of table %s has no sequence".formatted(column, table));
@@ -383,13 +381,14 @@ public final class PostgresDatabase implements RowDatabase {
       throws DatabaseException {
     try {
       return runOnNewSession(call, ownsSession);
-    } catch (DatabaseException e) {
-      if (e.getCause() instanceof SQLException cause && SqlFailures.isPermanent(cause)) {
-        throw TwofoldException.invalid(
-            ErrorCode.MALFORMED, getName() + " refuses the change: " + e.getMessage());
-      }
-      throw e;
+    } catch (DatabaseException e) { throw throwIfPermanent(e); } }
+
+  /** Throws INVALID if a repetition would fail too, and otherwise returns {@code failure}. */
+  private DatabaseException throwIfPermanent(DatabaseException failure) {
+    if (failure.getCause() instanceof SQLException cause && SqlFailures.isPermanent(cause)) {
+      throw TwofoldException.invalid(ErrorCode.MALFORMED, getName() + " refuses the change: " + failure.getMessage());
     }
+    return failure;
   }
 
   /** Closes the session unless {@code ownsSession} accepts the result of {@code call}. */

@@ -107,7 +107,14 @@ public final class PostgresDatabase implements RowDatabase {
       throws DatabaseException {
     List<Long> values;
     try {
-      values = runOnPooledSession( session -> { session.selectCluster(foundingId); String schemaName = RecordedCatalog.querySchemaName(session, foundingId); return new TableSequences(session, SqlSession.qualifyName(schemaName, table)).fetchNextValues(column, count); });
+      values =
+          runOnPooledSession(
+              session -> {
+                session.selectCluster(foundingId);
+                String schemaName = RecordedCatalog.querySchemaName(session, foundingId);
+                return new TableSequences(session, SqlSession.qualifyName(schemaName, table))
+                    .fetchNextValues(column, count);
+              });
     } catch (DatabaseException e) {
       throw throwIfPermanent(e);
     }
@@ -381,12 +388,16 @@ public final class PostgresDatabase implements RowDatabase {
       throws DatabaseException {
     try {
       return runOnNewSession(call, ownsSession);
-    } catch (DatabaseException e) { throw throwIfPermanent(e); } }
+    } catch (DatabaseException e) {
+      throw throwIfPermanent(e);
+    }
+  }
 
   /** Throws INVALID if a repetition would fail too, and otherwise returns {@code failure}. */
   private DatabaseException throwIfPermanent(DatabaseException failure) {
     if (failure.getCause() instanceof SQLException cause && SqlFailures.isPermanent(cause)) {
-      throw TwofoldException.invalid(ErrorCode.MALFORMED, getName() + " refuses the change: " + failure.getMessage());
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED, getName() + " refuses the change: " + failure.getMessage());
     }
     return failure;
   }

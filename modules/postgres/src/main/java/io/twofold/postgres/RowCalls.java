@@ -33,9 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class RowCalls {
   private final SessionPool pool;
 
-  /**
-   * Its sessions have {@link TableCopy} tables, which depend on the types and functions of users.
-   */
+  /** Its sessions have another search path, and copies that depend on the objects of users. */
   private final SessionPool dryRunPool;
 
   private final int snapshotIdleTimeoutMs;
@@ -108,20 +106,18 @@ final class RowCalls {
   }
 
   RowDryRun.Outcome tryWrite(Caller caller, RowDryRun dryRun) throws DatabaseException {
+    int tableId = RowKeys.decodeTableId(dryRun.key().bytes());
+    KnownTables tables = checkTable(caller, tableId);
     SqlSession session = null;
     try {
       session = dryRunPool.acquire();
       session.selectCluster(caller.foundingId());
-      KnownTables tables = loadTables(session, caller);
-      SqlTable table = tables.byId().get(RowKeys.decodeTableId(dryRun.key().bytes()));
-      if (table == null) {
-        throw new DatabaseException("the table was dropped", null);
-      }
-      RowDryRun.Outcome outcome =
-          new TableCopy(session, caller.foundingId(), tables.schemaName(), table).tryWrite(dryRun);
-      session.rollBack();
-      requireOwnTables(FencingToken.query(session, caller, List.of(table)), caller);
-      return outcome;
+      return new TableCopy(
+              session,
+              caller.foundingId(),
+              tables.schemaName(),
+              requireNonNull(tables.byId().get(tableId)))
+          .tryWrite(dryRun);
     } catch (SQLException e) {
       throw SqlFailures.convertFailure(e);
     } finally {
@@ -129,6 +125,22 @@ final class RowCalls {
         dryRunPool.rollBackAndRelease(session);
       }
     }
+  }
+
+  /** Throws unless the database has the caller's definition of a table. */
+  private KnownTables checkTable(Caller caller, int tableId) throws DatabaseException {
+    return callWithSession(
+        caller,
+        _ -> List.of(),
+        (session, tables) -> {
+          SqlTable table = tables.byId().get(tableId);
+          if (table == null) {
+            throw new DatabaseException("the table was dropped", null);
+          }
+          requireOwnTables(FencingToken.query(session, caller, List.of(table)), caller);
+          pool.release(session);
+          return tables;
+        });
   }
 
   Inspection inspectTables(Caller caller) throws DatabaseException {

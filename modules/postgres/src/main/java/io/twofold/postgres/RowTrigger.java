@@ -16,13 +16,14 @@ record RowTrigger(String quotedName, String relation, int type, String state, St
 
   private static final int BEFORE_EACH_ROW = 1 | 2;
   private static final int ON_INSERT = 4;
-private static final int ON_DELETE = 8;
+  private static final int ON_DELETE = 8;
   private static final int ON_UPDATE = 16;
 
   static List<RowTrigger> queryAll(SqlSession session, String qualifiedName) throws SQLException {
     return session.query(
         """
-        SELECT quote_ident(tgname), tgrelid::regclass::text, tgtype, tgenabled, pg_get_triggerdef(oid) FROM pg_trigger
+        SELECT quote_ident(tgname), (pg_identify_object('pg_class'::regclass, tgrelid, 0)).identity, tgtype, tgenabled,
+          pg_get_triggerdef(oid) FROM pg_trigger
         WHERE tgrelid = ?::regclass AND NOT tgisinternal AND NOT starts_with(tgname, 'twofold_guard') ORDER BY tgname
         """,
         row ->
@@ -64,16 +65,22 @@ private static final int ON_DELETE = 8;
     return (type & (BEFORE_EACH_ROW | ON_DELETE)) == BEFORE_EACH_ROW && !state.equals("R");
   }
 
-  boolean firesOnInsert() { return (type & ON_INSERT) != 0; }
+  boolean firesOnInsert() {
+    return (type & ON_INSERT) != 0;
+  }
 
-boolean firesOnUpdate() {
+  boolean firesOnUpdate() {
     return (type & ON_UPDATE) != 0;
   }
 
   /** Returns the statement that creates this trigger on {@code copyName}. */
-  String formatCopy(String copyName) {
+  String formatCopy(String copyName) throws SQLException {
     String target = " ON %s FOR EACH ROW ".formatted(relation);
     int index = definition.indexOf(target);
+    if (index < 0) {
+      throw new SQLException(
+          "cannot copy %s from its definition %s".formatted(subject(), definition));
+    }
     String action = definition.substring(index + target.length());
     // The definition's own condition is fully parenthesized.
     return "%s ON %s FOR EACH ROW WHEN (current_setting('%s', true) IS DISTINCT FROM 'on'%s"

@@ -27,6 +27,7 @@ public final class SqlSession implements AutoCloseable {
   private volatile @Nullable ServerTimeline timeline;
   private InternalSchemaName internalSchema = InternalSchemaName.DEFAULT;
   private @Nullable String foundingId;
+  private boolean hasExtendedSearchPath;
 
   /** Converts the current row of a result. */
   public interface RowMapper<T> {
@@ -136,6 +137,10 @@ public final class SqlSession implements AutoCloseable {
     }
   }
 
+  boolean isPooled() {
+    return settings.isPooled();
+  }
+
   /** Returns whether the server answers on this session within {@code timeoutSeconds}. */
   boolean isAlive(int timeoutSeconds) throws SQLException {
     return connection.isValid(timeoutSeconds);
@@ -154,6 +159,18 @@ public final class SqlSession implements AutoCloseable {
   /** Sets the run-time parameter {@code name} for all later transactions. */
   void applySetting(String name, String value) throws SQLException {
     settings.apply(List.of(name + " = " + quoteText(value)));
+  }
+
+  /**
+   * Lets all later transactions find the objects of {@code schemaName}, before temporary ones. A
+   * change in each transaction would make the driver prepare every statement again.
+   */
+  void extendSearchPath(String schemaName) throws SQLException {
+    if (!hasExtendedSearchPath) {
+      settings.apply(
+          List.of("search_path = pg_catalog, %s, pg_temp".formatted(quoteName(schemaName))));
+      hasExtendedSearchPath = true;
+    }
   }
 
   /** Returns the number of rows changed. The socket timeout also limits sending the parameters. */

@@ -26,7 +26,7 @@ final class StoredDefinition {
   /** The NOT NULL columns outside the key that have no default. */
   final List<String> requiredNames = new ArrayList<>();
 
-final List<String> violations = new ArrayList<>();
+  final List<String> violations = new ArrayList<>();
 
   StoredDefinition(List<String> keyNames) {
     this.keyNames = keyNames;

@@ -55,6 +55,30 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
 
   /** Runs in a transaction that the caller rolls back. */
   RowDryRun.Outcome tryWrite(RowDryRun dryRun) throws SQLException {
+    try {
+      return runOnCopy(dryRun);
+    } finally {
+      if (session.isPooled()) {
+        dropCopy();
+      }
+    }
+  }
+
+  /**
+   * The copy would hide the table from the next client of a pooler's server session. A pooler
+   * discards a session whose client leaves within a transaction.
+   */
+  private void dropCopy() {
+    try {
+      session.execute(
+          "ROLLBACK AND CHAIN; SET TRANSACTION READ WRITE; DROP TABLE IF EXISTS " + getCopyName());
+      session.commit();
+    } catch (SQLException _) {
+      session.close();
+    }
+  }
+
+  private RowDryRun.Outcome runOnCopy(RowDryRun dryRun) throws SQLException {
     boolean hasTriggers = beginDryRun();
     List<Entry> rows;
     try {
@@ -83,8 +107,8 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
 
   /** Begins a read-only transaction, and returns whether the copy has triggers. */
   private boolean beginDryRun() throws SQLException {
+    session.extendSearchPath(schemaName);
     session.begin();
-    session.execute("SET LOCAL search_path = pg_catalog, pg_temp");
     State state =
         session
             .query(
@@ -94,9 +118,7 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
                 getCopyName())
             .getFirst();
     boolean hasTriggers = state.isCurrent() ? state.hasTriggers() : createCopy(state.version());
-    session.execute(
-        "SET TRANSACTION READ ONLY; SET LOCAL statement_timeout = '2s'; SET LOCAL search_path = pg_catalog, %s, pg_temp"
-            .formatted(quoteName(schemaName)));
+    session.execute("SET TRANSACTION READ ONLY; SET LOCAL statement_timeout = '2s'");
     return hasTriggers;
   }
 
@@ -118,7 +140,9 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
     List<RowTrigger> triggers =
         RowTrigger.queryAdopted(
             session, foundingId, table.getQualifiedName(), table.getLayout().getName());
-    triggers.forEach(trigger -> statements.add(trigger.formatCopy(getCopyName())));
+    for (RowTrigger trigger : triggers) {
+      statements.add(trigger.formatCopy(getCopyName()));
+    }
     session.execute(String.join("; ", statements));
     session.commitAndChain();
     return !triggers.isEmpty();

@@ -331,10 +331,16 @@ final class TableInspector {
         stored.changeTraits(
             keyName,
             "it has the " + trigger.subject(),
-            trigger.firesOnUpdate() ? SqlTraits::withUpdateTrigger : SqlTraits::withCheck); }
+            trigger.firesOnUpdate() ? SqlTraits::withUpdateTrigger : SqlTraits::withCheck);
+      }
       if (trigger.firesOnInsert()) {
         // The trigger may set them, and otherwise the dry run rejects the null.
-        stored.requiredNames.forEach(required -> stored.changeTraits(required, "it has the " + trigger.subject(), traits -> traits.withComputedDefault(true)));
+        stored.requiredNames.forEach(
+            required ->
+                stored.changeTraits(
+                    required,
+                    "it has the " + trigger.subject(),
+                    traits -> traits.withComputedDefault(true)));
       }
     }
     if (stored.columns.values().stream()

@@ -3,10 +3,15 @@ package io.twofold.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twofold.model.Operation;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.Status;
+import io.twofold.model.Value;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +70,22 @@ class PoolerTest extends TestServer {
     }
     assertThat(first.queryStrings("SHOW search_path")).containsExactly("pg_catalog");
     assertThat(first.queryStrings("SHOW transaction_isolation")).containsExactly("read committed");
+  }
+
+  @Test
+  void dryRunLeavesNoCopyThatHidesItsTableFromOtherClients() {
+    runSql(directUrl, "CREATE TABLE t (id int PRIMARY KEY, data jsonb)");
+    try (RowCluster cluster = RowCluster.createOnPostgres(1, pooler.url())) {
+      cluster.changeSchema(new SchemaChange.AttachTable("t"));
+      for (String json : List.of("{", "{}")) {
+        Operation put =
+            new Operation.RowPut("t", Map.of("id", Value.of(1)), Map.of("data", Value.of(json)));
+        assertThat(cluster.execute(List.of(put)).status())
+            .isEqualTo(json.equals("{}") ? Status.COMMITTED : Status.ABORTED);
+        assertThat(runSql(directUrl, "SELECT relname FROM pg_class WHERE relpersistence = 't'"))
+            .isEmpty();
+      }
+    }
   }
 
   @Test

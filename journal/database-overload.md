@@ -34,3 +34,21 @@ So at a fifth of a core, 0.5.0 did not collapse within 40 s, and committed more:
 Its bursts of admission also made large reads, which pacing had turned into a trickle of small ones. That was found only by running the old release on the same load.
 
 With 0.1 cores or less, old and new code both stop. 32 idle shards alone take 0.08 cores. Beside four busy loops, a read of 93 keys yielded 63 times and took seconds for 17 ms of CPU time.
+
+## On 32 cores
+
+One run of `checkin` at 80,000/s at `c1cb9adb`, before the deferred reads. After 25 s of warm-up and 15 s more, `mongod` was held to 0.51 cores for 30 s, about an eighteenth of what it had used. The audit passed.
+
+| Period | Commits/s |
+|---|--:|
+| The 15 s before the fall | 70,700, with a p99 of 2 to 10 s |
+| The 4 s after the second of the fall | 400 to 1,700 |
+| The next 12 s | 2,900 on average; 0.51 cores allow about 4,200 at 120 µs each |
+| The last 13 s | From 2,300 down to 200 |
+| From 2 s after the capacity returned | 53,000 to 75,000 |
+
+No second was without commits, but the target of 90% of the capacity is missed. The cause of the last decline is not established. On four cores, commits followed the server's own write rate, which fell by a third during a checkpoint.
+
+Before the fall the machine was 88% busy, so the limit at 80,000/s is its CPU: `mongod` 8.7 cores, the event loops 7.8, the JIT compilers still 2.3, PostgreSQL 1.8.
+Each node's single aggregation was saturated too, at 47 a second of about 500 keys. `SharedReads` now runs up to four, and a reader no longer queues for a poll of the change stream that another has made.
+The first of these has no measurement on 32 cores, and the second none by itself.

@@ -16,7 +16,7 @@ public final class FeatureGate {
     if (!feature.isEnabledAt(clusterVersion)) {
       throw TwofoldException.invalid(
           ErrorCode.UNAVAILABLE,
-          "%s needs cluster version %d, but the cluster has %d. Finish the upgrade, as `twofold status` describes"
+          "the feature '%s' needs cluster version %d, but the cluster has %d. Finish the upgrade, as `twofold status` describes"
               .formatted(
                   feature.name().toLowerCase(Locale.ROOT).replace('_', ' '),
                   feature.getVersion(),

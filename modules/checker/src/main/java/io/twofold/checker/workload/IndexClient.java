@@ -80,7 +80,15 @@ final class IndexClient {
   }
 
   void start() {
+    startChanges();
+    startReads();
+  }
+
+  void startChanges() {
     sendChange(true);
+  }
+
+  void startReads() {
     readIndex();
     new SnapshotClient(session, () -> reads.drawReads(true), counterName + "_snapshot")
         .scheduleOpen();

@@ -143,34 +143,40 @@ public final class Workload {
     scheduler.schedule(
         0,
         () -> {
-          IndexClient.ofDocuments(session, generator, sendAndForget, maxLifetimeMs).start();
-          addDocumentIndexes(changeSender, maxLifetimeMs);
+          IndexClient client =
+              IndexClient.ofDocuments(session, generator, sendAndForget, maxLifetimeMs);
+          client.startChanges();
+          // A node of the previous release refuses a lookup as MALFORMED.
+          addDocumentIndexes(changeSender, maxLifetimeMs, client::startReads);
         });
   }
 
   private void addDocumentIndexes(
-      Function<SchemaChange, CompletableFuture<?>> changeSender, int timeoutMs) {
+      Function<SchemaChange, CompletableFuture<?>> changeSender, int timeoutMs, Runnable onAdded) {
     CompletableFuture<?> additions =
         CompletableFuture.allOf(
             changeSender.apply(DocumentRegister.GROUP_INDEX),
             changeSender.apply(DocumentRegister.VALUE_INDEX));
-    pollDocumentIndexes(additions, timeoutMs, () -> addDocumentIndexes(changeSender, timeoutMs));
+    pollDocumentIndexes(
+        additions, timeoutMs, onAdded, () -> addDocumentIndexes(changeSender, timeoutMs, onAdded));
   }
 
   private void pollDocumentIndexes(
-      CompletableFuture<?> additions, int remainingMs, Runnable retry) {
+      CompletableFuture<?> additions, int remainingMs, Runnable onAdded, Runnable retry) {
     if (session.isStopping()) {
       return;
     }
     if (additions.state() == Future.State.SUCCESS) {
       generator.enableDocumentIndexes();
+      onAdded.run();
       session.replyCounts().merge("COMMITTED.document_indexes_added", 1L, Long::sum);
     } else if (remainingMs <= 0) {
       retry.run();
     } else {
       session.schedule(
           INDEX_POLL_INTERVAL_MS,
-          () -> pollDocumentIndexes(additions, remainingMs - INDEX_POLL_INTERVAL_MS, retry));
+          () ->
+              pollDocumentIndexes(additions, remainingMs - INDEX_POLL_INTERVAL_MS, onAdded, retry));
     }
   }
 

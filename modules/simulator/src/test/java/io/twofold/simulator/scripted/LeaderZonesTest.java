@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Zones 0 and 1 are 2 ms apart, and zone 2 is 80 ms from both (Z1). */
 class LeaderZonesTest extends ScriptedCluster {
@@ -51,18 +50,8 @@ class LeaderZonesTest extends ScriptedCluster {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {60, 150, 250})
+  @ValueSource(ints = {60, 150, 250, 400})
   void nearZonesShareTheLeadersAndReplaceEachOther(int roundTripMs) {
-    verifyNearZoneFailover(roundTripMs);
-  }
-
-  @Test
-  @ExpectedToFail("LinkMonitor finds the surviving coordinator impaired, which moves its leaders")
-  void nearZonesReplaceEachOther400MsFromTheThird() {
-    verifyNearZoneFailover(400);
-  }
-
-  private void verifyNearZoneFailover(int roundTripMs) {
     distantRoundTripMs = roundTripMs;
     startWithLeaderZones("zone-0 + zone-1");
     world.runFor(20_000);

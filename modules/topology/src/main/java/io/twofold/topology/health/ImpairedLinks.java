@@ -26,6 +26,9 @@ final class ImpairedLinks {
     /** During {@link #findCover}, the impaired links that have no end in the cover. */
     int uncoveredCount;
 
+    /** The nodes of any role that find this one silent, which tells a dead end from a live one. */
+    int silenceReportCount;
+
     Vertex(NodeConfig node, long linkCount) {
       this.node = node;
       this.linkCount = linkCount;
@@ -35,6 +38,7 @@ final class ImpairedLinks {
   private static final Comparator<Vertex> COVER_PRIORITY =
       Comparator.comparingDouble(
               (Vertex vertex) -> (double) vertex.uncoveredCount / vertex.linkCount)
+          .thenComparingInt(vertex -> vertex.silenceReportCount)
           .thenComparing(vertex -> vertex.node.canHold(Role.COORDINATOR))
           .thenComparingInt(vertex -> vertex.node.id());
 
@@ -63,6 +67,16 @@ final class ImpairedLinks {
     if (first != null && second != null) {
       getVertex(first).impairedPeerIds.set(secondNodeId);
       getVertex(second).impairedPeerIds.set(firstNodeId);
+    }
+  }
+
+  /** Counts one node's report of silent peers, once all links are added. */
+  void countSilentPeers(List<Integer> peerIds) {
+    for (int peerId : peerIds) {
+      Vertex vertex = vertices.get(peerId);
+      if (vertex != null) {
+        vertex.silenceReportCount++;
+      }
     }
   }
 

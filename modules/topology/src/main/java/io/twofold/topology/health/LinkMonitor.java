@@ -176,7 +176,7 @@ public final class LinkMonitor {
                 link.createReport(loop.nowMs(), medianRoundTripMs, ownRoundTripMs, ownPeers)));
     relayRoutes.selectRelays(loop.nodeId(), nodes.values(), links);
     publishVerdict(
-        findImpairedNodes(collectImpairedLinks(ownPeers.impairedIds())), ownPeers.impairedIds());
+        findImpairedNodes(collectImpairedLinks(ownPeers)), ownPeers.impairedIds());
     isSlow = isImpaired(loop.nodeId()) && impairedNodeIds.containsAll(ownPeers.silentIds());
   }
 
@@ -252,11 +252,13 @@ public final class LinkMonitor {
         && backlogs.hasOtherBacklog(loop.nodeId(), peerId);
   }
 
-  private ImpairedLinks collectImpairedLinks(List<Integer> impairedPeerIds) {
+  private ImpairedLinks collectImpairedLinks(PeerStates ownPeers) {
     ImpairedLinks graph = new ImpairedLinks(nodes);
-    impairedPeerIds.forEach(peerId -> graph.addLink(loop.nodeId(), peerId));
+    ownPeers.impairedIds().forEach(peerId -> graph.addLink(loop.nodeId(), peerId));
     forEachReport(
         (nodeId, peers) -> peers.impairedIds().forEach(peerId -> graph.addLink(nodeId, peerId)));
+    graph.countSilentPeers(ownPeers.silentIds());
+    forEachReport((_, peers) -> graph.countSilentPeers(peers.silentIds()));
     return graph;
   }
 

@@ -1,4 +1,4 @@
-# Liveness failures in the simulator
+# Liveness failures in the simulator and the reproductions
 
 Four of 24,000 seeds on release 0.5.0 made no progress in time. None gave a wrong answer.
 
@@ -26,3 +26,33 @@ Doubling the timeout would also double the pauses of a shard that waits for a de
 In seed 340007082 at `479c4ee2` the simulator was wrong. Healing cancelled a pending failure of the log's fsync, but not that of a checkpoint. It stopped the only node 2.4 s later, and the restart had to wait for its database lease again.
 
 The 12 s that a failed database call adds to the deadline now apply only while the process that saw the failure runs, and end 2 s after the lease is taken over.
+
+## A gateway that is not a member yet
+
+In seed 400001910 at `9dceceb3`, replacement nodes waited to be added after a recovery. Each request to one of them waited its whole timeout for the schemas, and three in a row passed the deadline.
+That read now fails once the metadata shard has no reachable leader, as a request for any other shard does. The seed passes.
+
+## Busy keys after a partition
+
+`history-7` reads and writes a row and a document of 1,000 vehicles through a partition of 5 s, on four saturated cores. Release 0.5.0 needed 15 to 26 s to recover, and 0.4.0 about 14.
+A coordinator shard locked rows before documents only for a document on which it had had a victim. In a backlog every key is contended, so that cost a deadlock for each document and shard.
+
+| Change | Result |
+|---|---|
+| None | 15 s and 3,700 victims in one run. The time includes the 5 prompt seconds that the script demands. |
+| Frequent deadlocks on different documents put all one-shots of the shard in order | 10 s and 960 victims |
+| Count only victims that await a document, to exclude cycles of rows | Dropped. In a scripted test all 100 victims awaited the row. |
+| Every member's shard learns, and not only the victim's | Without it the same test still had 100 victims of 100: the ordered side was always the younger, so the other never learned. With it there are at most 25. |
+
+The first threshold was one attempt in 200, for 3 s. After the loss of a site, the median then stayed one far round trip higher for 3 s, probably for this reason. It is now one in 50, for 1 s.
+
+## Scripts whose setup or expectation is obsolete
+
+| Script | Why | Replacement |
+|---|---|---|
+| `leads-6`, `leads-7` | They need one replica on two hosts, which is refused. | Both pass on 0.6.0 with three replicas; `leads-6` then replaces four nodes by three. |
+| `postgres-9` | A dump now counts as changed outside Twofold. | It passes with `table attach --all` after the move. |
+| `operator-10` | Since 0.5.0 that resend gets ID_CONFLICT with the outcome COMMITTED, as the changelog says. | `ExtendedYearResendTest` checks that outcome. It is weaker than the script, which demands a duplicate. |
+| `postgres-4` | PostgreSQL refuses to make a guarded table a partition. | `ForeignChangesTest.postgresRefusesToGiveATableAParent` |
+| `storage-5` | `cluster vouch` is gone. | [The tests of moved directories](cluster-recover.md) |
+| `feed-1` | A heap of 1 GiB admits three of its four uploads at once. | `LargeCommitTest`, `LargeEntryTest` |

@@ -39,4 +39,6 @@ In the simulator, the first commit after a near site's loss took 0.5, 1.0, 1.5 a
 | A pre-vote times out after 300 to 500 ms, often before its answer. Add the round trip. | 4.3 s. Kept, since the election otherwise depends on a long random timeout. |
 | `LinkMonitor` blames the surviving coordinator before the far site's reports arrive. Delay its verdict by the round trip. | No change with the first fix, and no commit without it. Dropped. |
 
-The logs do show that wrong verdict, and the handovers to the far site that it causes. The test of 400 ms remains as an expected failure.
+The logs do show that wrong verdict, and the handovers to the far site that it causes. 
+The cause was a tie in the vertex cover. Without the far site's reports, a dead store node and the surviving coordinator each had a third of their links impaired, and a tie went against the coordinator.
+It now goes against the node that more peers find silent, and the test of 400 ms passes.

@@ -21,8 +21,10 @@ final class DeadlockHistory {
   /** Deadlocks are frequent above one in this many attempts. */
   private static final int ATTEMPTS_PER_DEADLOCK = 50;
 
-  private static final int MAX_EXCESS_DEADLOCK_COUNT = 4;
-  private static final int GENERAL_ORDER_MS = 1_000;
+  /** Deadlocks are found in bursts, and a few busy keys must not slow all others. */
+  private static final int MAX_EXCESS_DEADLOCK_COUNT = 32;
+
+  private static final int GENERAL_ORDER_MS = 3_000;
 
   private final EventLoop loop;
 

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class RepeatedDeadlockTest extends ScriptedCluster {
   private static final int STALL_MS = 1_000;
   private static final int DURATION_MS = 4_000;
-  private static final int KEY_COUNT = 100;
+  private static final int KEY_COUNT = 200;
 
   /** Without the stall, or without the readers, about 20 transactions are pending on 3 shards. */
   private static final int MAX_PENDING_COUNT = 200;

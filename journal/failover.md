@@ -109,3 +109,33 @@ the node returned. Elections and locks were on time. Each pause of that survivor
 **Restart time.** With a full log of 1.1 GiB a restart took 8.7 to 12.5 s on the fast machines. Recovery allocated an array for each segment and
 each entry, all in new pages. With one buffer it took 5.7 to 8.2 s on the slow ones, at 40,000 a second instead of 60,000.
 After a real power loss, with a cold page cache, three restarts took 5.3, 7.9 and 10.7 s.
+
+## Where the time went in 0.5.0
+
+| Cause | Change | Effect |
+|---|---|---|
+| A killed leader was given the whole election timeout, and up to four more after slow answers. | A refused connection ends the timeout (R155). | Simulated: a leader in under 100 ms, against up to 360. At 200,000/s the last election ended within 0.2 s of the kill. |
+| A new leader was announced before its service had registered. The requests that coordinators repeat at that announcement were dropped, and waited for a timer of 500 ms with a budget of 960 resends a second. | It keeps them (R156). | Simulated loss of a near site: the slowest transaction took 730 ms, against 1,170. |
+| A credit window compared delays with the shortest one ever, so it could not grow once votes awaited the far site. | It allows for the round trip to that site. | Only a scripted test shows it alone. |
+
+One run each on 32 cores, with 1,000,000 vehicles. Every audit passed. `9dceceb3` has R155, and `1a12a0c7` all three changes.
+
+| `bench` | `9dceceb3` | `1a12a0c7` | Target |
+|---|---|---|--:|
+| `failover --sites 2,60,60 --replicas 5 --fault-zone a --rate 40000`: slowest check-in | 2.8 s | 2.2 s, none failed; 97.5% goodput from 2 s | 2 s |
+| `failover --fault kill --rate 200000`: slowest check-in | 5.5 s; 25,612 failed | 2.6 s, none failed; 99.6% goodput from 2 s | 1 s |
+| `outage --fault pause --rate 40000`: `recovery_seconds` | Not kept | 6.6 under heavy steal; 5.5 with `admission_window=384` | 2 s |
+
+**All three targets are missed.** In each case the optimizing compilers of all processes took 9 to 16 cores for the first 2 to 6 s, while most loops were under 60% busy. Newest-first queues then serve the requests of the fault's moment last.
+The guess that smaller credit windows would shorten the outage was wrong. 0.5.0 had 3.4 to 3.7 s there with 2,000,000 vehicles; the two were not compared on one host.
+
+Five replicas on 15 processes and four cores of a busy machine, at 300 check-ins a second; the slowest check-in of one run, in which none failed:
+
+| Fault | The fault | The return |
+|---|--:|--:|
+| Two nodes of every role killed | 1.1 s | **3.7 s** |
+| One zone cut off | 1.3 s | 0.3 s |
+| One node of every role paused, while another reboots | 0.9 s | 1.1 s |
+| An old and an empty disk in every role | 0.6 s | **3.8 s** |
+
+In both slow returns, six JVMs started on the cores of the nine that served, and stalled on their first leaderships.

@@ -42,9 +42,24 @@ A coordinator shard locked rows before documents only for a document on which it
 | None | 15 s and 3,700 victims in one run. The time includes the 5 prompt seconds that the script demands. |
 | Frequent deadlocks on different documents put all one-shots of the shard in order | 10 s and 960 victims |
 | Count only victims that await a document, to exclude cycles of rows | Dropped. In a scripted test all 100 victims awaited the row. |
-| Every member's shard learns, and not only the victim's | Without it the same test still had 100 victims of 100: the ordered side was always the younger, so the other never learned. With it there are at most 25. |
+| Every member's shard learns, and not only the victim's | Without it the same test still had 100 victims of 100: the ordered side was always the younger, so the other never learned. With it a test of 200 keys has at most 50. |
 
-The first threshold was one attempt in 200, for 3 s. After the loss of a site, the median then stayed one far round trip higher for 3 s, probably for this reason. It is now one in 50, for 1 s.
+The first threshold was 4 deadlocks above one attempt in 200. After the loss of a site, the median then stayed one far round trip higher for 3 s, and with one in 50 it did not. The threshold is now 32 above one in 50.
+
+**That did not cure the script.** While other work loaded the machine's remaining cores, it took 15 s once, and over 25 s three times. Victims were few by then. A second cause remains, which a simulation with hops of 40 ms reproduces:
+
+1. Credit windows allow queues of up to 500 ms on saturated cores, so a busy document changes hands only two or three times a second.
+2. Each coordinator shard still starts a write group on it every second.
+3. A group that times out on a row runs again as single transactions, and each of those needs a turn of its own.
+
+| Variant, not kept | Simulated backlog after 18 s, from 1,389 |
+|---|---|
+| None | 1,560, and growing |
+| No refusal dissolves a group | 992. One member's locked row could then fail all others. |
+| The same, and at most two groups run on a document | 768 |
+| Reruns absorb the waiting group | 1,553 |
+
+With `admission_window=192` in place of 1,536, one run on real processes took 11 s under the same outside load.
 
 ## Scripts whose setup or expectation is obsolete
 

@@ -175,8 +175,7 @@ public final class LinkMonitor {
                 address,
                 link.createReport(loop.nowMs(), medianRoundTripMs, ownRoundTripMs, ownPeers)));
     relayRoutes.selectRelays(loop.nodeId(), nodes.values(), links);
-    publishVerdict(
-        findImpairedNodes(collectImpairedLinks(ownPeers)), ownPeers.impairedIds());
+    publishVerdict(findImpairedNodes(collectImpairedLinks(ownPeers)), ownPeers.impairedIds());
     isSlow = isImpaired(loop.nodeId()) && impairedNodeIds.containsAll(ownPeers.silentIds());
   }
 

@@ -5,6 +5,7 @@ import static io.twofold.postgres.SqlSession.quoteText;
 import io.twofold.model.AttachmentPlan;
 import io.twofold.model.Column;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.SqlTraits;
 import io.twofold.model.TwofoldException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -157,7 +158,13 @@ final class AttachmentPlanner {
     }
     String disable =
         "ALTER TABLE %s DISABLE TRIGGER %s".formatted(trigger.relation(), trigger.quotedName());
-    if (trigger.isAdoptable()) {
+    if (trigger.isAdoptable() && trigger.dependsOnItsTable()) {
+      plan.refuseSubject(
+          tableName,
+          trigger.subject(),
+          "has an EXCEPTION handler or reads the name of its table, so it could act differently in a dry run",
+          disable + " disables it");
+    } else if (trigger.isAdoptable()) {
       String enable =
           "ALTER TABLE %s ENABLE %sTRIGGER %s"
               .formatted(
@@ -200,15 +207,28 @@ final class AttachmentPlanner {
             index.table(),
             "constraint %s compares column %s, whose type %s only PostgreSQL can compare; drop the constraint, or alter the column to text"
                 .formatted(index.name(), column.name(), column.traits().type()));
-      } else if (column != null
-          && referenced != null
-          && (column.type() != referenced.type() || column.scale() != referenced.scale())) {
+      } else if (column != null && referenced != null && !hasEqualComparison(column, referenced)) {
         plan.addRefusal(
             index.table(),
             "constraint %s compares column %s of type %s with one of type %s; alter them to one type"
                 .formatted(
-                    index.name(), column.name(), column.describeType(), referenced.describeType()));
+                    index.name(), column.name(), describeType(column), describeType(referenced)));
       }
     }
+  }
+
+  /** A {@code char(n)} key equals a string with trailing spaces only in PostgreSQL. */
+  private static boolean hasEqualComparison(Column column, Column referenced) {
+    return column.type() == referenced.type()
+        && column.scale() == referenced.scale()
+        && (isChar(column) || !isChar(referenced));
+  }
+
+  private static String describeType(Column column) {
+    return isChar(column) ? "char" : column.describeType();
+  }
+
+  private static boolean isChar(Column column) {
+    return column.traits().type().equals(SqlTraits.CHAR);
   }
 }

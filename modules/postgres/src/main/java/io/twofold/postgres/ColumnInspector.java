@@ -230,7 +230,10 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
       case "bytea" -> Column.of(name, ColumnType.BYTES);
       case "timestamp with time zone", "timestamp without time zone" ->
           Column.of(name, ColumnType.TIMESTAMP);
-      case "bpchar" -> createOpaqueColumn(name, "pg_catalog.bpchar");
+      case "bpchar" ->
+          throw createError(
+              "column %s has the type bpchar without a length, whose trailing spaces Twofold would lose; alter it to text"
+                  .formatted(name));
       default -> createOpaqueColumn(name, sql.castType());
     };
   }

@@ -9,8 +9,16 @@ import java.util.List;
  *
  * @param type the bits of {@code tgtype}
  * @param state {@code tgenabled}
+ * @param dependsOnItsTable whether its function could act differently on the copy: it names its
+ *     table, or could swallow the error of a write
  */
-record RowTrigger(String quotedName, String relation, int type, String state, String definition) {
+record RowTrigger(
+    String quotedName,
+    String relation,
+    int type,
+    String state,
+    String definition,
+    boolean dependsOnItsTable) {
   /** The setting under which the copy takes a row without its triggers. */
   static final String SKIP_SETTING = "twofold.skips_triggers";
 
@@ -23,7 +31,8 @@ record RowTrigger(String quotedName, String relation, int type, String state, St
     return session.query(
         """
         SELECT quote_ident(tgname), (pg_identify_object('pg_class'::regclass, tgrelid, 0)).identity, tgtype, tgenabled,
-          pg_get_triggerdef(oid) FROM pg_trigger
+          pg_get_triggerdef(oid),
+          (SELECT prosrc ~* 'tg_table_|tg_relname|tg_relid|exception\\s+when' FROM pg_proc WHERE oid = tgfoid) FROM pg_trigger
         WHERE tgrelid = ?::regclass AND NOT tgisinternal AND NOT starts_with(tgname, 'twofold_guard') ORDER BY tgname
         """,
         row ->
@@ -32,7 +41,8 @@ record RowTrigger(String quotedName, String relation, int type, String state, St
                 row.getString(2),
                 row.getInt(3),
                 row.getString(4),
-                row.getString(5)),
+                row.getString(5),
+                row.getBoolean(6)),
         qualifiedName);
   }
 

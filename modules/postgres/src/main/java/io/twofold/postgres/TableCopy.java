@@ -31,6 +31,8 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
   /** Rolled-back rows stay, since nothing vacuums a temporary table. */
   private static final int MAX_COPY_BYTES = 2 << 20;
 
+  private static final String COPY_PREFIX = "twofold_copy_";
+
   private static final String STATE =
       """
       SELECT version, obj_description(c.oid, 'pg_class') = version AND pg_total_relation_size(c.oid) < %d, relhastriggers
@@ -43,6 +45,14 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
       """
       SELECT oid::regclass::text FROM pg_locks JOIN pg_class ON oid = relation
       WHERE pid = pg_backend_pid() AND locktype = 'relation' AND oid >= 16384 AND relpersistence <> 't' ORDER BY oid LIMIT 1
+      """;
+
+  /** Unlike its locks, these counts outlast a subtransaction that an exception has ended. */
+  private static final String SCAN_COUNTS =
+      """
+      SELECT oid::regclass::text, pg_stat_get_xact_numscans(oid) FROM pg_class
+      WHERE oid >= 16384 AND relpersistence <> 't' AND relnamespace <> 'pg_toast'::regnamespace
+        AND pg_stat_get_xact_numscans(oid) > 0
       """;
 
   /** The SQLSTATEs, or their classes, of failures that say nothing about the row. */
@@ -65,8 +75,8 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
   }
 
   /**
-   * The copy would hide the table from the next client of a pooler's server session. A pooler
-   * discards a session whose client leaves within a transaction.
+   * In a pooler's server session the copy would keep users from dropping their types and functions.
+   * A pooler discards a session whose client leaves within a transaction.
    */
   private void dropCopy() {
     try {
@@ -80,14 +90,19 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
 
   private RowDryRun.Outcome runOnCopy(RowDryRun dryRun) throws SQLException {
     boolean hasTriggers = beginDryRun();
+    boolean runsUserCode = hasTriggers || !dryRun.omittedIndexes().isEmpty();
+    List<Map.Entry<String, Long>> scanCounts = runsUserCode ? queryScanCounts() : List.of();
     List<Entry> rows;
     try {
       rows = hasTriggers && dryRun.oldRow() != null ? updateRow(dryRun) : insertRow(dryRun);
     } catch (SQLException e) {
       return toRejection(e);
     }
-    if (hasTriggers || !dryRun.omittedIndexes().isEmpty()) {
-      List<String> otherTables = session.queryStrings(OTHER_TABLES);
+    if (runsUserCode) {
+      List<String> otherTables = new ArrayList<>(session.queryStrings(OTHER_TABLES));
+      queryScanCounts().stream()
+          .filter(count -> !scanCounts.contains(count))
+          .forEach(count -> otherTables.add(count.getKey()));
       if (!otherTables.isEmpty()) {
         return new RowDryRun.Rejected(
             ErrorCode.TYPE_MISMATCH,
@@ -103,6 +118,10 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
     return Arrays.equals(rows.getFirst().key(), dryRun.key().bytes())
         ? new RowDryRun.Accepted(new ByteKey(rows.getFirst().value()))
         : new RowDryRun.Rejected(ErrorCode.TYPE_MISMATCH, "a trigger or a type changes the key");
+  }
+
+  private List<Map.Entry<String, Long>> queryScanCounts() throws SQLException {
+    return session.query(SCAN_COUNTS, row -> Map.entry(row.getString(1), row.getLong(2)));
   }
 
   /** Begins a read-only transaction, and returns whether the copy has triggers. */
@@ -235,12 +254,15 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
     }
   }
 
+  /**
+   * A function with its own search path finds temporary tables first, so no table has this name.
+   */
   private String getCopyName() {
-    return "pg_temp." + quoteName(table.getLayout().getName());
+    return "pg_temp." + COPY_PREFIX + table.getTable().id();
   }
 
   /** A trigger can raise any SQLSTATE. Throws {@code failure} if it is no verdict on the row. */
-  private static RowDryRun.Rejected toRejection(SQLException failure) throws SQLException {
+  private RowDryRun.Rejected toRejection(SQLException failure) throws SQLException {
     String message =
         "%.500s"
             .formatted(
@@ -248,7 +270,8 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
                     .lines()
                     .findFirst()
                     .orElse("")
-                    .replaceFirst("^ERROR: ", ""));
+                    .replaceFirst("^ERROR: ", "")
+                    .replace(COPY_PREFIX + table.getTable().id(), table.getLayout().getName()));
     if (failure instanceof SqlTable.UnreadableValueException) {
       return new RowDryRun.Rejected(ErrorCode.TYPE_MISMATCH, message);
     }

@@ -64,6 +64,11 @@ final class TableInspector {
         WHERE f.oid <> t.oid AND (
           own.attnotnull AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = t.oid AND attname = own.attname AND NOT attnotnull)
           OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = f.oid AND contype = 'c' AND coninhcount = 0 AND own.attnum = ANY (conkey)))
+      UNION ALL SELECT '', format('partition %I has its own expression for the generated column %I', f.relname, own.attname)
+        FROM t, family f JOIN pg_attribute own ON own.attrelid = f.oid JOIN pg_attrdef d ON (d.adrelid, d.adnum) = (f.oid, own.attnum)
+        WHERE f.oid <> t.oid AND own.attgenerated <> '' AND pg_get_expr(d.adbin, d.adrelid) IS DISTINCT FROM (
+          SELECT pg_get_expr(adbin, adrelid) FROM pg_attribute JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+          WHERE attrelid = t.oid AND attname = own.attname AND attgenerated <> '')
       UNION ALL SELECT DISTINCT
           CASE contype WHEN 'u' THEN format('index %I', conname) ELSE format('constraint %I of %s', conname, conrelid::regclass) END,
           format('constraint %I of %s is %s', conname, conrelid::regclass, pg_get_constraintdef(c.oid))

@@ -191,11 +191,14 @@ class OrdinaryTypesTest extends TestServer {
         """
         CREATE TABLE t (id int PRIMARY KEY, action text, revision int NOT NULL);
         CREATE SCHEMA other; CREATE TABLE other.log (id int);
-        CREATE FUNCTION revise() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        CREATE FUNCTION peek() RETURNS void LANGUAGE plpgsql AS
+          'DECLARE found int; BEGIN SELECT id INTO STRICT found FROM other.log; EXCEPTION WHEN no_data_found THEN END';
+        CREATE FUNCTION revise() RETURNS trigger LANGUAGE plpgsql SET search_path = public AS $$ BEGIN
           NEW.revision = coalesce(OLD.revision, 10) + 1;
           CASE NEW.action
             WHEN 'write' THEN INSERT INTO other.log VALUES (1);
             WHEN 'read' THEN PERFORM FROM t;
+            WHEN 'peek' THEN PERFORM peek();
             WHEN 'move' THEN NEW.id = 2;
             WHEN 'raise' THEN RAISE 'no such action';
             WHEN 'skip' THEN RETURN NULL;
@@ -210,6 +213,7 @@ class OrdinaryTypesTest extends TestServer {
     assertThat(readRow()).containsEntry("revision", Value.of(14));
     assertRejected(ErrorCode.TYPE_MISMATCH, "read-only", createAction("write"));
     assertRejected(ErrorCode.TYPE_MISMATCH, "reads table", createAction("read"));
+    assertRejected(ErrorCode.TYPE_MISMATCH, "reads table other.log", createAction("peek"));
     assertRejected(ErrorCode.TYPE_MISMATCH, "changes the key", createAction("move"));
     assertRejected(ErrorCode.BOUND_VIOLATED, "no such action", createAction("raise"));
     assertRejected(ErrorCode.BOUND_VIOLATED, "skips", createAction("skip"));
@@ -250,7 +254,7 @@ class OrdinaryTypesTest extends TestServer {
   void partitionedTableTakesEveryKeyAndGuardsItsPartitions() {
     attachTables(
         """
-        CREATE TABLE t (id int PRIMARY KEY, note text) PARTITION BY RANGE (id);
+        CREATE TABLE t (id int PRIMARY KEY, next int GENERATED ALWAYS AS (id + 1) STORED) PARTITION BY RANGE (id);
         CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (10); INSERT INTO t VALUES (1), (2)
         """);
     cluster.commit(

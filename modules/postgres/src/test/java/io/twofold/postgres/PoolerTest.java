@@ -73,7 +73,7 @@ class PoolerTest extends TestServer {
   }
 
   @Test
-  void dryRunLeavesNoCopyThatHidesItsTableFromOtherClients() {
+  void dryRunLeavesNoCopyInTheServerSession() {
     runSql(directUrl, "CREATE TABLE t (id int PRIMARY KEY, data jsonb)");
     try (RowCluster cluster = RowCluster.createOnPostgres(1, pooler.url())) {
       cluster.changeSchema(new SchemaChange.AttachTable("t"));

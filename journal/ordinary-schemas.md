@@ -28,7 +28,7 @@ A flush must not fail after its commit (R9), and 0.5.0 refused everything that i
 - Java and PostgreSQL print one `real` differently, as 77702460 and 77702464. They are the same 32 bits, and Twofold always derives its text from those.
 - Each dry run set its search path, and the driver then prepared every statement again. Setting it once for each session cut what a dry run adds from about 7 ms to about 4 ms. That is the median of sequential updates over HTTP, which took 4 to 6 ms without one, on four shared cores that ran nine nodes and PostgreSQL 18.
 - The copy first had its table's name, for `TG_TABLE_NAME`. It then hid that table from a pooler's next client, and from a function with its own search path, which read an empty table unnoticed. It now has a private name, and such a trigger is refused.
-- A dry run checks the given text, and the flush writes the returned text. For `bpchar` without a length those differ by spaces that a check can see, so it is refused.
+- A dry run checks the given text, and the flush writes the returned text. For `bpchar` without a length those differ by spaces that a check can see, so it is refused. PostgreSQL also cannot parse its own text of the lowest `interval`, so a changed text is now tried a second time, and an attachment parses the stored ones.
 - `pg_locks` alone missed a read in a block that an exception had ended. The transaction's scan counts show it. A handler in a function that the trigger calls can still swallow the error of a write.
 
 The guard's new conditions cost a table without them nothing measurable: on those cores a read's statement took 0.266 ms with release 0.5.0, and 0.265 ms now.

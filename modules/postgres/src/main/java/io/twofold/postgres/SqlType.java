@@ -91,6 +91,10 @@ final class SqlType {
    */
   static @Nullable String findValueCondition(Column column) {
     String name = SqlSession.quoteName(column.name());
+    if (column.traits().isOpaque()) {
+      // Each flush of the row parses this text.
+      return "%s::text = %s::text".formatted(formatInput(column, name + "::text"), name);
+    }
     return switch (column.type()) {
       case INT64, STRING, BOOL, BYTES, UUID -> null;
       case FLOAT64, DECIMAL -> "abs(%s) < 'Infinity'".formatted(name);

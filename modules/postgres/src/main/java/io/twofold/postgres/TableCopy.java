@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,7 +95,10 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
     List<Map.Entry<String, Long>> scanCounts = runsUserCode ? queryScanCounts() : List.of();
     List<Entry> rows;
     try {
-      rows = hasTriggers && dryRun.oldRow() != null ? updateRow(dryRun) : insertRow(dryRun);
+      rows =
+          hasTriggers && dryRun.oldRow() != null
+              ? updateRow(dryRun)
+              : insertRow(dryRun.key(), dryRun.newRow(), dryRun.omittedIndexes());
     } catch (SQLException e) {
       return toRejection(e);
     }
@@ -115,9 +119,38 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
           ? new RowDryRun.Accepted(dryRun.newRow())
           : new RowDryRun.Rejected(ErrorCode.BOUND_VIOLATED, "a trigger skips the write");
     }
-    return Arrays.equals(rows.getFirst().key(), dryRun.key().bytes())
-        ? new RowDryRun.Accepted(new ByteKey(rows.getFirst().value()))
-        : new RowDryRun.Rejected(ErrorCode.TYPE_MISMATCH, "a trigger or a type changes the key");
+    if (!Arrays.equals(rows.getFirst().key(), dryRun.key().bytes())) {
+      return new RowDryRun.Rejected(ErrorCode.TYPE_MISMATCH, "a trigger or a type changes the key");
+    }
+    ByteKey row = new ByteKey(rows.getFirst().value());
+    return hasChangedText(dryRun.newRow(), row)
+        ? tryFlush(dryRun.key(), row)
+        : new RowDryRun.Accepted(row);
+  }
+
+  private boolean hasChangedText(ByteKey givenRow, ByteKey returnedRow) {
+    TableLayout layout = table.getLayout();
+    Value[] given = layout.decodeValues(givenRow.bytes());
+    Value[] returned = layout.decodeValues(returnedRow.bytes());
+    return IntStream.range(0, layout.getValueColumns().size())
+        .anyMatch(
+            index ->
+                layout.getValueColumns().get(index).traits().isOpaque()
+                    && !given[index].equals(returned[index]));
+  }
+
+  /** A flush writes the returned text, which PostgreSQL cannot parse for some extreme values. */
+  private RowDryRun.Outcome tryFlush(ByteKey key, ByteKey row) throws SQLException {
+    session.execute(
+        "SET LOCAL %s = on; DELETE FROM %s".formatted(RowTrigger.SKIP_SETTING, getCopyName()));
+    try {
+      return Arrays.equals(insertRow(key, row, new BitSet()).getFirst().value(), row.bytes())
+          ? new RowDryRun.Accepted(row)
+          : new RowDryRun.Rejected(
+              ErrorCode.TYPE_MISMATCH, "a value differs once its text is parsed again");
+    } catch (SQLException e) {
+      return toRejection(e);
+    }
   }
 
   private List<Map.Entry<String, Long>> queryScanCounts() throws SQLException {
@@ -167,10 +200,10 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
     return !triggers.isEmpty();
   }
 
-  private List<Entry> insertRow(RowDryRun dryRun) throws SQLException {
+  private List<Entry> insertRow(ByteKey key, ByteKey newRow, BitSet omittedIndexes)
+      throws SQLException {
     List<@Nullable Object> parameters = new ArrayList<>();
-    String insert =
-        formatInsert(dryRun.key(), dryRun.newRow(), dryRun.omittedIndexes(), parameters);
+    String insert = formatInsert(key, newRow, omittedIndexes, parameters);
     return session.query(
         insert + " RETURNING " + table.formatOutputs(),
         row -> table.readRow(row, 1),

@@ -111,6 +111,7 @@ class AttachTableTest extends TestServer {
         CREATE VIEW t AS SELECT 1 | is a view
         CREATE TABLE t (id int PRIMARY KEY) PARTITION BY HASH (id) | is partitioned
         CREATE TABLE t (id int) | no primary key
+        CREATE TABLE t (id int PRIMARY KEY, a interval); INSERT INTO t VALUES (1, '-9223372036854775808 microseconds') | interval
         CREATE TABLE t (id int PRIMARY KEY, a bpchar) | bpchar without a length
         CREATE TABLE t (id char(2) PRIMARY KEY, a varchar(2) REFERENCES t) | of type string with one of type char
         CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; EXCEPTION WHEN OTHERS THEN END'; CREATE TABLE t (id int PRIMARY KEY); CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION f() | EXCEPTION handler

@@ -84,6 +84,7 @@ class OrdinaryTypesTest extends TestServer {
         wide | 12345678901234567890.129 | 12345678901234567890.13
         wide | 1e40 | TYPE_MISMATCH
         span | 36 hours 1 month | 1 mon 36:00:00
+        span | -9223372036854775808 microseconds | TYPE_MISMATCH
         clock | 1:02:03.7 pm | 13:02:04
         address | 192.0.2.1 | 192.0.2.1/32
         days | [2027-01-01,2027-01-02] | [2027-01-01,2027-01-03)

@@ -46,7 +46,8 @@ A coordinator shard locked rows before documents only for a document on which it
 
 The first threshold was 4 deadlocks above one attempt in 200. After the loss of a site, the median then stayed one far round trip higher for 3 s, and with one in 50 it did not. The threshold is now 32 above one in 50.
 
-**That did not cure the script.** While other work loaded the machine's remaining cores, it took 15 s once, and over 25 s three times. Victims were few by then. A second cause remains, which a simulation with hops of 40 ms reproduces:
+**That did not cure the script.** At a load average of about 50 on 32 cores, it took 15 s once, and over 25 s three times. At a load average of about 40, in consecutive runs, 0.4.0 took 24 s and the final code 14 and 8 s. So the outside load matters more than the release.
+Victims were few in the slow runs. A second cause remains, which a simulation with hops of 40 ms reproduces:
 
 1. Credit windows allow queues of up to 500 ms on saturated cores, so a busy document changes hands only two or three times a second.
 2. Each coordinator shard still starts a write group on it every second.

@@ -58,7 +58,11 @@ class PostgresCommandsTest {
         Connection connection = connect(URI.create(server.getUrl()));
         Statement sql = connection.createStatement()) {
       sql.execute(
-          "CREATE SCHEMA restored; CREATE TABLE depots (id int8 PRIMARY KEY); INSERT INTO depots SELECT generate_series(1, 100)");
+          """
+          CREATE SCHEMA restored;
+          CREATE TABLE depots (id int8 PRIMARY KEY, code char(3) DEFAULT 'a', level real DEFAULT 0.1, tags jsonb DEFAULT '[ ]');
+          INSERT INTO depots SELECT generate_series(1, 100)
+          """);
       String backup = directory.resolve("backup").toString();
 
       run("original", "local start" + createOptions(server.getUrl())).assertSuccess();
@@ -86,7 +90,9 @@ class PostgresCommandsTest {
           .contains("[depots]", "indexes", "CHECK", "defaults", "sequences", "grants", "bigint");
       run("restored", "local start").assertSuccess();
 
-      ResultSet sum = sql.executeQuery("SELECT sum(id) FROM restored.depots");
+      ResultSet sum =
+          sql.executeQuery(
+              "SELECT sum(id) FROM restored.depots WHERE (code, level, tags) = ('a', 0.1, '[]')");
       assertThat(sum.next()).isTrue();
       assertThat(sum.getLong(1)).isEqualTo(5_050);
     }

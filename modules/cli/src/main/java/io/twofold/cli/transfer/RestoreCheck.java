@@ -6,6 +6,7 @@ import io.twofold.configuration.credentials.DatabaseUrls;
 import io.twofold.document.json.EditException;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.SqlTraits;
 import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.MongoStore;
 import io.twofold.postgres.PostgresDatabase;
@@ -60,7 +61,9 @@ final class RestoreCheck {
   private static void checkTables(Backup backup, RowDatabase database) {
     try {
       database.checkCatalog(
-          UUID.randomUUID().toString(), Catalog.EMPTY, backup.getManifest().catalog());
+          UUID.randomUUID().toString(),
+          Catalog.EMPTY,
+          SqlTraits.removeTraits(backup.getManifest().catalog()));
     } catch (DatabaseException | TwofoldException e) {
       throw createRefusal(database.getName(), e);
     }
@@ -88,10 +91,12 @@ final class RestoreCheck {
           "The PostgreSQL tables %s get their rows, primary keys, NOT NULL and constant defaults. Not restored:"
               .formatted(catalog.tables().keySet()));
       lines.add("  indexes, views, grants, owners, comments, publications and storage options");
-      lines.add("  CHECK constraints; Twofold still enforces them as bounds");
-      lines.add("  sequences, identity columns and computed defaults");
+      lines.add("  CHECK constraints; Twofold still enforces only constant bounds of numbers");
+      lines.add("  sequences, identity and generation, computed defaults, triggers and partitions");
       lines.add(
           "  the types smallint and integer (now bigint), varchar (now text) and timestamp (now timestamptz), and collations");
+      lines.add(
+          "  the types real (now double precision), char, json, arrays and others (now text)");
     }
     if (!urls.documentStores().isEmpty() && !catalog.collections().isEmpty()) {
       lines.add(

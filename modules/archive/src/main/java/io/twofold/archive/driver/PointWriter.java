@@ -158,7 +158,10 @@ final class PointWriter {
         cut.positions().stream()
             .sorted(Comparator.comparingInt(position -> position.shard().index()))
             .toList();
-    long spreadMs = context.loop().getLimit(ArchiveDriver.POINT_INTERVAL_MS) / 2;
+    // The replicas must learn of a new chain before they discard the entries after its start.
+    boolean isCurrent =
+        positions.stream().allMatch(position -> getProgress(position.shard()).hasBase());
+    long spreadMs = isCurrent ? context.loop().getLimit(ArchiveDriver.POINT_INTERVAL_MS) / 2 : 0;
     CompletableFuture<?>[] uploads = new CompletableFuture<?>[positions.size()];
     for (int index = 0; index < uploads.length; index++) {
       LogCut.ShardPosition position = positions.get(index);

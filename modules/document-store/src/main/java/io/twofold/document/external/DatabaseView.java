@@ -89,6 +89,12 @@ record DatabaseView(
   @Override
   public void close() {}
 
+  static void requireFence(ReadResult result, long minFence) {
+    if (result.fence() < minFence) {
+      throw TwofoldException.unavailable("it has lost acknowledged writes");
+    }
+  }
+
   /** Throws if the range overlaps the bodies of a collection in {@code foreignWrites}. */
   private static void requireNoForeignWrite(Query query, Map<Integer, String> foreignWrites) {
     foreignWrites.forEach(
@@ -166,9 +172,7 @@ record DatabaseView(
   /** Returns the key from which the range continues, or null at its end. */
   private @Nullable ByteKey addEntries(
       Query query, List<ByteKey> keys, ReadResult result, List<ReplicatedStore.Entry> entries) {
-    if (result.fence() < fence) {
-      throw TwofoldException.unavailable("it has lost acknowledged writes");
-    }
+    requireFence(result, fence);
     requireNoForeignWrite(query, result.foreignWrites());
     byte keyspace = query.fromKey()[0];
     long byteCount = 0;

@@ -4,11 +4,13 @@ import io.twofold.document.store.CollectionDirectory;
 import io.twofold.document.store.Document;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore.KeyFilter;
+import io.twofold.model.Catalog;
 import io.twofold.runtime.ByteKey;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Lists a shard's keys: those in its database, as its unflushed changes amend them. */
@@ -79,17 +81,49 @@ final class KeyScanner {
       retryLater.run();
       return;
     }
-    DatabaseCalls.await(
-        store.loop,
-        store.database.scanKeys(
-            collections.getCatalog(),
-            fromKey,
-            null,
-            filter,
-            limit,
-            DocumentDatabase.LATEST,
-            () -> false),
-        callback,
-        _ -> retryLater.run());
+    if (filter == KeyFilter.WITH_ATTACHMENT) {
+      DatabaseCalls.await(
+          store.loop,
+          callScan(fromKey, filter, limit, DocumentDatabase.LATEST),
+          callback,
+          _ -> retryLater.run());
+      return;
+    }
+    store.session.confirmReads(
+        outcome -> {
+          if (outcome == DatabaseSession.Outcome.DURABLE) {
+            DatabaseCalls.await(
+                store.loop, scanAtFence(fromKey, limit), callback, _ -> retryLater.run());
+          } else {
+            retryLater.run();
+          }
+        });
+  }
+
+  /**
+   * An index would lack an omitted key for good. So this reads the snapshot of the last fence, and
+   * fails unless it has that fence, as on an old copy or a replaced primary (R33).
+   */
+  private CompletableFuture<List<ByteKey>> scanAtFence(ByteKey fromKey, int limit) {
+    Catalog catalog = collections.getCatalog();
+    long fence = store.session.getFence();
+    long snapshotTime = store.session.getSnapshotTime();
+    return callScan(fromKey, KeyFilter.WITH_BODY, limit, snapshotTime)
+        .thenCompose(
+            keys ->
+                store
+                    .database
+                    .read(catalog, List.of(), snapshotTime)
+                    .thenApply(
+                        result -> {
+                          DatabaseView.requireFence(result, fence);
+                          return keys;
+                        }));
+  }
+
+  private CompletableFuture<List<ByteKey>> callScan(
+      ByteKey fromKey, KeyFilter filter, int limit, long snapshotTime) {
+    return store.database.scanKeys(
+        collections.getCatalog(), fromKey, null, filter, limit, snapshotTime, () -> false);
   }
 }

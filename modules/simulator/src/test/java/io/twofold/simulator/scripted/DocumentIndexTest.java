@@ -235,6 +235,27 @@ final class DocumentIndexTest extends IndexedCollectionCluster {
         .isEqualTo(ErrorCode.UNKNOWN_INDEX);
   }
 
+  /** R33: the delays cover each step of the build. */
+  @Test
+  void buildListsNoKeysFromAnOldCopyOfTheDatabase() {
+    startCluster(Deployment.EXTERNAL);
+    world.runFor(2_000);
+    for (int delayMs = 0; delayMs < 400; delayMs += 20) {
+      commit(putTrip("t" + delayMs, delayMs));
+      world.runFor(2_000);
+      CompletableFuture<Catalog> addition = getService().changeSchema(ADDITION);
+      world.runFor(delayMs);
+      Runnable repair = cluster.getDocumentDatabase().rollBack();
+      world.runFor(500);
+      repair.run();
+      waitFor(addition);
+      world.runFor(2_000);
+
+      assertThat(listKeys(ALL, null)).as("after %d ms", delayMs).hasSize(1 + delayMs / 20);
+      cluster.changeSchema(DROP);
+    }
+  }
+
   @Test
   void buildReadsDocumentsOfEverySize() {
     startCluster(Deployment.BUILT_IN);

@@ -53,3 +53,18 @@ These figures are from four shared, saturated cores, with one replica, 300,000 t
 I expected more, but this data fits the cache, where a get is cheap. The scans stay because they leave the cache to the check-ins. MongoDB and large documents still use gets.
 
 The first `document-index-build` failed its audit with 90,866 violations. The fault was the workload's: it put its trips after the warm-up, over the readings that they already had.
+
+## On 32 idle cores
+
+`75bf5bd7`, three replicas, 2,000,000 trips and 40,000 check-ins a second for 15 s. Nothing failed, and every audit passed.
+
+| Workload | Lookup p50, p99 (ms) | Check-in p50, p99 (ms) | Cores |
+|---|---|---|--:|
+| `document-lookup`, 1,000 a second | 20.1, 30.1 | 8.7, 15.4 | 12.6 |
+| | 17.3, 26.8 | 8.2, 14.7 | 13.2 |
+| | 17.4, 26.6 | 8.1, 14.1 | 12.7 |
+| `document-index-build`, three builds of 4.7 to 6.2 s | | 8.3, 29.2 | 14.9 |
+| | | 8.3, 29.8 | 14.8 |
+| | | 9.0, 30.8 | 14.4 |
+
+A lookup takes twice a plain read's 8 ms, like a row lookup. I have not profiled it. It waits twice for the slowest shard, and each shard reads its documents one after another, so prefetching them is the first thing to try.

@@ -3,18 +3,28 @@ package io.twofold.cli;
 import static io.twofold.cli.CommandRun.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.IndexChanges;
 import io.twofold.model.Operation;
 import io.twofold.model.Request;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.TableIndexes;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TransactionError;
 import io.twofold.model.Value;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.topology.metadata.CatalogCodec;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,6 +120,60 @@ class ConstraintCommandsTest {
       assertThat(copy.post("/v1/transactions", lookup).text().replace('"', '\''))
           .containsIgnoringWhitespaces("'documents':[{'key':'b','value':2}]");
     }
+  }
+
+  @Test
+  void violatedConstraintDoesNotKeepAnImportFromAddingTheOthers() throws Exception {
+    Path backup = directory.resolve("backup");
+    try (SingleNodeCluster source = startCluster("source")) {
+      source.client.createTable(DRIVERS);
+      runOn(source, "collection create trips").assertSuccess();
+      runOn(source, "collection add-index trips by_day /day --unique").assertSuccess();
+      Operation[] writes = {putDriver(1, "A", 1), putDriver(2, "A", 1), putTrip("a", 1)};
+      assertThat(findErrorCode(source, "load", writes)).isNull();
+      runOn(source, "backup --output " + backup).assertSuccess();
+    }
+    Path export = directory.resolve("export");
+    run("export", "--backup", backup, "--output", export).assertSuccess();
+    // As in a backup that was taken before the addition was undone.
+    editCatalog(
+        export,
+        catalog ->
+            catalog.apply(
+                SchemaChange.AddIndex.ofUnique("drivers", "by_licence", List.of("licence"))));
+
+    try (SingleNodeCluster copy = startCluster("copy")) {
+      runOn(copy, "import " + export).assertSuccess();
+
+      assertThat(runOn(copy, "table list-indexes drivers").assertSuccess())
+          .doesNotContain("by_licence");
+      assertThat(findErrorCode(copy, "duplicate", putTrip("b", 1)))
+          .isEqualTo(ErrorCode.ALREADY_EXISTS);
+    }
+    // As in an export whose data was edited.
+    editCatalog(
+        export,
+        catalog ->
+            IndexChanges.changePhase(catalog, "drivers", "by_licence", TableIndexes.Phase.VALID));
+
+    try (SingleNodeCluster copy = startCluster("second-copy")) {
+      runOn(copy, "import " + export).assertFailure("index by_licence of table drivers");
+
+      assertThat(findErrorCode(copy, "duplicate", putTrip("b", 1)))
+          .isEqualTo(ErrorCode.ALREADY_EXISTS);
+    }
+  }
+
+  private static void editCatalog(Path export, UnaryOperator<Catalog> edit) throws IOException {
+    Path file = export.resolve("outcomes/source.json");
+    String text = Files.readString(file);
+    String encoded = text.replaceFirst("(?s).*\"catalog\":\"([^\"]*)\".*", "$1");
+    ByteWriter edited = new ByteWriter();
+    CatalogCodec.encode(
+        edit.apply(CatalogCodec.decode(new ByteReader(Base64.getDecoder().decode(encoded)))),
+        edited);
+    Files.writeString(
+        file, text.replace(encoded, Base64.getEncoder().encodeToString(edited.toByteArray())));
   }
 
   private static Operation putTrip(String key, int day) {

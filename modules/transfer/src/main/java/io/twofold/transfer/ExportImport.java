@@ -9,7 +9,6 @@ import io.twofold.model.ImportRecord;
 import io.twofold.model.ImportStep;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.StoreName;
-import io.twofold.model.TableIndexes;
 import io.twofold.model.TwofoldException;
 import io.twofold.transfer.migration.AbsentKeyWriter;
 import java.io.IOException;
@@ -34,44 +33,8 @@ public record ExportImport(
 
   public FileImport.Counts importAll() throws IOException {
     FileImport.Counts counts = importRecords();
-    findHeader()
-        .ifPresent(
-            header -> {
-              copyIndexes(header.catalog());
-              copyCollectionIndexes(header.catalog());
-            });
+    findHeader().ifPresent(header -> new IndexImport(client, header.catalog()).addIndexes());
     return counts;
-  }
-
-  /** Adds the indexes of {@code source} whose names the imported tables do not use. */
-  private void copyIndexes(Catalog source) {
-    Catalog target = client.await(client.getCatalog());
-    for (Catalog.Table table : source.tables().values()) {
-      String tableName = table.schema().name();
-      Catalog.Table imported = target.tables().get(tableName);
-      for (TableIndexes.Index index : table.indexes().definitions()) {
-        if (imported != null
-            && (index.parentTable() == null || target.tables().containsKey(index.parentTable()))
-            && imported.indexes().findIndex(index.name()).isEmpty()) {
-          client.await(client.changeSchema(index.toAddition(tableName)));
-        }
-      }
-    }
-  }
-
-  private void copyCollectionIndexes(Catalog source) {
-    Catalog target = client.await(client.getCatalog());
-    for (Catalog.DocumentCollection collection : source.collections().values()) {
-      Catalog.DocumentCollection imported = target.collections().get(collection.name());
-      for (TableIndexes.Index index : collection.indexes().definitions()) {
-        if (imported != null && imported.indexes().findIndex(index.name()).isEmpty()) {
-          client.await(
-              client.changeSchema(
-                  new SchemaChange.AddCollectionIndex(
-                      collection.name(), index.name(), index.columns(), index.isUnique())));
-        }
-      }
-    }
   }
 
   private FileImport.Counts importRecords() throws IOException {

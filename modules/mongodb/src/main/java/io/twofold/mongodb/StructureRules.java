@@ -2,6 +2,7 @@ package io.twofold.mongodb;
 
 import io.twofold.document.json.EditException;
 import io.twofold.model.ErrorCode;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
+import org.bson.types.Decimal128;
 import org.jspecify.annotations.Nullable;
 
 /** What a collection's compound, geospatial, text, hashed and unique indexes ask of a document. */
@@ -90,7 +92,7 @@ final class StructureRules {
         if (value == null || !isScalar(value)) {
           throw new EditException(
               ErrorCode.TYPE_MISMATCH,
-              "MongoDB's unique index %s needs a string, finite number, boolean, $oid, $date or $binary at %s"
+              "MongoDB's unique index %s needs a string, finite number, boolean, $oid, $date or $binary at %s, and no number that two BSON types spell differently"
                   .formatted(index.getName(), path));
         }
       }
@@ -101,10 +103,39 @@ final class StructureRules {
   static boolean isScalar(BsonValue value) {
     return switch (value.getBsonType()) {
       case STRING, INT32, INT64, BOOLEAN, OBJECT_ID, DATE_TIME, BINARY -> true;
-      case DOUBLE -> Double.isFinite(value.asDouble().getValue());
-      case DECIMAL128 -> value.asDecimal128().getValue().isFinite();
+      case DOUBLE -> isComparableDouble(value.asDouble().getValue());
+      case DECIMAL128 -> isComparableDecimal(value.asDecimal128().getValue());
       default -> false;
     };
+  }
+
+  /**
+   * MongoDB compares a double by its exact value, and Twofold by its shortest text. Where those
+   * differ, this excludes a double that may equal a long, and {@link #isComparableDecimal} a
+   * decimal that equals any other double.
+   */
+  private static boolean isComparableDouble(double number) {
+    return Double.isFinite(number) && (!isWithinLongs(number) || hasExactText(number));
+  }
+
+  private static boolean isComparableDecimal(Decimal128 decimal) {
+    if (!decimal.isFinite()) {
+      return false;
+    }
+    // Unlike bigDecimalValue, this accepts a negative zero.
+    BigDecimal number = new BigDecimal(decimal.toString());
+    double nearest = number.doubleValue();
+    return !isComparableDouble(nearest)
+        || hasExactText(nearest)
+        || new BigDecimal(nearest).compareTo(number) != 0;
+  }
+
+  private static boolean isWithinLongs(double number) {
+    return Math.abs(number) >= 0x1p53 && Math.abs(number) <= 0x1p63;
+  }
+
+  private static boolean hasExactText(double number) {
+    return BigDecimal.valueOf(number).compareTo(new BigDecimal(number)) == 0;
   }
 
   /** Returns the value at a dotted path, or the first array on the way there, or null. */

@@ -39,7 +39,7 @@ because the gateway that encodes a lookup's key does not know the store's mappin
 
 The version gate read the node's own cluster version, which is 0 just after a start, so `add-index` was INVALID in one of the first 150 seeds. It now asks the metadata, for row constraints too.
 
-Removing each clause of R180 to R185 in turn (eight mutations) failed `DocumentIndexTest` each time.
+Eight mutations, at least one for each of R180 to R185, all failed `DocumentIndexTest`. R186 and the second sentences of R181 and R182 were not mutated.
 
 ## The build
 

@@ -22,6 +22,22 @@ record RowTrigger(
   /** The setting under which the copy takes a row without its triggers. */
   static final String SKIP_SETTING = "twofold.skips_triggers";
 
+  /**
+   * Whether the function {@code tgfoid}, or one that it calls by name at any depth, has a handler
+   * for the error with which a dry run refuses a write. The handler would discard that write.
+   */
+  private static final String CATCHES_WRITE_ERRORS =
+      """
+      CASE WHEN tgenabled <> 'D' THEN EXISTS (
+        WITH RECURSIVE reached(source) AS (
+          SELECT lower(prosrc) FROM pg_proc WHERE oid = tgfoid
+          UNION SELECT lower(concat(prosrc, pg_get_function_sqlbody(oid)))
+          FROM reached, regexp_matches(source, '([\\w$]+)"?\\s*\\(', 'g') called(names), pg_proc
+          WHERE oid >= 16384 AND lower(proname) = names[1])
+        SELECT FROM reached
+        WHERE source ~ '\\m(when|or)\\s+(others\\M|read_only_sql_transaction|invalid_transaction_state|sqlstate\\s*''25)') END IS TRUE
+      """;
+
   private static final int BEFORE_EACH_ROW = 1 | 2;
   private static final int ON_INSERT = 4;
   private static final int ON_DELETE = 8;
@@ -32,9 +48,10 @@ record RowTrigger(
         """
         SELECT quote_ident(tgname), (pg_identify_object('pg_class'::regclass, tgrelid, 0)).identity, tgtype, tgenabled,
           pg_get_triggerdef(oid),
-          (SELECT prosrc ~* 'tg_table_|tg_relname|tg_relid|exception\\s+when' FROM pg_proc WHERE oid = tgfoid) FROM pg_trigger
+          (SELECT prosrc ~* 'tg_table_|tg_relname|tg_relid|exception\\s+when' FROM pg_proc WHERE oid = tgfoid) OR %s FROM pg_trigger
         WHERE tgrelid = ?::regclass AND NOT tgisinternal AND NOT starts_with(tgname, 'twofold_guard') ORDER BY tgname
-        """,
+        """
+            .formatted(CATCHES_WRITE_ERRORS),
         row ->
             new RowTrigger(
                 row.getString(1),

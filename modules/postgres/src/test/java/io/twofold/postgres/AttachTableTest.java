@@ -115,6 +115,8 @@ class AttachTableTest extends TestServer {
         CREATE TABLE t (id int PRIMARY KEY, a bpchar) | bpchar without a length
         CREATE TABLE t (id char(2) PRIMARY KEY, a varchar(2) REFERENCES t) | of type string with one of type char
         CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; EXCEPTION WHEN OTHERS THEN END'; CREATE TABLE t (id int PRIMARY KEY); CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION f() | EXCEPTION handler
+        CREATE FUNCTION log_row() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; EXCEPTION WHEN OTHERS THEN END'; CREATE FUNCTION "Audit"() RETURNS int RETURN log_row(); CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM public."Audit" (); RETURN NEW; END'; CREATE TABLE t (id int PRIMARY KEY); CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION f() | EXCEPTION handler
+        CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; EXCEPTION /* any */ WHEN OTHERS THEN END'; CREATE TABLE t (id int PRIMARY KEY); CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION f() | EXCEPTION handler
         CREATE TABLE t (id int PRIMARY KEY, a money) | unsupported type money
         CREATE TABLE t (id int PRIMARY KEY, a regclass[]) | unsupported type regclass
         CREATE TYPE pair AS (a int); CREATE TABLE t (id int PRIMARY KEY, a pair) | unsupported type public.pair
@@ -199,6 +201,34 @@ class AttachTableTest extends TestServer {
         cluster.changeSchema(new SchemaChange.DetachTable("t"));
       }
       assertThat(runSql(url, "UPDATE t SET id = 2 RETURNING id")).containsExactly("2");
+    }
+  }
+
+  @Test
+  void ruleThatIsNoBoundGivesItsColumnADryRunOrAByteLimit() throws DatabaseException {
+    String cases =
+        """
+        int CHECK (a < 0 OR a > 5)) | dry run
+        int CHECK (NOT (a > 0 AND a < 5))) | dry run
+        int); CREATE INDEX ON t ((1 / a)) | dry run
+        int); CREATE INDEX ON t (id) WHERE 1 / a > 0 | dry run
+        varchar(400)); CREATE INDEX ON t (a, a) | dry run
+        varchar(645)); CREATE INDEX ON t (a) | at most 2692 bytes
+        numeric(19, 2)) | numeric, dry run
+        """;
+    String url = createDatabase();
+    try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
+      for (String line : cases.lines().toList()) {
+        String[] sqlAndTraits = line.split(" \\| ", 2);
+        runSql(
+            url,
+            "DROP SCHEMA public CASCADE; CREATE SCHEMA public; CREATE TABLE t (id int PRIMARY KEY, a "
+                + sqlAndTraits[0]);
+
+        TableSchema schema = database.attachTable("founding", "t", Map.of(), CLUSTER_VERSION);
+
+        assertThat(schema.getColumn("a").traits().describe()).as(line).isEqualTo(sqlAndTraits[1]);
+      }
     }
   }
 

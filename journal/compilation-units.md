@@ -39,16 +39,21 @@ With `InlineSmallCode=1000`, a limit of four traps for each method left the numb
 |---|---|--:|--:|--:|--:|--:|
 | 350,000/s | Default | All | 25; 63 | 24.1 | 1.0 | 1.5 |
 | | 1000 | All | 23; 48 | 23.2 | 0.6 | 0.3 |
+| 350,000/s on a busier host, two pairs | Default | 97%; 98% | 52; 799 and 37; 446 | 24.1, 23.3 | | 12.3, 14.0 |
+| | 1000 | All | 70; 516 and 26; 60 | 23.7, 23.3 | | 25.2, 1.8 |
+| `overload` on that host | Default | 360,000 | | 26.4 | | 1.0 |
+| | 1000 | 333,000 | | 26.3 | | 4.7 |
 | Five replicas, 200,000/s | Default | All | 24; 55 | 22.9 | 1.4 | 0.1 |
 | | 1000 | All | 19; 36 | 22.1 | 0.7 | 0.1 |
 | The same on a slower host, with a larger generator heap | Default | 157,000 | 578; 3,670 | 27.9 | 7.3 | 12.3 |
 | | 1000 | All | 33; 130 | 25.0 | 1.4 | 0.3 |
-| `overload` on that host, with that heap | Default | 186,000 | | 25.6 | 5.0 | 24.1 |
+| `overload` on the slower host, with that heap | Default | 186,000 | | 25.6 | 5.0 | 24.1 |
 | | 1000 | 252,000 | | 25.9 | 1.9 | 5.9 |
 | 40,000/s | Default | All | 6.8; 14.0 | 9.4 | 0.9 | 0.1 |
 | | 1000 | All | 7.2; 14.7 | 9.4 | 0.7 | 0.1 |
 
-The steal favors the option in the two pairs of the slower host. The loops' own CPU time is 1 to 2% higher with it, so a run of many minutes may gain nothing. None was measured.
+The option had the lower p99 in all five pairs of `checkin` near saturation, but also less steal in three of them. **It shows no gain under overload:** each pair went to the run with less steal.
+The loops' own CPU time is 1 to 2% higher with it, so a run of many minutes may gain nothing. None was measured.
 
 ## What did not help under overload
 
@@ -61,6 +66,6 @@ Single runs on the slower host, where the default committed 242,000/s with 11 co
 
 ## Open
 
-- An overload still halves the commits for about five seconds, while discarded units are compiled again.
+- An overload still lowers the commits from over 420,000/s to about 280,000/s for five or six seconds, probably while discarded units are compiled again.
 - On another host, 0.3.0 committed 355,000/s under overload and 0.5.0 347,000/s, but at 350,000/s they took 20.5 and 23.1 cores (19 and 11 core-seconds of steal). Classes that 0.3.0 lacks hold only 3.5% of the samples.
 - With fewer than eight cores, the first marking cycle shrinks a local node's heap, in one run from 700 MB to 70. It then collected every 1.5 s, and paused 10 to 30 ms for marking every 5 s.

@@ -262,6 +262,7 @@ public final class Node implements AutoCloseable {
             externalStores,
             new FlushChecker(firstLoop, context),
             new PendingBounds(topology, gateway, catalogPublisher),
+            new RunningChecks(),
             firstLoop);
     archive =
         new ClusterArchive(

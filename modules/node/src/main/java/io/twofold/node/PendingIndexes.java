@@ -111,19 +111,26 @@ record PendingIndexes(SchemaChanger changer, StoreName store, String indexName) 
     return changer
         .gateway()
         .requireCatalogVersion(catalog.version())
-        .thenCompose(
-            _ ->
-                store.isTable()
-                    ? new ConstraintCheck(changer.gateway(), catalog, store.name(), index)
-                        .findViolation()
-                    : new DuplicateDocumentCheck(
-                            changer.gateway(), catalog.getCollection(store.name()), index)
-                        .findDuplicate())
+        .thenCompose(_ -> findViolation(catalog, index))
         .thenCompose(
             violation ->
                 violation.isPresent()
                     ? dropIndex(catalog, violation.get())
                     : changePhase(catalog, Phase.VALID));
+  }
+
+  private CompletableFuture<Optional<String>> findViolation(Catalog catalog, Index index) {
+    return changer
+        .runningChecks()
+        .joinOrStart(
+            new RunningChecks.Key(store.isTable(), store.getId(catalog), index),
+            () ->
+                store.isTable()
+                    ? new ConstraintCheck(changer.gateway(), catalog, store.name(), index)
+                        .findViolation()
+                    : new DuplicateDocumentCheck(
+                            changer.gateway(), catalog.getCollection(store.name()), index)
+                        .findDuplicate());
   }
 
   private CompletableFuture<Catalog> changePhase(Catalog catalog, Phase phase) {

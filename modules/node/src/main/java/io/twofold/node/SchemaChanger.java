@@ -35,6 +35,7 @@ record SchemaChanger(
     ExternalStores externalStores,
     FlushChecker flushChecker,
     PendingBounds pendingBounds,
+    RunningChecks runningChecks,
     EventLoop loop) {
   private static final long MAX_CLOCK_DISAGREEMENT_MS = 10_000;
 

@@ -9,6 +9,7 @@ import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Status;
 import io.twofold.model.StoreName;
+import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SnapshotScan {
   private static final int LEASE_MS = 10_000;
+  private static final int MIN_INDEX_PAGE_SIZE = 50;
 
   /** Keeps a page of documents small, since hardly any has a value at this path. */
   private static final String ABSENT_PATH = "/twofold-absent-member";
@@ -36,9 +38,9 @@ public final class SnapshotScan {
 
   private final Function<Request.SnapshotRequest, CompletableFuture<Reply>> submitter;
   private final Queue<StoreName> remainingStores;
-  private final int pageSize;
   private final PageHandler handler;
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+  private int pageSize;
   private @Nullable String snapshot;
   private @Nullable String cursor;
   private @Nullable String indexName;
@@ -144,18 +146,39 @@ public final class SnapshotScan {
                   && reply.error().code() == ErrorCode.SNAPSHOT_LOST) {
                 return closeSnapshot();
               }
+              if (reply.error() != null && tryShrinkPage(reply.error())) {
+                return CompletableFuture.allOf();
+              }
               Result page = requireSuccess(reply).results().getFirst();
               return handler
                   .handlePage(store, page, snapshotName + "/" + pageCount++)
                   .thenRun(() -> advancePast(page))
-                  .exceptionallyCompose(
-                      failure ->
-                          failure.getCause() instanceof TwofoldException cause
-                                  && cause.getError().code() == ErrorCode.SNAPSHOT_LOST
-                                  && pageCount > 1
-                              ? closeSnapshot()
-                              : CompletableFuture.failedFuture(failure));
+                  .exceptionallyCompose(this::recoverFromHandlerFailure);
             });
+  }
+
+  /** Succeeds if the handler is to get its page again. */
+  private CompletableFuture<Void> recoverFromHandlerFailure(Throwable failure) {
+    if (failure.getCause() instanceof TwofoldException cause) {
+      if (cause.getError().code() == ErrorCode.SNAPSHOT_LOST && pageCount > 1) {
+        return closeSnapshot();
+      }
+      if (tryShrinkPage(cause.getError())) {
+        return CompletableFuture.allOf();
+      }
+    }
+    return CompletableFuture.failedFuture(failure);
+  }
+
+  /** A shard reads an index's records one at a time, so under load a full page can time out. */
+  private boolean tryShrinkPage(TransactionError error) {
+    if (indexName == null
+        || error.code() != ErrorCode.OVERLOADED
+        || pageSize <= MIN_INDEX_PAGE_SIZE) {
+      return false;
+    }
+    pageSize = Math.max(MIN_INDEX_PAGE_SIZE, pageSize / 4);
+    return true;
   }
 
   private Operation createRowScan(String table) {

@@ -1,0 +1,42 @@
+package io.twofold.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.model.TableIndexes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+final class RunningChecksTest {
+  private final RunningChecks checks = new RunningChecks();
+  private final List<CompletableFuture<Optional<String>>> scans = new ArrayList<>();
+
+  @Test
+  void onlyARunningCheckOfTheSameIndexIsJoined() {
+    List<CompletableFuture<Optional<String>>> results = List.of(checkIndex(1), checkIndex(1));
+    CompletableFuture<Optional<String>> otherResult = checkIndex(2);
+    assertThat(scans).hasSize(2);
+
+    scans.getFirst().completeExceptionally(new IllegalStateException("the snapshot is lost"));
+    assertThat(results).allMatch(CompletableFuture::isCompletedExceptionally);
+    CompletableFuture<Optional<String>> repeatedResult = checkIndex(1);
+    scans.getLast().complete(Optional.of("duplicate"));
+
+    assertThat(repeatedResult).isCompletedWithValue(Optional.of("duplicate"));
+    assertThat(otherResult).isNotDone();
+  }
+
+  private CompletableFuture<Optional<String>> checkIndex(int indexId) {
+    TableIndexes.Index index =
+        new TableIndexes.Index(
+            indexId, "by_plate", List.of("plate"), true, null, TableIndexes.Phase.VALIDATING);
+    return checks.joinOrStart(
+        new RunningChecks.Key(true, 1, index),
+        () -> {
+          scans.add(new CompletableFuture<>());
+          return scans.getLast();
+        });
+  }
+}

@@ -364,3 +364,38 @@ Three runs failed once, and passed when repeated. A history's node got SIGHUP as
 The control run of `review-1`, at `4499c05e`, got LOCK_LOST in its setup, after an election.
 
 In the three histories, 36 replies came over 2 s after their timeout. Of those, 14 came as their node's pause ended. The others took up to 4.3 s, while nodes restarted on the busy cores.
+
+## Release 0.6.0
+
+### PostgreSQL and MongoDB
+
+A tester who wrote none of the features read their code for ways to break these promises, and tried them on separate processes, with PostgreSQL 15 and 18 and MongoDB 8.3.
+
+| Promise | Method | Result |
+|---|---|---|
+| A commit always flushes (R9), and is stored as acknowledged | About 20 schemas with edge values, and 70 edge writes under 10 MongoDB indexes. A detachment forces the flush. | Finds 1 to 5 and 7 |
+| A detachment restores every constraint | 10 cycles of attachment, random writes and detachment, each step with a kill of nodes or of a database | No violation in 7,984 commits and 30 kills |
+| Backups and exports keep the new types and constraints | Restores into both kinds of store, and imports, compared value by value | Finds 6 and 8. After the fix, all 49,635 rows of Northwind and Pagila are restored. |
+| Version 6 is gated | 33 calls in each of three partial upgrades of 0.5.0, then a rollback, an upgrade and finalization, under load | Every new feature is refused until finalization, and all 15,679 commits are whole |
+
+| | Find | State |
+|--:|---|---|
+| 1 | A trigger with its own `search_path` saw the empty copies of dry runs. A forbidden row committed, and an insert into another table was lost. | Fixed in `041e5bd8` |
+| 2 | An `EXCEPTION` handler hid a trigger's unlocked read, or discarded its write. | Fixed in `041e5bd8`, and for called functions in `f67afbed`. The search is by name, so it misses a call through an operator or a computed name. |
+| 3 | A dry run checked its input, but the flush writes its output. The least `interval`, or a padded `bpchar` under a check, committed and then stopped its shard for good. | Fixed in `041e5bd8` and `b5092cf6` |
+| 4 | The `char(n)` parent of a `varchar` with a trailing space could be deleted, so the foreign key came back as `NOT VALID`. | Refused since `041e5bd8` |
+| 5 | A partition's own generation expression was not in the copy. This was found by reading. | Refused since `041e5bd8` |
+| 6 | No backup with an attached `char(n)`, `real` or `jsonb` column could be restored into PostgreSQL. The only test restored into the built-in store. | Fixed in `a72dde0d` |
+| 7 | The long and the double 2^60 both passed a unique index, which then stayed non-unique in MongoDB. | Such doubles are refused |
+| 8 | A restore turns a small `long` id into an `int`, and an import refuses a generated column. | [Known issues](../docs/known-issues.md) |
+
+Wrong guesses: no value that a trigger, a default, generation or rounding produced escaped a unique index or a foreign key, and no append escaped a MongoDB index.
+
+The replaced tests:
+
+- `WriteBehindTest` and `CreditTest` fail without the backlog limit, and the first also without its minimum. The four changed refusals of `MongoStoreTest` are of indexes and ids that now attach.
+- `AttachTableTest` had lost the cases of checks with `OR` or `NOT`, of partial and expression indexes, and of the B-tree's boundary. It now asserts their dry runs or limits.
+- The 12 s that `DatabaseOverloadTest` skips include 9 s without any commit, which the known issues omitted. They and a test now have it.
+
+The limit on a row's expiry stands. Clocks that jump ahead and clocks that are corrected give the same observations, so only a delay of all deletions after a correction would be safe in both.
+Nothing would help against clocks that were ahead from the cluster's founding.

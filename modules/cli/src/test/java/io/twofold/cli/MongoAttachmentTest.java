@@ -39,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ordinary MongoDB collections are attached, written and detached (R192 to R194). */
 @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
@@ -203,6 +204,24 @@ final class MongoAttachmentTest {
 
     assertThat(documents.countDocuments(BsonDocument.parse("{_id: 8, 'user.id': 0}"))).isOne();
     assertThat(documents.listIndexes()).anyMatch(index -> index.getBoolean("unique", false));
+  }
+
+  @Test
+  @ExpectedToFail(value = "a key has no BSON type", withExceptions = AssertionError.class)
+  void exportKeepsTheTypeOfASmallLongId(@TempDir Path directory) {
+    BsonDocument document = BsonDocument.parse("{_id: {$numberLong: '7'}}");
+    documents.insertOne(document);
+    Path backup = directory.resolve("backup");
+    Path export = directory.resolve("export");
+    runCollectionCommand("attach", "c").assertSuccess();
+    CommandRun.run("backup", "--output", backup, "--connect", cluster.getGrpcAddress())
+        .assertSuccess();
+    CommandRun.run("export", "--backup", backup, "--output", export).assertSuccess();
+    runCollectionCommand("drop", "c", "--yes").assertSuccess();
+    CommandRun.run("import", export, "--connect", cluster.getGrpcAddress()).assertSuccess();
+    runCollectionCommand("detach", "c").assertSuccess();
+
+    assertThat(documents.find()).containsExactly(document);
   }
 
   /** Sends one write to the cluster and to an unmanaged collection. Returns whether it commits. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twofold.model.Operation;
 import io.twofold.simulator.SimulatedDocumentDatabase;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commits continue at the rate of a database that cannot take the load (R190, R191). */
 final class DatabaseOverloadTest extends ScriptedCluster {
@@ -37,6 +38,18 @@ final class DatabaseOverloadTest extends ScriptedCluster {
     setCapacity(1_200);
     world.runFor(10_000);
     assertThat(countCommitsFor(2_000)).isGreaterThan(2 * 800 * 99 / 100);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the running flushes time out", withExceptions = AssertionError.class)
+  void commitsContinueRightAfterATwentyfoldFall() {
+    startLoad(/* capacity= */ 1_200, /* requestsPerSecond= */ 800);
+    world.runFor(8_000);
+
+    setCapacity(60);
+    world.runFor(3_000);
+
+    assertThat(countCommitsFor(5_000)).isPositive();
   }
 
   private void startLoad(int capacity, int requestsPerSecond) {

@@ -399,3 +399,31 @@ The replaced tests:
 
 The limit on a row's expiry stands. Clocks that jump ahead and clocks that are corrected give the same observations, so only a delay of all deletions after a correction would be safe in both.
 Nothing would help against clocks that were ahead from the cluster's founding.
+
+### The built-in stores
+
+A tester who wrote none of the features ran these on three or five processes that shared four cores, with Python checkers that share no code with Twofold.
+The promises were those of [constraints](../docs/guide/constraints.md), [document indexes](../docs/guide/document-indexes.md) and [upgrading](../docs/operations/upgrading.md).
+
+In a *race*, two or three clients claim one fresh value by different kinds of write, or one deletes a fresh parent that another references. No claim is released, so a duplicate or an orphan stays visible.
+A race must have one winner, which each later lookup finds. Only a parent that expires may leave none. Without the constraints the checker reported 259 problems.
+
+| Check | Result |
+|---|---|
+| Races under kills, pauses, cuts, an empty disk and splits, at `65b9780d` | No violation in 4,592 races, 23,984 transactions, 50 faults and 16 splits |
+| The addition of a constraint beside a write that violates it | Exactly one of the two succeeded, 103 times |
+| A backup and the archive of a racing cluster | Both restore every winner, and rejected all 231 violations that were tried. Release 0.5.0 refuses both. |
+| Random transactions and lookups, against a model that reads unconstrained copies | 2,336 outcomes agree |
+| Unique indexes built on 20,000 changing rows and documents, during splits and faults, at `ec6a7020` | Four builds equal their scans |
+| A half upgrade from 0.5.0 under load, with two splits, and its rollback | Every node refuses constraints and document indexes, and no commit is lost |
+| Java clients of 0.4.0 and 0.5.0 on the finalized cluster | They commit, and get each constraint's error |
+| The recorded histories of 0.5.0's check, with three and five replicas, at `ec6a7020` | No violation in 21,828 transactions, 13 faults and 13 splits |
+
+Two bugs were found and fixed:
+
+- **An import could leave its data without constraints.** A backup held a unique index whose addition was about to be undone. The import failed there, after the data was published, and added none of the later indexes.
+- **`add-index --unique` never finished on a busy cluster.** A page of 4,000 records passed its timeout, the check started again from the first record, and each resend added a scan. Pages now shrink, and a resend joins its node's running check.
+  The check is still slow there: the first additions took 56 s, and the second 22 s.
+
+The changed tests were read, and not mutated. `LargeEntryTest` and `CrashRecoveryTest` assert what they did. Healing in the simulator now also cancels an armed failure of a checkpoint, which would be a fault after the last repair,
+and the allowance for leases is never longer than before. `CreditTest` and `WriteBehindTest` have other loads and thresholds, because the limit of a database's backlog was redesigned. Their assertions are unchanged.

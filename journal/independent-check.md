@@ -426,4 +426,4 @@ Two bugs were found and fixed:
   The check is still slow there: the first additions took 56 s, and the second 22 s.
 
 The changed tests were read, and not mutated. `LargeEntryTest` and `CrashRecoveryTest` assert what they did. Healing in the simulator now also cancels an armed failure of a checkpoint, which would be a fault after the last repair,
-and the allowance for leases is never longer than before. `CreditTest` and `WriteBehindTest` have other loads and thresholds, because the limit of a database's backlog was redesigned. Their assertions are unchanged.
+and the allowance for leases is never longer than before. `CreditTest` and `WriteBehindTest` have other loads and thresholds, because the limit of a database's backlog was redesigned. They keep every assertion.

@@ -33,3 +33,8 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A request is resent after its table, column or index was dropped or renamed. | Entry 35 |
 | A shard's leader changes about 1,000 times. | Entry 42 |
 | More than 256 scans are open on one shard. | Entry 29 |
+| An export is imported into an attached table with a generated column. | [Independent check](independent-check.md#release-060), find 8 |
+| A collection whose `_id`s are `long`s is restored or imported. | The same |
+| A unique index or foreign key is added while the nodes are short of CPU. | [Independent check](independent-check.md#the-built-in-stores) |
+| An export with constraints or document indexes is imported into a cluster of version 5. | None |
+| A cluster is upgraded while an unfinished import of 0.4.0 locks only some of its export's tables and collections. | None |

@@ -73,7 +73,7 @@ class CrashCompatibilityTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.5.0, false", "0.5.0, true"})
+  @CsvSource({"0.5.0, false", "0.5.0, true", "0.6.0, false", "0.6.0, true"})
   void splitClusterWithAnIndexOpensAndItsArchiveRestores(String release, boolean isRestored)
       throws IOException {
     extractArchive(Path.of("src/test/fixtures", release, "archived-cluster.zip"));
@@ -103,7 +103,26 @@ class CrashCompatibilityTest {
       assertThat(((Result.Rows) lookup.results().getFirst()).rows())
           .singleElement()
           .satisfies(row -> assertThat(row).containsEntry("id", Value.of(1)));
+      if (!release.equals("0.5.0")) {
+        assertConstraintsHold(cluster);
+      }
     }
+  }
+
+  private static void assertConstraintsHold(RelocatedCluster cluster) {
+    Operation document = new Operation.DocumentPut("numbers", "first", "{\"name\": 1}");
+    commitWithRetry(cluster, "first-label", createLabel(1, 1), document);
+    for (Operation violation :
+        List.of(
+            createLabel(2, 1),
+            createLabel(2, 99),
+            new Operation.DocumentPut("numbers", "second", "{\"name\": 1}"))) {
+      submitWithRetry(cluster, new Request.OneShot("violation-" + violation, List.of(violation)), Status.ABORTED);
+    }
+  }
+
+  private static Operation createLabel(int id, int totalId) {
+    return new Operation.RowInsert("labels", Map.of("id", Value.of(id)), Map.of("total_id", Value.of(totalId)));
   }
 
   private static long sumNumbersOfRow(int id) {
@@ -117,7 +136,8 @@ class CrashCompatibilityTest {
     "0.2.0, deferred",
     "0.3.0, deferred",
     "0.4.0, deferred",
-    "0.5.0, deferred"
+    "0.5.0, deferred",
+    "0.6.0, deferred"
   })
   @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
   void clusterOnMongodbMigratesFromEitherWriteMode(String release, String mode) throws IOException {
@@ -343,12 +363,16 @@ class CrashCompatibilityTest {
   }
 
   private static Reply submitWithRetry(RelocatedCluster cluster, Request request) {
+    return submitWithRetry(cluster, request, Status.COMMITTED);
+  }
+
+  private static Reply submitWithRetry(RelocatedCluster cluster, Request request, Status expected) {
     Reply reply = cluster.submit(request);
-    for (int retryCount = 0; reply.status() != Status.COMMITTED && retryCount < 100; retryCount++) {
+    for (int retryCount = 0; reply.status() != expected && retryCount < 100; retryCount++) {
       LockSupport.parkNanos(50_000_000);
       reply = cluster.submit(request);
     }
-    assertThat(reply.status()).as("%s", reply).isEqualTo(Status.COMMITTED);
+    assertThat(reply.status()).as("%s", reply).isEqualTo(expected);
     return reply;
   }
 }

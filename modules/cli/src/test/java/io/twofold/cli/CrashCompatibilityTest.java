@@ -20,6 +20,7 @@ import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Status;
 import io.twofold.model.Value;
+import io.twofold.runtime.Feature;
 import io.twofold.storage.Directories;
 import io.twofold.topology.ProductVersions;
 import java.io.IOException;
@@ -117,12 +118,16 @@ class CrashCompatibilityTest {
             createLabel(2, 1),
             createLabel(2, 99),
             new Operation.DocumentPut("numbers", "second", "{\"name\": 1}"))) {
-      submitWithRetry(cluster, new Request.OneShot("violation-" + violation, List.of(violation)), Status.ABORTED);
+      submitWithRetry(
+          cluster,
+          new Request.OneShot("violation-" + violation, List.of(violation)),
+          Status.ABORTED);
     }
   }
 
   private static Operation createLabel(int id, int totalId) {
-    return new Operation.RowInsert("labels", Map.of("id", Value.of(id)), Map.of("total_id", Value.of(totalId)));
+    return new Operation.RowInsert(
+        "labels", Map.of("id", Value.of(id)), Map.of("total_id", Value.of(totalId)));
   }
 
   private static long sumNumbersOfRow(int id) {
@@ -279,6 +284,9 @@ class CrashCompatibilityTest {
         assertThat(readFedNumbers(cluster)).isEqualTo(all);
         assertResultsAreRemembered(cluster);
       }
+      // Only the versions before the first rolling upgrade rise by themselves.
+      cluster.waitUntil(status -> status.clusterVersion() >= Feature.ROLLING_UPGRADE.getVersion());
+      cluster.finalizeUpgrade();
       cluster.waitUntil(status -> status.clusterVersion() == ProductVersions.MAX_CLUSTER);
       cluster.waitUntil(_ -> isFlushed.getAsBoolean());
     }

@@ -5,6 +5,8 @@ import io.twofold.archive.store.DirectoryObjectStore;
 import io.twofold.configuration.ConfigFile;
 import io.twofold.configuration.credentials.DatabaseUrls;
 import io.twofold.localcluster.LocalCluster;
+import io.twofold.model.ClusterChange;
+import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
@@ -100,6 +102,11 @@ final class RelocatedCluster implements AutoCloseable {
 
   Reply submit(Request request) {
     return nodes.getLast().transactions().submit(request).join();
+  }
+
+  void finalizeUpgrade() {
+    ClusterService service = nodes.getLast().cluster();
+    service.changeCluster(new ClusterChange.Finalize(), service.issueChangeToken().join()).join();
   }
 
   /** Returns the first status that satisfies {@code condition}, until the test's timeout. */

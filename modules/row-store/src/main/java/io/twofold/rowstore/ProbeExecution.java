@@ -88,12 +88,12 @@ record ProbeExecution(RowParticipant participant, RowLoader loader) {
         throw ownerKey == null
             ? new Rejection(
                 ErrorCode.CHECK_FAILED,
-                "row %s of table %s cannot be deleted: by %s, %s references it"
+                // The caller's token may not cover the referencing table, so no key of it appears.
+                "row %s of table %s cannot be deleted: a row in %s references it"
                     .formatted(
                         index.describeValues(valueKey),
                         index.getDefinition().parentTable(),
-                        index.describe(),
-                        layout.describeKey(holderKey)))
+                        index.describe()))
             : new Rejection(
                 ErrorCode.ALREADY_EXISTS,
                 "%s cannot have %s in unique %s: %s has that value"

@@ -44,7 +44,7 @@ public record ExportDirectory(Path path) {
     }
     if (!Files.exists(path.resolve(OUTCOMES))) {
       System.err.println(
-          "The export has no outcomes, so its transaction ids can apply again. To keep them, export the backup with this release.");
+          "The export has no outcomes, so its transaction ids can apply again, and its indexes and constraints are not added. To keep them, export the backup with this release.");
       return;
     }
     OutcomeFiles outcomes = new OutcomeFiles(path.resolve(OUTCOMES));

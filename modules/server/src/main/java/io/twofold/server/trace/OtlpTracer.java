@@ -19,6 +19,7 @@ import io.twofold.model.Status;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends spans to an OpenTelemetry collector, through a bounded queue that drops the excess. */
@@ -36,11 +37,10 @@ public final class OtlpTracer implements Tracer, AutoCloseable {
    * endpoint.
    */
   public static @Nullable OtlpTracer startIfConfigured(String nodeName) {
-    if (System.getenv("OTEL_EXPORTER_OTLP_ENDPOINT") == null
-        && System.getenv("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT") == null) {
-      return null;
-    }
-    return start(nodeName, Map.of());
+    boolean hasEndpoint =
+        Stream.of("OTEL_EXPORTER_OTLP_ENDPOINT", "OTEL_EXPORTER_OTLP_TRACES_ENDPOINT")
+            .anyMatch(name -> !System.getenv().getOrDefault(name, "").isBlank());
+    return hasEndpoint ? start(nodeName, Map.of()) : null;
   }
 
   /** Starts a tracer whose {@code overrides} replace the {@code OTEL_} variables. */
@@ -57,8 +57,7 @@ public final class OtlpTracer implements Tracer, AutoCloseable {
                   _ -> Map.of("otel.metrics.exporter", "none", "otel.logs.exporter", "none"))
               .addPropertiesCustomizer(_ -> overrides)
               .addResourceCustomizer(
-                  (resource, _) ->
-                      resource.toBuilder().put("service.instance.id", nodeName).build())
+                  (resource, _) -> resource.toBuilder().put("twofold.node", nodeName).build())
               .disableShutdownHook()
               .build()
               .getOpenTelemetrySdk());

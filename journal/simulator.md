@@ -170,10 +170,23 @@ The other 23 s went to 600 feed pages, each answered in about 35 ms: that seed d
 
 ## Three failures in 8,000 seeds at `479c4ee2`
 
-The 4,000 seeds at `de0cb66e` and the 4,000 at `6fe5bc08` had all passed. None of these three is fixed.
+The 4,000 seeds at `de0cb66e` and the 4,000 at `6fe5bc08` had all passed. [All were fixed later](liveness.md).
 
 - 340002105 and 340007171 grow one replica to three under load, with messages of 256 bytes and hops of up to 10 ms. The new replicas do not reach the leader in 30 s.
   From the code, an entry above the message size waits for its acknowledgement, so they get one for each round trip while the only voter waits for nobody. No experiment has confirmed that.
 - In 340007082 an fsync failure that was armed before the repair fires 2.4 s after it. The reboot then waits 3 s for the database's lease, which passes the 5 s bound.
 
-At `d1ccde97`, 7,999 of 8,000 passed. In 350007377 a coordinator's split stayed pending after 17 drain timeouts, under long lock queues. It is not fixed either.
+At `d1ccde97`, 7,999 of 8,000 passed. In 350007377 a coordinator's split stayed pending after 17 drain timeouts, under long lock queues. That was fixed with them.
+
+## The seeds of 0.6.0
+
+| Commit | Seeds | Failures |
+|---|--:|---|
+| `9dceceb3` | 3,000 | Four: a node that had just started refused a unique index, because it did not know the cluster version yet. One: a node halted on a peer's report of a shard that its catalog lacked. One: no final outcome in time. |
+| `d50fe3f9` | 5,000 | Three: the archive never closed a gap. One: a wrong answer. |
+| `d03e4b6f` | 5,000 | None |
+
+All are fixed. The archive's were mine: with uploads spread over a second, the replicas learned of a new chain only after their small logs had discarded its start. Uploads are now spread only while every shard has a base.
+
+The wrong answer, in seed 410002440, was a lookup that missed a committed document. Its index had been built while MongoDB was an old copy. The listing of keys had served only sweeps, for which
+a missing key is harmless, and so checked no fence. It now reads the snapshot of a fresh fence. No release had the bug. 600 seeds and three runs of `verify` had passed with it.

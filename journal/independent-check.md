@@ -418,6 +418,8 @@ A race must have one winner, which each later lookup finds. Only a parent that e
 | A half upgrade from 0.5.0 under load, with two splits, and its rollback | Every node refuses constraints and document indexes, and no commit is lost |
 | Java clients of 0.4.0 and 0.5.0 on the finalized cluster | They commit, and get each constraint's error |
 | The recorded histories of 0.5.0's check, with three and five replicas, at `ec6a7020` | No violation in 21,828 transactions, 13 faults and 13 splits |
+| Races with five replicas, at `ec6a7020` | No violation in 3,392 races, 34 faults and 8 splits, or in the two restores and an import |
+| Both again on the final code, `2bb36231` | No violation in the histories' 14,629 transactions, 16 faults and 16 splits. None in 1,585 races with three replicas, 16 faults and 8 splits, or in the two restores and an import. |
 
 Two bugs were found and fixed:
 

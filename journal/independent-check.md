@@ -381,7 +381,7 @@ A tester who wrote none of the features read their code for ways to break these 
 | | Find | State |
 |--:|---|---|
 | 1 | A trigger with its own `search_path` saw the empty copies of dry runs. A forbidden row committed, and an insert into another table was lost. | Fixed in `041e5bd8` |
-| 2 | An `EXCEPTION` handler hid a trigger's unlocked read, or discarded its write. | Fixed in `041e5bd8`, and for called functions in `f67afbed`. The search is by name, so it misses a call through an operator or a computed name. The latter was reproduced, and is a known issue without a test. |
+| 2 | An `EXCEPTION` handler hid a trigger's unlocked read, or discarded its write. | Fixed in `041e5bd8`, and for called functions in `f67afbed`. That search missed operators and computed names, which it now follows. A handler that is added to a called function after the attachment is a known issue without a test. |
 | 3 | A dry run checked its input, but the flush writes its output. The least `interval`, or a padded `bpchar` under a check, committed and then stopped its shard for good. | Fixed in `041e5bd8` and `b5092cf6` |
 | 4 | The `char(n)` parent of a `varchar` with a trailing space could be deleted, so the foreign key came back as `NOT VALID`. | Refused since `041e5bd8` |
 | 5 | A partition's own generation expression was not in the copy. This was found by reading. | Refused since `041e5bd8` |

@@ -23,17 +23,19 @@ record RowTrigger(
   static final String SKIP_SETTING = "twofold.skips_triggers";
 
   /**
-   * Whether the function {@code tgfoid}, or one that it calls by name at any depth, has a handler
-   * for the error with which a dry run refuses a write. The handler would discard that write.
+   * Whether the function {@code tgfoid}, or one that it can call at any depth, has a handler for
+   * the error with which a dry run refuses a write. The handler would discard that write. Any
+   * function can call those of operators and casts, and dynamic SQL can call all.
    */
   private static final String CATCHES_WRITE_ERRORS =
       """
       CASE WHEN tgenabled <> 'D' THEN EXISTS (
         WITH RECURSIVE reached(source) AS (
-          SELECT lower(prosrc) FROM pg_proc WHERE oid = tgfoid
+          SELECT lower(concat(prosrc, pg_get_function_sqlbody(oid))) FROM pg_proc WHERE oid = tgfoid
+            OR oid >= 16384 AND oid IN (SELECT oprcode::oid FROM pg_operator UNION SELECT castfunc FROM pg_cast)
           UNION SELECT lower(concat(prosrc, pg_get_function_sqlbody(oid)))
-          FROM reached, regexp_matches(source, '([\\w$]+)"?\\s*\\(', 'g') called(names), pg_proc
-          WHERE oid >= 16384 AND lower(proname) = names[1])
+          FROM reached, regexp_matches(source, '(\\mexecute\\M)|([\\w$]+)"?\\s*\\(', 'g') called(names), pg_proc
+          WHERE oid >= 16384 AND (names[1] IS NOT NULL OR lower(proname) = names[2]))
         SELECT FROM reached
         WHERE source ~ '\\m(when|or)\\s+(others\\M|read_only_sql_transaction|invalid_transaction_state|sqlstate\\s*''25)') END IS TRUE
       """;

@@ -403,6 +403,9 @@ Nothing would help against clocks that were ahead from the cluster's founding.
 On the final commit `2bb36231`, a recorded HTTP history on both databases had no violation in 9,858 transactions, under 10 faults and 8 splits. The checker is not the product's, and detected all 15 planted errors.
 Four more cycles of detachment, on PostgreSQL 18, had none in 2,785 commits and 12 kills.
 
+On `eefc8edb`, which followed, a recorded history had no violation in 5,124 transactions, 10 faults and 5 splits, triggers that reach a handler by a computed name or an operator are refused, and all 15 tables of Pagila still attach.
+Find 2 remains open in three reproduced cases, where the transaction commits without the write: the function with the handler is called by a quoted name with a space, by the trigger's `WHEN` condition, or by the check of a domain to which the trigger casts.
+
 ### The built-in stores
 
 A tester who wrote none of the features ran these on three or five processes that shared four cores, with Python checkers that share no code with Twofold.

@@ -206,6 +206,8 @@ class TokenScopeTest {
 
   @Test
   void schemasLocationsAndInspectionsKeepToTheScope() throws Exception {
+    assertDenied(() -> scoped.await(scoped.fetchNextValues("invoices", "id", 1)));
+    assertDenied(() -> scoped.await(scoped.planAttachment(List.of("billing"))));
     assertThat(scoped.await(scoped.getCatalog()).collections()).containsOnlyKeys("trips");
     assertThat(sendScoped("/v1/tables", null)).contains("billing").doesNotContain("trips");
     assertThat(scoped.await(scoped.locate(new Target.Document("trips", "a"))).leader())

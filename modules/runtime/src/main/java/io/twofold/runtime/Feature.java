@@ -33,7 +33,10 @@ public enum Feature {
   DOCUMENT_KEY_TYPES(6),
 
   /** MongoDB collections whose indexes reject some documents. */
-  DOCUMENT_DRY_RUNS(6);
+  DOCUMENT_DRY_RUNS(6),
+
+  /** An import adds its indexes and constraints before it publishes its data. */
+  IMPORT_INDEXES(7);
 
   private final int version;
 

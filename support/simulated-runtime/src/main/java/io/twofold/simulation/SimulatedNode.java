@@ -189,7 +189,10 @@ public final class SimulatedNode {
 
   /** Makes the next process a release whose highest cluster version is {@code maxVersion}. */
   public void installRelease(int maxVersion) {
-    installedRelease = VersionRange.ofRelease(maxVersion);
+    installedRelease =
+        new VersionRange(
+            maxVersion > VersionRange.OF_BUILD.max() ? maxVersion - 1 : VersionRange.OF_BUILD.min(),
+            maxVersion);
   }
 
   public VersionRange getInstalledRelease() {

@@ -1,6 +1,7 @@
 package io.twofold.model;
 
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** The type of a column. Ordinals are stored. */
 public enum ColumnType {
@@ -43,12 +44,9 @@ public enum ColumnType {
     return this == INT64 || this == FLOAT64 || this == DECIMAL;
   }
 
-  /**
-   * Returns what {@code text} stands for in this type, or else a string, which a column refuses.
-   */
-  public Value parseValue(String text) {
-    Value parsed = ValueText.parse(this, text);
-    return parsed != null ? parsed : Value.of(text);
+  /** Returns what {@code text} stands for in this type, or null if it is not valid. */
+  public @Nullable Value parseValue(String text) {
+    return ValueText.parse(this, text);
   }
 
   /**

@@ -34,8 +34,8 @@ public sealed interface Value {
   record Timestamp(Instant value) implements Value {}
 
   record Decimal(BigDecimal value) implements Value {
-    /** Longer text is not read as a decimal. */
-    public static final int MAX_TEXT_CHARS = 100;
+    /** Longer text is not read as a decimal. Each result of an expression is shorter. */
+    public static final int MAX_TEXT_CHARS = 1_024;
 
     private static final int MAX_PLAIN_SCALE = 40;
 

@@ -44,7 +44,7 @@ final class ConstraintCheck {
                 List.of(StoreName.ofTable(table)),
                 PAGE_ROW_COUNT,
                 (_, page, _) -> checkPage(((Result.Rows) page).rows()))
-            .useIndex(index.name());
+            .useIndex(index);
   }
 
   /** Completes with the description of the first violation, if there is one. */

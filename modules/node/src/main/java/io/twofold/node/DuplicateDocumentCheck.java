@@ -42,7 +42,7 @@ final class DuplicateDocumentCheck {
                 List.of(StoreName.ofCollection(collectionName)),
                 PAGE_DOCUMENT_COUNT,
                 (_, page, _) -> checkPage(((Result.Documents) page).documents()))
-            .useIndex(definition.name())
+            .useIndex(definition)
             .selectPath(index.getReadPath());
   }
 

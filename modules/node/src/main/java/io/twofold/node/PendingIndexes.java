@@ -28,8 +28,10 @@ import java.util.function.UnaryOperator;
  * looks up an empty range until all of them serve that, and then takes a constraint through its
  * phases (R164). The node that got the request does so, and in case it fails, the metadata shard's
  * leader too. Thread-safe.
+ *
+ * @param recorded the index as it was recorded in the store with the id {@code storeId}
  */
-record PendingIndexes(SchemaChanger changer, StoreName store, String indexName) {
+record PendingIndexes(SchemaChanger changer, StoreName store, int storeId, Index recorded) {
   private static final int POLL_INTERVAL_MS = 100;
   private static final int SERVICE_INTERVAL_MS = 5_000;
 
@@ -41,8 +43,20 @@ record PendingIndexes(SchemaChanger changer, StoreName store, String indexName) 
     return LeaderService.createPeriodic(SERVICE_INTERVAL_MS, () -> settleConstraints(changer));
   }
 
-  /** Completes once the index serves, or fails with CHANGE_UNDONE. */
-  CompletableFuture<Catalog> settleIndex(Catalog catalog) {
+  /**
+   * Completes once the index of {@code addition} serves, or fails with CHANGE_UNDONE. After a
+   * resend, {@code catalog} may have another index of that name.
+   */
+  static CompletableFuture<Catalog> settleAddition(
+      SchemaChanger changer, Catalog catalog, StoreName store, SchemaChange.AddIndex addition) {
+    Index index =
+        findNamedIndex(catalog, store, addition.name())
+            .filter(found -> found.toAddition(store.name()).equals(addition))
+            .orElseThrow(() -> createReplacedError(addition.name()));
+    return new PendingIndexes(changer, store, store.getId(catalog), index).settleIndex(catalog);
+  }
+
+  private CompletableFuture<Catalog> settleIndex(Catalog catalog) {
     return pollShards(catalog, MAX_POLL_COUNT);
   }
 
@@ -53,7 +67,9 @@ record PendingIndexes(SchemaChanger changer, StoreName store, String indexName) 
       for (Index index : store.getIndexes(catalog).definitions()) {
         if (index.isPending()) {
           // The service asks again, and a leader that has been deposed does not.
-          results.add(new PendingIndexes(changer, store, index.name()).pollShards(catalog, 1));
+          results.add(
+              new PendingIndexes(changer, store, store.getId(catalog), index)
+                  .pollShards(catalog, 1));
         }
       }
     }
@@ -138,13 +154,14 @@ record PendingIndexes(SchemaChanger changer, StoreName store, String indexName) 
             catalog,
             current ->
                 store.isTable()
-                    ? IndexChanges.changePhase(current, store.name(), indexName, phase)
-                    : CollectionIndexChanges.changePhase(current, store.name(), indexName, phase))
+                    ? IndexChanges.changePhase(current, store.name(), recorded.name(), phase)
+                    : CollectionIndexChanges.changePhase(
+                        current, store.name(), recorded.name(), phase))
         .thenCompose(this::settleIndex);
   }
 
   private CompletableFuture<Catalog> dropIndex(Catalog catalog, String cause) {
-    SchemaChange drop = store.createIndexDrop(indexName);
+    SchemaChange drop = store.createIndexDrop(recorded.name());
     return updateIfUnchanged(catalog, current -> current.apply(drop))
         .thenCompose(
             current ->
@@ -161,7 +178,8 @@ record PendingIndexes(SchemaChanger changer, StoreName store, String indexName) 
         .updateMetadata(
             metadata -> {
               Catalog current = metadata.catalog();
-              return findIndex(current).equals(findIndex(examined))
+              return findIndex(current).isPresent()
+                      && findIndex(current).equals(findIndex(examined))
                       && store.getId(current) == store.getId(examined)
                   ? metadata.withCatalog(update.apply(current))
                   : metadata;
@@ -170,18 +188,27 @@ record PendingIndexes(SchemaChanger changer, StoreName store, String indexName) 
   }
 
   private Index getIndex(Catalog catalog) {
-    return findIndex(catalog)
-        .orElseThrow(
-            () ->
-                createUndoneError(
-                    "index %s was added, but the data violated it or a later change replaced it"
-                        .formatted(indexName)));
+    return findIndex(catalog).orElseThrow(() -> createReplacedError(recorded.name()));
   }
 
+  /** An attachment gives the index another id, and a rename gives it other column names. */
   private Optional<Index> findIndex(Catalog catalog) {
-    return store.existsIn(catalog)
-        ? store.getIndexes(catalog).findIndex(indexName)
-        : Optional.empty();
+    return findNamedIndex(catalog, store, recorded.name())
+        .filter(
+            index ->
+                (index.id() == recorded.id() && store.getId(catalog) == storeId)
+                    || index.toAddition(store.name()).equals(recorded.toAddition(store.name())));
+  }
+
+  private static Optional<Index> findNamedIndex(Catalog catalog, StoreName store, String name) {
+    return store.existsIn(catalog) ? store.getIndexes(catalog).findIndex(name) : Optional.empty();
+  }
+
+  private static TwofoldException createReplacedError(String name) {
+    return TwofoldException.invalid(
+        ErrorCode.CHANGE_UNDONE,
+        "index %s was added, but the data violated it or a later change replaced it"
+            .formatted(name));
   }
 
   private static TwofoldException createUndoneError(String cause) {

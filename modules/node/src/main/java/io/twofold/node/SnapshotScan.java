@@ -9,8 +9,10 @@ import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Status;
 import io.twofold.model.StoreName;
+import io.twofold.model.TableIndexes;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
+import io.twofold.model.Value;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +45,7 @@ public final class SnapshotScan {
   private int pageSize;
   private @Nullable String snapshot;
   private @Nullable String cursor;
-  private @Nullable String indexName;
+  private TableIndexes.@Nullable Index index;
   private String documentPath = ABSENT_PATH;
   private boolean isStopped;
 
@@ -62,8 +64,8 @@ public final class SnapshotScan {
   }
 
   /** Makes the scan follow an index of its only store. */
-  SnapshotScan useIndex(String name) {
-    indexName = name;
+  SnapshotScan useIndex(TableIndexes.Index definition) {
+    index = definition;
     return this;
   }
 
@@ -172,9 +174,7 @@ public final class SnapshotScan {
 
   /** A shard reads an index's records one at a time, so under load a full page can time out. */
   private boolean tryShrinkPage(TransactionError error) {
-    if (indexName == null
-        || error.code() != ErrorCode.OVERLOADED
-        || pageSize <= MIN_INDEX_PAGE_SIZE) {
+    if (index == null || error.code() != ErrorCode.OVERLOADED || pageSize <= MIN_INDEX_PAGE_SIZE) {
       return false;
     }
     pageSize = Math.max(MIN_INDEX_PAGE_SIZE, pageSize / 4);
@@ -182,15 +182,17 @@ public final class SnapshotScan {
   }
 
   private Operation createRowScan(String table) {
+    // Without the null bound, an index on a type that is held as text is not listed.
+    Map<String, Value> from =
+        index == null ? Map.of() : Map.of(index.columns().getFirst(), Value.NULL);
     Operation.RowScan scan =
-        new Operation.RowScan(table, Map.of(), Map.of(), Map.of(), pageSize, cursor);
-    return indexName == null ? scan : scan.withIndex(indexName);
+        new Operation.RowScan(table, Map.of(), from, Map.of(), pageSize, cursor);
+    return index == null ? scan : scan.withIndex(index.name());
   }
 
   private Operation createDocumentScan(String collection) {
     return new Operation.DocumentScan(collection, "", "", "", documentPath, pageSize, cursor)
-        .withIndex(
-            indexName == null ? null : new Operation.DocumentIndexRange(indexName, Map.of()));
+        .withIndex(index == null ? null : new Operation.DocumentIndexRange(index.name(), Map.of()));
   }
 
   private void advancePast(Result page) {

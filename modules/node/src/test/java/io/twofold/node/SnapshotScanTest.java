@@ -9,6 +9,7 @@ import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Status;
 import io.twofold.model.StoreName;
+import io.twofold.model.TableIndexes;
 import io.twofold.model.TransactionError;
 import io.twofold.model.Value;
 import java.util.ArrayList;
@@ -43,7 +44,9 @@ final class SnapshotScanTest {
             4_000,
             (_, page, _) ->
                 CompletableFuture.completedFuture(scannedRows.addAll(((Result.Rows) page).rows())))
-        .useIndex("by_plate")
+        .useIndex(
+            new TableIndexes.Index(
+                0, "by_plate", List.of("plate"), true, null, TableIndexes.Phase.VALIDATING))
         .scanStores();
   }
 

@@ -166,6 +166,11 @@ final class TermEventLoop implements EventLoop {
   }
 
   @Override
+  public void reportDefect(RuntimeException failure) {
+    loop.reportDefect(failure);
+  }
+
+  @Override
   public int getLimit(InternalLimit limit) {
     return loop.getLimit(limit);
   }

@@ -10,6 +10,7 @@ import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
+import io.twofold.model.SqlTraits;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.replication.ValueCodec;
@@ -206,6 +207,37 @@ final class ColumnBinder {
           layout,
           ErrorCode.MALFORMED,
           "column " + column.name() + " is generated and cannot be written");
+    }
+  }
+
+  /** Throws for a column that holds another type as text, whose order is not that of its values. */
+  static void requireOrdered(TableLayout layout, String columnName, String usage, String advice) {
+    int storedIndex = layout.findStoredIndex(columnName);
+    SqlTraits traits =
+        storedIndex < 0 ? SqlTraits.NONE : layout.getStoredColumn(storedIndex).traits();
+    if (traits.isOpaque()) {
+      throw createError(
+          layout,
+          ErrorCode.TYPE_MISMATCH,
+          "column %s holds the type %s as text, so %s; %s"
+              .formatted(columnName, traits.type(), usage, advice));
+    }
+  }
+
+  /** Throws unless the columns that {@code bounds} limit by a value are ordered. */
+  static void requireOrderedBounds(TableLayout layout, String fieldName, ColumnsView bounds) {
+    if (layout.getDryRunColumns().isEmpty()) {
+      return;
+    }
+    for (int position = 0; position < bounds.size(); position++) {
+      FieldView field = bounds.get(position);
+      if (!(field.getValue() instanceof Value.Null)) {
+        requireOrdered(
+            layout,
+            field.name().toString(),
+            "it cannot be in " + fieldName,
+            "a condition can compare a number as decimal(" + field.name() + ")");
+      }
     }
   }
 

@@ -255,17 +255,15 @@ final class CommandExecutor {
     return switch (command.getType()) {
       case GET -> finishRead(branch, hold, command.encodeResult(row, layout.getColumnCount()));
       case CHECK -> {
-        evaluator.evaluateCheck(layout, command, row);
+        try {
+          evaluator.evaluateCheck(layout, command, row);
+        } catch (RuntimeException e) {
+          throw Rejection.ofDefect(store.loop(), e);
+        }
         yield finishRead(branch, hold, NO_RESULT);
       }
-      case WRITE ->
-          completeWrite(
-              branch, layout, hold, row, evaluator.applyWrite(layout, command, row), NO_RESULT);
-      case ADD ->
-          completeWrite(
-              branch, layout, hold, row, evaluator.applyAdd(layout, command, row), NO_RESULT);
-      case EXPRESSION_UPDATE, BOUNDED_ADD -> {
-        RuleEvaluator.Effect effect = ruleEvaluator.applyCommand(layout, command, row);
+      case WRITE, ADD, EXPRESSION_UPDATE, BOUNDED_ADD -> {
+        RuleEvaluator.Effect effect = computeEffect(layout, row);
         yield completeWrite(branch, layout, hold, row, effect.afterImage(), effect.feedWrite());
       }
       case DELETE -> {
@@ -277,6 +275,20 @@ final class CommandExecutor {
       case SCAN, REVERSE_SCAN, LIST_PROBES, PROBE_VALUE, PROBE_PARENT, ORDERING_LOCK ->
           throw new IllegalArgumentException(command.getType() + " is no command on one row");
     };
+  }
+
+  private RuleEvaluator.Effect computeEffect(TableLayout layout, byte @Nullable [] row)
+      throws Rejection {
+    try {
+      return switch (command.getType()) {
+        case WRITE ->
+            new RuleEvaluator.Effect(evaluator.applyWrite(layout, command, row), NO_RESULT);
+        case ADD -> new RuleEvaluator.Effect(evaluator.applyAdd(layout, command, row), NO_RESULT);
+        default -> ruleEvaluator.applyCommand(layout, command, row);
+      };
+    } catch (RuntimeException e) {
+      throw Rejection.ofDefect(store.loop(), e);
+    }
   }
 
   /** Returns the command's result, or null if the branch must wait or has ended. */

@@ -33,8 +33,8 @@ final class IndexWriter {
       throws Rejection {
     List<EntryChange> changes = new ArrayList<>();
     for (IndexLayout index : layout.getIndexes().getAll()) {
-      byte[] oldValueKey = oldRow == null ? null : index.encodeValueKey(rowKey, oldRow);
-      byte[] newValueKey = newRow == null ? null : index.encodeValueKey(rowKey, newRow);
+      byte[] oldValueKey = encodeValueKey(index, rowKey, oldRow);
+      byte[] newValueKey = encodeValueKey(index, rowKey, newRow);
       if (Arrays.equals(oldValueKey, newValueKey)) {
         continue;
       }
@@ -61,6 +61,15 @@ final class IndexWriter {
       }
     }
     return true;
+  }
+
+  private byte @Nullable [] encodeValueKey(IndexLayout index, byte[] rowKey, byte @Nullable [] row)
+      throws Rejection {
+    try {
+      return row == null ? null : index.encodeValueKey(rowKey, row);
+    } catch (RuntimeException e) {
+      throw Rejection.ofDefect(participant.getStore().loop(), e);
+    }
   }
 
   /** Takes the locks that lookups conflict with (R111), unless {@code valueKey} is null. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
+import io.twofold.runtime.EventLoop;
 
 /** A command's condition failed. The transaction aborts once its locks are confirmed (R12). */
 final class Rejection extends Exception {
@@ -13,6 +14,14 @@ final class Rejection extends Exception {
   Rejection(ErrorCode code, String message) {
     super(message, null, false, false);
     this.code = code;
+  }
+
+  /** Reports the failure of a computation that has changed nothing, and rejects it (R27). */
+  static Rejection ofDefect(EventLoop loop, RuntimeException failure) {
+    loop.reportDefect(failure);
+    return new Rejection(
+        ErrorCode.TYPE_MISMATCH,
+        "the operation's values cannot be processed: " + failure.getClass().getSimpleName());
   }
 
   TransactionError toError(int operationIndex) {

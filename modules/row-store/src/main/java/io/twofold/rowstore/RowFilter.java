@@ -39,6 +39,8 @@ record RowFilter(boolean allowsRows, List<Condition> conditions) {
     if (filter == null) {
       return null;
     }
+    ColumnBinder.requireOrderedBounds(layout, "min", filter.min());
+    ColumnBinder.requireOrderedBounds(layout, "max", filter.max());
     List<Condition> conditions = new ArrayList<>();
     bindConditions(layout, Relation.EQUAL, filter.values(), conditions);
     bindConditions(layout, Relation.AT_LEAST, filter.min(), conditions);

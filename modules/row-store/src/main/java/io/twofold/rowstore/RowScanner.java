@@ -16,13 +16,14 @@ import java.util.function.Consumer;
 final class RowScanner {
   private RowScanner() {}
 
-  /** Reads the first rows of a range. {@code onRead} is always asynchronous. */
+  /** Reads the first rows of a range. Both callbacks are always asynchronous. */
   static void readPage(
       ReplicatedStore store,
       RowBranch branch,
       TableLayout layout,
       RowCommand.Scan scan,
-      Consumer<ScanPage> onRead) {
+      Consumer<ScanPage> onRead,
+      Consumer<Rejection> onRejected) {
     NavigableMap<byte[], RowHold> ownWrites = new TreeMap<>(Arrays::compareUnsigned);
     for (RowHold hold = null;
         (hold = (RowHold) branch.findNextHoldIn(scan.fromKey(), scan.toKey(), hold)) != null; ) {
@@ -41,9 +42,15 @@ final class RowScanner {
             ownWrites
                 .keySet()
                 .removeIf(key -> !ScanPage.isExamined(key, resumeKey, scan.reverse()));
-            onRead.accept(
-                scan.createPage(
-                    layout, applyOwnWrites(entries, ownWrites, scan.reverse()), resumeKey));
+            List<Entry> rows = applyOwnWrites(entries, ownWrites, scan.reverse());
+            ScanPage page;
+            try {
+              page = scan.createPage(layout, rows, resumeKey);
+            } catch (RuntimeException e) {
+              onRejected.accept(Rejection.ofDefect(store.loop(), e));
+              return;
+            }
+            onRead.accept(page);
           }
         };
     store.scanIfNeeded(

@@ -122,12 +122,27 @@ record RuleBinder(RowOperationView operation, TableLayout layout, BoundOperation
   /** Each expression has a copy of its parameters, so the size is checked after each. */
   private void encodeExpression(String source, Map<String, Value> parameters) {
     BoundExpression.encodeSource(source, parameters, this::resolveVariable, bound.commandWriter());
+    if (!layout.getDryRunColumns().isEmpty()) {
+      requireOrderedVariables(source, parameters);
+    }
     if (bound.commandWriter().size() > RuleEvaluator.MAX_EXAMINED_BYTES) {
       throw createError(
           ErrorCode.TOO_LARGE,
           "values, expressions and parameters exceed "
               + RuleEvaluator.MAX_EXAMINED_BYTES
               + " bytes");
+    }
+  }
+
+  private void requireOrderedVariables(String source, Map<String, Value> parameters) {
+    for (String name : BoundExpression.listOrderedVariables(source)) {
+      if (!parameters.containsKey(name)) {
+        ColumnBinder.requireOrdered(
+            layout,
+            name,
+            "an expression cannot order or add it",
+            "write decimal(%1$s) for a number, or string(%1$s) for its text".formatted(name));
+      }
     }
   }
 

@@ -19,6 +19,7 @@ import io.twofold.transaction.ExecutionBudget;
 import io.twofold.transaction.expression.BoundExpression;
 import io.twofold.transaction.expression.EvaluationException;
 import io.twofold.transaction.expression.Evaluator;
+import io.twofold.transaction.expression.Scope;
 import java.math.BigDecimal;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -41,6 +42,25 @@ final class RuleEvaluator {
   /** The new row, and the plain write for the feed (R101) or an empty array. */
   record Effect(byte[] afterImage, byte[] feedWrite) {}
 
+  /** The row in {@link #columns}. A slot is a value index. */
+  private final class RowScope implements Scope {
+    private final TableLayout layout;
+
+    RowScope(TableLayout layout) {
+      this.layout = layout;
+    }
+
+    @Override
+    public @Nullable Object readOperand(int slot, List<String> path) {
+      return path.isEmpty() ? readColumn(layout, slot) : null;
+    }
+
+    @Override
+    public ColumnType findDeclaredType(int slot) {
+      return layout.getValueColumns().get(slot).type();
+    }
+  }
+
   RuleEvaluator(RowEvaluator rowEvaluator, ExecutionBudget budget) {
     this.rowEvaluator = rowEvaluator;
     this.budget = budget;
@@ -57,9 +77,7 @@ final class RuleEvaluator {
     ByteReader arguments = update.openArguments();
     SortedMap<Integer, Value> values = decodeList(layout, limits.readList(arguments));
     columns.wrapRow(layout.addMissingColumns(row));
-    Evaluator evaluator =
-        new Evaluator(
-            (index, path) -> path.isEmpty() ? readColumn(layout, index) : null, MAX_EXAMINED_BYTES);
+    Evaluator evaluator = new Evaluator(new RowScope(layout), MAX_EXAMINED_BYTES);
     try {
       evaluator.requireCondition(arguments.readOptional(BoundExpression::decode));
       for (int remaining = arguments.readVarintAsInt(); remaining > 0; remaining--) {

@@ -32,6 +32,7 @@ final class ScanExecution {
 
   private @Nullable ScanPage page;
   private @Nullable IndexPage indexPage;
+  private @Nullable Rejection rejection;
   private long commitCountAtRead;
   private boolean isLocked;
 
@@ -55,7 +56,7 @@ final class ScanExecution {
   }
 
   /** Returns the page, or null if the scan must wait for a lock or a read. */
-  @Nullable ScanPage advance(RowLoader loader) {
+  @Nullable ScanPage advance(RowLoader loader) throws Rejection {
     ScanPage lockedPage = lockPage();
     if (lockedPage == null || !scan.isIndexScan()) {
       return lockedPage;
@@ -67,13 +68,21 @@ final class ScanExecution {
       if (hold == null) {
         return null;
       }
-      rows.addRow(hold.readOwnRow(new RowEditor()));
+      byte[] row = hold.readOwnRow(new RowEditor());
+      try {
+        rows.addRow(row);
+      } catch (RuntimeException e) {
+        throw Rejection.ofDefect(participant.getStore().loop(), e);
+      }
     }
     return rows.toScanPage();
   }
 
   /** Like {@link #advance}, but returns the entries of an index instead of their rows. */
-  @Nullable ScanPage lockPage() {
+  @Nullable ScanPage lockPage() throws Rejection {
+    if (rejection != null) {
+      throw rejection;
+    }
     if (lockKey == null) {
       if (page == null) {
         readPage();
@@ -128,6 +137,10 @@ final class ScanExecution {
         getCoveredScan(),
         read -> {
           page = read.resumeKey() == null ? new ScanPage(read.entries(), resumeKey) : read;
+          branch.run();
+        },
+        failure -> {
+          rejection = failure;
           branch.run();
         });
   }

@@ -52,6 +52,7 @@ record ScanRange(byte[] key, byte[] fromKey, byte[] toKey, List<ShardId> shards)
   static ScanRange bindIndex(RowOperationView scan, IndexLayout index, ShardMap shardMap) {
     int keyCount = scan.key().size();
     byte[] prefix = appendValues(index, index.getPrefix(), 0, "key", scan.key());
+    requireOrderedRange(scan, index);
     byte[] end = keyCount == 0 ? IndexKeys.getEnd(prefix) : KeyCodec.getPrefixEnd(prefix);
     return new ScanRange(
         keyCount == index.getColumnNames().size() ? prefix : index.getPrefix(),
@@ -60,6 +61,23 @@ record ScanRange(byte[] key, byte[] fromKey, byte[] toKey, List<ShardId> shards)
             ? end
             : appendValues(index, prefix, keyCount, "to", scan.upperBound()),
         locateValues(index.getTable(), scan.key(), shardMap));
+  }
+
+  /** A null bound asks for the entries in their stored order, whatever the column's type. */
+  private static void requireOrderedRange(RowOperationView scan, IndexLayout index) {
+    TableLayout layout = index.getTable();
+    ColumnBinder.requireOrderedBounds(layout, "from", scan.lowerBound());
+    ColumnBinder.requireOrderedBounds(layout, "to", scan.upperBound());
+    int keyCount = scan.key().size();
+    if (keyCount < index.getColumnNames().size()
+        && scan.lowerBound().isEmpty()
+        && scan.upperBound().isEmpty()) {
+      ColumnBinder.requireOrdered(
+          layout,
+          index.getColumnNames().get(keyCount),
+          "an index does not order its values",
+          "give it in key, or give it as null in from to list the rows in the order of the text");
+    }
   }
 
   private static byte[] bindKeyBound(

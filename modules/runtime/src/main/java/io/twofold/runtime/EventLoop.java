@@ -2,6 +2,7 @@ package io.twofold.runtime;
 
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
+import org.slf4j.LoggerFactory;
 
 /**
  * One thread that runs messages, timers and tasks in iterations.
@@ -86,6 +87,15 @@ public interface EventLoop extends Executor {
    * may lag the metadata's, and never leads it.
    */
   int getClusterVersion();
+
+  /**
+   * Logs the unexpected failure of a pure computation on a request's data, which the caller then
+   * rejects (R27). It fails a simulated run. Thread-safe.
+   */
+  default void reportDefect(RuntimeException failure) {
+    LoggerFactory.getLogger(EventLoop.class)
+        .error("A computation on a request's data failed unexpectedly", failure);
+  }
 
   /** Returns the value of a limit, which never changes. Only the simulator lowers it. */
   default int getLimit(InternalLimit limit) {

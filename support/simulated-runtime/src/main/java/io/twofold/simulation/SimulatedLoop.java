@@ -69,6 +69,11 @@ final class SimulatedLoop implements EventLoop {
   }
 
   @Override
+  public void reportDefect(RuntimeException failure) {
+    throw new AssertionError("a computation on a request's data failed", failure);
+  }
+
+  @Override
   public int getLimit(InternalLimit limit) {
     return process.getLimit(limit);
   }

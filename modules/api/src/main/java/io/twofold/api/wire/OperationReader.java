@@ -25,9 +25,10 @@ final class OperationReader {
   private final @Nullable OperationView[] views = new OperationView[MAX_VIEWS];
   private int nextEvictedIndex;
 
-  /** Ignores the fields of other kinds, which feed entries of earlier releases may have. */
+  /** Reads feed entries, in which earlier releases may have left the fields of other kinds. */
   OperationReader(WireReader reader) {
     this(reader, null);
+    reader.isReadingFeed = true;
   }
 
   OperationReader(WireReader reader, @Nullable KnownFields knownFields) {
@@ -40,7 +41,7 @@ final class OperationReader {
         FeedWire.encodeOperations(List.of(operation)),
         reader -> {
           reader.nextField();
-          return new OperationReader(reader).read();
+          return new OperationReader(reader, null).read();
         });
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.twofold.api.v1.Proto;
 import io.twofold.model.ColumnType;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import java.io.IOException;
@@ -151,11 +152,27 @@ public final class ValueWire {
       case BOOL -> Value.of(reader.readBoolean());
       case BYTES -> Value.of(reader.readBytes());
       case TIMESTAMP -> Value.of(toInstant(Proto.Timestamp.parseFrom(reader.readBytes())));
-      case DECIMAL -> ColumnType.DECIMAL.parseValue(reader.readString());
-      case DATE -> ColumnType.DATE.parseValue(reader.readString());
-      case UUID -> ColumnType.UUID.parseValue(reader.readString());
+      case DECIMAL -> readTypedText(reader, ColumnType.DECIMAL);
+      case DATE -> readTypedText(reader, ColumnType.DATE);
+      case UUID -> readTypedText(reader, ColumnType.UUID);
       default -> throw reader.createUnknownFieldException("Value");
     };
+  }
+
+  private static Value readTypedText(WireReader reader, ColumnType type) throws IOException {
+    String text = reader.readString();
+    Value parsed = type.parseValue(text);
+    if (parsed == null && !reader.isReadingFeed) {
+      throw TwofoldException.invalid(
+          ErrorCode.TYPE_MISMATCH,
+          "%s_value %s is not a valid %s of at most %d characters"
+              .formatted(
+                  type.getLabel(),
+                  Value.of(text).describe(),
+                  type.getLabel(),
+                  Value.Decimal.MAX_TEXT_CHARS));
+    }
+    return parsed == null ? Value.of(text) : parsed;
   }
 
   private static Instant toInstant(Proto.Timestamp timestamp) {

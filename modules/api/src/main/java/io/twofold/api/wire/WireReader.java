@@ -39,6 +39,9 @@ final class WireReader {
 
   private int tag;
 
+  /** Up to release 0.6.0 a string column took an invalid decimal, date or uuid as its text. */
+  boolean isReadingFeed;
+
   WireReader wrap(byte[] newBytes, int offset, int length) {
     bytes = newBytes;
     position = offset;

@@ -78,6 +78,10 @@ public final class JsonFields {
     return find(name).map(JsonInput::asNonNegativeInt).orElse(0);
   }
 
+  Map<String, Value> getParameters() {
+    return find("parameters").map(JsonInput::asParameters).orElse(Map.of());
+  }
+
   public Map<String, Value> getColumnsOrEmpty(String name) {
     return find(name).map(JsonInput::asColumns).orElse(Map.of());
   }

@@ -28,6 +28,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -222,10 +223,31 @@ public final class JsonInput {
   }
 
   public Map<String, Value> asColumns() {
+    return convertFields(JsonInput::asColumnValue);
+  }
+
+  /** Returns the parameters of expressions, among which no number is a float64. */
+  Map<String, Value> asParameters() {
+    return convertFields(JsonInput::asParameter);
+  }
+
+  private Value asParameter() {
+    Value value = asColumnValue();
+    Value exact = value instanceof Value.Float64 ? ColumnType.DECIMAL.parseValue(text) : value;
+    if (exact == null) {
+      throw TwofoldException.invalid(
+          ErrorCode.TYPE_MISMATCH,
+          "parameter %s is %s, which is out of the range of a decimal"
+              .formatted(abbreviate(name), abbreviate(text)));
+    }
+    return exact;
+  }
+
+  private Map<String, Value> convertFields(Function<JsonInput, Value> converter) {
     requireType(token == JsonToken.START_OBJECT, "an object of column names and values");
-    Map<String, Value> columns = LinkedHashMap.newLinkedHashMap(fields.size());
-    fields.forEach((column, value) -> columns.put(column, value.asColumnValue()));
-    return columns;
+    Map<String, Value> values = LinkedHashMap.newLinkedHashMap(fields.size());
+    fields.forEach((fieldName, value) -> values.put(fieldName, converter.apply(value)));
+    return values;
   }
 
   public String getSourceText() {

@@ -189,7 +189,7 @@ public final class RequestJson {
     return expressions.isEmpty() && condition == null
         ? new Operation.RowUpdate(table, key, values)
         : new Operation.RowExpressionUpdate(
-            table, key, values, expressions, fields.getColumnsOrEmpty("parameters"), condition);
+            table, key, values, expressions, fields.getParameters(), condition);
   }
 
   private static Operation readRowAdd(String table, Map<String, Value> key, JsonFields fields) {
@@ -205,7 +205,7 @@ public final class RequestJson {
   private static Operation readDocumentOperation(String op, JsonFields fields) {
     String expression = fields.getStringOrNull("expression");
     String condition = fields.getStringOrNull("condition");
-    Map<String, Value> parameters = fields.getColumnsOrEmpty("parameters");
+    Map<String, Value> parameters = fields.getParameters();
     if (expression == null) {
       Operation.DocumentOperation operation = readPlainDocumentOperation(op, fields);
       return condition == null

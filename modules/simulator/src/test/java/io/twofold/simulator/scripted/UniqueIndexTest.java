@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.model.Catalog;
+import io.twofold.model.ChangeToken;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
@@ -153,6 +154,36 @@ final class UniqueIndexTest extends ConstrainedCluster {
     commit(putCar(1, 1), putCar(4_000, 4_000));
     cluster.changeSchema(UNIQUE_PLATE);
     expectAbort(ALREADY_EXISTS, putCar(1, 2));
+  }
+
+  @Test
+  void resendOfAnUndoneAdditionIgnoresAnotherIndexOfItsName() {
+    createTables();
+    commit(putCar(id0, 1), putCar(id1, 1));
+    ChangeToken token = waitFor(getService().issueChangeToken());
+    assertThatThrownBy(() -> waitFor(getService().changeSchema(UNIQUE_PLATE, token)))
+        .hasStackTraceContaining("both have");
+    cluster.changeSchema(new SchemaChange.AddIndex(CARS, UNIQUE_PLATE.name(), List.of("plate")));
+
+    assertThatThrownBy(() -> waitFor(getService().changeSchema(UNIQUE_PLATE, token)))
+        .hasStackTraceContaining("a later change replaced it");
+  }
+
+  @Test
+  void waitingAdditionIgnoresAnotherIndexOfItsName() {
+    createTables();
+    String writer = beginWith(ID, putCar(id0, 1), putCar(id1, 1));
+    CompletableFuture<Catalog> addition = getService().changeSchema(UNIQUE_PLATE);
+    world.runFor(500);
+    cluster.changeSchema(new SchemaChange.DropIndex(CARS, UNIQUE_PLATE.name()));
+    var _ =
+        getService()
+            .changeSchema(new SchemaChange.AddIndex(CARS, UNIQUE_PLATE.name(), List.of("plate")));
+    world.runFor(50);
+    call(createCommit(writer));
+
+    assertThatThrownBy(() -> waitFor(addition))
+        .hasStackTraceContaining("a later change replaced it");
   }
 
   /** R164: the transaction asks for no probe, and the check of the rows would not see it. */

@@ -1,20 +1,16 @@
 package io.twofold.transaction.expression;
 
+import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Value;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import org.jspecify.annotations.Nullable;
 
 /** Checked arithmetic. A result has the wider type of its operands: int64, decimal, float64. */
 final class Arithmetic {
-  /** With {@link #MAX_SCALE}, bounds the time of one operation. */
-  private static final int MAX_PRECISION = 100;
-
-  /** Covers every float64. */
-  private static final int MAX_SCALE = 400;
-
   private static final int MAX_ROUNDING_DIGITS = 18;
 
   private Arithmetic() {}
@@ -25,8 +21,34 @@ final class Arithmetic {
         || operand instanceof Value.Float64;
   }
 
-  static boolean isInRange(BigDecimal number) {
-    return Math.abs((long) number.scale()) <= MAX_SCALE && number.precision() <= MAX_PRECISION;
+  /** Returns the wider of two types, or {@code first} unless both are numeric. */
+  static @Nullable ColumnType findWiderType(
+      @Nullable ColumnType first, @Nullable ColumnType second) {
+    return first != null
+            && first.isNumeric()
+            && (second == ColumnType.FLOAT64
+                || (second == ColumnType.DECIMAL && first == ColumnType.INT64))
+        ? second
+        : first;
+  }
+
+  /** Converts a number to {@code type} if that is wider. A float64 may become infinite. */
+  static Object widenNumber(Object operand, @Nullable ColumnType type) {
+    return switch (operand) {
+      case Value.Int64(long number) when type == ColumnType.DECIMAL ->
+          Value.of(BigDecimal.valueOf(number));
+      case Value.Int64 _, Value.Decimal _ when type == ColumnType.FLOAT64 ->
+          Value.of(toDouble(operand));
+      default -> operand;
+    };
+  }
+
+  /** Compares two numbers in the wider of their types. The two zeros of a float64 are equal. */
+  static int compareNumbers(Operator operator, Object left, Object right)
+      throws EvaluationException {
+    return left instanceof Value.Float64 || right instanceof Value.Float64
+        ? Double.compare(toDouble(left) + 0.0, toDouble(right) + 0.0)
+        : toDecimal(operator, left).compareTo(toDecimal(operator, right));
   }
 
   static Value applyOperator(Operator operator, Object left, Object right)
@@ -38,10 +60,9 @@ final class Arithmetic {
       throw EvaluationException.ofOperandTypes(operator.symbol, left, right);
     }
     return left instanceof Value.Float64 || right instanceof Value.Float64
-        ? createFloat(applyToFloats(operator, toDouble(operator, left), toDouble(operator, right)))
-        : Value.of(
-            requireInRange(
-                applyToDecimals(operator, toDecimal(operator, left), toDecimal(operator, right))));
+        ? createFloat(applyToFloats(operator, toDouble(left), toDouble(right)))
+        : createDecimal(
+            applyToDecimals(operator, toDecimal(operator, left), toDecimal(operator, right)));
   }
 
   static Value negateNumber(Operator operator, Object operand) throws EvaluationException {
@@ -55,14 +76,40 @@ final class Arithmetic {
   static BigDecimal toDecimal(Operator operator, Object operand) throws EvaluationException {
     return switch (operand) {
       case Value.Int64(long number) -> BigDecimal.valueOf(number);
-      case Value.Float64(double number) -> BigDecimal.valueOf(requireFinite(number));
-      case Value.Decimal(BigDecimal number) -> requireInRange(number);
+      case Value.Float64(double number) -> BigDecimal.valueOf(number);
+      case Value.Decimal(BigDecimal number) -> number;
       default -> throw EvaluationException.ofOperandTypes(operator.symbol, operand);
     };
   }
 
+  /**
+   * Like {@link #toDecimal}, but a float64 without a fraction keeps its exact value, from which its
+   * shortest decimal differs above 2^53. Any other lies between the same integers as that decimal.
+   */
+  static BigDecimal toRoundableDecimal(Operator operator, Object operand)
+      throws EvaluationException {
+    return operand instanceof Value.Float64(double number) && number == Math.rint(number)
+        ? new BigDecimal(number)
+        : toDecimal(operator, operand);
+  }
+
   static Value createFloat(double number) throws EvaluationException {
-    return Value.of(requireFinite(number));
+    if (!Double.isFinite(number)) {
+      throw EvaluationException.ofOverflow("float64");
+    }
+    return Value.of(number);
+  }
+
+  /** Returns {@code operand}, unless it is a float64 that {@link #widenNumber} made infinite. */
+  static Object requireFinite(Object operand) throws EvaluationException {
+    return operand instanceof Value.Float64(double number) ? createFloat(number) : operand;
+  }
+
+  /** Validates and normalizes a number that is no result. All other methods expect that. */
+  static Object requireInRange(Object operand) throws EvaluationException {
+    return operand instanceof Value.Decimal(BigDecimal number)
+        ? requireDecimal(Decimals.normalizeExactly(number))
+        : requireFinite(operand);
   }
 
   static Value truncateToInteger(BigDecimal number) throws EvaluationException {
@@ -85,13 +132,15 @@ final class Arithmetic {
               + " must be an int64 from 0 to "
               + MAX_ROUNDING_DIGITS);
     }
-    return Value.of(requireInRange(toDecimal(operator, operands[0]).setScale((int) scale, mode)));
+    return createDecimal(toRoundableDecimal(operator, operands[0]).setScale((int) scale, mode));
   }
 
-  private static double toDouble(Operator operator, Object operand) throws EvaluationException {
-    return operand instanceof Value.Float64(double number)
-        ? number
-        : toDecimal(operator, operand).doubleValue();
+  private static double toDouble(Object number) {
+    return switch (number) {
+      case Value.Int64(long integer) -> (double) integer;
+      case Value.Decimal(BigDecimal decimal) -> decimal.doubleValue();
+      default -> ((Value.Float64) number).value();
+    };
   }
 
   private static long applyToIntegers(Operator operator, long left, long right)
@@ -138,17 +187,14 @@ final class Arithmetic {
     }
   }
 
-  private static double requireFinite(double number) throws EvaluationException {
-    if (!Double.isFinite(number)) {
-      throw EvaluationException.ofOverflow("float64");
-    }
-    return number;
+  private static Value createDecimal(BigDecimal result) throws EvaluationException {
+    return requireDecimal(Decimals.normalizeFraction(result));
   }
 
-  private static BigDecimal requireInRange(BigDecimal number) throws EvaluationException {
-    if (!isInRange(number)) {
+  private static Value requireDecimal(@Nullable BigDecimal normalized) throws EvaluationException {
+    if (normalized == null) {
       throw EvaluationException.ofOverflow("decimal");
     }
-    return number;
+    return Value.of(normalized);
   }
 }

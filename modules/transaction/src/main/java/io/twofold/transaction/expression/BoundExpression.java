@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 
@@ -52,16 +53,38 @@ public final class BoundExpression {
     writer.writeString(source).writeVarint(variables.size());
     for (String name : variables) {
       Value parameter = parameters.get(name);
-      if (parameter instanceof Value.Float64(double number) && !Double.isFinite(number)) {
-        throw TwofoldException.invalid(
-            ErrorCode.TYPE_MISMATCH,
-            "parameter " + name + " is " + number + ", expected a finite number");
+      if (parameter != null) {
+        requireInRange(name, parameter);
       }
       switch (parameter == null ? resolver.apply(name) : new Constant(parameter)) {
         case Slot(int number) -> writer.writeBoolean(true).writeVarint(number);
         case Constant(Value value) -> encodeConstant(value, writer.writeBoolean(false));
       }
     }
+  }
+
+  private static void requireInRange(String name, Value parameter) {
+    try {
+      Arithmetic.requireInRange(parameter);
+    } catch (EvaluationException _) {
+      throw TwofoldException.invalid(
+          ErrorCode.TYPE_MISMATCH,
+          "parameter %s is %s, expected a finite number with at most %d significant digits, %d after the point and %d before it"
+              .formatted(
+                  name,
+                  parameter.describe(),
+                  Decimals.MAX_PRECISION,
+                  Decimals.MAX_SCALE,
+                  Decimals.MAX_SCALE + Decimals.MAX_PRECISION));
+    }
+  }
+
+  /**
+   * Returns the variables that {@code source} orders or adds without a conversion, for which a
+   * string behaves differently from the value that it stands for.
+   */
+  public static Set<String> listOrderedVariables(String source) {
+    return Expression.compileSource(source).listOrderedVariables();
   }
 
   public static BoundExpression decode(ByteReader reader) {

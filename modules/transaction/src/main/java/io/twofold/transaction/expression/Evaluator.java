@@ -1,5 +1,6 @@
 package io.twofold.transaction.expression;
 
+import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Value;
 import java.util.ArrayList;
@@ -58,12 +59,11 @@ public final class Evaluator {
           case Node.Reference reference -> readReference(reference, bound);
           case Node.Call(Operator operator, List<Node> arguments) ->
               operator.applyTo(evaluateNodes(arguments, bound));
-          case Node.Conditional(Node condition, Node whenTrue, Node whenFalse) ->
-              evaluateNode(evaluateBoolean("?", condition, bound) ? whenTrue : whenFalse, bound);
+          case Node.Conditional conditional -> evaluateConditional(conditional, bound);
           case Node.Logical logical -> Value.of(evaluateLogical(logical, bound));
           case Node.Membership membership -> Value.of(evaluateMembership(membership, bound));
           case Node.Presence(Node.Reference reference) ->
-              Value.of(findOperand(reference, evaluatePath(reference, bound), bound) != null);
+              Value.of(evaluatePresence(reference, bound));
         };
     countOperand(result);
     return result;
@@ -81,6 +81,85 @@ public final class Evaluator {
   private boolean evaluateBoolean(String operator, Node node, BoundExpression bound)
       throws EvaluationException {
     return Operands.requireBoolean(operator, evaluateNode(node, bound));
+  }
+
+  /** A number takes the wider type of both branches, so the condition does not decide its type. */
+  private Object evaluateConditional(Node.Conditional conditional, BoundExpression bound)
+      throws EvaluationException {
+    boolean isTrue = evaluateBoolean("?", conditional.condition(), bound);
+    Object result = evaluateNode(isTrue ? conditional.whenTrue() : conditional.whenFalse(), bound);
+    if (!Arithmetic.isNumber(result)) {
+      return result;
+    }
+    Node skipped = isTrue ? conditional.whenFalse() : conditional.whenTrue();
+    return Arithmetic.requireFinite(
+        Arithmetic.widenNumber(result, inferNumberType(skipped, bound)));
+  }
+
+  /** Returns the type that {@code node} would have if it is a number, and otherwise int64. */
+  private ColumnType inferNumberType(Node node, BoundExpression bound) throws EvaluationException {
+    return switch (node) {
+      case Node.Literal(Value value) -> toNumberType(Operands.findType(value));
+      case Node.Reference reference -> toNumberType(findReferenceType(reference, bound));
+      case Node.Conditional(Node _, Node whenTrue, Node whenFalse) ->
+          inferWidestType(List.of(whenTrue, whenFalse), bound);
+      case Node.Call(Operator operator, List<Node> arguments) ->
+          switch (operator) {
+            case ADD, SUBTRACT, MULTIPLY, DIVIDE, NEGATE, ABS, LEAST, GREATEST ->
+                inferWidestType(arguments, bound);
+            case TO_DECIMAL, ROUND, FLOOR, CEIL -> ColumnType.DECIMAL;
+            case TO_DOUBLE -> ColumnType.FLOAT64;
+            default -> ColumnType.INT64;
+          };
+      case Node.Logical _, Node.Membership _, Node.Presence _ -> ColumnType.INT64;
+    };
+  }
+
+  private ColumnType inferWidestType(List<Node> nodes, BoundExpression bound)
+      throws EvaluationException {
+    ColumnType widest = ColumnType.INT64;
+    for (Node node : nodes) {
+      widest = toNumberType(Arithmetic.findWiderType(widest, inferNumberType(node, bound)));
+    }
+    return widest;
+  }
+
+  private static ColumnType toNumberType(@Nullable ColumnType type) {
+    return type != null && type.isNumeric() ? type : ColumnType.INT64;
+  }
+
+  /** An error in a skipped branch is hidden, so an absent member has no type. */
+  private @Nullable ColumnType findReferenceType(Node.Reference reference, BoundExpression bound)
+      throws EvaluationException {
+    ColumnType declaredType =
+        bound.bindings.get(reference.variableIndex()) instanceof BoundExpression.Slot(int number)
+            ? scope.findDeclaredType(number)
+            : null;
+    try {
+      return declaredType != null
+          ? declaredType
+          : Operands.findType(evaluateNode(reference, bound));
+    } catch (EvaluationException e) {
+      if (e.getCode() == ErrorCode.TOO_LARGE) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  private boolean evaluatePresence(Node.Reference reference, BoundExpression bound)
+      throws EvaluationException {
+    List<String> path = evaluatePath(reference, bound);
+    Object operand;
+    try {
+      operand = findOperand(reference, path, bound);
+    } catch (EvaluationException _) {
+      return true; // The member is a number that is out of range.
+    }
+    if (operand != null) {
+      countOperand(operand);
+    }
+    return operand != null;
   }
 
   /** As in CEL, an operand that decides the result hides an error of the other, on either side. */
@@ -125,21 +204,16 @@ public final class Evaluator {
               + " has no member "
               + Value.of(String.join(".", path)).describe());
     }
-    return operand;
+    return Arithmetic.requireInRange(operand);
   }
 
   private @Nullable Object findOperand(
       Node.Reference reference, List<String> path, BoundExpression bound)
       throws EvaluationException {
-    Object operand =
-        switch (bound.bindings.get(reference.variableIndex())) {
-          case BoundExpression.Constant(Value value) -> path.isEmpty() ? value : null;
-          case BoundExpression.Slot(int number) -> scope.readOperand(number, path);
-        };
-    if (operand != null) {
-      countOperand(operand);
-    }
-    return operand;
+    return switch (bound.bindings.get(reference.variableIndex())) {
+      case BoundExpression.Constant(Value value) -> path.isEmpty() ? value : null;
+      case BoundExpression.Slot(int number) -> scope.readOperand(number, path);
+    };
   }
 
   private List<String> evaluatePath(Node.Reference reference, BoundExpression bound)

@@ -1,7 +1,5 @@
 package io.twofold.transaction.expression;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Value;
@@ -27,7 +25,8 @@ public final class Operands {
       if (isInteger && number.unscaledValue().bitLength() < Long.SIZE) {
         return Value.of(number.longValue());
       }
-      return Arithmetic.isInRange(number) ? Value.of(number) : null;
+      BigDecimal normalized = Decimals.normalizeExactly(number);
+      return normalized == null ? null : Value.of(normalized);
     } catch (NumberFormatException _) {
       return null;
     }
@@ -81,12 +80,12 @@ public final class Operands {
       return Long.compare(first, second);
     }
     if (Arithmetic.isNumber(left) && Arithmetic.isNumber(right)) {
-      return Arithmetic.toDecimal(operator, left).compareTo(Arithmetic.toDecimal(operator, right));
+      return Arithmetic.compareNumbers(operator, left, right);
     }
-    Object other = coerceText(right, left);
-    return switch (coerceText(left, right)) {
+    Object other = coerceText(right, findType(left));
+    return switch (coerceText(left, findType(right))) {
       case Value.Text(String first) when other instanceof Value.Text(String second) ->
-          Arrays.compareUnsigned(first.getBytes(UTF_8), second.getBytes(UTF_8));
+          compareCodePoints(first, second);
       case Value.Bool(boolean first) when other instanceof Value.Bool(boolean second) ->
           Boolean.compare(first, second);
       case Value.Bytes(byte[] first) when other instanceof Value.Bytes(byte[] second) ->
@@ -101,18 +100,45 @@ public final class Operands {
     };
   }
 
+  /** Converts {@code operands} to the one type in which all of them compare. */
+  static Object[] convertToCommonType(Object[] operands) throws EvaluationException {
+    ColumnType type = ColumnType.STRING;
+    for (Object operand : operands) {
+      ColumnType next = findType(operand);
+      type = type == ColumnType.STRING ? next : Arithmetic.findWiderType(type, next);
+    }
+    Object[] converted = new Object[operands.length];
+    for (int index = 0; index < operands.length; index++) {
+      converted[index] = Arithmetic.widenNumber(coerceText(operands[index], type), type);
+    }
+    return converted;
+  }
+
+  /** The order of UTF-8, in which a document's unpaired surrogate stays distinct. */
+  private static int compareCodePoints(String first, String second) {
+    for (int offset = 0; offset < first.length() && offset < second.length(); ) {
+      int codePoint = first.codePointAt(offset);
+      if (codePoint != second.codePointAt(offset)) {
+        return Integer.compare(codePoint, second.codePointAt(offset));
+      }
+      offset += Character.charCount(codePoint);
+    }
+    return Integer.compare(first.length(), second.length());
+  }
+
   static Value parseText(ColumnType type, String text) throws EvaluationException {
     Value parsed = type.parseValue(text);
-    if (parsed instanceof Value.Text) {
+    if (parsed == null) {
       throw new EvaluationException(
-          ErrorCode.TYPE_MISMATCH, parsed.describe() + " is not a valid " + type.getLabel());
+          ErrorCode.TYPE_MISMATCH,
+          Value.of(text).describe() + " is not a valid " + type.getLabel());
     }
     return parsed;
   }
 
-  /** Parses a string as the type of {@code other}, if JSON can write that type only as a string. */
-  private static Object coerceText(Object operand, Object other) throws EvaluationException {
-    ColumnType type = findType(other);
+  /** Parses a string as {@code type}, if JSON can write that type only as a string. */
+  private static Object coerceText(Object operand, @Nullable ColumnType type)
+      throws EvaluationException {
     if (type == null || !(operand instanceof Value.Text(String text))) {
       return operand;
     }

@@ -2,7 +2,6 @@ package io.twofold.transaction.expression;
 
 import io.twofold.model.ColumnType;
 import io.twofold.model.Value;
-import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -61,6 +60,13 @@ enum Operator {
     return null;
   }
 
+  boolean ordersOrAdds() {
+    return switch (this) {
+      case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, LEAST, GREATEST, ADD -> true;
+      default -> false;
+    };
+  }
+
   Object applyTo(Object[] operands) throws EvaluationException {
     Object first = operands[0];
     Object last = operands[operands.length - 1];
@@ -81,15 +87,17 @@ enum Operator {
       case SIZE, SIZE_METHOD -> Value.of(measureSize(first));
       case STARTS_WITH -> Value.of(requireText(first).startsWith(requireText(last)));
       case ENDS_WITH -> Value.of(requireText(first).endsWith(requireText(last)));
-      case TO_INT -> Arithmetic.truncateToInteger(parseNumber(first));
-      case TO_DOUBLE -> Arithmetic.createFloat(parseNumber(first).doubleValue());
-      case TO_DECIMAL -> Value.of(parseNumber(first));
+      case TO_INT ->
+          Arithmetic.truncateToInteger(Arithmetic.toRoundableDecimal(this, parseNumber(first)));
+      case TO_DOUBLE ->
+          Arithmetic.createFloat(Arithmetic.toDecimal(this, parseNumber(first)).doubleValue());
+      case TO_DECIMAL -> Value.of(Arithmetic.toDecimal(this, parseNumber(first)));
       case TO_STRING -> Value.of(formatOperand(first));
       case TO_TIMESTAMP ->
           first instanceof Value.Timestamp
               ? first
               : Operands.parseText(ColumnType.TIMESTAMP, requireText(first));
-      case LEAST, GREATEST -> selectExtreme(operands);
+      case LEAST, GREATEST -> selectExtreme(Operands.convertToCommonType(operands));
       case ABS ->
           Arithmetic.toDecimal(this, first).signum() < 0
               ? Arithmetic.negateNumber(this, first)
@@ -107,12 +115,10 @@ enum Operator {
     throw EvaluationException.ofOperandTypes(symbol, operand);
   }
 
-  private BigDecimal parseNumber(Object operand) throws EvaluationException {
-    return Arithmetic.toDecimal(
-        this,
-        operand instanceof Value.Text(String text)
-            ? Operands.parseText(ColumnType.DECIMAL, text)
-            : operand);
+  private static Object parseNumber(Object operand) throws EvaluationException {
+    return operand instanceof Value.Text(String text)
+        ? Arithmetic.requireInRange(Operands.parseText(ColumnType.DECIMAL, text))
+        : operand;
   }
 
   private long measureSize(Object operand) throws EvaluationException {
@@ -144,6 +150,6 @@ enum Operator {
         extreme = operands[index];
       }
     }
-    return extreme;
+    return Arithmetic.requireFinite(extreme);
   }
 }

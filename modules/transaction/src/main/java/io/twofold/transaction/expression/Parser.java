@@ -3,6 +3,7 @@ package io.twofold.transaction.expression;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -14,6 +15,9 @@ final class Parser {
 
   /** Bounds the height of a tree too, which a chain of operators raises without nesting. */
   static final int MAX_OPERANDS = 256;
+
+  /** A shard of the previous release halts on a source that its own parser refuses (R75). */
+  private static final int MAX_NUMBER_CHARS = 100;
 
   /** From the lowest precedence to the highest. */
   private static final List<List<String>> BINARY_OPERATORS =
@@ -138,8 +142,9 @@ final class Parser {
   }
 
   private Node parseNumber(String sign) {
-    Value number = Operands.parseNumber(sign + lexer.takeToken());
-    if (number == null) {
+    String text = sign + lexer.takeToken();
+    Value number = text.length() > MAX_NUMBER_CHARS ? null : Operands.parseNumber(text);
+    if (number == null || !Decimals.isNormalized(new BigDecimal(text))) {
       throw lexer.createError("number out of range");
     }
     return new Node.Literal(number);

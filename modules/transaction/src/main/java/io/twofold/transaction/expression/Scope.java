@@ -1,5 +1,6 @@
 package io.twofold.transaction.expression;
 
+import io.twofold.model.ColumnType;
 import io.twofold.model.Value;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,12 @@ public interface Scope {
    *
    * @param slot the number to which the variable was bound
    * @param path the member names and array indexes that follow the variable
+   * @throws EvaluationException if a number that is out of range exists at {@code path}
    */
   @Nullable Object readOperand(int slot, List<String> path) throws EvaluationException;
+
+  /** Returns the type that a variable has even while it is null, if it has one. */
+  default @Nullable ColumnType findDeclaredType(int slot) {
+    return null;
+  }
 }

@@ -8,7 +8,9 @@ import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
+import java.math.BigDecimal;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -37,7 +39,18 @@ class EvaluatorTest {
         "day < '2027-02-01' && day != null",
         "('a' + \"b\\n\").size() == 3",
         "!has(n.member)",
-        "int(-9223372036854775808) < 0"
+        "int(-9223372036854775808) < 0",
+        "math.least(150.00, 100) / 8 == 12.5 && math.greatest(n, 0.5) / 2 == 3.5",
+        "(n > 0 ? n : 0.5) / 2 == 3.5 && (n > 0 ? n : 1.5 / 0) / 2 == 3.5",
+        "(n > 0 ? n : f) / 2 == 3.5 && (n > 0 ? n : n.member) / 2 == 3",
+        "string(math.greatest('2027-01-01T00:00:00Z', '2027-01-01T00:00:00.500Z', timestamp('2026-01-01T00:00:00Z'))) == '2027-01-01T00:00:00.500Z'",
+        "double(10.0 / 3) == 10.0 / 3 && double(0.1) in [0.10000000000000001]",
+        "double(1152921504606846976) == 1152921504606846976 && f * -0.0 == -f * 0",
+        "int(double(1152921504606846976)) == 1152921504606846976",
+        "math.floor(double(1152921504606846976)) == 1152921504606846976",
+        "math.floor(double(0.29), 2) == 0.29 && math.least(f, 1e400) == f",
+        "math.round(150.00 * (1 + 0.05 / 12) * (1 + 0.05 / 12) * (1 + 0.05 / 12), 2) == 151.88",
+        "-1e150 + 0 < 0 && 1e200 * 1e250 > 1e400"
       })
   void conditionIsTrue(String source) throws EvaluationException {
     assertThat(evaluateSource(source)).isEqualTo(Value.of(true));
@@ -51,6 +64,9 @@ class EvaluatorTest {
     "n % 0, BOUND_VIOLATED",
     "1e400 * 1e400, BOUND_VIOLATED",
     "int(1e19), BOUND_VIOLATED",
+    "1e150 + 1, BOUND_VIOLATED",
+    "1e-300 * 1e-300, BOUND_VIOLATED",
+    "decimal(\"100e2147483647\"), BOUND_VIOLATED",
     "n + null, TYPE_MISMATCH",
     "n == '7', TYPE_MISMATCH",
     "n ? 1 : 2, TYPE_MISMATCH",
@@ -61,6 +77,50 @@ class EvaluatorTest {
         .isInstanceOfSatisfying(
             EvaluationException.class,
             error -> assertThat(error.getCode()).isEqualTo(expectedCode));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"100e2147483647", "1e-401", "1e500"})
+  void parameterOutOfRangeIsRefusedByTheGatewayAndTheShard(String number) {
+    Value parameter = Value.of(new BigDecimal(number));
+    assertThatThrownBy(
+            () ->
+                BoundExpression.encodeSource(
+                    "p",
+                    Map.of("p", parameter),
+                    _ -> new BoundExpression.Slot(0),
+                    new ByteWriter()))
+        .hasMessageContaining("parameter p");
+
+    // A gateway of release 0.6.0 binds any decimal.
+    ByteWriter writer = new ByteWriter();
+    BoundExpression.encodeSource(
+        "p", Map.of(), _ -> new BoundExpression.Constant(parameter), writer);
+    assertThatThrownBy(() -> evaluateEncoded(writer, (_, _) -> null))
+        .hasMessageContaining("decimal overflow");
+  }
+
+  @Test
+  void unpairedSurrogatesAreDistinct() throws EvaluationException {
+    Scope scope = (_, path) -> Value.of(path.equals(List.of("a")) ? "ok\ud83d" : "ok\ud83e");
+    assertThat(evaluateSource("d.a != 'ok?' && d.a < d.b && d.b < 'ok\\ue000'", scope))
+        .isEqualTo(Value.of(true));
+  }
+
+  @Test
+  void numberOutOfRangeIsPresent() throws EvaluationException {
+    Scope scope =
+        (_, _) -> {
+          throw new EvaluationException(ErrorCode.BOUND_VIOLATED, "out of range");
+        };
+    assertThat(evaluateSource("has(d.a)", scope)).isEqualTo(Value.of(true));
+  }
+
+  @Test
+  void referenceCountsOnceTowardTheLimit() throws EvaluationException {
+    Value text = Value.of("x".repeat(300_000));
+    assertThat(evaluateSource("size(s) + size(s) + size(s)", (_, _) -> text))
+        .isEqualTo(Value.of(900_000));
   }
 
   @Test
@@ -97,9 +157,17 @@ class EvaluatorTest {
   }
 
   private static Object evaluateSource(String source) throws EvaluationException {
+    return evaluateSource(source, (_, _) -> Value.of(1));
+  }
+
+  private static Object evaluateSource(String source, Scope scope) throws EvaluationException {
     ByteWriter writer = new ByteWriter();
     BoundExpression.encodeSource(source, PARAMETERS, _ -> new BoundExpression.Slot(0), writer);
-    return new Evaluator((_, _) -> Value.of(1), 1 << 20)
+    return evaluateEncoded(writer, scope);
+  }
+
+  private static Object evaluateEncoded(ByteWriter writer, Scope scope) throws EvaluationException {
+    return new Evaluator(scope, 1 << 20)
         .evaluateExpression(BoundExpression.decode(new ByteReader(writer.toByteArray())));
   }
 }

@@ -1,0 +1,13 @@
+# Types that are held as text were ordered as text
+
+**Name:** `transfer6-18`. **Found by** a tester of transfers.
+
+**Symptom.** On an attached `numeric(20,2)` column, 9.00 passed a check with the minimum 50.00, and a filter and an index range omitted 100.00.
+
+**Cause.** Such a column is a `string` in Twofold, and only the PostgreSQL module knew that its text stands for another type.
+
+**Fix.** Bounds of checks, filters and lookups on such a column are INVALID, as are a lookup that it would order, and ordering or `+` in an expression. Only PostgreSQL knows the order of enums, intervals and the other types, and index entries hold the text. `decimal(column)` compares a number by value.
+
+**Test.** `TextHeldTypeTest`.
+
+**Cost.** Those requests are refused. Equality still compares the text that PostgreSQL prints.

@@ -7,6 +7,7 @@ import io.twofold.model.TwofoldException;
 import io.twofold.runtime.Setting;
 import io.twofold.runtime.Settings;
 import io.twofold.topology.metadata.ClusterMetadata;
+import io.twofold.topology.metadata.ClusterState;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,10 @@ public record ArchiveConfig(ArchiveTarget target, String retention, Mode mode) {
   private static final String URL_KEY = "archive_url";
   private static final String ID_KEY = "archive_id";
   private static final String MODE_KEY = "archive_mode";
+
+  /** Precedes the id of each archive that another has replaced. The value is "MODE RETENTION". */
+  private static final String FORMER_KEY_PREFIX = "archive_former_";
+
   private static final Setting<Long> RETENTION =
       Setting.addMinimum(
           "1s", Setting.ofDuration("archive_retention", "14d", "Age of the oldest restore point."));
@@ -42,6 +47,21 @@ public record ArchiveConfig(ArchiveTarget target, String retention, Mode mode) {
             new ArchiveTarget(url, requireNonNull(values.get(ID_KEY))),
             settings.getText(RETENTION),
             Mode.valueOf(requireNonNull(values.get(MODE_KEY))));
+  }
+
+  /** Returns what the cluster last recorded of an archive, under whichever URL, or null. */
+  static @Nullable ArchiveConfig findById(ClusterMetadata metadata, ArchiveTarget target) {
+    ArchiveConfig current = find(metadata);
+    if (current != null && current.target.archiveId().equals(target.archiveId())) {
+      return current;
+    }
+    String value =
+        metadata.state().settings().overrides().get(FORMER_KEY_PREFIX + target.archiveId());
+    if (value == null) {
+      return null;
+    }
+    String[] fields = value.split(" ", 2);
+    return new ArchiveConfig(target, fields[1], Mode.valueOf(fields[0]));
   }
 
   /** Returns null unless an archive is started and not stopped. */
@@ -77,9 +97,15 @@ public record ArchiveConfig(ArchiveTarget target, String retention, Mode mode) {
   }
 
   ClusterMetadata applyTo(ClusterMetadata metadata) {
+    ClusterState state = metadata.state();
+    ArchiveConfig former = find(metadata);
+    if (former != null && !former.target.archiveId().equals(target.archiveId())) {
+      state =
+          state.withSetting(
+              FORMER_KEY_PREFIX + former.target.archiveId(), former.mode + " " + former.retention);
+    }
     return metadata.withState(
-        metadata
-            .state()
+        state
             .withSetting(URL_KEY, target.url())
             .withSetting(ID_KEY, target.archiveId())
             .withSetting(RETENTION.key(), retention)

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.api.ArchiveProtos;
 import io.twofold.archive.driver.ArchiveDriver;
 import io.twofold.archive.driver.DriverContext;
+import io.twofold.archive.driver.PointLedger;
 import io.twofold.archive.format.PointSearch;
 import io.twofold.archive.format.RestorePoint;
 import io.twofold.model.ArchiveStatus;
@@ -18,7 +19,9 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.RpcServer;
 import io.twofold.snapshot.cut.ShardResponse;
+import io.twofold.topology.metadata.ClusterMetadata;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +41,12 @@ final class ArchiveLeader implements LeaderService {
   private @Nullable Cancellable pollTimer;
   private volatile @Nullable ArchiveDriver driver;
 
+  /** Null unless this node leads the metadata shard. */
+  private @Nullable PointLedger ledger;
+
+  /** While the archive is diverged, the monotonic time of its latest known point. */
+  private volatile @Nullable Long divergedSinceMs;
+
   ArchiveLeader(DriverContext context, VerificationRunner verifications) {
     this.context = context;
     this.loop = context.loop();
@@ -49,35 +58,64 @@ final class ArchiveLeader implements LeaderService {
 
   @Override
   public void start(ReplicatedStore store) {
-    loop.execute(() -> pollTimer = loop.scheduleRepeating(POLL_INTERVAL_MS, this::updateDriver));
+    loop.execute(
+        () -> {
+          ledger = new PointLedger(store, loop);
+          pollTimer = loop.scheduleRepeating(POLL_INTERVAL_MS, this::updateDriver);
+        });
     store.onClose(
         () ->
             loop.execute(
                 () -> {
                   requireNonNull(pollTimer).cancel();
-                  pollTimer = null;
+                  ledger = null;
                   updateDriver();
                 }));
   }
 
   private double getLagSeconds() {
     ArchiveDriver current = driver;
+    Long sinceMs = divergedSinceMs;
+    if (sinceMs != null) {
+      return (loop.nowMs() - sinceMs) / 1000.0;
+    }
     return current == null ? 0 : current.getLagMs() / 1000.0;
   }
 
   private void updateDriver() {
-    ArchiveTarget target =
-        pollTimer == null
-            ? null
-            : ArchiveConfig.findRunningTarget(context.topology().getMetadata());
+    ClusterMetadata metadata = context.topology().getMetadata();
+    ArchiveTarget target = ledger == null ? null : ArchiveConfig.findRunningTarget(metadata);
     ArchiveDriver current = driver;
+    ArchiveConfig config = ArchiveConfig.find(metadata);
+    if (ledger == null || config == null || config.mode() != ArchiveConfig.Mode.DIVERGED) {
+      divergedSinceMs = null;
+    } else if (divergedSinceMs == null) {
+      startDivergedLag(config, current == null ? 0 : current.getLagMs());
+    }
     if (current != null && !current.getTarget().equals(target)) {
       current.close();
       driver = null;
     }
     if (driver == null && target != null) {
-      driver = new ArchiveDriver(context, target);
+      driver = new ArchiveDriver(context, target, requireNonNull(ledger));
     }
+  }
+
+  /**
+   * A diverged archive gets no further point, so its lag grows until an operator starts another.
+   */
+  private void startDivergedLag(ArchiveConfig config, long minLagMs) {
+    divergedSinceMs = loop.nowMs() - minLagMs;
+    var _ =
+        BlockingTask.submit(context.worker(), loop, () -> inspectStore(config))
+            .thenAccept(
+                status -> {
+                  Instant time = status.latestTime();
+                  if (time != null && divergedSinceMs != null) {
+                    long ageMs = loop.wallClockMs() - time.toEpochMilli();
+                    divergedSinceMs = Math.min(divergedSinceMs, loop.nowMs() - ageMs);
+                  }
+                });
   }
 
   private void onRequest(ByteReader request, Consumer<Message> responder) {

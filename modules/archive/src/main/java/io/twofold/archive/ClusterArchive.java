@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.twofold.api.ArchiveProtos;
 import io.twofold.archive.driver.ArchiveDriver;
 import io.twofold.archive.driver.DriverContext;
+import io.twofold.archive.format.Archive;
 import io.twofold.archive.format.ArchiveHeader;
 import io.twofold.archive.format.PointSearch;
 import io.twofold.archive.format.RestorePoint;
@@ -42,6 +43,8 @@ public final class ClusterArchive implements ArchiveService, AutoCloseable {
   private static final ChangeSubject SUBJECT = new ChangeSubject("the archive", List.of());
   private static final int LEADER_TIMEOUT_MS = 1_500;
   private static final int MAX_VERIFICATION_ID_LENGTH = 128;
+
+  private record PreparedTarget(ArchiveTarget target, boolean hasPoints) {}
 
   private final DriverContext context;
   private final Topology topology;
@@ -171,10 +174,10 @@ public final class ClusterArchive implements ArchiveService, AutoCloseable {
                 isApplicable
                     ? prepareTarget(url)
                         .thenCompose(
-                            target ->
+                            location ->
                                 change.applyOnce(
                                     metadata ->
-                                        addArchive(metadata, target, retention, token != null)))
+                                        addArchive(metadata, location, retention, token != null)))
                     : topology.fetchMetadata(),
             context.loop());
   }
@@ -185,7 +188,7 @@ public final class ClusterArchive implements ArchiveService, AutoCloseable {
         || settings.get(TopologySettings.DOCUMENT_STORE_SERVERS) > 0;
   }
 
-  private CompletableFuture<ArchiveTarget> prepareTarget(ArchiveUrl url) {
+  private CompletableFuture<PreparedTarget> prepareTarget(ArchiveUrl url) {
     requireNoOtherArchive(topology.getMetadata(), url.toString());
     String historyId = topology.getServedHistory().historyId();
     if (historyId == null) {
@@ -197,8 +200,10 @@ public final class ClusterArchive implements ArchiveService, AutoCloseable {
         context.loop(),
         () -> {
           ArchiveHeader header;
+          boolean hasPoints;
           try (ObjectStore store = stores.openStore(url)) {
             header = ArchiveHeader.createIfAbsent(store, historyId, randomNumber);
+            hasPoints = Archive.open(store, url).findLastPointNumber().isPresent();
           } catch (IOException e) {
             throw createRefusal(
                 "cannot start an archive at %s: %s"
@@ -210,31 +215,42 @@ public final class ClusterArchive implements ArchiveService, AutoCloseable {
                 url
                     + " holds the archive of another cluster, or of this one before a restore; choose another location");
           }
-          return new ArchiveTarget(url.toString(), header.archiveId());
+          return new PreparedTarget(
+              new ArchiveTarget(url.toString(), header.archiveId()), hasPoints);
         });
   }
 
   private static ClusterMetadata addArchive(
       ClusterMetadata metadata,
-      ArchiveTarget target,
+      PreparedTarget prepared,
       @Nullable String retention,
       boolean hasToken) {
+    ArchiveTarget target = prepared.target;
     requireNoOtherArchive(metadata, target.url());
     ArchiveConfig current = ArchiveConfig.find(metadata);
-    if (current == null || !current.target().equals(target)) {
-      return new ArchiveConfig(
-              target,
-              requireNonNullElse(retention, ArchiveConfig.getDefaultRetention()),
-              ArchiveConfig.Mode.RUNNING)
-          .applyTo(metadata);
-    }
-    if (current.mode() == ArchiveConfig.Mode.DIVERGED) {
+    ArchiveConfig known = ArchiveConfig.findById(metadata, target);
+    // Only a later state of this cluster can have started an archive that this one knows nothing
+    // of.
+    if (known == null
+        ? prepared.hasPoints && current == null
+        : known.mode() == ArchiveConfig.Mode.DIVERGED) {
       throw TwofoldException.invalid(ErrorCode.ALREADY_EXISTS, ArchiveDriver.DIVERGENCE_PROBLEM);
+    }
+    if (known == null && prepared.hasPoints && (retention == null || !hasToken)) {
+      throw createRefusal(
+          "the cluster has no record of the retention of %s, so resuming it needs a retention and a change_token"
+              .formatted(target.url()));
+    }
+    String previousRetention = ArchiveConfig.getDefaultRetention();
+    if (known != null) {
+      previousRetention = known.retention();
+    } else if (current != null && current.target().url().equals(target.url())) {
+      previousRetention = current.retention();
     }
     ArchiveConfig changed =
         new ArchiveConfig(
-            target, requireNonNullElse(retention, current.retention()), ArchiveConfig.Mode.RUNNING);
-    if (changed.getRetentionMs() < current.getRetentionMs() && !hasToken) {
+            target, requireNonNullElse(retention, previousRetention), ArchiveConfig.Mode.RUNNING);
+    if (known != null && changed.getRetentionMs() < known.getRetentionMs() && !hasToken) {
       throw createRefusal("a shorter retention deletes restore points, so it needs a change_token");
     }
     return changed.applyTo(metadata);

@@ -100,12 +100,7 @@ public final class BackupWriter {
 
   /** Keeps the highest watermark, since below it some shard may have dropped outcomes (R17). */
   private void addRetention(KeyValue entry) {
-    Retention.State state = Retention.State.decode(entry.value());
-    long importedWatermarkMs =
-        Math.max(state.importedWatermarkMs(), retention.importedWatermarkMs());
-    retention =
-        (state.watermarkMs() >= retention.watermarkMs() ? state : retention)
-            .withImportedWatermarkMs(importedWatermarkMs);
+    retention = Retention.State.decode(entry.value()).mergeWith(retention);
   }
 
   private Optional<DataFile> copyUnlessFailed(ViewAddress view) {

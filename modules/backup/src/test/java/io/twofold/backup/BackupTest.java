@@ -150,7 +150,7 @@ class BackupTest {
       cluster.put(
           shard,
           new byte[] {CoordinatorKeys.RETENTION},
-          new Retention.State(5 - index, 0, 7L * index, List.of()).toBytes());
+          new Retention.State(5 - index, 0, 7L * index, List.of(), null).toBytes());
       cluster.put(
           shard,
           new byte[] {CoordinatorKeys.PERMANENT_OUTCOME, (byte) ('a' + index)},

@@ -360,11 +360,7 @@ public final class Coordinator {
 
   void replyExpired(byte[] key, Consumer<CoordinatorReply> responder) {
     String message =
-        "the time in id "
-            + CoordinatorKeys.decodeId(key)
-            + (decisionLog.isRetained(key)
-                ? " had expired in the cluster of an imported export"
-                : " is older than outcome_retention");
+        "the time in id " + CoordinatorKeys.decodeId(key) + " " + decisionLog.describeExpiry(key);
     decisionLog.whenReportable(
         () ->
             responder.accept(CoordinatorReply.ofError(Status.EXPIRED, ErrorCode.EXPIRED, message)));

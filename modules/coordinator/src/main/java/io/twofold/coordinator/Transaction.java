@@ -265,7 +265,7 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
       onCommitted();
       return;
     }
-    long commitTimeMs = coordinator.getWallClockMs();
+    long commitTimeMs = coordinator.decisionLog.computeCommitTimeMs(coordinator.getWallClockMs());
     long stamp = coordinator.feed.isEnabled() ? appendToFeed(commitTimeMs) : 0;
     if (hasVotes) {
       CommitRecord votes = new CommitRecord(attempt, attempt.participants, stamp);

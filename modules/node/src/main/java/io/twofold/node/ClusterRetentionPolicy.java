@@ -1,8 +1,10 @@
 package io.twofold.node;
 
 import io.twofold.coordinator.outcome.Retention;
+import io.twofold.model.TimeRange;
 import io.twofold.runtime.Setting;
 import io.twofold.topology.Topology;
+import io.twofold.topology.metadata.UnusedIdTimes;
 
 /** Takes a retention period from the cluster, never from this node's file or clock (R23). */
 record ClusterRetentionPolicy(Topology topology, Setting<Long> setting)
@@ -16,5 +18,10 @@ record ClusterRetentionPolicy(Topology topology, Setting<Long> setting)
   @Override
   public long getRetentionMs() {
     return topology.getMetadata().state().settings().get(setting);
+  }
+
+  @Override
+  public TimeRange getUnusedIdTimes() {
+    return UnusedIdTimes.getRange(topology.getMetadata());
   }
 }

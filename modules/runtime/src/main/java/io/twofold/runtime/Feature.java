@@ -36,7 +36,13 @@ public enum Feature {
   DOCUMENT_DRY_RUNS(6),
 
   /** An import adds its indexes and constraints before it publishes its data. */
-  IMPORT_INDEXES(7);
+  IMPORT_INDEXES(7),
+
+  /** An operator lowers a watermark of ids that wrong clocks have put into the future. */
+  UNUSED_ID_TIMES(7),
+
+  /** The times of restore points may step back, and the metadata shard records each point. */
+  ARCHIVE_POINT_RUNS(7);
 
   private final int version;
 

@@ -58,6 +58,7 @@ class ArchiveTest {
   private SimulatedObjectStore store;
   private ArchiveTrial trial;
   private int nodeCount = 3;
+  private boolean runsVersion6;
 
   /** B1 and B2. */
   @Test
@@ -249,6 +250,221 @@ class ArchiveTest {
     assertThat(getStatus().earliestTime()).isEqualTo(first.getTime());
   }
 
+  @Test
+  void oneSlowClockAndOneStoppedNodeDoNotMoveTheTimesOfPoints() {
+    startArchive("14d");
+    trial.awaitNextPoint();
+    List<Host> followers = listMetadataFollowers();
+    followers.getFirst().machine().setWallClockOffsetMs(-600_000);
+    followers.getLast().machine().crash(CrashMode.PROCESS_KILL);
+    world.runFor(10_000);
+
+    assertThat(trial.awaitNextPoint().timeMs()).isBetween(getTimeMs() - 1_000, getTimeMs());
+  }
+
+  /** B8. */
+  @ParameterizedTest
+  @ValueSource(longs = {86_400_000, -86_400_000})
+  void pointsFollowTheClocksAfterAnErrorOfAll(long offsetMs) {
+    startArchive("14d", "archive_base_interval", "2s");
+    RestorePoint before = trial.awaitNextPoint();
+    setWallClockOffsetMs(offsetMs);
+    world.runFor(6_000);
+    setWallClockOffsetMs(0);
+    world.runFor(2_000);
+    RestorePoint after = trial.awaitNextPoint();
+    assertThat(after.timeMs()).isBetween(getTimeMs() - 1_000, getTimeMs());
+    int baseCount = listObjects("row-0/bases").size();
+    restartLeader(ShardId.METADATA);
+    world.runFor(3_000);
+
+    assertThat(findPoint(before.timeMs() + 1)).isEqualTo(before);
+    assertThat(findPoint(after.timeMs() + 1)).isEqualTo(after);
+    assertThat(listObjects("row-0/bases")).hasSizeGreaterThan(baseCount);
+    assertThat(getStatus().state()).isEqualTo(State.CURRENT);
+    trial.checkArchive();
+  }
+
+  /** B8. */
+  @Test
+  void archiveWithAPointInTheFutureIsBehindUntilTheUpgradeIsFinalized() {
+    runsVersion6 = true;
+    startArchive("14d");
+    trial.awaitNextPoint();
+    setWallClockOffsetMs(86_400_000);
+    world.runFor(1_000);
+    setWallClockOffsetMs(0);
+    world.runFor(20_000);
+    assertThat(getStatus().state()).isEqualTo(State.BEHIND);
+    assertThat(getStatus().problem()).contains("ahead of the clocks");
+    assertThatThrownBy(() -> findPoint(getTimeMs())).hasMessageContaining("--point");
+
+    for (Host host : cluster.hosts()) {
+      host.machine().crash(CrashMode.PROCESS_KILL);
+      host.machine().installRelease(7);
+      host.machine().start();
+      world.runFor(1_000);
+      cluster.waitUntilSettled();
+    }
+    cluster.waitFor(
+        "the finalization",
+        cluster.callGateway(service -> service.changeCluster(new ClusterChange.Finalize())));
+    world.runFor(1_000);
+
+    RestorePoint point = trial.awaitNextPoint();
+    assertThat(findPoint(getTimeMs())).isEqualTo(point);
+    assertThat(getStatus().state()).isEqualTo(State.CURRENT);
+    trial.checkArchive();
+  }
+
+  @Test
+  void lagGrowsWhileTheLatestPointIsInTheFuture() {
+    startArchive("14d");
+    setWallClockOffsetMs(86_400_000);
+    world.runFor(3_000);
+    store.setCondition(Condition.UNREACHABLE);
+    setWallClockOffsetMs(0);
+    world.runFor(8_000);
+
+    assertThat(getStatus().state()).isEqualTo(State.BEHIND);
+    assertThat(getStatus().lagMs()).isGreaterThan(7_000);
+  }
+
+  @Test
+  void retentionPassesPointsOfTheFuture() {
+    startArchive("3s");
+    trial.awaitNextPoint();
+    setWallClockOffsetMs(86_400_000);
+    world.runFor(1_000);
+    setWallClockOffsetMs(0);
+    world.runFor(12_000);
+
+    assertThat(getStatus().earliestTime().toEpochMilli())
+        .isBetween(getTimeMs() - 6_000, getTimeMs() - 3_000);
+  }
+
+  @Test
+  void newLeaderThatCannotReadTheStoreKnowsTheLag() {
+    startArchive("14d");
+    world.runFor(2_000);
+    store.setCondition(Condition.UNREACHABLE);
+    world.runFor(20_000);
+    restartLeader(ShardId.METADATA);
+
+    assertThat(getStatus().state()).isEqualTo(State.BEHIND);
+    assertThat(cluster.sumGauge("twofold.archive.lag.seconds")).isGreaterThan(20);
+  }
+
+  @Test
+  void verificationReadsThePartsOfANewShardThatEqualThoseOfItsParent() {
+    startArchive("14d");
+    trial.awaitNextPoint();
+    ShardId child = new ShardId(Role.ROW, 1);
+    store.failWrites(name -> name.contains(child + "/bases"));
+    cluster.waitFor(
+        "the split is queued",
+        cluster.callGateway(
+            service -> service.changeCluster(new ClusterChange.SplitShard(ROW_SHARD))));
+    cluster.waitUntilSettled();
+    world.runFor(2_000);
+    store.failWrites(_ -> false);
+    world.runFor(3_000);
+    stopArchive();
+    // The files of a real child are hard links to those of its parent, and so have the same keys.
+    trial.readArchive(
+        archive -> {
+          Base.Summary summary = archive.getShard(child).readBase(1).summary();
+          store.getObjects().remove(archive.getShard(child).getBaseName(1));
+          archive
+              .getShard(child)
+              .putBase(new Base(summary, archive.getShard(ROW_SHARD).readBase(1).files()));
+          return summary;
+        });
+    store.getObjects().keySet().removeAll(listObjects(child + "/parts"));
+
+    assertThat(verifyArchive(false))
+        .isNotEmpty()
+        .allMatch(problem -> problem.contains(child + "/parts") && problem.endsWith("is missing"));
+  }
+
+  @Test
+  void archiveKeepsItsRetentionWhileAnotherOneIsUsed() {
+    startArchive("90d");
+    trial.awaitNextPoint();
+    stopArchive();
+    runOtherArchive();
+
+    assertThatThrownBy(() -> callStart("/remounted", "2s"))
+        .hasMessageContaining("needs a change_token");
+    callStart("/remounted", null);
+    assertThat(getStatus().retention()).isEqualTo("90d");
+  }
+
+  /** B3. */
+  @Test
+  void oldDiskWhoseLogIsDiscardedDoesNotContinueTheArchive() {
+    rollBackArchivedCluster("archive_backlog_limit", "16KiB", "log_retention_size", "64KiB");
+    commitDocuments("kept", 1_500);
+    List<String> names = listObjects("");
+    store.setCondition(Condition.HEALTHY);
+    world.runFor(40_000);
+
+    assertThat(getStatus().state()).isEqualTo(State.DIVERGED);
+    assertThat(listObjects("")).isEqualTo(names);
+    assertThat(cluster.sumGauge("twofold.archive.lag.seconds")).isGreaterThan(30);
+    runOtherArchive();
+    assertThatThrownBy(() -> callStart(ArchiveTrial.URL, "14d"))
+        .hasMessageContaining("another location");
+  }
+
+  /** B7. */
+  @Test
+  void fullStoreIsPruned() {
+    startArchive("6s", "archive_base_interval", "1s");
+    world.runFor(8_000);
+    store.setCondition(Condition.FULL);
+    world.runFor(200);
+    int pointCount = listObjects("/points/").size();
+    world.runFor(3_000);
+
+    assertThat(listObjects("/points/")).hasSizeLessThan(pointCount * 3 / 4);
+    store.setCondition(Condition.HEALTHY);
+    trial.checkArchive();
+  }
+
+  /** B7. */
+  @Test
+  void retentionIgnoresForeignNames() {
+    startArchive("2s", "archive_base_interval", "1s");
+    trial.awaitNextPoint();
+    List<String> names =
+        Stream.of("/catalogs/", "row-0/parts/")
+            .map(directory -> listObjects(directory).getFirst().replaceFirst("[^/]+$", ".index"))
+            .toList();
+    names.forEach(name -> store.getObjects().put(name, new byte[0]));
+    world.runFor(8_000);
+
+    assertThat(store.getObjects()).containsKeys(names.toArray(String[]::new));
+  }
+
+  /** B7. */
+  @Test
+  void retentionKeepsThePointsBeforeADamagedBase() {
+    startArchive("3s", "archive_base_interval", "2s");
+    cluster.waitUntil(
+        "the second base exists", 10_000, () -> listObjects("row-0/bases").size() == 2);
+    world.runFor(500);
+    store.failWrites(name -> name.contains("row-0/bases"));
+    store.getObjects().get(listObjects("row-0/bases").getLast())[3] ^= 1;
+    world.runFor(8_000);
+
+    RestorePoint earliest =
+        trial.readArchive(archive -> new PointSearch(archive).findEarliestPoint());
+    assertThat(getStatus().earliestTime()).isEqualTo(earliest.getTime());
+    finishWorkload();
+    trial.checkRestore(earliest);
+  }
+
   /** B7. */
   @Test
   void retentionKeepsWhatItsPointsNeedAndNoMore() {
@@ -374,6 +590,33 @@ class ArchiveTest {
     assertThat(verifyArchive(false)).singleElement().asString().contains("does not continue");
   }
 
+  /** B3. */
+  @Test
+  void segmentsOfAnotherHistoryBesideThoseOfAPointAreIgnored() {
+    startArchive("14d");
+    ChainEnd start = trial.awaitNextPoint().shards().getLast().end();
+    world.runFor(1_000);
+    RestorePoint.ShardState state = trial.awaitNextPoint().shards().getLast();
+    finishWorkload();
+    stopArchive();
+    List<String> names = listObjects(state.shard() + "/log");
+    for (long index = start.getIndex() + 1; index <= state.end().getIndex(); index++) {
+      List<LogSegment.Entry> entries =
+          Collections.nCopies(
+              (int) (index - start.getIndex()),
+              new LogSegment.Entry(start.position().term(), new byte[0]));
+      String suffix = "%05d-%d".formatted(index, start.getIndex());
+      if (names.stream().noneMatch(name -> name.endsWith(suffix))) {
+        LogSegment foreign = new LogSegment(start.position(), start.digest(), entries);
+        trial.readArchive(
+            archive -> archive.getShard(state.shard()).putSegment(start.chainId(), foreign));
+      }
+    }
+
+    assertThat(verifyArchive(true)).isEmpty();
+    trial.checkRestore(findPoint(Long.MAX_VALUE));
+  }
+
   @Test
   void damagedLatestPointIsAnErrorAndNoOlderRestore() {
     startArchive("14d");
@@ -469,12 +712,64 @@ class ArchiveTest {
                 settings),
             2);
     store = cluster.getObjectStore();
+    if (runsVersion6) {
+      for (Host host : cluster.hosts()) {
+        host.machine().crash(CrashMode.POWER_LOSS);
+        host.eraseDisk();
+        host.machine().installRelease(6);
+        host.requestBootstrap();
+        host.machine().start();
+      }
+    }
     cluster.waitUntilHealthy();
   }
 
   private void startArchive(String retention, String... keysAndValues) {
     startCluster(keysAndValues);
     trial = new ArchiveTrial(cluster, new Timeline(world, null), retention);
+  }
+
+  /** Restarts an archived node on an image that lacks 20 commits, with the store unreachable. */
+  private void rollBackArchivedCluster(String... keysAndValues) {
+    nodeCount = 1;
+    startArchive("14d", keysAndValues);
+    trial.awaitNextPoint();
+    finishWorkload();
+    Host host = cluster.hosts().getFirst();
+    host.machine().crash(CrashMode.POWER_LOSS);
+    Host.Image image = host.takeImage();
+    host.machine().start();
+    commitDocuments("lost", 20);
+    trial.awaitNextPoint();
+    trial.awaitNextPoint();
+    store.setCondition(Condition.UNREACHABLE);
+    host.machine().crash(CrashMode.POWER_LOSS);
+    host.restoreImage(image);
+    host.machine().start();
+  }
+
+  /** Starts and stops an archive in an empty store, and then puts the former objects back. */
+  private void runOtherArchive() {
+    Map<String, byte[]> objects = Map.copyOf(store.getObjects());
+    store.getObjects().clear();
+    callStart("/other", "30d");
+    trial.awaitNextPoint();
+    stopArchive();
+    store.getObjects().clear();
+    store.getObjects().putAll(objects);
+  }
+
+  private List<Host> listMetadataFollowers() {
+    Host leader = cluster.findLeader(cluster.hosts().getFirst(), ShardId.METADATA).orElseThrow();
+    return cluster.hosts().stream().filter(host -> !host.equals(leader)).toList();
+  }
+
+  private long getTimeMs() {
+    return SimulatedWorld.START_WALL_CLOCK_MS + world.nowMs();
+  }
+
+  private void setWallClockOffsetMs(long offsetMs) {
+    cluster.hosts().forEach(host -> host.machine().setWallClockOffsetMs(offsetMs));
   }
 
   private void callStart(String url, String retention) {

@@ -17,6 +17,7 @@ import io.twofold.topology.metadata.ChangeSubject;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.metadata.SharedSettings;
 import io.twofold.topology.metadata.TokenInvalidator;
+import io.twofold.topology.metadata.UnusedIdTimes;
 import io.twofold.topology.placement.LeaderZones;
 import io.twofold.topology.placement.MemberChanges;
 import io.twofold.topology.placement.ReplicaCount;
@@ -298,6 +299,8 @@ public final class Administration {
     return switch (key) {
       case ReplicaCount.KEY -> ReplicaCount.applyChange(metadata, value);
       case LeaderZones.KEY -> LeaderZones.applyChange(metadata, value);
+      case UnusedIdTimes.KEY ->
+          UnusedIdTimes.applyChange(metadata, value, topology.getLatestClusterTimeMs());
       default -> metadata.withState(sharedSettings.changeSetting(metadata.state(), key, value));
     };
   }

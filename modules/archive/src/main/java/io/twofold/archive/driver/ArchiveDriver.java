@@ -1,11 +1,14 @@
 package io.twofold.archive.driver;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.twofold.archive.ArchiveConfig;
 import io.twofold.archive.ArchiveTarget;
 import io.twofold.archive.BlockingTask;
 import io.twofold.archive.PolledJob;
+import io.twofold.archive.format.Archive;
+import io.twofold.archive.format.PointSearch;
 import io.twofold.archive.format.RestorePoint;
 import io.twofold.model.ArchiveStatus;
 import io.twofold.model.ShardId;
@@ -14,6 +17,7 @@ import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +35,9 @@ public final class ArchiveDriver {
   public static final String DIVERGENCE_PROBLEM =
       "the cluster lacks committed entries that the archive has, as on an old disk; restore the archive, or accept the loss and start one at another location";
 
+  private static final String RAISED_TIME_PROBLEM =
+      "an earlier point is ahead of the clocks, so new points get wrong times; correct the clocks, or finalize the upgrade";
+
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveDriver.class);
   private static final int RETRY_DELAY_MS = 250;
 
@@ -40,18 +47,30 @@ public final class ArchiveDriver {
   private static final int MAX_PRUNING_INTERVAL_MS = 60_000;
   private static final int WARNING_INTERVAL_MS = 60_000;
 
+  /** An archive is behind once this many prunings in a row have failed. */
+  private static final int MAX_PRUNING_FAILURE_COUNT = 10;
+
   /** Exceeds the age of the heartbeats from which the nodes' median clock is computed. */
-  private static final int MAX_CLOCK_OFFSET_MS = 1_000;
+  static final int MAX_CLOCK_OFFSET_MS = 1_000;
 
   private final DriverContext context;
   private final EventLoop loop;
   private final ArchiveTarget target;
   private final ArchivePruner pruner = new ArchivePruner();
-  private final long startTimeMs;
+  private final PointLedger ledger;
+  private final long startedAtMs;
   private final Cancellable warningTimer;
   private @Nullable PointWriter writer;
   private @Nullable Instant earliestTime;
-  private volatile @Nullable Instant latestTime;
+  private @Nullable Instant latestTime;
+
+  /** The monotonic time of the latest point's cut, or else {@link #startedAtMs}. */
+  private volatile long latestAtMs;
+
+  /** Whether the latest point's time was raised to follow its predecessor's (B8). */
+  private boolean isTimeRaised;
+
+  private int pruningFailureCount;
   private @Nullable String pointProblem;
   private @Nullable String pruningProblem;
   private long prunedAtMs;
@@ -62,15 +81,26 @@ public final class ArchiveDriver {
   /** Completes once the store was read, or that has failed. */
   private final CompletableFuture<Boolean> loaded = new CompletableFuture<>();
 
-  public ArchiveDriver(DriverContext context, ArchiveTarget target) {
+  public ArchiveDriver(DriverContext context, ArchiveTarget target, PointLedger ledger) {
+    this.ledger = ledger;
     this.context = context;
     this.loop = context.loop();
     this.target = target;
-    this.startTimeMs = loop.wallClockMs();
+    this.startedAtMs = loop.nowMs();
+    this.latestAtMs = startedAtMs;
     this.prunedAtMs = loop.nowMs() - MAX_PRUNING_INTERVAL_MS;
     this.nextWarningMs = loop.nowMs() + MAX_LAG_MS;
     warningTimer = loop.scheduleRepeating(MAX_LAG_MS, this::warnOfProblem);
-    loop.execute(this::runRound);
+    var _ =
+        ledger
+            .readEntry(target)
+            .thenAccept(
+                entry -> {
+                  if (entry.publishedTimeMs() != 0) {
+                    setLatestTime(Instant.ofEpochMilli(entry.publishedTimeMs()));
+                  }
+                  runRound();
+                });
     loop.schedule(PolledJob.POLL_TIMEOUT_MS, () -> loaded.complete(false));
   }
 
@@ -88,12 +118,7 @@ public final class ArchiveDriver {
 
   /** Returns the age of the latest point, or else of this driver. Thread-safe. */
   public long getLagMs() {
-    Instant latest = latestTime;
-    return Math.max(
-        0,
-        latest == null
-            ? loop.wallClockMs() - startTimeMs
-            : correctTime(context, loop.wallClockMs()) - latest.toEpochMilli());
+    return Math.max(0, loop.nowMs() - latestAtMs);
   }
 
   public CompletableFuture<ArchiveStatus> getStatus(String retention) {
@@ -101,12 +126,25 @@ public final class ArchiveDriver {
   }
 
   /**
-   * Keeps a time of this node's clock near the nodes' median, since every later point follows it.
+   * Shifts a time of this node's clock if that is outside the lower and the upper median of the
+   * nodes' clocks. The two differ while a node is unreachable.
    */
   static long correctTime(DriverContext context, long timeMs) {
-    long medianMs = context.topology().getClusterTimeMs();
-    long offsetMs = context.loop().wallClockMs() - medianMs;
-    return medianMs == 0 || Math.abs(offsetMs) <= MAX_CLOCK_OFFSET_MS ? timeMs : timeMs - offsetMs;
+    long localMs = context.loop().wallClockMs();
+    long lowerMs = context.topology().getClusterTimeMs();
+    long upperMs = context.topology().getLatestClusterTimeMs();
+    long offsetMs = lowerMs == 0 ? 0 : localMs - Math.max(lowerMs, Math.min(localMs, upperMs));
+    return Math.abs(offsetMs) <= MAX_CLOCK_OFFSET_MS ? timeMs : timeMs - offsetMs;
+  }
+
+  /** Sets the time of a point of another writer, whose age only the wall clock tells. */
+  private void setLatestTime(@Nullable Instant time) {
+    if (!Objects.equals(time, latestTime)) {
+      latestTime = time;
+      long ageMs =
+          time == null ? -1 : correctTime(context, loop.wallClockMs()) - time.toEpochMilli();
+      latestAtMs = ageMs < 0 ? startedAtMs : loop.nowMs() - ageMs;
+    }
   }
 
   private ArchiveStatus describeArchive(String retention) {
@@ -120,12 +158,18 @@ public final class ArchiveDriver {
     } else if (baselessCount > 0) {
       state = ArchiveStatus.State.GAP;
     } else {
-      state = getLagMs() > MAX_LAG_MS ? ArchiveStatus.State.BEHIND : ArchiveStatus.State.CURRENT;
+      state =
+          getLagMs() > MAX_LAG_MS
+                  || isTimeRaised
+                  || pruningFailureCount >= MAX_PRUNING_FAILURE_COUNT
+              ? ArchiveStatus.State.BEHIND
+              : ArchiveStatus.State.CURRENT;
     }
     String problem =
         Optional.ofNullable(pointProblem)
             .or(() -> writer == null ? Optional.empty() : writer.findBaseProblem())
             .or(() -> Optional.ofNullable(pruningProblem))
+            .or(() -> Optional.of(RAISED_TIME_PROBLEM).filter(_ -> isTimeRaised))
             .orElse(
                 state == ArchiveStatus.State.BEHIND
                     ? "the store is slow or does not answer"
@@ -171,6 +215,8 @@ public final class ArchiveDriver {
                   if (failure == null) {
                     point.ifPresent(this::onPublished);
                   }
+                  // A full store gets no point until it is pruned.
+                  pruneIfDue();
                 });
   }
 
@@ -204,18 +250,24 @@ public final class ArchiveDriver {
     return context
         .submitTask(
             () -> PointWriter.StoredState.read(context.connection().reopenArchive(target), shards))
-        .thenApply(
-            stored -> {
-              earliestTime = stored.earliest() == null ? null : stored.earliest().getTime();
-              latestTime = stored.latest() == null ? null : stored.latest().getTime();
-              PointWriter created = new PointWriter(context, target, stored);
-              writer = created;
-              if (isClosed) {
-                created.close();
-              }
-              loaded.complete(true);
-              return created;
-            });
+        .thenCompose(
+            stored ->
+                ledger
+                    .readEntry(target)
+                    .thenApply(
+                        recorded -> {
+                          earliestTime =
+                              stored.earliest() == null ? null : stored.earliest().getTime();
+                          setLatestTime(stored.latest() == null ? null : stored.latest().getTime());
+                          PointWriter created =
+                              new PointWriter(context, target, stored, ledger, recorded);
+                          writer = created;
+                          if (isClosed) {
+                            created.close();
+                          }
+                          loaded.complete(true);
+                          return created;
+                        }));
   }
 
   private void onPublished(RestorePoint point) {
@@ -223,39 +275,51 @@ public final class ArchiveDriver {
     latestTime = point.getTime();
     earliestTime = requireNonNullElse(earliestTime, latestTime);
     nextWarningMs = loop.nowMs() + MAX_LAG_MS;
+    latestAtMs = requireNonNull(writer).getCutAtMs();
+    isTimeRaised = point.timeMs() != writer.getCutTimeMs();
+  }
+
+  private void pruneIfDue() {
     ArchiveConfig config = ArchiveConfig.find(context.topology().getMetadata());
-    if (config != null
+    RestorePoint latest = writer == null || !writer.isConfirmed() ? null : writer.getLatestPoint();
+    if (latest != null
+        && config != null
         && config.target().equals(target)
         && !isPruning
         && loop.nowMs() - prunedAtMs
             >= Math.min(config.getRetentionMs() / 10, MAX_PRUNING_INTERVAL_MS)) {
-      startPruning(point, config.getRetentionMs());
+      startPruning(latest.number(), config.getRetentionMs());
     }
   }
 
-  private void startPruning(RestorePoint latest, long retentionMs) {
+  private void startPruning(long latestNumber, long retentionMs) {
     isPruning = true;
-    long minPointCount = retentionMs / loop.getLimit(POINT_INTERVAL_MS) / 2;
+    long cutoffMs = requireNonNull(writer).getCutTimeMs() - retentionMs;
+    long pointCount = retentionMs / loop.getLimit(POINT_INTERVAL_MS);
     var _ =
         context
             .submitTask(
-                () ->
-                    pruner.pruneArchive(
-                        context.connection().getArchive(target),
-                        latest,
-                        retentionMs,
-                        minPointCount))
+                () -> {
+                  Archive archive = context.connection().getArchive(target);
+                  try {
+                    pruner.pruneArchive(archive, latestNumber, cutoffMs, pointCount);
+                  } finally {
+                    // A pruning that fails may have deleted points.
+                    RestorePoint earliest = new PointSearch(archive).findEarliestPoint();
+                    loop.execute(() -> earliestTime = earliest == null ? null : earliest.getTime());
+                  }
+                  return archive;
+                })
             .whenComplete(
-                (earliest, failure) -> {
+                (_, failure) -> {
                   isPruning = false;
                   prunedAtMs = loop.nowMs();
-                  if (failure == null) {
-                    earliestTime = earliest.getTime();
-                    pruningProblem = null;
-                  } else {
-                    pruningProblem =
-                        "cannot delete expired objects: " + BlockingTask.describeFailure(failure);
-                  }
+                  pruningFailureCount = failure == null ? 0 : pruningFailureCount + 1;
+                  pruningProblem =
+                      failure == null
+                          ? null
+                          : "cannot delete expired objects: "
+                              + BlockingTask.describeFailure(failure);
                 });
   }
 }

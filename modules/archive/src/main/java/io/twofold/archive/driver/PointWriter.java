@@ -11,6 +11,7 @@ import io.twofold.archive.format.RestorePoint;
 import io.twofold.archive.upload.ArchivedIndexes;
 import io.twofold.model.ShardId;
 import io.twofold.model.TwofoldException;
+import io.twofold.runtime.Feature;
 import io.twofold.snapshot.cut.LogCut;
 import io.twofold.topology.NodeConfig;
 import io.twofold.topology.split.SplitOrigin;
@@ -57,6 +58,17 @@ final class PointWriter {
       }
       return new StoredState(lastNumber, search.findEarliestPoint(), latest, bases);
     }
+
+    long getMaxChainId() {
+      return Stream.concat(
+              Stream.ofNullable(latest)
+                  .flatMap(point -> point.shards().stream())
+                  .map(state -> state.end().chainId()),
+              bases.values().stream()
+                  .flatMap(base -> Stream.ofNullable(base.summary()))
+                  .map(Base.Summary::chainId))
+          .reduce(0L, Math::max);
+    }
   }
 
   private record ShardProgress(ShardChain chain, ShardBases bases) {
@@ -68,24 +80,45 @@ final class PointWriter {
   private final DriverContext context;
   private final ArchiveTarget target;
   private final StoredState stored;
+  private final PointLedger ledger;
+
+  /** Whether the ledger has the latest stored point, or that point predates the ledger. */
+  private final boolean isRecorded;
+
   private final long epochId;
   private final Map<ShardId, ShardProgress> shards = new TreeMap<>();
   private long lastNumber;
-  private long lastTimeMs;
+  private long cutTimeMs;
+
+  /** The monotonic time of the latest cut. */
+  private long cutAtMs;
+
+  private long maxChainId;
+  private boolean isConfirmed;
   private @Nullable RestorePoint published;
   private boolean isActive = true;
 
   /** Whether a recovery follows the latest point, so that positions may repeat. */
   private boolean needsNewChains;
 
-  PointWriter(DriverContext context, ArchiveTarget target, StoredState stored) {
+  PointWriter(
+      DriverContext context,
+      ArchiveTarget target,
+      StoredState stored,
+      PointLedger ledger,
+      PointLedger.Entry recorded) {
+    this.ledger = ledger;
+    this.isRecorded =
+        stored.latest == null
+            || !stored.latest.hasRun()
+            || stored.latest.number() <= recorded.lastNumber();
     this.context = context;
     this.target = target;
     this.stored = stored;
     this.epochId = context.topology().getEpoch().id();
     this.needsNewChains = stored.latest != null && stored.latest.epochId() != epochId;
     this.lastNumber = stored.lastNumber;
-    this.lastTimeMs = stored.latest == null ? 0 : stored.latest.timeMs();
+    this.maxChainId = stored.getMaxChainId();
   }
 
   boolean isActive() {
@@ -94,6 +127,19 @@ final class PointWriter {
 
   boolean hasDiverged() {
     return shards.values().stream().anyMatch(shard -> shard.chain.hasDiverged());
+  }
+
+  /** Returns whether the cluster is known to continue the archived history (B3). */
+  boolean isConfirmed() {
+    return isConfirmed && isActive() && !hasDiverged();
+  }
+
+  long getCutTimeMs() {
+    return cutTimeMs;
+  }
+
+  long getCutAtMs() {
+    return cutAtMs;
   }
 
   void close() {
@@ -124,8 +170,8 @@ final class PointWriter {
         .get()
         .thenCompose(
             cut -> {
-              lastTimeMs =
-                  Math.max(lastTimeMs + 1, ArchiveDriver.correctTime(context, cut.timeMs()));
+              cutTimeMs = Math.max(1, ArchiveDriver.correctTime(context, cut.timeMs()));
+              cutAtMs = context.loop().nowMs();
               return confirmChains(cut)
                   .thenCompose(_ -> extendChains(cut))
                   .thenCompose(_ -> publishPoint(cut, basesBeforeCut));
@@ -143,6 +189,7 @@ final class PointWriter {
               if (hasDiverged()) {
                 throw TwofoldException.unavailable(ArchiveDriver.DIVERGENCE_PROBLEM);
               }
+              isConfirmed = true;
               if (needsNewChains) {
                 needsNewChains = false;
                 shards.values().forEach(shard -> shard.chain.endChain());
@@ -152,7 +199,9 @@ final class PointWriter {
 
   private CompletableFuture<?> extendChains(LogCut cut) {
     long newChainId =
-        lastTimeMs * CHAIN_IDS_PER_MS + context.loop().random().nextInt(CHAIN_IDS_PER_MS);
+        Math.max(cutTimeMs, maxChainId / CHAIN_IDS_PER_MS + 1) * CHAIN_IDS_PER_MS
+            + context.loop().random().nextInt(CHAIN_IDS_PER_MS);
+    maxChainId = newChainId;
     // All uploads at once would take the nodes' cores and disks from the commits for a moment.
     List<LogCut.ShardPosition> positions =
         cut.positions().stream()
@@ -183,7 +232,7 @@ final class PointWriter {
       ChainEnd end = progress.chain.getEnd();
       indexes.put(position.shard(), end == null ? position.position().index() : end.getIndex());
       if (end != null) {
-        progress.bases.uploadIfDue(end.chainId(), position, lastTimeMs);
+        progress.bases.uploadIfDue(end.chainId(), position, cutTimeMs, published != null);
       }
     }
     for (NodeConfig node : context.topology().getMetadata().listNodes()) {
@@ -214,23 +263,40 @@ final class PointWriter {
       }
       states.add(state.get());
     }
+    RestorePoint latest = getLatestPoint();
+    long latestTimeMs = latest == null ? 0 : latest.timeMs();
+    boolean isStepBack = cutTimeMs <= latestTimeMs;
+    if (isStepBack && latestTimeMs - cutTimeMs <= ArchiveDriver.MAX_CLOCK_OFFSET_MS) {
+      // The clocks of two leaders differ a little, and the next cut is late enough.
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
     long number = lastNumber + 1;
-    long timeMs = lastTimeMs;
+    long runStartNumber = chooseRunStart(latest, isStepBack ? number : 1);
+    long timeMs = isStepBack && runStartNumber == 0 ? latestTimeMs + 1 : cutTimeMs;
     RestorePoint previous = published;
-    return context
-        .submitTask(
-            () -> {
-              Archive archive = context.connection().getArchive(target);
-              RestorePoint point =
-                  new RestorePoint(
-                      number,
-                      timeMs,
-                      epochId,
-                      archive.putCatalog(cut.catalog(), number, previous),
-                      cut.foundingCounts(),
-                      states);
-              return archive.putPoint(point) ? Optional.of(point) : Optional.<RestorePoint>empty();
-            })
+    CompletableFuture<?> recorded =
+        runStartNumber == 0
+            ? CompletableFuture.allOf()
+            : ledger.writeEntry(target, new PointLedger.Entry(number, latestTimeMs));
+    return recorded
+        .thenCompose(
+            _ ->
+                context.submitTask(
+                    () -> {
+                      Archive archive = context.connection().getArchive(target);
+                      RestorePoint point =
+                          new RestorePoint(
+                              number,
+                              timeMs,
+                              epochId,
+                              archive.putCatalog(cut.catalog(), number, previous),
+                              cut.foundingCounts(),
+                              states,
+                              runStartNumber);
+                      return archive.putPoint(point)
+                          ? Optional.of(point)
+                          : Optional.<RestorePoint>empty();
+                    }))
         .thenApply(
             point -> {
               lastNumber = number;
@@ -238,6 +304,16 @@ final class PointWriter {
               isActive &= point.isPresent();
               return point;
             });
+  }
+
+  /** Returns the {@link RestorePoint#runStartNumber} of the point after {@code latest}. */
+  private long chooseRunStart(@Nullable RestorePoint latest, long minNumber) {
+    if (latest != null && latest.hasRun()) {
+      return Math.max(latest.runStartNumber(), minNumber);
+    }
+    return Feature.ARCHIVE_POINT_RUNS.isEnabledAt(context.loop().getClusterVersion())
+        ? minNumber
+        : 0;
   }
 
   private ShardProgress getProgress(ShardId shard) {
@@ -254,12 +330,13 @@ final class PointWriter {
                   shard,
                   end,
                   end == null ? findNewOrigin(shard) : null,
+                  isRecorded,
                   this::isActive),
               new ShardBases(context, target, shard, newest, this::isActive));
         });
   }
 
-  private @Nullable RestorePoint getLatestPoint() {
+  @Nullable RestorePoint getLatestPoint() {
     return published != null ? published : stored.latest;
   }
 

@@ -77,15 +77,20 @@ final class ShardBases {
     return problem;
   }
 
-  /** Starts an upload in the background if the chain has no base, or only an old one. */
-  void uploadIfDue(long chainId, LogCut.ShardPosition cut, long timeMs) {
+  /**
+   * Starts an upload in the background if the chain has no base, or only an old one.
+   *
+   * @param ownsChain whether the writer has published a point. Until then a copy of the cluster may
+   *     be continuing the same chain, and would take the base for its own.
+   */
+  void uploadIfDue(long chainId, LogCut.ShardPosition cut, long timeMs, boolean ownsChain) {
     Base.Summary base = newest.summary;
     boolean hasBase = base != null && base.chainId() == chainId;
     boolean isOld =
         base != null
-            && timeMs - base.timeMs() >= intervalMs
+            && Math.abs(timeMs - base.timeMs()) >= intervalMs
             && cut.position().index() > base.position().index();
-    if (isUploading || (hasBase && !isOld)) {
+    if (isUploading || (hasBase && !(isOld && ownsChain))) {
       return;
     }
     isUploading = true;

@@ -37,6 +37,9 @@ final class ShardChain {
   /** Whether a replica has compared {@link #end} with its log since it was read from the store. */
   private boolean isConfirmed;
 
+  /** Whether the cluster knows that it has written {@link #end}, even if no log shows it (B9). */
+  private final boolean isRecorded;
+
   private boolean hasDiverged;
 
   /** Where the first chain of a new shard starts, until that chain ends. */
@@ -55,7 +58,9 @@ final class ShardChain {
       ShardId shard,
       @Nullable ChainEnd end,
       @Nullable SplitOrigin origin,
+      boolean isRecorded,
       BooleanSupplier isActive) {
+    this.isRecorded = isRecorded;
     this.origin = origin;
     this.context = context;
     this.target = target;
@@ -175,6 +180,10 @@ final class ShardChain {
                         && context.topology().getHealth().isReachable(nodeId))
             .findFirst();
     if (untried.isEmpty() && discardingNodeIds.contains(leaderNodeId)) {
+      if (!isConfirmed && !isRecorded) {
+        hasDiverged = true;
+        return Optional.of(leaderNodeId);
+      }
       LOG.warn(
           "The archive gets a gap: shard {} has discarded its log after {}",
           shard,

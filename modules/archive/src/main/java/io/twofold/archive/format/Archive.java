@@ -107,7 +107,7 @@ public final class Archive {
     String minName = first.catalogName().split("-", 2)[0];
     store.deleteObjects(
         store.listChildren(header.archiveId() + "/catalogs").stream()
-            .filter(name -> name.compareTo(minName) < 0)
+            .filter(name -> name.matches("\\d{16}-[0-9a-f-]{36}") && name.compareTo(minName) < 0)
             .map(this::getCatalogObjectName)
             .toList());
     store.deleteInterruptedWrites(header.archiveId());

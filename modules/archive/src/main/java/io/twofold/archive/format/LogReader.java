@@ -1,87 +1,138 @@
 package io.twofold.archive.format;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.twofold.archive.store.ObjectStore;
 import io.twofold.raft.LogPosition;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 
-/** One pass over a range of a chain. See {@link ShardArchive#readLog}. */
+/**
+ * One pass over a range of a chain. See {@link ShardArchive#readLog}.
+ *
+ * <p>Each end of a chain is the end of a segment. Other writers may have left segments beside
+ * those, also of another history, so the reader chooses its segments backwards from the end (B5).
+ */
 final class LogReader {
   /** A segment has at least one entry, which holds all writes of a loop iteration. */
   private static final int MAX_SEGMENT_BYTES = 1 << 30;
 
   private final ObjectStore store;
   private final NumberedObjects chain;
-  private final LogPosition end;
+  private final ChainEnd end;
   private final ShardArchive.CommandHandler handler;
-  private final long expectedDigest;
   private LogPosition position;
-
-  /** The digest up to {@link #position}, once a segment was read. */
-  private OptionalLong digest = OptionalLong.empty();
-
-  /** The last index before the segments that were skipped since {@link #position} last advanced. */
-  private long gapEndIndex;
 
   LogReader(
       ObjectStore store,
       NumberedObjects chain,
       LogPosition start,
-      ChainEnd chainEnd,
+      ChainEnd end,
       ShardArchive.CommandHandler handler) {
     this.store = store;
     this.chain = chain;
     this.position = start;
-    this.end = chainEnd.position();
-    this.expectedDigest = chainEnd.digest();
+    this.end = end;
     this.handler = handler;
-    this.gapEndIndex = end.index();
+  }
+
+  static LogSegment readSegment(ObjectStore store, String name) throws IOException {
+    return ObjectCodec.decodeObject(
+        name, ObjectCodec.openObject(store, name), MAX_SEGMENT_BYTES, LogSegment::decode);
   }
 
   void readCommands() throws IOException {
-    if (position.index() < end.index()) {
-      chain.visitFrom(position.index() + 1, this::visitSegment);
+    OptionalLong digest = OptionalLong.empty();
+    for (NumberedObjects.Item item : chooseSegments()) {
+      LogSegment segment = readSegment(item);
+      if (!segment.getPosition(position.index()).equals(position)
+          || (digest.isPresent() && digest.getAsLong() != segment.previousDigest())) {
+        throw DamagedArchiveException.ofDamaged(item.name(), "it does not continue " + position);
+      }
+      digest = OptionalLong.of(segment.computeDigest(item.number()));
+      if (item.number() == end.getIndex() && digest.getAsLong() != end.digest()) {
+        throw createHistoryError(item);
+      }
+      applySegment(segment);
     }
-    if (position.index() < end.index()) {
-      throw DamagedArchiveException.ofMissing(chain.getName(gapEndIndex, position.index()));
-    }
-    if (!position.equals(end)) {
+    if (!position.equals(end.position())) {
       throw DamagedArchiveException.ofDamaged(
-          chain.getName(end.index()), "the log ends at %s, expected %s".formatted(position, end));
+          chain.getName(end.getIndex()),
+          "the log ends at %s, expected %s".formatted(position, end.position()));
     }
   }
 
-  private boolean visitSegment(NumberedObjects.Item item) throws IOException {
-    long previousIndex = item.secondNumber();
-    if (previousIndex > position.index()) {
-      gapEndIndex = Math.min(gapEndIndex, previousIndex);
-    } else if (item.number() > position.index()) {
-      LogSegment segment =
-          ObjectCodec.decodeObject(
-              item.name(),
-              ObjectCodec.openObject(store, item.name()),
-              MAX_SEGMENT_BYTES,
-              LogSegment::decode);
-      if (segment.previous().index() != previousIndex
-          || segment.getLastIndex() != item.number()
-          || !segment.getPosition(position.index()).equals(position)
-          || (digest.isPresent()
-              && digest.getAsLong() != segment.computeDigest(position.index()))) {
-        throw DamagedArchiveException.ofDamaged(item.name(), "it does not continue " + position);
-      }
-      applySegment(segment);
-      digest = OptionalLong.of(segment.computeDigest(position.index()));
-      if (position.index() == end.index() && digest.getAsLong() != expectedDigest) {
-        throw DamagedArchiveException.ofDamaged(
-            item.name(), "it has other entries than the point's history");
-      }
-      gapEndIndex = end.index();
+  /** Reads segments only where several have the same last index. */
+  private Deque<NumberedObjects.Item> chooseSegments() throws IOException {
+    NavigableMap<Long, List<NumberedObjects.Item>> itemsByLastIndex = new TreeMap<>();
+    if (position.index() < end.getIndex()) {
+      chain.visitFrom(
+          position.index() + 1,
+          item -> {
+            if (item.secondNumber() < item.number()) {
+              itemsByLastIndex.computeIfAbsent(item.number(), _ -> new ArrayList<>()).add(item);
+            }
+            return item.number() <= end.getIndex();
+          });
     }
-    return position.index() < end.index();
+    Deque<NumberedObjects.Item> chosen = new ArrayDeque<>();
+    for (long index = end.getIndex();
+        index > position.index();
+        index = chosen.getFirst().secondNumber()) {
+      List<NumberedObjects.Item> items = itemsByLastIndex.get(index);
+      if (items == null) {
+        long previousIndex = requireNonNullElse(itemsByLastIndex.lowerKey(index), position.index());
+        throw DamagedArchiveException.ofMissing(chain.getName(index, previousIndex));
+      }
+      chosen.addFirst(
+          items.size() == 1
+              ? items.getFirst()
+              : chooseByDigest(
+                  items,
+                  chosen.isEmpty()
+                      ? end.digest()
+                      : readSegment(chosen.getFirst()).previousDigest()));
+    }
+    return chosen;
+  }
+
+  private NumberedObjects.Item chooseByDigest(List<NumberedObjects.Item> items, long expectedDigest)
+      throws IOException {
+    DamagedArchiveException failure = createHistoryError(items.getFirst());
+    for (NumberedObjects.Item item : items) {
+      try {
+        if (readSegment(item).computeDigest(item.number()) == expectedDigest) {
+          return item;
+        }
+      } catch (DamagedArchiveException e) {
+        failure = e;
+      }
+    }
+    throw failure;
+  }
+
+  private LogSegment readSegment(NumberedObjects.Item item) throws IOException {
+    LogSegment segment = readSegment(store, item.name());
+    if (segment.previous().index() != item.secondNumber()
+        || segment.getLastIndex() != item.number()) {
+      throw DamagedArchiveException.ofDamaged(item.name(), "it has other indexes than its name");
+    }
+    return segment;
+  }
+
+  private static DamagedArchiveException createHistoryError(NumberedObjects.Item item) {
+    return DamagedArchiveException.ofDamaged(
+        item.name(), "it has other entries than the point's history");
   }
 
   private void applySegment(LogSegment segment) throws IOException {
-    while (position.index() < Math.min(segment.getLastIndex(), end.index())) {
+    while (position.index() < segment.getLastIndex()) {
       position = segment.getPosition(position.index() + 1);
       byte[] command = segment.getEntry(position.index()).command();
       if (command.length > 0) {

@@ -22,6 +22,9 @@ import java.util.function.Function;
 final class ObjectCodec {
   private static final int FORMAT_VERSION = 1;
 
+  /** That of a point with a {@link RestorePoint#runStartNumber}. */
+  private static final int POINT_RUN_FORMAT_VERSION = 2;
+
   /** For all objects but segments. A longer one is foreign, and must not fill the heap. */
   private static final int MAX_OBJECT_BYTES = 64 << 20;
 
@@ -32,7 +35,9 @@ final class ObjectCodec {
   }
 
   static ByteWriter encodeObject(String name, Message body, ByteWriter writer) {
-    body.encode(writer.writeByte(FORMAT_VERSION).writeString(name));
+    boolean hasRun = body instanceof RestorePoint point && point.hasRun();
+    body.encode(
+        writer.writeByte(hasRun ? POINT_RUN_FORMAT_VERSION : FORMAT_VERSION).writeString(name));
     return writer.writeInt(Checksums.computeCrc(writer.array(), 0, writer.size()));
   }
 
@@ -73,10 +78,10 @@ final class ObjectCodec {
     }
     ByteReader reader = new ByteReader(bytes, 0, length);
     int version = reader.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version != FORMAT_VERSION && version != POINT_RUN_FORMAT_VERSION) {
       throw new IOException(
-          "archive object %s has format version %d, and this release reads version %d"
-              .formatted(name, version, FORMAT_VERSION));
+          "archive object %s has format version %d, and this release reads up to version %d"
+              .formatted(name, version, POINT_RUN_FORMAT_VERSION));
     }
     try {
       require(reader.readString().equals(name), "it was written under another name");

@@ -14,9 +14,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A cut that the archive can restore (B1, B4). Points are numbered consecutively.
  *
- * @param timeMs a Unix time during the cut's hold, above that of the previous point
+ * @param timeMs a Unix time during the cut's hold. Without a run, it is raised to 1 ms after that
+ *     of the previous point.
  * @param epochId changes with each {@code cluster recover}, after which positions may repeat
  * @param catalogName see {@link Archive#putCatalog}
+ * @param runStartNumber the first point of its <em>run</em>, in which times ascend. A clock that
+ *     steps back starts a run (B8). 0 before cluster version 7, whose points all belong to the
+ *     first run.
  */
 public record RestorePoint(
     long number,
@@ -24,7 +28,8 @@ public record RestorePoint(
     long epochId,
     String catalogName,
     ShardCounts foundingCounts,
-    List<ShardState> shards)
+    List<ShardState> shards,
+    long runStartNumber)
     implements Message {
 
   /**
@@ -86,7 +91,12 @@ public record RestorePoint(
         ObjectCodec.readPathComponent(reader),
         new ShardCounts(
             reader.readVarintAsInt(), reader.readVarintAsInt(), reader.readVarintAsInt()),
-        reader.readList(ShardState::decode));
+        reader.readList(ShardState::decode),
+        reader.hasRemaining() ? reader.readVarint() : 0);
+  }
+
+  public boolean hasRun() {
+    return runStartNumber != 0;
   }
 
   public Instant getTime() {
@@ -104,5 +114,8 @@ public record RestorePoint(
         .writeVarint(foundingCounts.row())
         .writeVarint(foundingCounts.document())
         .writeList(shards, ShardState::encode);
+    if (hasRun()) {
+      writer.writeVarint(runStartNumber);
+    }
   }
 }

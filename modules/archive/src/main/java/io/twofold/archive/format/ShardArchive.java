@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,7 @@ public final class ShardArchive {
   private static final int ENTRY_OVERHEAD_BYTES = 12;
 
   private static final int ENVELOPE_BYTES = 512;
+  private static final Pattern PART_KEY = Pattern.compile("[0-9a-f-]{36}");
 
   /** Receives the mutation batches of a log. */
   public interface CommandHandler {
@@ -64,7 +67,9 @@ public final class ShardArchive {
 
   /** Returns the keys of the parts that were uploaded for a base, finished or not. */
   public List<String> listPartKeys(long baseNumber) throws IOException {
-    return store.listChildren(getPartDirectory(baseNumber));
+    return store.listChildren(getPartDirectory(baseNumber)).stream()
+        .filter(PART_KEY.asMatchPredicate())
+        .toList();
   }
 
   public void putPart(Base.Part part, ObjectStore.Content content) throws IOException {
@@ -95,16 +100,27 @@ public final class ShardArchive {
     return (int) checksum.getValue();
   }
 
-  /** Stores a segment, and returns its size. */
-  public int putSegment(long chainId, LogSegment segment) throws IOException {
+  /** Stores a segment and returns its size, unless one of another history has its name (B3). */
+  public OptionalInt putSegment(long chainId, LogSegment segment) throws IOException {
     String name = getChain(chainId).getName(segment.getLastIndex(), segment.previous().index());
     ByteWriter writer =
         new ByteWriter(
             ENVELOPE_BYTES
                 + segment.countCommandBytes()
                 + ENTRY_OVERHEAD_BYTES * segment.entries().size());
-    store.putObject(name, ObjectCodec.encodeObject(name, segment, writer));
-    return writer.size();
+    ObjectCodec.encodeObject(name, segment, writer);
+    if (!store.putObjectIfAbsent(name, writer.toByteArray())) {
+      try {
+        long lastIndex = segment.getLastIndex();
+        if (LogReader.readSegment(store, name).computeDigest(lastIndex)
+            != segment.computeDigest(lastIndex)) {
+          return OptionalInt.empty();
+        }
+      } catch (DamagedArchiveException _) {
+        store.putObject(name, writer);
+      }
+    }
+    return OptionalInt.of(writer.size());
   }
 
   /**

@@ -35,6 +35,9 @@ public final class ArchiveVerifier {
   /** Consecutive points that have the same base of one shard. */
   private record Span(ShardState first, ShardState last, long lastPointNumber) {}
 
+  /** A new shard shares files with its parent, so its parts may equal the parent's. */
+  private record StoredPart(ShardId shard, Base.Part part) {}
+
   private interface Check {
     void run() throws IOException;
   }
@@ -92,7 +95,7 @@ public final class ArchiveVerifier {
 
   private ShardId verifyShard(ShardId shard) throws IOException {
     List<Span> spans = requireNonNull(spansByShard.get(shard));
-    Set<Base.Part> checkedParts = new HashSet<>();
+    Set<StoredPart> checkedParts = new HashSet<>();
     for (int index = 0; index < spans.size(); index++) {
       Span span = spans.get(index);
       ShardState next = index + 1 < spans.size() ? spans.get(index + 1).first : null;
@@ -116,12 +119,12 @@ public final class ArchiveVerifier {
     spans.add(new Span(continuesSpan ? spans.removeLast().first : state, state, pointNumber));
   }
 
-  private void verifySpan(Span span, Set<Base.Part> checkedParts) throws IOException {
+  private void verifySpan(Span span, Set<StoredPart> checkedParts) throws IOException {
     ShardState root = span.last.listLineage().getFirst();
     ShardArchive shard = archive.getShard(root.shard());
     Base base = shard.readBase(root.baseNumber());
     for (Base.Part part : base.listParts()) {
-      if (checkedParts.add(part)) {
+      if (checkedParts.add(new StoredPart(root.shard(), part))) {
         runCheck(span.lastPointNumber, () -> shard.copyPart(part, OutputStream.nullOutputStream()));
         byteCount.add(part.byteCount());
       }

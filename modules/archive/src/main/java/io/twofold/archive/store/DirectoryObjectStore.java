@@ -18,7 +18,6 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -116,10 +115,12 @@ public final class DirectoryObjectStore implements ObjectStore {
 
   @Override
   public void deleteInterruptedWrites(String topDirectory) throws IOException {
-    long cutoffMs = Instant.now().minus(MAX_STAGING_IDLE_TIME).toEpochMilli();
-    for (Path file : Directories.list(root.resolve(topDirectory).resolve(STAGING_DIRECTORY))) {
+    Path staging = root.resolve(topDirectory).resolve(STAGING_DIRECTORY);
+    // Each write changes the directory's time, by the clock that also dates its files.
+    long cutoffMs = staging.toFile().lastModified() - MAX_STAGING_IDLE_TIME.toMillis();
+    for (Path file : Directories.list(staging)) {
       // Unlike Files.getLastModifiedTime, this does not throw for a write that has just ended.
-      if (file.toFile().lastModified() < cutoffMs) {
+      if (file.toFile().isFile() && file.toFile().lastModified() < cutoffMs) {
         Files.deleteIfExists(file);
       }
     }

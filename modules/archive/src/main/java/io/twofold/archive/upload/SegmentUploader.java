@@ -19,6 +19,7 @@ import io.twofold.runtime.Message;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 
 /** Uploads the committed entries of one replica's log, one segment at a time. */
@@ -137,7 +138,11 @@ final class SegmentUploader {
                 .map(entry -> new LogSegment.Entry(entry.term(), RaftFormats.getCommand(entry)))
                 .toList());
     ShardArchive archive = node.connection.getArchive(request.target()).getShard(request.shard());
-    node.segmentByteCounter.increment(archive.putSegment(end.chainId(), segment));
+    OptionalInt byteCount = archive.putSegment(end.chainId(), segment);
+    if (byteCount.isEmpty()) {
+      return new SegmentResult(SegmentResult.Kind.DIVERGED, end);
+    }
+    node.segmentByteCounter.increment(byteCount.getAsInt());
     LogEntry last = entries.getLast();
     return new SegmentResult(
         SegmentResult.Kind.CONTINUED,

@@ -58,7 +58,8 @@ class ObjectFuzzTest {
                 new ShardCounts(1, 2, 3),
                 List.of(
                     new RestorePoint.ShardState(
-                        new ShardId(Role.ROW, 3), 2, null, new ChainEnd(5, POSITION, -1, 9)))),
+                        new ShardId(Role.ROW, 3), 2, null, new ChainEnd(5, POSITION, -1, 9))),
+                4),
             RestorePoint::decode),
         new Sample(
             new Base(

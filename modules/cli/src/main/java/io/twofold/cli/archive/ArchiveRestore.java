@@ -64,6 +64,10 @@ public final class ArchiveRestore {
 
   private final Archive archive;
   private final long maxTimeMs;
+
+  /** The number of the point that was asked for, or 0. */
+  private final long requestedNumber;
+
   private final LongAdder byteCount = new LongAdder();
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
   private RestorePoint point;
@@ -72,7 +76,15 @@ public final class ArchiveRestore {
   public ArchiveRestore(Archive archive, @Nullable Instant time) throws IOException {
     this.archive = archive;
     this.maxTimeMs = time == null ? Long.MAX_VALUE : time.toEpochMilli();
+    this.requestedNumber = 0;
     this.point = new PointSearch(archive).getPointAt(maxTimeMs);
+  }
+
+  public ArchiveRestore(Archive archive, long pointNumber) throws IOException {
+    this.archive = archive;
+    this.maxTimeMs = Long.MAX_VALUE;
+    this.requestedNumber = pointNumber;
+    this.point = archive.readPoint(pointNumber);
   }
 
   public RestorePoint getPoint() {
@@ -116,7 +128,7 @@ public final class ArchiveRestore {
 
   public void restoreNode(DataDirectory target) throws IOException {
     PointRestorer.requireRestorable(point, target.config());
-    if (target.config().nodes().size() > 1) {
+    if (target.config().nodes().size() > 1 && requestedNumber == 0) {
       requireFinalPoint();
     }
     try (RestoreMarker marker = RestoreMarker.acquire(target.path(), target::claimForRestore)) {
@@ -160,7 +172,7 @@ public final class ArchiveRestore {
         "%s %s %s %s"
             .formatted(
                 archive.getHeader().archiveId(),
-                maxTimeMs,
+                requestedNumber == 0 ? Long.toString(maxTimeMs) : "point-" + requestedNumber,
                 targets.stream()
                     .map(target -> target.node().id() + ":" + target.node().name())
                     .toList(),
@@ -171,6 +183,10 @@ public final class ArchiveRestore {
                     .map(ShardPlacement::replicas)
                     .toList());
     OptionalLong pointNumber = marker.findPointNumber(request);
+    if (pointNumber.orElse(0) < archive.findFirstPointNumber().orElse(0)) {
+      // Retention has deleted the point of the interrupted restore.
+      pointNumber = OptionalLong.empty();
+    }
     if (pointNumber.isPresent()) {
       point = archive.readPoint(pointNumber.getAsLong());
     } else {

@@ -74,6 +74,13 @@ public final class RestoreCommand implements Callable<Integer> {
   private @Nullable String time;
 
   @Option(
+      names = "--point",
+      paramLabel = "NUMBER",
+      description =
+          "For --archive: restore this point, if a clock error has made --time ambiguous.")
+  private @Nullable Long pointNumber;
+
+  @Option(
       names = "--dir",
       paramLabel = "D",
       description = "The new local cluster's directory, which must be absent or empty.")
@@ -112,13 +119,16 @@ public final class RestoreCommand implements Callable<Integer> {
     if ((directory == null) == (node == null)) {
       throw new CommandException("give either --dir, or --config and --name");
     }
-    if (backupDirectory != null && archiveLocation == null && time == null) {
+    if (backupDirectory != null && archiveLocation == null && time == null && pointNumber == null) {
       restoreBackup(backupDirectory);
-    } else if (backupDirectory == null && archiveLocation != null) {
+    } else if (backupDirectory == null
+        && archiveLocation != null
+        && (pointNumber == null || (time == null && pointNumber > 0))) {
       restoreArchive(
           ArchiveStores.parseLocation(archiveLocation), time == null ? null : parseTime(time));
     } else {
-      throw new CommandException("give either --backup, or --archive with an optional --time");
+      throw new CommandException(
+          "give either --backup, or --archive with an optional --time or a positive --point");
     }
     if (directory != null) {
       System.err.println("Restored. Start it with `twofold local start --dir " + directory + "`.");
@@ -140,7 +150,11 @@ public final class RestoreCommand implements Callable<Integer> {
   private void restoreArchive(ArchiveUrl url, @Nullable Instant maxTime) {
     try (ObjectStore store =
         new ArchiveStores(node == null ? null : node.getFile()).openStore(url)) {
-      ArchiveRestore restore = new ArchiveRestore(Archive.open(store, url), maxTime);
+      Archive archive = Archive.open(store, url);
+      ArchiveRestore restore =
+          pointNumber == null
+              ? new ArchiveRestore(archive, maxTime)
+              : new ArchiveRestore(archive, pointNumber);
       if (node == null) {
         layout.setDefaultShardCounts(restore.getPoint().foundingCounts());
         ClusterConfig config = layout.createLayout(Ports::findFreeRange).createConfig();

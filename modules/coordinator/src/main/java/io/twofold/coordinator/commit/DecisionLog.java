@@ -89,6 +89,17 @@ public final class DecisionLog {
     return retention.isRetained(CoordinatorKeys.decodeTimeMs(key));
   }
 
+  public String describeExpiry(byte[] key) {
+    return retention.describeExpiry(CoordinatorKeys.decodeTimeMs(key));
+  }
+
+  /**
+   * Raises {@code wallClockMs}, so that a leader whose clock is behind expires no results early.
+   */
+  public long computeCommitTimeMs(long wallClockMs) {
+    return Math.max(wallClockMs, retention.getMinTimeMs());
+  }
+
   public void logImportedWatermark(long watermarkMs, Runnable onDurable) {
     retention.raiseImportedWatermark(watermarkMs);
     store.whenDurable(onDurable);
@@ -103,9 +114,8 @@ public final class DecisionLog {
       long commitTimeMs,
       List<Integer> stepDigests) {
     outcomeBytes.truncate(0);
-    // A leader whose clock is behind must not make the results expire early.
-    long timeMs = Math.max(commitTimeMs, retention.getLastTimeMs());
-    Outcome.encodeFields(attempt, fingerprint, null, results, timeMs, stepDigests, outcomeBytes);
+    Outcome.encodeFields(
+        attempt, fingerprint, null, results, commitTimeMs, stepDigests, outcomeBytes);
     writeOutcome(key);
   }
 

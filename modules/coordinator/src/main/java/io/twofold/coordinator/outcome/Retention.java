@@ -1,21 +1,26 @@
 package io.twofold.coordinator.outcome;
 
 import io.twofold.coordinator.CoordinatorKeys;
+import io.twofold.model.TimeRange;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Message;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated expiry watermark (R17).
  *
  * <p>Leaders log samples of the cluster's wall clock, and age them by monotonic time. The watermark
  * rises to a sample once it is as old as the retention, and then with monotonic time, but never
- * above the present wall clock less the retention. So an id expires early only if the wall clock is
- * ahead both now and a whole retention earlier.
+ * above the present wall clock less the retention. Each reading lowers the samples that it
+ * contradicts, so an id expires early only if every reading of a whole retention was ahead.
+ *
+ * <p>A watermark in the future looks like a clock that is behind, so only an operator lowers it.
  */
 public final class Retention {
   private static final byte[] KEY = {CoordinatorKeys.RETENTION};
@@ -23,6 +28,9 @@ public final class Retention {
   private static final long MIN_ADVANCE_INTERVAL_MS = 100;
   private static final long MAX_ADVANCE_INTERVAL_MS = 10_000;
   private static final long MAX_DELETE_INTERVAL_MS = 3_600_000;
+
+  /** Exceeds the age of the heartbeats behind a reading. */
+  private static final long MAX_READING_AGE_MS = 3_000;
 
   /** A reading of the wall clock, taken at least {@code ageMs} of monotonic time ago. */
   public record ClockSample(long timeMs, long ageMs) {
@@ -36,28 +44,55 @@ public final class Retention {
   }
 
   /**
+   * What remains of the lowerings of a watermark.
+   *
+   * @param unusedFromMs the start of the last {@link Policy#getUnusedIdTimes} that was applied
+   * @param expiredTimes the times below a former watermark whose ids may have run
+   */
+  public record Lowering(long unusedFromMs, TimeRange expiredTimes) {
+    static Lowering decode(ByteReader reader) {
+      return new Lowering(reader.readLong(), new TimeRange(reader.readLong(), reader.readLong()));
+    }
+
+    void encode(ByteWriter writer) {
+      writer
+          .writeLong(unusedFromMs)
+          .writeLong(expiredTimes.fromMs())
+          .writeLong(expiredTimes.untilMs());
+    }
+  }
+
+  /**
    * The stored record.
    *
    * @param watermarkMs ids with a lower time are expired. 0 until the first sample is old enough.
    * @param importedWatermarkMs ids with a lower time had expired in the cluster of an imported
    *     export, so they never run here. Those with an outcome keep it. 0 without such an import.
    * @param samples those that the watermark has not reached, oldest first
+   * @param lowering null until an operator has stated unused times
    */
   public record State(
-      long watermarkMs, long deletedBelowMs, long importedWatermarkMs, List<ClockSample> samples)
+      long watermarkMs,
+      long deletedBelowMs,
+      long importedWatermarkMs,
+      List<ClockSample> samples,
+      @Nullable Lowering lowering)
       implements Message {
-    public static final State INITIAL = new State(0, 0, 0, List.of());
+    public static final State INITIAL = new State(0, 0, 0, List.of(), null);
 
     /** Formats 1 and 2 start with an unused clock and have no samples. 1 has no import either. */
     private static final int FORMAT_VERSION = 3;
 
+    /** Ends with a {@link Lowering}. */
+    private static final int LOWERED_FORMAT_VERSION = 4;
+
     public static State decode(byte[] value) {
       ByteReader reader = new ByteReader(value);
       int version = reader.readByte();
-      if (version < 1 || version > FORMAT_VERSION) {
+      if (version < 1 || version > LOWERED_FORMAT_VERSION) {
         throw new DecodingException(
             "coordinator shard has format version %d, expected 1 to %d"
-                .formatted(version, FORMAT_VERSION));
+                .formatted(version, LOWERED_FORMAT_VERSION));
       }
       if (version < FORMAT_VERSION) {
         reader.skip(Long.BYTES);
@@ -66,21 +101,66 @@ public final class Retention {
           reader.readLong(),
           reader.readLong(),
           version > 1 ? reader.readLong() : 0,
-          version == FORMAT_VERSION ? reader.readList(ClockSample::decode) : List.of());
+          version >= FORMAT_VERSION ? reader.readList(ClockSample::decode) : List.of(),
+          version == LOWERED_FORMAT_VERSION ? Lowering.decode(reader) : null);
     }
 
-    public State withImportedWatermarkMs(long timeMs) {
-      return new State(watermarkMs, deletedBelowMs, timeMs, samples);
+    State withImportedWatermarkMs(long timeMs) {
+      return new State(watermarkMs, deletedBelowMs, timeMs, samples, lowering);
+    }
+
+    /**
+     * Returns a state under which every id is expired that is so under this one or {@code other}.
+     */
+    public State mergeWith(State other) {
+      State highest = watermarkMs >= other.watermarkMs ? this : other;
+      return new State(
+          highest.watermarkMs,
+          highest.deletedBelowMs,
+          Math.max(importedWatermarkMs, other.importedWatermarkMs),
+          highest.samples,
+          lowering == null && other.lowering == null
+              ? null
+              : new Lowering(
+                  highest.getUnusedFromMs(),
+                  getExpiredTimes().computeSpan(other.getExpiredTimes())));
+    }
+
+    private long getUnusedFromMs() {
+      return lowering == null ? 0 : lowering.unusedFromMs;
+    }
+
+    private TimeRange getExpiredTimes() {
+      return lowering == null ? TimeRange.EMPTY : lowering.expiredTimes;
+    }
+
+    /** Lets the times of {@code unused} from {@code minTimeMs} on run, and no others. */
+    private State applyUnusedTimes(TimeRange unused, long minTimeMs) {
+      long fromMs = Math.max(unused.fromMs(), minTimeMs);
+      long loweredMs = Math.min(watermarkMs, fromMs);
+      TimeRange expired = new TimeRange(loweredMs, watermarkMs).computeSpan(getExpiredTimes());
+      if (fromMs <= expired.fromMs()) {
+        expired = new TimeRange(Math.max(expired.fromMs(), unused.untilMs()), expired.untilMs());
+      }
+      return new State(
+          loweredMs,
+          Math.min(deletedBelowMs, loweredMs),
+          importedWatermarkMs,
+          samples,
+          new Lowering(unused.fromMs(), expired));
     }
 
     @Override
     public void encode(ByteWriter writer) {
       writer
-          .writeByte(FORMAT_VERSION)
+          .writeByte(lowering == null ? FORMAT_VERSION : LOWERED_FORMAT_VERSION)
           .writeLong(watermarkMs)
           .writeLong(deletedBelowMs)
           .writeLong(importedWatermarkMs)
           .writeList(samples, ClockSample::encode);
+      if (lowering != null) {
+        lowering.encode(writer);
+      }
     }
   }
 
@@ -90,6 +170,11 @@ public final class Retention {
     long getTimeMs();
 
     long getRetentionMs();
+
+    /** Returns times that no id has had, according to an operator. Later ranges start later. */
+    default TimeRange getUnusedIdTimes() {
+      return TimeRange.EMPTY;
+    }
   }
 
   private final ReplicatedStore store;
@@ -97,8 +182,8 @@ public final class Retention {
   private State state = State.INITIAL;
   private long advancedAtMs;
 
-  /** The policy's time at {@link #advancedAtMs}. */
-  private long lastTimeMs;
+  /** The policy's last time less the monotonic time of that reading. */
+  private long timeOffsetMs = Long.MIN_VALUE / 2;
 
   public Retention(ReplicatedStore store, Policy policy) {
     this.store = store;
@@ -121,7 +206,9 @@ public final class Retention {
 
   /** Returns whether an id is too old to run. That is a fact once all writes are durable. */
   public boolean isExpired(long idTimeMs) {
-    return !isRetained(idTimeMs) || idTimeMs < state.importedWatermarkMs;
+    return !isRetained(idTimeMs)
+        || idTimeMs < state.importedWatermarkMs
+        || state.getExpiredTimes().contains(idTimeMs);
   }
 
   /** Returns whether this cluster keeps the outcome of an id, if it has one. */
@@ -129,9 +216,23 @@ public final class Retention {
     return idTimeMs >= state.watermarkMs;
   }
 
-  /** Returns a recent time of the cluster, or 0. */
-  public long getLastTimeMs() {
-    return lastTimeMs;
+  /** Says why an id with {@code idTimeMs} is expired, as the end of a sentence about that time. */
+  public String describeExpiry(long idTimeMs) {
+    if (state.getExpiredTimes().contains(idTimeMs)) {
+      return "had expired under wrong clocks, and is not among the unused_id_times";
+    }
+    if (isRetained(idTimeMs)) {
+      return "had expired in the cluster of an imported export";
+    }
+    return getMinTimeMs() > 0 && state.watermarkMs > getMinTimeMs() + MAX_READING_AGE_MS
+        ? "is below the watermark %s, which is ahead of the nodes' clocks; if those are right, set unused_id_times"
+            .formatted(Instant.ofEpochMilli(state.watermarkMs))
+        : "is older than outcome_retention";
+  }
+
+  /** Returns the cluster's time by the last reading, or a negative number before the first. */
+  public long getMinTimeMs() {
+    return store.loop().nowMs() + timeOffsetMs;
   }
 
   long getWatermarkMs() {
@@ -146,26 +247,37 @@ public final class Retention {
 
   private void advanceIfDue() {
     long intervalMs = Math.min(policy.getRetentionMs() / 60, MAX_ADVANCE_INTERVAL_MS);
-    if (store.loop().nowMs() - advancedAtMs >= intervalMs) {
+    if (store.loop().nowMs() - advancedAtMs >= intervalMs || hasNewUnusedTimes()) {
       advance();
     }
+  }
+
+  private boolean hasNewUnusedTimes() {
+    return policy.getUnusedIdTimes().fromMs() > state.getUnusedFromMs();
   }
 
   private void advance() {
     long elapsedMs = store.loop().nowMs() - advancedAtMs;
     advancedAtMs += elapsedMs;
     long timeMs = policy.getTimeMs();
-    lastTimeMs = timeMs == 0 ? lastTimeMs : timeMs;
+    if (timeMs != 0) {
+      timeOffsetMs = timeMs - advancedAtMs;
+      if (hasNewUnusedTimes()) {
+        // Ids up to the present time have been answered EXPIRED, so they must not run.
+        state = state.applyUnusedTimes(policy.getUnusedIdTimes(), timeMs + MAX_READING_AGE_MS);
+      }
+    }
     long retentionMs = policy.getRetentionMs();
 
     long limitMs = state.watermarkMs == 0 ? 0 : state.watermarkMs + elapsedMs;
     List<ClockSample> samples = new ArrayList<>();
     for (ClockSample sample : state.samples) {
       long ageMs = sample.ageMs + elapsedMs;
+      long sampleTimeMs = timeMs == 0 ? sample.timeMs : Math.min(sample.timeMs, timeMs - ageMs);
       if (ageMs >= retentionMs && timeMs != 0) {
-        limitMs = Math.max(limitMs, sample.timeMs + ageMs - retentionMs);
+        limitMs = Math.max(limitMs, sampleTimeMs + ageMs - retentionMs);
       } else {
-        samples.add(new ClockSample(sample.timeMs, ageMs));
+        samples.add(new ClockSample(sampleTimeMs, ageMs));
       }
     }
     if (timeMs != 0
@@ -176,7 +288,11 @@ public final class Retention {
     long watermarkMs = Math.max(state.watermarkMs, Math.min(limitMs, timeMs - retentionMs));
     save(
         new State(
-            watermarkMs, deleteOutcomesIfDue(watermarkMs), state.importedWatermarkMs, samples));
+            watermarkMs,
+            deleteOutcomesIfDue(watermarkMs),
+            state.importedWatermarkMs,
+            samples,
+            state.lowering));
   }
 
   /** Returns the time below which no outcome is stored. */

@@ -2,7 +2,9 @@ package io.twofold.simulator.scripted;
 
 import static io.twofold.simulator.scripted.Messages.matchRequests;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twofold.model.ClusterChange;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Role;
@@ -10,6 +12,8 @@ import io.twofold.model.Status;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.transaction.ParticipantRequest;
+import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -143,6 +147,74 @@ final class ExpiryTest extends ScriptedCluster {
   }
 
   @Test
+  void twoClockErrorsOneRetentionApartExpireNoIdEarly() {
+    startCluster(StoreKind.ROWS, "outcome_retention=4s");
+    world.runFor(5_000);
+    for (int errorIndex = 0; errorIndex < 2; errorIndex++) {
+      String id = createTimedId();
+      assertThat(waitFor(submit(id, first.increment())).isCommitted()).isTrue();
+      setWallClockOffsetMs(YEAR_MS);
+      world.runFor(1_000);
+      setWallClockOffsetMs(0);
+      world.runFor(1_000);
+      assertThat(waitFor(submit(id, first.increment())).duplicate()).isTrue();
+      world.runFor(2_000);
+    }
+
+    assertThat(waitFor(submit(createTimedId(), first.increment())).isCommitted()).isTrue();
+  }
+
+  @Test
+  void unusedIdTimesRunAgainAfterClocksWereAheadForLongerThanTheRetention() {
+    startCluster(StoreKind.ROWS, "outcome_retention=2s");
+    String earlierId = createTimedId();
+    assertThat(waitFor(submit(earlierId, first.increment())).isCommitted()).isTrue();
+    setWallClockOffsetMs(30_000);
+    long wrongTimeMs = getTimeMs() + 30_000;
+    String wrongClockId = "wrong@" + wrongTimeMs;
+    assertThat(waitFor(submit(wrongClockId, first.increment())).isCommitted()).isTrue();
+    world.runFor(5_000);
+    setWallClockOffsetMs(0);
+    world.runFor(1_000);
+    String refusedId = createTimedId();
+    assertThat(waitFor(submit(refusedId, first.increment())).error().message())
+        .contains("unused_id_times");
+
+    setUnusedIdTimes(getTimeMs() - 60_000, wrongTimeMs);
+    world.runFor(4_000);
+    restartNodes(Role.COORDINATOR);
+
+    String freshId = createTimedId();
+    assertThat(waitFor(submit(freshId, first.increment())).isCommitted()).isTrue();
+    while (getTimeMs() < wrongTimeMs + 5_000) {
+      for (String id : List.of(earlierId, wrongClockId, refusedId)) {
+        assertThat(waitFor(submit(id, first.increment())).status()).isEqualTo(Status.EXPIRED);
+      }
+      world.runFor(1_000);
+    }
+    assertThat(waitFor(submit(freshId, first.increment())).status()).isEqualTo(Status.EXPIRED);
+    assertThat(readCounts(first)).containsExactly(3L);
+  }
+
+  @Test
+  void unusedIdTimesApplyOnceAndMustStartAtThePresentTime() {
+    startCluster(StoreKind.ROWS, "outcome_retention=2s");
+    assertThatThrownBy(() -> setUnusedIdTimes(getTimeMs() - 3_600_000, getTimeMs() + YEAR_MS))
+        .hasMessageContaining("must start within");
+    setUnusedIdTimes(getTimeMs(), getTimeMs() + YEAR_MS);
+    world.runFor(5_000);
+    String id = createTimedId();
+    assertThat(waitFor(submit(id, first.increment())).isCommitted()).isTrue();
+    world.runFor(5_000);
+
+    setWallClockOffsetMs(-3_600_000);
+    restartNodes(Role.COORDINATOR);
+    world.runFor(500);
+
+    assertThat(waitFor(submit(id, first.increment())).status()).isEqualTo(Status.EXPIRED);
+  }
+
+  @Test
   void idThatExpiresWhileItRunsDoesNotCommit() {
     startCluster(StoreKind.ROWS, "outcome_retention=1s");
     Interceptor prepares =
@@ -167,8 +239,21 @@ final class ExpiryTest extends ScriptedCluster {
     assertThat(waitFor(reply).status()).isEqualTo(Status.EXPIRED);
   }
 
+  private void setUnusedIdTimes(long fromMs, long untilMs) {
+    String interval = Instant.ofEpochMilli(fromMs) + "/" + Instant.ofEpochMilli(untilMs);
+    waitFor(
+        getGateway()
+            .node()
+            .cluster()
+            .changeCluster(new ClusterChange.SetSetting("unused_id_times", interval)));
+  }
+
+  private long getTimeMs() {
+    return SimulatedWorld.START_WALL_CLOCK_MS + world.nowMs();
+  }
+
   private String createTimedId() {
-    return "timed@" + (SimulatedWorld.START_WALL_CLOCK_MS + world.nowMs());
+    return "timed@" + getTimeMs();
   }
 
   private void setWallClockOffsetMs(long offsetMs) {

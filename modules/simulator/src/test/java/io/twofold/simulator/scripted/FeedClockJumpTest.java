@@ -2,9 +2,12 @@ package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.model.FeedTransaction;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Status;
+import io.twofold.simulation.SimulatedWorld;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,6 +54,22 @@ final class FeedClockJumpTest extends ScriptedCluster {
     world.runFor(10_000);
 
     assertThat(call(new Request.ReadFeed(cursor, 0)).status()).isEqualTo(Status.EXPIRED);
+  }
+
+  @Test
+  void outcomeAndEntryHaveOneTimeWhileTheLeadersClockIsBehind() {
+    String cursor = startFeed();
+    getLeader(COORDINATOR).machine().setWallClockOffsetMs(-CLOCK_JUMP_MS);
+    world.runFor(15_000);
+    assertThat(waitFor(submit(ID, first.increment())).isCommitted()).isTrue();
+    long timeMs = SimulatedWorld.START_WALL_CLOCK_MS + world.nowMs();
+    world.runFor(1_000);
+
+    Instant time = call(new Request.GetOutcome(ID)).commitTime();
+    assertThat(call(new Request.ReadFeed(cursor, 0)).findFeedPage().transactions())
+        .extracting(FeedTransaction::commitTime)
+        .containsExactly(time);
+    assertThat(time.toEpochMilli()).isBetween(timeMs - 1_000, timeMs);
   }
 
   private String startFeed() {

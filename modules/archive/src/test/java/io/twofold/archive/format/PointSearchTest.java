@@ -1,0 +1,101 @@
+package io.twofold.archive.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twofold.archive.store.ArchiveUrl;
+import io.twofold.archive.store.DirectoryObjectStore;
+import io.twofold.model.ShardCounts;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** B8: after a clock error, a time gives the right point or an error that offers the candidates. */
+class PointSearchTest {
+  private static final long NO_RUN = 0;
+
+  private Archive archive;
+  private long lastNumber;
+
+  @BeforeEach
+  void createArchive(@TempDir Path directory) throws IOException {
+    DirectoryObjectStore store = new DirectoryObjectStore(directory);
+    ArchiveHeader.createIfAbsent(store, "history", 1);
+    archive = Archive.open(store, ArchiveUrl.parse(directory.toString()));
+  }
+
+  @Test
+  void timeBeforeRaisedPointsOfTheFutureIsRefused() throws IOException {
+    putPoints(NO_RUN, 10_000, 12_000, 900_000, 902_000, 902_001, 902_002, 902_003);
+
+    assertThat(findNumber(12_500)).isEqualTo(2);
+    assertThatThrownBy(() -> findNumber(21_000)).hasMessageContainingAll("--point", "2 (", "6 (");
+    assertThat(findNumber(902_003)).isEqualTo(7);
+    assertThat(findNumber(Long.MAX_VALUE)).isEqualTo(7);
+  }
+
+  @Test
+  void timeAmongPointsThatASlowClockHasRaisedIsRefused() throws IOException {
+    putPoints(NO_RUN, 10_000, 12_000, 12_001, 12_002, 12_003, 20_000);
+
+    assertThatThrownBy(() -> findNumber(15_000)).hasMessageContaining("--point");
+    assertThatThrownBy(() -> findNumber(12_002)).hasMessageContaining("--point");
+    assertThat(findNumber(20_500)).isEqualTo(6);
+  }
+
+  @Test
+  void timeInAnOutageGivesThePointBeforeIt() throws IOException {
+    putPoints(NO_RUN, 10_000, 12_000, 900_000, 902_000);
+
+    assertThat(findNumber(500_000)).isEqualTo(2);
+  }
+
+  @Test
+  void runAfterRaisedPointsIsFoundByItsTimes() throws IOException {
+    putPoints(NO_RUN, 10_000, 900_000, 900_001, 900_002);
+    putPoints(5, 30_000, 32_000, 950_000);
+
+    assertThat(findNumber(31_000)).isEqualTo(5);
+    assertThat(findNumber(990_000)).isEqualTo(7);
+  }
+
+  @Test
+  void timeThatTwoRunsCoverIsRefused() throws IOException {
+    putPoints(1, 10_000, 12_000, 14_000);
+    putPoints(4, 11_000, 13_000, 15_000);
+
+    assertThatThrownBy(() -> findNumber(13_500)).hasMessageContainingAll("2 (", "5 (");
+    assertThat(findNumber(12_000)).isEqualTo(2);
+    assertThat(findNumber(15_500)).isEqualTo(6);
+  }
+
+  @Test
+  void pointsOfASlowClockExpireNoEarlierPoint() throws IOException {
+    putPoints(1, 100_000, 102_000, 104_000);
+    putPoints(4, 6_000, 8_000, 110_000);
+
+    assertThat(new PointSearch(archive).findExpiredPoint(103_000, 6).number()).isEqualTo(2);
+    assertThat(new PointSearch(archive).findExpiredPoint(105_000, 6).number()).isEqualTo(5);
+  }
+
+  private void putPoints(long runStartNumber, long... timesMs) throws IOException {
+    for (long timeMs : timesMs) {
+      archive.putPoint(
+          new RestorePoint(
+              ++lastNumber,
+              timeMs,
+              0,
+              "catalog",
+              new ShardCounts(1, 1, 1),
+              List.of(),
+              runStartNumber));
+    }
+  }
+
+  private long findNumber(long timeMs) throws IOException {
+    return new PointSearch(archive).getPointAt(timeMs).number();
+  }
+}

@@ -91,7 +91,9 @@ final class LocalReplicas implements Topology.Listener {
     for (ShardId shard : shards) {
       boolean placed = metadata.getPlacement(shard).getHolders().contains(runtime.nodeId());
       if (isSuspended || topology.getEpoch().isSalvaged()) {
-        if (shardsOnDisk.contains(shard) || replacesLostShard(shard)) {
+        if (shardsOnDisk.contains(shard)
+            || (placed && hasUnlistedCheckpoint(shard))
+            || replacesLostShard(shard)) {
           startReplica(shard, metadata);
         }
       } else if (current && !placed && mayDelete(shard)) {
@@ -101,8 +103,9 @@ final class LocalReplicas implements Topology.Listener {
       }
     }
 
-    updateUndecidedChildren(metadata, current && !isSuspended && !topology.getEpoch().isSalvaged());
-    if (current && host.getLogRepair().isInProgress() && !hasResumedLogRepair) {
+    boolean mayChange = current && !isSuspended && !topology.getEpoch().isSalvaged();
+    updateUndecidedChildren(metadata, mayChange);
+    if (mayChange && host.getLogRepair().isInProgress() && !hasResumedLogRepair) {
       hasResumedLogRepair = true;
       deleteUnlistedCheckpoints(metadata);
       pollLogRepair();
@@ -177,6 +180,14 @@ final class LocalReplicas implements Topology.Listener {
             _ -> host.readContents(shard, keys), requireNonNull(loopsByShard.get(shard)));
   }
 
+  /**
+   * Returns whether only a checkpoint is left of a replica, as after the repair or loss of the log.
+   * The metadata shard is salvaged from the nodes' copies, and has its own rules for new replicas.
+   */
+  private boolean hasUnlistedCheckpoint(ShardId shard) {
+    return shard.role() != Role.METADATA && host.hadDatabaseAtStart(shard);
+  }
+
   private boolean shouldSuspend(ShardId shard) {
     Epoch epoch = topology.getEpoch();
     return isSuspended || (epoch.isSalvaged() && !epoch.isSalvageSource(shard, runtime.nodeId()));
@@ -223,7 +234,8 @@ final class LocalReplicas implements Topology.Listener {
     if (!agents.containsKey(shard)) {
       EventLoop loop = getLoop(shard, metadata);
       shardsOnDisk.add(shard);
-      ReplicaAgent agent = new ReplicaAgent(shard, loop, topology, nextSheddingMs);
+      ReplicaAgent agent =
+          new ReplicaAgent(shard, loop, topology, nextSheddingMs, host::hasDamagedLog);
       agents.put(shard, agent);
       boolean suspendsShard = shouldSuspend(shard);
       loop.execute(
@@ -268,6 +280,9 @@ final class LocalReplicas implements Topology.Listener {
 
   private void pollLogRepair() {
     ClusterMetadata metadata = topology.getMetadata();
+    if (topology.getEpoch().isSalvaged()) {
+      return;
+    }
     if (metadata.placement().keySet().stream()
         .allMatch(
             shard -> host.hasRecovered(shard) || metadata.hasMovedFrom(shard, runtime.nodeId()))) {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ final class ReplicaAgent {
   private final EventLoop loop;
   private final Topology topology;
   private final AtomicLong nextSheddingMs;
+  private final BooleanSupplier hasDamagedLog;
 
   private @Nullable RaftGroup raft;
   private @Nullable LeadershipPolicy policy;
@@ -45,7 +47,13 @@ final class ReplicaAgent {
   private long fullQuorumPolls;
   private boolean reportingMove;
 
-  ReplicaAgent(ShardId shard, EventLoop loop, Topology topology, AtomicLong nextSheddingMs) {
+  ReplicaAgent(
+      ShardId shard,
+      EventLoop loop,
+      Topology topology,
+      AtomicLong nextSheddingMs,
+      BooleanSupplier hasDamagedLog) {
+    this.hasDamagedLog = hasDamagedLog;
     this.nextSheddingMs = nextSheddingMs;
     this.shard = shard;
     this.loop = loop;
@@ -124,9 +132,14 @@ final class ReplicaAgent {
           .getBootstrap()
           .checkLeaderPosition(shard, new LogPosition(status.term(), status.commitIndex()));
     }
+    String warning = leads ? describeLaggingVoters(status) : status.stallReason();
     topology
         .getHealth()
-        .setWarning(shard, leads ? describeLaggingVoters(status) : status.stallReason());
+        .setWarning(
+            shard,
+            warning == null && hasDamagedLog.getAsBoolean()
+                ? "replacing a damaged segment of the write-ahead log"
+                : warning);
     fullQuorumPolls = leads && needsFullNode(status) ? fullQuorumPolls + 1 : 0;
     topology.getHealth().setNeedsFullNode(shard, fullQuorumPolls > MAX_FULL_QUORUM_POLLS);
     requireNonNull(policy).poll(status, placement.move() != null);

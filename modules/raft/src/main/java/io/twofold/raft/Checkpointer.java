@@ -31,6 +31,9 @@ final class Checkpointer {
   private long maxReplayTicks;
   private boolean inProgress;
 
+  /** The index that the next checkpoint must reach without delay. */
+  private long requestedIndex;
+
   Checkpointer(ReplicaState state, StateMachine stateMachine, Applier applier) {
     this.state = state;
     this.stateMachine = stateMachine;
@@ -41,6 +44,19 @@ final class Checkpointer {
 
   boolean isInProgress() {
     return inProgress;
+  }
+
+  long getCheckpointIndex() {
+    return checkpointIndex;
+  }
+
+  /** Makes a checkpoint of all that is applied due. */
+  void requestCheckpoint() {
+    requestedIndex = applier.getAppliedIndex();
+  }
+
+  boolean hasMetRequest() {
+    return !inProgress && checkpointIndex >= requestedIndex;
   }
 
   /** Starts a checkpoint if one is due. A peer that lacks space needs one after the last drop. */
@@ -56,7 +72,11 @@ final class Checkpointer {
     boolean isSnapshotStale =
         isNeededByPeer
             && ticksSinceCheckpoint >= state.timing.toTicks(Replicator.SNAPSHOT_OFFER_INTERVAL_MS);
-    if (stateMachine.needsCheckpoint() || isReplayLong || isSnapshotStale || isLogRequestDue()) {
+    if (!hasMetRequest()
+        || stateMachine.needsCheckpoint()
+        || isReplayLong
+        || isSnapshotStale
+        || isLogRequestDue()) {
       startCheckpoint(appliedIndex);
     }
   }

@@ -3,6 +3,7 @@ package io.twofold.raft;
 import io.twofold.raft.RaftMessage.Probe;
 import io.twofold.raft.RaftMessage.ProbeReply;
 import io.twofold.raft.log.LogEntry;
+import io.twofold.runtime.Feature;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -162,6 +163,9 @@ final class DiskRecovery {
 
   /** Describes this replica to a peer that sent {@code peerProbe}. */
   ProbeReply createReply(Probe peerProbe) {
+    boolean reportsDiscardedLog =
+        !state.getLastPosition().reaches(state.getDiscardedPosition())
+            && Feature.DISCARDED_LOG_POSITIONS.isEnabledAt(state.loop.getClusterVersion());
     return new ProbeReply(
         peerProbe.nonce(),
         state.getTerm(),
@@ -170,7 +174,8 @@ final class DiskRecovery {
         state.getVotersToProbe(),
         phase == Phase.RECOVERED ? List.of() : answers.findNewestVoters(),
         state.isEmpty(),
-        state.listVoterSets());
+        state.listVoterSets(),
+        reportsDiscardedLog ? state.getDiscardedPosition() : null);
   }
 
   @Nullable String getStallReason() {
@@ -200,15 +205,33 @@ final class DiskRecovery {
 
   private @Nullable String findRollbackWaitReason() {
     String reason = state.findRollbackWaitReason(answers.findOtherVoters().isEmpty());
-    if (reason == null
-        && isProbing()
-        && !state.isEmpty()
-        && !answers.findOtherVoters().isEmpty()
-        && !answers.hasRecoveredQuorum()) {
+    if (reason == null && isProbing() && lacksProof()) {
       reason =
           state.findFloorWaitReason(LogPosition.max(answers.findFloor(), state.getLastPosition()));
     }
     return reason != null || state.isCommittedVoter() ? reason : state.findJoinWaitReason();
+  }
+
+  /** Returns whether the voters that have answered may all lack a commit of this group. */
+  private boolean lacksProof() {
+    return !(state.isEmpty() && state.mayGroupBeNew())
+        && !answers.findOtherVoters().isEmpty()
+        && !answers.hasRecoveredQuorum();
+  }
+
+  /** Skips terms if the group resumes while members that could contradict it are silent. */
+  private long chooseTerm(LogPosition newest) {
+    long term = answers.findHighestTerm();
+    long minTerm = newest.term() + TermGaps.MIN_SKIPPED_TERM_COUNT;
+    boolean skipsTerms =
+        term < minTerm
+            && Feature.TERM_GAPS.isEnabledAt(state.loop.getClusterVersion())
+            && lacksProof()
+            && !state.getRollbackCheck().collectEvidence().coversAllMembers();
+    // The lost entries may follow skipped terms too, so the count is random.
+    return skipsTerms
+        ? minTerm + state.loop.random().nextInt(TermGaps.MIN_SKIPPED_TERM_COUNT)
+        : term;
   }
 
   /**
@@ -265,7 +288,8 @@ final class DiskRecovery {
 
   private void setFloor(LogPosition position) {
     if (isProbing()) {
-      state.saveVote(answers.findHighestTerm(), HardState.VOTE_FORFEITED);
+      state.saveVote(
+          chooseTerm(LogPosition.max(position, state.getLastPosition())), HardState.VOTE_FORFEITED);
       phase = Phase.BELOW_FLOOR;
     }
     floor = position;

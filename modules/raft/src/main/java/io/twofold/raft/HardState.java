@@ -11,7 +11,9 @@ final class HardState {
     /** It has not yet caught up with its group for the first time. */
     NEW,
     RECOVERED,
-    /** It discarded its log after losing its checkpoint, which the sync marker does not record. */
+    /**
+     * It discarded a damaged log, or one without a checkpoint. The sync marker does not show that.
+     */
     CHECKPOINT_LOST
   }
 
@@ -52,6 +54,8 @@ final class HardState {
   /** Never decrease, and are durable before a probe is answered. */
   Incarnations acceptedIncarnations = Incarnations.EMPTY;
 
+  TermGaps termGaps = TermGaps.NONE;
+
   static HardState fromBytes(byte @Nullable [] bytes) {
     HardState state = new HardState();
     if (bytes == null) {
@@ -72,6 +76,9 @@ final class HardState {
     if (StoredFormat.hasSyncMarkerLocation(bytes)) {
       state.syncMarkerLocationId = reader.readLong();
     }
+    if (reader.hasRemaining()) {
+      state.termGaps = TermGaps.decode(reader);
+    }
     return state;
   }
 
@@ -81,6 +88,10 @@ final class HardState {
     committedConfiguration.encode(writer);
     discardedPosition.encode(writer);
     acceptedIncarnations.encode(writer.writeLong(recoveredIncarnation));
-    return writer.writeLong(syncMarkerLocationId).toByteArray();
+    writer.writeLong(syncMarkerLocationId);
+    if (!termGaps.isEmpty()) {
+      termGaps.encode(writer);
+    }
+    return writer.toByteArray();
   }
 }

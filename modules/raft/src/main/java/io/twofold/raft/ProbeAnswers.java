@@ -71,7 +71,17 @@ final class ProbeAnswers {
     // must not count: it may end in uncommitted entries, which one remaining voter never passes.
     boolean arePeersIntact =
         highest.index() > 0 && voterAnswers.stream().allMatch(ProbeReply::isRecovered);
-    return arePeersIntact ? highest : LogPosition.max(highest, state.getDiscardedPosition());
+    LogPosition floor =
+        LogPosition.max(
+            highest, arePeersIntact ? state.getLostCommitPosition() : state.getDiscardedPosition());
+    // To a damaged replica, a peer's discarded log is the second one that may have had a commit.
+    boolean isDamaged = state.isEmpty() || state.isCheckpointLost();
+    return isDamaged && !hasRecoveredQuorum()
+        ? voterAnswers.stream()
+            .map(ProbeReply::discarded)
+            .filter(Objects::nonNull)
+            .reduce(floor, LogPosition::max)
+        : floor;
   }
 
   long findHighestTerm() {

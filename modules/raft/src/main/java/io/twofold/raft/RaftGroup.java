@@ -42,6 +42,21 @@ public interface RaftGroup {
   /** Like {@link #changeMembership}, but the new members stay learners until that is called. */
   void addLearners(long version, List<Integer> voters);
 
+  /**
+   * Drops the damaged entry at {@code index} once a checkpoint holds all that is applied now. Then
+   * closes the replica and runs {@code onRepaired}, which must start it again (R41).
+   */
+  void repairLog(long index, Runnable onRepaired);
+
+  /**
+   * Returns false while the group may have lost a commit that the shards on {@code nodeId} rest on.
+   * The state machine must exchange no message with that node meanwhile.
+   */
+  boolean mayServeNode(int nodeId);
+
+  /** Returns false while the group may have lost a commit that any other shard rests on. */
+  boolean isComparedWithAllShards();
+
   /** Describes the log, also after {@link #close}. */
   LogSummary describeLog();
 

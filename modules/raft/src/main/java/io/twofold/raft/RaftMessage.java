@@ -30,8 +30,9 @@ sealed interface RaftMessage extends Message {
     SNAPSHOT_CHUNK(SnapshotChunk::decode),
     SNAPSHOT_REPLY(SnapshotReply::decode),
     PROBE(reader -> new Probe(reader.readLong())),
-    PROBE_REPLY(ProbeReply::decode),
-    SUPERSEDED(_ -> new Superseded());
+    PROBE_REPLY(reader -> ProbeReply.decode(reader, false)),
+    SUPERSEDED(_ -> new Superseded()),
+    DAMAGED_PROBE_REPLY(reader -> ProbeReply.decode(reader, true));
 
     private static final Kind[] VALUES = values();
 
@@ -278,6 +279,7 @@ sealed interface RaftMessage extends Message {
    *     of
    * @param isEmpty whether the sender's disk has never reached a floor
    * @param voterSets see {@link ReplicaState#listVoterSets}
+   * @param discarded the end of a log that the sender has lost and not regained, or null
    */
   record ProbeReply(
       long nonce,
@@ -287,9 +289,10 @@ sealed interface RaftMessage extends Message {
       List<Integer> voters,
       List<Integer> probedVoters,
       boolean isEmpty,
-      List<List<Integer>> voterSets)
+      List<List<Integer>> voterSets,
+      @Nullable LogPosition discarded)
       implements RaftMessage {
-    static ProbeReply decode(ByteReader reader) {
+    static ProbeReply decode(ByteReader reader, boolean hasDiscarded) {
       return new ProbeReply(
           reader.readLong(),
           reader.readVarint(),
@@ -298,7 +301,8 @@ sealed interface RaftMessage extends Message {
           Configuration.decodeNodeIds(reader),
           Configuration.decodeNodeIds(reader),
           reader.readBoolean(),
-          reader.readList(Configuration::decodeNodeIds));
+          reader.readList(Configuration::decodeNodeIds),
+          hasDiscarded ? LogPosition.decode(reader) : null);
     }
 
     boolean isRecovered() {
@@ -307,11 +311,15 @@ sealed interface RaftMessage extends Message {
 
     @Override
     public void encode(ByteWriter writer) {
-      last.encode(writer.writeEnum(Kind.PROBE_REPLY).writeLong(nonce).writeVarint(term));
+      writer.writeEnum(discarded == null ? Kind.PROBE_REPLY : Kind.DAMAGED_PROBE_REPLY);
+      last.encode(writer.writeLong(nonce).writeVarint(term));
       writer.writeVarint(commitIndex);
       Configuration.encodeNodeIds(voters, writer);
       Configuration.encodeNodeIds(probedVoters, writer);
       writer.writeBoolean(isEmpty).writeList(voterSets, Configuration::encodeNodeIds);
+      if (discarded != null) {
+        discarded.encode(writer);
+      }
     }
   }
 }

@@ -50,6 +50,7 @@ public final class RaftReplica implements RaftGroup {
   private final SnapshotReceiver snapshotReceiver;
   private final DiskRecovery recovery;
   private final ProbeResponder probeResponder;
+  private final HistoryCheck historyCheck;
   private final List<Cancellable> registrations = new ArrayList<>();
 
   private RaftRole role;
@@ -64,6 +65,10 @@ public final class RaftReplica implements RaftGroup {
   /** Once set, the replica neither follows, votes nor campaigns. It still answers probes. */
   private @Nullable String divergenceReason;
 
+  private @Nullable PendingRepair pendingRepair;
+
+  private record PendingRepair(long damagedIndex, Runnable onRepaired) {}
+
   private RaftReplica(ReplicaState state, StateMachine stateMachine, long checkpointIndex) {
     this.state = state;
     this.stateMachine = stateMachine;
@@ -72,6 +77,8 @@ public final class RaftReplica implements RaftGroup {
     this.snapshotReceiver = new SnapshotReceiver(state, stateMachine, applier, checkpointer);
     this.recovery = new DiskRecovery(state, this::becomeFollower);
     this.probeResponder = new ProbeResponder(state, recovery);
+    this.historyCheck = new HistoryCheck(state, this::confirmLeadership, this::stopFollowing);
+    this.divergenceReason = historyCheck.reportStoredLoss();
     int timeoutMultiplier = state.getTerm() == 0 ? BOOTSTRAP_TIMEOUT_MULTIPLIER : 1;
     this.role = new Follower(state, applier, timeoutMultiplier, this::onElectionTimeout);
   }
@@ -156,6 +163,24 @@ public final class RaftReplica implements RaftGroup {
     if (role instanceof Leader leader) {
       leader.changeMembership(version, voters, false);
     }
+  }
+
+  @Override
+  public void repairLog(long index, Runnable onRepaired) {
+    if (pendingRepair == null || index > pendingRepair.damagedIndex()) {
+      pendingRepair = new PendingRepair(index, onRepaired);
+      checkpointer.requestCheckpoint();
+    }
+  }
+
+  @Override
+  public boolean mayServeNode(int nodeId) {
+    return historyCheck.mayServeNode(nodeId);
+  }
+
+  @Override
+  public boolean isComparedWithAllShards() {
+    return historyCheck.isComparedWithAllShards();
   }
 
   @Override
@@ -268,7 +293,12 @@ public final class RaftReplica implements RaftGroup {
     if (state.isClosed()) {
       return;
     }
+    historyCheck.onTick();
     snapshotReceiver.onTick();
+    if (pendingRepair != null && !snapshotReceiver.isInstalling() && checkpointer.hasMetRequest()) {
+      finishRepair(pendingRepair);
+      return;
+    }
     if (!snapshotReceiver.isActive()) {
       checkpointer.onTick(role instanceof Leader leader && leader.needsNewCheckpoint());
     }
@@ -276,6 +306,12 @@ public final class RaftReplica implements RaftGroup {
     boolean retaining = releasableIndex < Long.MAX_VALUE && state.log.tryExtendRetention();
     checkpointer.releaseLog(
         Math.min(retaining ? releasableIndex : Long.MAX_VALUE, stateMachine.getReleasableIndex()));
+  }
+
+  private void finishRepair(PendingRepair repair) {
+    close();
+    state.discardDamagedEntry(repair.damagedIndex(), checkpointer.getCheckpointIndex());
+    repair.onRepaired().run();
   }
 
   private long getReleasableIndex() {
@@ -379,11 +415,15 @@ public final class RaftReplica implements RaftGroup {
    * Following the leader would mix two histories, and its snapshot would erase the lost commits.
    */
   private void stopAfterDivergence(int leaderNodeId) {
-    divergenceReason =
+    stopFollowing(
         "stopped: the leader on nodes "
             + List.of(leaderNodeId)
-            + " lacks entries that this replica has committed; copy this data directory before restarting the node";
-    state.logWarning(divergenceReason);
+            + " lacks entries that this replica has committed; copy this data directory before restarting the node");
+  }
+
+  private void stopFollowing(String reason) {
+    divergenceReason = reason;
+    state.logWarning(reason);
     snapshotReceiver.abort();
     becomeFollower();
   }

@@ -40,6 +40,12 @@ final class ReplicaState {
   private final HardState hardState;
   private KnownPlacement placement;
 
+  /**
+   * The bounds of a log that does not continue the checkpoint. Its entries stay on disk until a
+   * leader replaces them, since the checkpoint may return, as from a volume that was not mounted.
+   */
+  private @Nullable HiddenLog hiddenLog;
+
   private long commitIndex;
   private long appendedByteCount;
   private long recordedConfigurationIndex;
@@ -49,6 +55,8 @@ final class ReplicaState {
   private int ticksSinceSync;
   private CampaignDelay campaignDelay = CampaignDelay.NONE;
   private boolean closed;
+
+  private record HiddenLog(LogPosition base, LogPosition last) {}
 
   ReplicaState(RaftOptions options, EventLoop loop, GroupLog log, MeterRegistry meters) {
     this.nodeId = loop.nodeId();
@@ -78,12 +86,10 @@ final class ReplicaState {
       logWarning(
           "the checkpoint ends at index %d but the log begins after %d; recovering from peers"
               .formatted(checkpointIndex, log.getBaseIndex()));
-      hardState.provenance = Provenance.CHECKPOINT_LOST;
-      hardState.discardedPosition = LogPosition.max(getLastPosition(), getDiscardedPosition());
-      saveHardState();
+      hiddenLog = new HiddenLog(getPosition(log.getBaseIndex()), getLastPosition());
+      log.hideEntries(checkpointIndex, checkpoint.position().term());
     }
-
-    adoptCheckpoint(checkpoint);
+    continueAfter(checkpoint);
     for (LogEntry entry : log.getControlEntries()) {
       if (entry.index() > checkpointIndex) {
         configurations.add(entry.index(), Configuration.fromBytes(entry.payload()));
@@ -95,8 +101,44 @@ final class ReplicaState {
     return checkpointIndex;
   }
 
-  /** Continues the log after a durable checkpoint, keeping the entries that extend it. */
+  /** Continues the log after an installed snapshot. */
   void adoptCheckpoint(CheckpointMetadata checkpoint) {
+    discardHiddenLog();
+    continueAfter(checkpoint);
+  }
+
+  /**
+   * Drops the entry at {@code damagedIndex}: with all before it if the checkpoint covers it, and
+   * otherwise with the whole log, whose end is remembered. The replica must be closed.
+   */
+  void discardDamagedEntry(long damagedIndex, long checkpointIndex) {
+    if (hiddenLog != null) {
+      discardHiddenLog();
+    } else if (damagedIndex <= checkpointIndex) {
+      log.discardThrough(checkpointIndex);
+    } else {
+      discardLog(getLastPosition(), getPosition(checkpointIndex));
+    }
+  }
+
+  private void discardHiddenLog() {
+    if (hiddenLog != null) {
+      discardLog(hiddenLog.last(), getLastPosition());
+      hiddenLog = null;
+    }
+  }
+
+  private void discardLog(LogPosition last, LogPosition checkpointPosition) {
+    if (!isEmpty()) {
+      hardState.provenance = Provenance.CHECKPOINT_LOST;
+    }
+    hardState.discardedPosition = LogPosition.max(last, hardState.discardedPosition);
+    saveHardState();
+    log.reset(checkpointPosition.index(), checkpointPosition.term());
+  }
+
+  /** Continues the log after a durable checkpoint, keeping the entries that extend it. */
+  private void continueAfter(CheckpointMetadata checkpoint) {
     LogPosition position = checkpoint.position();
     if (position.term() > getTerm()) {
       saveVote(position.term(), HardState.VOTE_FORFEITED);
@@ -190,6 +232,21 @@ final class ReplicaState {
         : options.rollbackCheck().findWaitReason(describeStoredReplica(isOnlyVoter));
   }
 
+  RollbackCheck getRollbackCheck() {
+    return options.rollbackCheck();
+  }
+
+  TermGaps getTermGaps() {
+    return hardState.termGaps;
+  }
+
+  void saveTermGaps(TermGaps gaps) {
+    if (!gaps.equals(hardState.termGaps)) {
+      hardState.termGaps = gaps;
+      saveHardState();
+    }
+  }
+
   @Nullable String findFloorWaitReason(LogPosition newest) {
     return options.rollbackCheck().findFloorWaitReason(newest);
   }
@@ -232,16 +289,26 @@ final class ReplicaState {
   }
 
   boolean isCheckpointLost() {
-    return hardState.provenance == Provenance.CHECKPOINT_LOST;
+    return hiddenLog != null || hardState.provenance == Provenance.CHECKPOINT_LOST;
   }
 
   /** Returns the end of the log that was discarded with a lost checkpoint, or else the origin. */
   LogPosition getDiscardedPosition() {
-    return hardState.discardedPosition;
+    return hiddenLog == null
+        ? hardState.discardedPosition
+        : LogPosition.max(hiddenLog.last(), hardState.discardedPosition);
+  }
+
+  /**
+   * Returns the position of the lost checkpoint, as far as the log shows it, or else the origin.
+   */
+  LogPosition getLostCommitPosition() {
+    return hiddenLog == null ? LogPosition.ORIGIN : hiddenLog.base();
   }
 
   /** Records that the log holds everything that the disk may have lost before this start. */
   void markRecovered() {
+    discardHiddenLog();
     hardState.provenance = Provenance.RECOVERED;
     hardState.discardedPosition = LogPosition.ORIGIN;
     hardState.recoveredIncarnation = getIncarnations().get(nodeId);
@@ -398,6 +465,10 @@ final class ReplicaState {
   /** Writes an entry, discarding any at or after its index. */
   void appendEntry(LogEntry entry) {
     Invariants.check(entry.index() > commitIndex, "a committed entry is never overwritten");
+    discardHiddenLog();
+    if (entry.term() != log.getTerm(entry.index() - 1)) {
+      saveTermGaps(getTermGaps().withTerm(getPosition(entry.index() - 1), entry.term()));
+    }
     if (entry.index() <= log.getLastIndex()) {
       counters.truncations().increment();
       configurations.truncate(entry.index());

@@ -1,5 +1,7 @@
 package io.twofold.raft;
 
+import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the nodes outside a group whether a starting replica's disk may be outdated (R18). */
@@ -12,6 +14,19 @@ public interface RollbackCheck {
    * @param isProvenIntact whether the sync marker shows that this host wrote nothing newer
    */
   record StoredReplica(LogPosition last, boolean isOnlyVoter, boolean isProvenIntact) {}
+
+  /**
+   * What the members that have answered have recorded about the group (R39).
+   *
+   * @param positions each was committed when it was recorded
+   * @param isCovered whether a node's shards are known to rest on no other positions
+   * @param coversAllShards whether a majority of the replicas of every shard has answered
+   */
+  record Evidence(
+      List<LogPosition> positions,
+      IntPredicate isCovered,
+      boolean coversAllShards,
+      boolean coversAllMembers) {}
 
   /** Returns what the latest recovery means for the replica. Called once at each start. */
   default Expulsion getExpulsion() {
@@ -30,6 +45,22 @@ public interface RollbackCheck {
    */
   default @Nullable String findFloorWaitReason(LogPosition newest) {
     return null;
+  }
+
+  /** Returns the answers so far, and asks the other members. Called at each tick until all have. */
+  default Evidence collectEvidence() {
+    return new Evidence(List.of(), _ -> true, true, true);
+  }
+
+  /** Reports that the group has resumed without proof, which makes old answers outdated. */
+  default void onResumed() {}
+
+  /** Reports that the replica has stopped, because its group has lost {@code position}. */
+  default void onCommitLost(LogPosition position) {}
+
+  /** Returns whether the cluster was salvaged, after which no replica is copied from a peer. */
+  default boolean isSalvaged() {
+    return false;
   }
 
   /** Returns why an empty replica or a learner must not copy its group yet, or null. */

@@ -1,11 +1,16 @@
 package io.twofold.replication;
 
+import io.twofold.raft.LogPosition;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Message;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
 
 /**
  * The highest committed log position of each shard, and the highest catalog version, that one
@@ -71,6 +76,32 @@ public final class Dependencies implements Message {
 
   /** Records everything in {@code chunks}, which is a stored value or from {@link #toBytes}. */
   public void mergeChunks(byte[] chunks) {
+    readChunks(
+        chunks,
+        this::recordCatalogVersion,
+        (position, shardCode) -> recordPosition(shardCode, position.term(), position.index()));
+  }
+
+  /** Passes on each position in {@code chunks} with its shard code, the superseded ones too. */
+  public static void forEachPosition(byte[] chunks, ObjIntConsumer<LogPosition> consumer) {
+    readChunks(chunks, _ -> {}, consumer);
+  }
+
+  /** Writes one chunk, which may have several positions for each shard code. */
+  public static void encodePositions(
+      Collection<Map.Entry<Integer, LogPosition>> positions, ByteWriter writer) {
+    writer
+        .writeByte(FORMAT_VERSION)
+        .writeVarint(0)
+        .writeList(
+            positions,
+            (entry, output) -> entry.getValue().encode(output.writeVarint(entry.getKey())));
+  }
+
+  private static void readChunks(
+      byte[] chunks,
+      LongConsumer catalogVersionConsumer,
+      ObjIntConsumer<LogPosition> positionConsumer) {
     ByteReader reader = new ByteReader(chunks);
     while (reader.hasRemaining()) {
       int formatVersion = reader.readByte();
@@ -79,9 +110,10 @@ public final class Dependencies implements Message {
             "a shard's dependencies have format version %d, expected %d"
                 .formatted(formatVersion, FORMAT_VERSION));
       }
-      recordCatalogVersion(reader.readVarint());
+      catalogVersionConsumer.accept(reader.readVarint());
       for (int count = reader.readVarintAsInt(); count > 0; count--) {
-        readPosition(reader.readVarintAsInt(), reader);
+        int shardCode = reader.readVarintAsInt();
+        positionConsumer.accept(LogPosition.decode(reader), shardCode);
       }
     }
   }

@@ -51,6 +51,7 @@ final class HostedReplica {
   private final DatabaseWorker databases;
   private final StorageResources resources;
   private final BooleanSupplier hasPeers;
+  private final BooleanSupplier isSalvaged;
   private final Executor afterLogSync;
   private final GroupFactory groupFactory;
   private final List<Read> pendingReads = new ArrayList<>();
@@ -69,6 +70,7 @@ final class HostedReplica {
       DatabaseWorker databases,
       StorageResources resources,
       BooleanSupplier hasPeers,
+      BooleanSupplier isSalvaged,
       Executor afterLogSync,
       GroupFactory groupFactory) {
     this.afterLogSync = afterLogSync;
@@ -77,6 +79,7 @@ final class HostedReplica {
     this.databases = databases;
     this.resources = resources;
     this.hasPeers = hasPeers;
+    this.isSalvaged = isSalvaged;
     this.groupFactory = groupFactory;
   }
 
@@ -109,12 +112,7 @@ final class HostedReplica {
     if (running != null && suspends) {
       running.raft().close();
     } else if (running != null && wasSuspended) {
-      closeDatabase(
-          () -> {
-            if (!isStopped) {
-              start();
-            }
-          });
+      restart();
     }
   }
 
@@ -157,20 +155,41 @@ final class HostedReplica {
   }
 
   /**
-   * Restarts the replica from its checkpoint, after {@code logRemover} has emptied its log (R41).
+   * Restarts the replica without the entry at {@code index}, and returns false if it is not running
+   * (R41).
    */
-  void repairLog(LogDamagedException cause, Runnable logRemover) {
-    if (running == null || isSuspended || isRepairingLog || !hasPeers.getAsBoolean()) {
+  boolean tryRepairLog(LogDamagedException cause, long index) {
+    if (running == null) {
+      return false;
+    }
+    if (isSuspended || !hasPeers.getAsBoolean() || (isRepairingLog && isStalled())) {
       throw new UncheckedIOException(cause);
     }
-    stopGroup();
-    logRemover.run();
-    isRepairingLog = true;
-    databases.close(name);
-    start();
+    running
+        .raft()
+        .repairLog(
+            index,
+            () -> {
+              isRepairingLog = true;
+              restart();
+            });
+    return true;
   }
 
-  /** Returns whether the replica has been able to vote since it was created. Thread-safe. */
+  private void restart() {
+    closeDatabase(
+        () -> {
+          if (!isStopped) {
+            start();
+          }
+        });
+  }
+
+  private boolean isStalled() {
+    return requireNonNull(running).raft().getStatus().stallReason() != null;
+  }
+
+  /** Returns whether the replica has caught up with its peers since it was created. Thread-safe. */
   boolean hasRecovered() {
     return hasRecovered;
   }
@@ -225,7 +244,8 @@ final class HostedReplica {
   }
 
   private void pollRecovery() {
-    if (requireNonNull(running).raft().getStatus().stallReason() == null) {
+    // A salvage continues a shard without copying it.
+    if (!isStalled() && !isSalvaged.getAsBoolean()) {
       recoveryTimer.cancel();
       isRepairingLog = false;
       hasRecovered = true;

@@ -85,7 +85,7 @@ final class LeaderStore implements ReplicatedStore {
       Consumer<String> onRepairRequested) {
     this.shard = shard;
     this.term = term;
-    this.loop = new TermEventLoop(loop);
+    this.loop = new TermEventLoop(loop, raft::mayServeNode);
     this.raft = raft;
     this.localStore = localStore;
     this.isLogCongested = isLogCongested;
@@ -433,6 +433,11 @@ final class LeaderStore implements ReplicatedStore {
         || state.getPendingReadCount() > loop.getLimit(MAX_PENDING_READ_COUNT)
         || localStore.isCongested()
         || isLogCongested.getAsBoolean();
+  }
+
+  @Override
+  public boolean isComparedWithAllShards() {
+    return raft.isComparedWithAllShards();
   }
 
   @Override

@@ -37,6 +37,7 @@ public final class ReplicaHost implements AutoCloseable {
   private final Map<EventLoop, DatabaseWorker> workers = new ConcurrentHashMap<>();
   private final StorageEngine engine;
   private final Settings settings;
+  private final List<String> initialDatabaseNames;
   private final LogRepair logRepair;
   private final SharedLog log;
   private final StorageResources resources;
@@ -57,6 +58,7 @@ public final class ReplicaHost implements AutoCloseable {
     this.settings = settings;
     StorageResources storage = new StorageResources(runtime, settings);
     this.resources = storage;
+    this.initialDatabaseNames = engine.listDatabases();
     this.logRepair = new LogRepair(runtime);
     this.log =
         logRepair.openLog(
@@ -107,6 +109,7 @@ public final class ReplicaHost implements AutoCloseable {
             getWorker(loop),
             resources,
             () -> initialVoters.get().size() > 1,
+            rollbackCheck::isSalvaged,
             task -> log.openGroup(shard.code(), loop).whenSynced(task),
             store -> {
               GroupLog groupLog = log.openGroup(shard.code(), loop);
@@ -168,6 +171,16 @@ public final class ReplicaHost implements AutoCloseable {
     return log.getSizeBytes();
   }
 
+  /** See {@link SharedLog#hasDamagedSegment}. */
+  public boolean hasDamagedLog() {
+    return log.hasDamagedSegment();
+  }
+
+  /** Returns whether {@code shard} had a database at the start, which the log may not list. */
+  public boolean hadDatabaseAtStart(ShardId shard) {
+    return initialDatabaseNames.contains(shard.toString());
+  }
+
   /** Returns whether the disk is {@link DiskLevel#FULL}. Thread-safe. */
   public boolean isShortOfSpace() {
     return log.hasReached(DiskLevel.FULL);
@@ -188,7 +201,7 @@ public final class ReplicaHost implements AutoCloseable {
       BootstrapPolicy bootstrapPolicy,
       RollbackCheck rollbackCheck,
       LeaderService service) {
-    groupLog.setDamageHandler(cause -> repairGroupLog(shard, cause));
+    groupLog.setDamageHandler((cause, index) -> repairGroupLog(shard, cause, index));
     store.startReclaimer(() -> log.hasReached(DiskLevel.RECLAIMING));
     ShardStateMachine stateMachine =
         new ShardStateMachine(
@@ -214,10 +227,9 @@ public final class ReplicaHost implements AutoCloseable {
   }
 
   /** The log of a replica that is being deleted needs no repair. */
-  private void repairGroupLog(ShardId shard, LogDamagedException cause) {
+  private void repairGroupLog(ShardId shard, LogDamagedException cause, long index) {
     HostedReplica replica = replicas.get(shard);
-    if (replica != null) {
-      replica.repairLog(cause, () -> log.removeGroup(shard.code()));
+    if (replica != null && replica.tryRepairLog(cause, index)) {
       logRepair.reportDamage(shard.toString(), cause);
     }
   }

@@ -231,4 +231,9 @@ public interface ReplicatedStore {
    * up its leadership and copy the shard from a peer.
    */
   default void requestRepair(String cause) {}
+
+  /** See {@link io.twofold.raft.RaftGroup#isComparedWithAllShards}. */
+  default boolean isComparedWithAllShards() {
+    return true;
+  }
 }

@@ -38,6 +38,7 @@ class HostedReplicaTest {
             new DatabaseWorker(runtime, engine, loop),
             new StorageResources(runtime, Settings.DEFAULTS),
             () -> false,
+            () -> false,
             Runnable::run,
             _ -> {
               throw new AssertionError("a group started over a damaged database");

@@ -308,6 +308,21 @@ final class ScriptedReplica implements RaftGroup {
   }
 
   @Override
+  public void repairLog(long index, Runnable onRepaired) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean mayServeNode(int nodeId) {
+    return true;
+  }
+
+  @Override
+  public boolean isComparedWithAllShards() {
+    return true;
+  }
+
+  @Override
   public LogSummary describeLog() {
     throw new UnsupportedOperationException();
   }

@@ -34,6 +34,10 @@ public enum Feature {
 
   /** MongoDB collections whose indexes reject some documents. */
   DOCUMENT_DRY_RUNS(6),
+  /** The answer to a probe names the end of a log that its sender has lost. */
+  DISCARDED_LOG_POSITIONS(7),
+  /** A shard that resumes while members are silent skips terms, and stores the gap. */
+  TERM_GAPS(7),
 
   /** An import adds its indexes and constraints before it publishes its data. */
   IMPORT_INDEXES(7),

@@ -120,6 +120,29 @@ final class DiskFaultInjector {
     return () -> host.machine().restart(choices.pickCrashMode());
   }
 
+  /** The node keeps running, so it finds the damage if it reads the entry or happens to restart. */
+  Runnable corruptLogEntry(Host host) {
+    if (!host.isCorrupted() && host.machine().isRunning() && tryMarkDamaged(host)) {
+      host.corruptLogEntry(random);
+    }
+    return () -> {};
+  }
+
+  /** Lets a round, which begins with a settled cluster, damage the peers of a repaired node. */
+  void forgetRepairedLogs() {
+    for (Host host : List.copyOf(damagedHosts)) {
+      if (host.tryForgetRepairedEntry()) {
+        timeline.count("disk.repaired_entry");
+        damagedHosts.remove(host);
+      }
+    }
+  }
+
+  /** Permits no further damage in this round. */
+  void markAllDamaged() {
+    damagedHosts.addAll(cluster.hosts());
+  }
+
   /** Damages the disks of a node and of another of its role at the same moment. */
   Runnable damageWithPeer(Host host) {
     Host peer =

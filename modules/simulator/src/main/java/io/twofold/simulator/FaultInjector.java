@@ -55,6 +55,7 @@ final class FaultInjector {
   }
 
   void start() {
+    disks.forgetRepairedLogs();
     recoveries.startRound();
     if (!operator.isChangingReplicaCount()) {
       disks.setReplicaCount(operator.getReplicaCount());
@@ -156,6 +157,7 @@ final class FaultInjector {
       case OUTAGE_WITH_RECOVERY -> recoveries.beginOutage();
       case BIT_ROT -> disks.corrupt(host);
       case DAMAGED_LOG -> disks.corruptLog(host);
+      case DAMAGED_LOG_ENTRY -> disks.corruptLogEntry(host);
       case TWO_DAMAGED_DISKS -> disks.damageWithPeer(host);
       case FAILING_ROW_DATABASE ->
           disturbRowDatabase(database -> database.failCalls(choices.pick(5, 30, 100)));
@@ -167,6 +169,7 @@ final class FaultInjector {
       case FOREIGN_DIRECTORY -> mistakes.useForeignDirectory(host);
       case COPIED_DIRECTORY -> mistakes.useCopiedDirectory(host, choices.pick(cluster.hosts()));
       case UNMOUNTED_DIRECTORIES -> mistakes.unmountDirectories(shard.role());
+      case UNMOUNTED_CHECKPOINTS -> mistakes.unmountCheckpoints();
       case WRONG_CONFIGURATION -> mistakes.useWrongConfiguration(host);
       case FAILING_DOCUMENT_DATABASE ->
           cluster.getDocumentDatabase().failCalls(choices.pick(5, 30, 100));

@@ -2,6 +2,7 @@ package io.twofold.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.micrometer.core.instrument.Counter;
 import io.twofold.archive.store.ObjectStore;
 import io.twofold.node.ExternalDatabases;
 import io.twofold.node.MachineLoad;
@@ -19,6 +20,9 @@ import io.twofold.topology.NodeConfig;
 import io.twofold.topology.identity.BootstrapRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -36,10 +40,18 @@ public final class Host implements MachineLoad {
   private ExternalDatabases databases;
   private final SimulatedNode machine;
   private final ObjectStore objectStore;
+
+  /** One for each start. */
+  private final List<Counter> logRepairCounters = new ArrayList<>();
+
   private MemoryStorageEngine engine = new MemoryStorageEngine();
   private ClusterConfig clusterConfig;
   private @Nullable Node node;
   private boolean corrupted;
+
+  /** Whether the only flipped bit is one of {@link #corruptLogEntry} that the node has repaired. */
+  private BooleanSupplier isEntryRepaired = () -> false;
+
   private boolean isCompiling;
   private int cpuPercent;
   private boolean isMisconfigured;
@@ -135,6 +147,7 @@ public final class Host implements MachineLoad {
     machine.disk().restoreImage(image.files);
     engine = image.engine.copy();
     corrupted = image.corrupted;
+    isEntryRepaired = () -> false;
   }
 
   /** Empties the data directory. The machine must be stopped. */
@@ -147,12 +160,54 @@ public final class Host implements MachineLoad {
   /** Flips a bit in the log or the metadata. The node repairs it or stops when it reads the bit. */
   void corruptFile() {
     corrupted |= machine.disk().flipRandomBit();
+    isEntryRepaired = () -> false;
   }
 
   /** Flips a bit in each segment of the log. */
   void corruptLog(RandomGenerator random) {
+    corruptSegments(machine.disk().list(SharedLog.DIRECTORY), random);
+    isEntryRepaired = () -> false;
+  }
+
+  /** Flips one bit in the older half of the segments of a running node, which are no spares. */
+  void corruptLogEntry(RandomGenerator random) {
+    List<String> names =
+        machine.disk().list(SharedLog.DIRECTORY).stream()
+            .filter(name -> name.endsWith(".wal"))
+            .toList();
+    if (!names.isEmpty()) {
+      corruptSegments(
+          List.of(new Choices(random).pick(names.subList(0, (names.size() + 1) / 2))), random);
+      double repairCount = countLogRepairs();
+      isEntryRepaired = () -> countLogRepairs() > repairCount;
+    }
+  }
+
+  /**
+   * Returns whether the node has repaired the bit of {@link #corruptLogEntry}, and so is intact.
+   */
+  boolean tryForgetRepairedEntry() {
+    boolean isRepaired = corrupted && isEntryRepaired.getAsBoolean();
+    corrupted &= !isRepaired;
+    return isRepaired;
+  }
+
+  private double countLogRepairs() {
+    return logRepairCounters.stream().mapToDouble(Counter::count).sum();
+  }
+
+  /**
+   * Replaces the checkpoints by an empty directory, and returns them. The machine must be stopped.
+   */
+  MemoryStorageEngine unmountCheckpoints() {
+    MemoryStorageEngine volume = engine.copy();
+    engine = new MemoryStorageEngine();
+    return volume;
+  }
+
+  private void corruptSegments(List<String> names, RandomGenerator random) {
     SimulatedDisk disk = machine.disk();
-    for (String name : disk.list(SharedLog.DIRECTORY)) {
+    for (String name : names) {
       String path = SharedLog.DIRECTORY + "/" + name;
       try (DiskFile file = disk.open(path)) {
         if (name.endsWith(".wal") && file.size() > 0) {
@@ -184,6 +239,7 @@ public final class Host implements MachineLoad {
   }
 
   private void startNode(NodeRuntime runtime) {
+    logRepairCounters.add(runtime.meters().counter("twofold.log.repairs"));
     try {
       NodeLeases leases =
           new NodeLeases(runtime, world.getNode(id()).getBootId(), () -> 1_000 * world.nowUs());

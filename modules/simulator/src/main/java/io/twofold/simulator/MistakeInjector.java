@@ -7,6 +7,7 @@ import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.simulation.SimulatedWorld;
+import io.twofold.simulation.engine.MemoryStorageEngine;
 import io.twofold.topology.ClusterConfig;
 import java.util.HashMap;
 import java.util.List;
@@ -69,6 +70,25 @@ final class MistakeInjector {
     return replaceDirectories(
         cluster.hosts().stream().filter(host -> host.config().canHold(role)).toList(),
         Host::eraseDisk);
+  }
+
+  /**
+   * Starts every node without its checkpoints. A shard whose log is complete runs anyway, and keeps
+   * the checkpoint that it writes meanwhile.
+   */
+  Runnable unmountCheckpoints() {
+    if (hasMistake() || disks.hasDamagedHosts()) {
+      return () -> {};
+    }
+    disks.markAllDamaged();
+    List<Host> hosts = List.copyOf(cluster.hosts());
+    Map<Integer, MemoryStorageEngine> volumes = new HashMap<>();
+    restartWith(hosts, true, host -> volumes.put(host.id(), host.unmountCheckpoints()));
+    return () ->
+        restartWith(
+            hosts,
+            false,
+            host -> host.engine().addMissingDatabases(requireNonNull(volumes.get(host.id()))));
   }
 
   /** Starts a node with another shard count, or with a retention that would expire every id. */

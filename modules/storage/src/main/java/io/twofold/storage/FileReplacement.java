@@ -9,6 +9,11 @@ import java.util.BitSet;
  * files outlast it and a crash, so the next replacement needs only the others (R130). Thread-safe.
  */
 public interface FileReplacement extends AutoCloseable {
+  /** Decides whether the opened files hold the state that their sender has described. */
+  interface Verifier {
+    boolean accepts(Checkpoint checkpoint) throws IOException;
+  }
+
   /** Returns the indexes of the files that were missing at the start. */
   BitSet getMissingFiles();
 
@@ -19,10 +24,10 @@ public interface FileReplacement extends AutoCloseable {
   boolean tryWrite(int fileIndex, long offset, ByteSlice bytes) throws IOException;
 
   /**
-   * Replaces the state, atomically and durably. Returns false if a file is missing or the engine
-   * cannot open the files.
+   * Replaces the state, atomically and durably. Returns false, and keeps the state, if a file is
+   * missing, the engine cannot open the files, or {@code verifier} rejects what they hold.
    */
-  boolean tryCommit() throws IOException;
+  boolean tryCommit(Verifier verifier) throws IOException;
 
   @Override
   void close();

@@ -43,7 +43,8 @@ final class ReceivedFiles {
 
   /** Makes files the database, and returns false if they are unusable. */
   interface Installer {
-    boolean tryInstall(Map<String, Path> filesByName) throws IOException;
+    boolean tryInstall(Map<String, Path> filesByName, FileReplacement.Verifier verifier)
+        throws IOException;
   }
 
   ReceivedFiles(Path databaseDirectory, ReplacementSpace replacementSpace, Installer installer) {
@@ -177,14 +178,14 @@ final class ReceivedFiles {
     }
 
     @Override
-    public boolean tryCommit() throws IOException {
+    public boolean tryCommit(Verifier verifier) throws IOException {
       synchronized (ReceivedFiles.this) {
         Map<String, Path> filesByName = new LinkedHashMap<>();
         files.forEach(file -> filesByName.put(file.name(), getPath(file)));
         if (!equals(active) || !filesByName.values().stream().allMatch(Files::exists)) {
           return false;
         }
-        boolean isInstalled = installer.tryInstall(filesByName);
+        boolean isInstalled = installer.tryInstall(filesByName, verifier);
         if (isInstalled) {
           reservation.commitBytes();
         }

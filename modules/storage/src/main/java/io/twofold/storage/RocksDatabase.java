@@ -193,7 +193,8 @@ final class RocksDatabase implements Database {
     receivedFiles.deleteIfUnused();
   }
 
-  private synchronized boolean tryInstallFiles(Map<String, Path> filesByName) throws IOException {
+  private synchronized boolean tryInstallFiles(
+      Map<String, Path> filesByName, FileReplacement.Verifier verifier) throws IOException {
     checkOpen();
     RocksInstance instance =
         RocksInstance.tryOpenLinks(
@@ -203,6 +204,10 @@ final class RocksDatabase implements Database {
     }
     instances.add(instance);
     try {
+      if (!isAccepted(instance, verifier)) {
+        instance.retire();
+        return false;
+      }
       replaceCurrent(instance);
     } catch (IOException e) {
       instance.retire();
@@ -210,6 +215,16 @@ final class RocksDatabase implements Database {
     }
     discardMirror();
     return true;
+  }
+
+  /** Damage to received files is not damage to this database. */
+  private static boolean isAccepted(RocksInstance instance, FileReplacement.Verifier verifier)
+      throws IOException {
+    try (Checkpoint checkpoint = instance.openCheckpoint()) {
+      return verifier.accepts(checkpoint);
+    } catch (DamagedDataException _) {
+      return false;
+    }
   }
 
   @Override

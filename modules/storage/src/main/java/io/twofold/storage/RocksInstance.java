@@ -154,6 +154,7 @@ final class RocksInstance {
       throw new DamagedDataException(
           "database " + directory + " is damaged: file CURRENT is missing");
     }
+    ManifestFile.verifyRecords(directory, true);
     SstCheckpointWriter.deleteStagedFiles(directory);
     if (Files.getFileStore(directory).getUsableSpace() < MIN_OPENING_BYTES) {
       throw new DiskFullException(
@@ -175,7 +176,7 @@ final class RocksInstance {
         });
   }
 
-  /** Creates {@code target} as a copy of this instance that shares its table files. */
+  /** Creates {@code target} as a verified copy of this instance that shares its table files. */
   void linkFiles(Path target) throws IOException {
     callNative(
         () -> {
@@ -184,6 +185,7 @@ final class RocksInstance {
           }
           return true;
         });
+    ManifestFile.verifyRecords(target, false);
   }
 
   void awaitWriteQuota(long byteCount) throws IOException {

@@ -7,6 +7,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.rocksdb.NativeLibraryLoader;
@@ -71,6 +72,14 @@ public final class RocksStorageEngine implements StorageEngine {
     } catch (FileSystemException e) {
       throw Disk.isNoSpaceError(e) ? new DiskFullException(e.toString()) : e;
     }
+  }
+
+  @Override
+  public List<String> listDatabases() throws IOException {
+    return Directories.list(directory).stream()
+        .filter(Files::isDirectory)
+        .map(path -> String.valueOf(path.getFileName()))
+        .toList();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.twofold.storage;
 
 import java.io.IOException;
+import java.util.List;
 
 /** The databases of one node, one for each shard replica. Thread-safe. */
 public interface StorageEngine extends AutoCloseable {
@@ -9,6 +10,9 @@ public interface StorageEngine extends AutoCloseable {
 
   /** Opens a database, creating an empty one if it is absent. */
   Database openDatabase(String name) throws IOException;
+
+  /** Returns the names of the databases, which may include those of quarantined ones. */
+  List<String> listDatabases() throws IOException;
 
   /** Begins or resumes the creation of an absent database from exported files. */
   DatabaseImport beginImport(String name) throws IOException;

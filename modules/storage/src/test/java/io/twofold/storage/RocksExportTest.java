@@ -7,9 +7,12 @@ import io.twofold.runtime.Settings;
 import io.twofold.storage.DatabaseExport.ExportedFile;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -91,6 +94,56 @@ class RocksExportTest {
     engine = RocksStorageEngine.open(directory, Settings.DEFAULTS);
 
     assertThat(Directories.list(directory)).containsExactly(directory.resolve("source"));
+  }
+
+  @Test
+  void manifestWithAWrongRecordLengthIsNeitherExportedNorMirrored() throws IOException {
+    commitKey(SECOND_KEY);
+    damageLastRecordLength();
+
+    assertThatThrownBy(database::exportFiles).isInstanceOf(DamagedDataException.class);
+    assertThatThrownBy(() -> engine.openDatabase("child").createMirror(1, database))
+        .isInstanceOf(DamagedDataException.class);
+  }
+
+  @Test
+  void manifestWithAWrongRecordLengthDoesNotOpenAndKeepsItsTables() throws IOException {
+    commitKey(SECOND_KEY);
+    database.close();
+    List<Path> files = Directories.list(findManifest().getParent());
+    damageLastRecordLength();
+
+    assertThatThrownBy(() -> engine.openDatabase("source"))
+        .isInstanceOf(DamagedDataException.class);
+    assertThat(files).allMatch(Files::exists);
+  }
+
+  @Test
+  void manifestWithATornLastRecordOpens() throws IOException {
+    commitKey(SECOND_KEY);
+    database.close();
+    byte[] bytes = Files.readAllBytes(findManifest());
+    Files.write(findManifest(), Arrays.copyOf(bytes, bytes.length - 3));
+
+    try (Checkpoint checkpoint = engine.openDatabase("source").openCheckpoint()) {
+      assertThat(checkpoint.getAll(List.of(FIRST_KEY))).containsExactly(FIRST_KEY);
+    }
+  }
+
+  private Path findManifest() throws IOException {
+    Path generation = RocksDatabase.getGenerationDirectory(directory.resolve("source"), 1);
+    return generation.resolve(Files.readString(generation.resolve("CURRENT")).strip());
+  }
+
+  private void damageLastRecordLength() throws IOException {
+    ByteBuffer bytes =
+        ByteBuffer.wrap(Files.readAllBytes(findManifest())).order(ByteOrder.LITTLE_ENDIAN);
+    int lastOffset = 0;
+    for (int offset = 0; offset < bytes.limit(); offset += 7 + bytes.getShort(offset + 4)) {
+      lastOffset = offset;
+    }
+    bytes.array()[lastOffset + 5] ^= 0x40;
+    Files.write(findManifest(), bytes.array(), StandardOpenOption.WRITE);
   }
 
   private static ExportedFile findTable(DatabaseExport export) {

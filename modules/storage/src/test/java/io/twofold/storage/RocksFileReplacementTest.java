@@ -50,7 +50,7 @@ class RocksFileReplacementTest {
             names.stream().filter(name -> name.endsWith(".sst")).findFirst().orElseThrow());
     copyFile(interrupted, tableIndex);
     assertThat(interrupted.tryWrite(tableIndex + 1, 0, ByteSlice.of(new byte[10]))).isTrue();
-    assertThat(interrupted.tryCommit()).isFalse();
+    assertThat(interrupted.tryCommit(_ -> true)).isFalse();
     restartTarget();
     assertThat(listKeys()).containsExactly(9);
 
@@ -60,7 +60,7 @@ class RocksFileReplacementTest {
     assertThat(resumed.getMissingFiles().get(tableIndex)).isFalse();
     assertThat(resumed.getMissingFiles().cardinality()).isEqualTo(export.listFiles().size() - 1);
     copyMissingFiles(resumed);
-    assertThat(resumed.tryCommit()).isTrue();
+    assertThat(resumed.tryCommit(_ -> true)).isTrue();
     putKey(target, 4);
     restartTarget();
 
@@ -76,7 +76,7 @@ class RocksFileReplacementTest {
       replacement.tryWrite(index, 0, ByteSlice.of(new byte[(int) files.get(index).byteCount()]));
     }
 
-    assertThat(replacement.tryCommit()).isFalse();
+    assertThat(replacement.tryCommit(_ -> true)).isFalse();
     assertThat(listKeys()).containsExactly(9);
     assertThat(Directories.list(directory.resolve("target/row-0"))).hasSize(1);
   }
@@ -98,8 +98,8 @@ class RocksFileReplacementTest {
     assertThat(earlier.tryWrite(0, 0, ByteSlice.of(new byte[1]))).isFalse();
     assertThat(latest.tryWrite(0, 1, ByteSlice.of(new byte[1]))).isFalse();
     copyMissingFiles(latest);
-    assertThat(earlier.tryCommit()).isFalse();
-    assertThat(latest.tryCommit()).isTrue();
+    assertThat(earlier.tryCommit(_ -> true)).isFalse();
+    assertThat(latest.tryCommit(_ -> true)).isTrue();
   }
 
   private FileReplacement beginReplacement() throws IOException {
@@ -146,5 +146,19 @@ class RocksFileReplacementTest {
           .map(entry -> (int) entry.key()[0])
           .toList();
     }
+  }
+
+  @Test
+  void filesWithAnotherStateThanExpectedLeaveTheStateIntact() throws IOException {
+    FileReplacement replacement = beginReplacement();
+    copyMissingFiles(replacement);
+
+    assertThat(
+            replacement.tryCommit(
+                checkpoint -> checkpoint.getAll(List.of(new byte[] {3})).getFirst() != null))
+        .isFalse();
+
+    restartTarget();
+    assertThat(listKeys()).containsExactly(9);
   }
 }

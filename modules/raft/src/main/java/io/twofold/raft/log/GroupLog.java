@@ -2,6 +2,7 @@ package io.twofold.raft.log;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,15 @@ public interface GroupLog {
   /** Discards all entries and continues after a snapshot's position. */
   void reset(long baseIndex, long baseTerm);
 
+  /**
+   * Presents the log as if it had been {@link #reset}, but keeps the entries on disk. The next
+   * reset or opening ends that, and no append may come before.
+   */
+  void hideEntries(long baseIndex, long baseTerm);
+
+  /** Discards the entries up to {@code index} at once. A durable checkpoint must cover them. */
+  void discardThrough(long index);
+
   /** Runs {@code callback} once all earlier writes are durable; at once if they already are. */
   void whenSynced(Runnable callback);
 
@@ -51,10 +61,10 @@ public interface GroupLog {
   void read(long fromIndex, int maxBytes, Consumer<List<LogEntry>> callback);
 
   /**
-   * Sets what runs in place of the callback of a read that finds damage. It must remove the group
-   * or throw. Without a handler the node stops.
+   * Sets what runs in place of the callback of a read that finds damage. It gets the entry's index,
+   * and must have that entry discarded, or throw. Without a handler the node stops.
    */
-  void setDamageHandler(Consumer<LogDamagedException> handler);
+  void setDamageHandler(ObjLongConsumer<LogDamagedException> handler);
 
   /** Signals that no replica is expected to need entries up to {@code index} from memory. */
   void evictCache(long index);

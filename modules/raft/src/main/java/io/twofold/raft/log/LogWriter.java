@@ -146,11 +146,12 @@ final class LogWriter {
         updateSealFile();
         space.poll();
         allocator.limitSpares(space.hasReached(DiskLevel.RECLAIMING));
+        pollDamagedSegment();
         busy = framesSincePoll >= BUSY_FRAMES_PER_POLL;
         framesSincePoll = 0;
       }
       // Only a frame ends the active segment, which must end before it can be reclaimed.
-      boolean needsSwitch = polling && space.isOverdue() && isActiveSegmentFull();
+      boolean needsSwitch = polling && space.isReclamationUrgent() && shouldEndActiveSegment();
       if (awaitingSpace ? polling : needsSwitch || !queue.isEmpty()) {
         writeFrame();
       } else if (polling) {
@@ -159,6 +160,14 @@ final class LogWriter {
     } catch (IOException e) {
       closed = true;
       runtime.halt(new IOException("cannot write or sync " + chain.getActive().path(), e));
+    }
+  }
+
+  private void pollDamagedSegment() {
+    if (space.isActiveSegmentDamaged()) {
+      allocator.requestSpare(chain.getSize());
+    } else if (allocator.isIdle()) {
+      space.onSegmentsRecycled();
     }
   }
 
@@ -196,7 +205,7 @@ final class LogWriter {
 
   /** Moves to a spare segment. Until one is ready, the active segment grows. */
   private void switchSegmentIfFull() {
-    if (isActiveSegmentFull()) {
+    if (shouldEndActiveSegment()) {
       Segment spare = allocator.pollSpare();
       if (spare != null) {
         chain.activate(spare);
@@ -204,9 +213,9 @@ final class LogWriter {
     }
   }
 
-  private boolean isActiveSegmentFull() {
+  private boolean shouldEndActiveSegment() {
     long offset = chain.getActiveOffset();
-    return offset > 0 && offset >= chain.getActive().capacity();
+    return offset > 0 && (offset >= chain.getActive().capacity() || space.isActiveSegmentDamaged());
   }
 
   private void encodeFrame() {

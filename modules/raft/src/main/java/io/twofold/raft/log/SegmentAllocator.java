@@ -55,9 +55,13 @@ final class SegmentAllocator {
     return spares.poll();
   }
 
+  boolean isIdle() {
+    return pendingTaskCount.get() == 0;
+  }
+
   /** Creates a spare unless one is coming. Spares grow with the log, so a small log stays small. */
   void requestSpare(long logSize) {
-    if (pendingTaskCount.get() == 0 && spares.isEmpty()) {
+    if (isIdle() && spares.isEmpty()) {
       submit(() -> createSpare(Math.min(fullCapacity, Math.max(MIN_CAPACITY, logSize))));
     }
   }
@@ -100,7 +104,7 @@ final class SegmentAllocator {
   /** Keeps a single spare while {@code isSpaceScarce}. */
   void limitSpares(boolean isSpaceScarce) {
     maxSpareCount = isSpaceScarce ? 1 : MAX_SPARE_COUNT;
-    if (pendingTaskCount.get() == 0 && spares.size() > maxSpareCount) {
+    if (isIdle() && spares.size() > maxSpareCount) {
       submit(this::deleteExcessSpares);
     }
   }

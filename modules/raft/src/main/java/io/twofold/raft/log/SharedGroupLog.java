@@ -2,12 +2,14 @@ package io.twofold.raft.log;
 
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
+import io.twofold.runtime.Invariants;
 import io.twofold.runtime.MemoryPool;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +37,12 @@ final class SharedGroupLog implements GroupLog {
   private final ArrayDeque<SyncWaiter> syncWaiters = new ArrayDeque<>();
 
   private boolean provenIntact;
-  private @Nullable Consumer<LogDamagedException> damageHandler;
+  private @Nullable ObjLongConsumer<LogDamagedException> damageHandler;
   private EntryIndex entries;
+
+  /** The empty log that {@link #hideEntries} presents in place of {@link #entries}. */
+  private @Nullable EntryIndex substitute;
+
   private byte @Nullable [] hardState;
   private boolean recovered;
   private long writeCount;
@@ -76,26 +82,35 @@ final class SharedGroupLog implements GroupLog {
 
   @Override
   public long getBaseIndex() {
-    return entries.getBaseIndex();
+    return getVisibleEntries().getBaseIndex();
   }
 
   @Override
   public long getLastIndex() {
-    return entries.getLastIndex();
+    return getVisibleEntries().getLastIndex();
   }
 
   @Override
   public long getTerm(long index) {
-    return entries.getTerm(index);
+    return getVisibleEntries().getTerm(index);
   }
 
   @Override
   public List<LogEntry> getControlEntries() {
-    return entries.getControlEntries();
+    return getVisibleEntries().getControlEntries();
+  }
+
+  private EntryIndex getVisibleEntries() {
+    return substitute == null ? entries : substitute;
   }
 
   @Override
   public void append(LogEntry entry) {
+    Invariants.check(substitute == null, "hidden entries are discarded before an append");
+    writeEntry(entry);
+  }
+
+  private void writeEntry(LogEntry entry) {
     write(new LogRecord.Append(groupId, entry));
     entries.append(entry, -writeCount, entry.payload().length);
     cache.append(entry);
@@ -103,11 +118,28 @@ final class SharedGroupLog implements GroupLog {
 
   @Override
   public void reset(long baseIndex, long baseTerm) {
+    substitute = null;
     entries.reset(baseIndex, baseTerm);
     cache.discardAfter(0);
     releasedIndex = baseIndex;
     evictableIndex = Math.min(evictableIndex, baseIndex);
     write(describeState());
+  }
+
+  @Override
+  public void hideEntries(long baseIndex, long baseTerm) {
+    substitute = new EntryIndex();
+    substitute.reset(baseIndex, baseTerm);
+  }
+
+  @Override
+  public void discardThrough(long index) {
+    if (entries.contains(index)) {
+      releasedIndex = Math.max(releasedIndex, index);
+      entries.discardThrough(index, entries.getTerm(index));
+      cache.discardThrough(index);
+      write(describeState());
+    }
   }
 
   @Override
@@ -126,16 +158,21 @@ final class SharedGroupLog implements GroupLog {
 
   @Override
   public @Nullable LogEntry getCachedEntry(long index) {
-    return cache.get(index);
+    return substitute == null ? cache.get(index) : null;
   }
 
   @Override
   public void read(long fromIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
+    readEntries(getVisibleEntries(), fromIndex, maxBytes, callback);
+  }
+
+  private void readEntries(
+      EntryIndex source, long fromIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
     List<LogEntry> cached = new ArrayList<>();
     List<EntryReader.Location> locations = new ArrayList<>();
     long byteCount = 0;
     for (long index = fromIndex;
-        entries.contains(index) && (index == fromIndex || byteCount < maxBytes);
+        source.contains(index) && (index == fromIndex || byteCount < maxBytes);
         index++) {
       LogEntry entry = cache.get(index);
       if (entry == null) {
@@ -159,7 +196,11 @@ final class SharedGroupLog implements GroupLog {
                   || !cached.stream().allMatch(this::isCurrent)) {
                 callback.accept(List.of());
               } else if (failure instanceof LogDamagedException damage && damageHandler != null) {
-                damageHandler.accept(damage);
+                EntryReader.Location damaged = locations.get(stored.size());
+                // The failed read may be that of a relocation, which then never continues.
+                copies = null;
+                damageHandler.accept(damage, damaged.index());
+                log.reclaimDamagedSegment(damaged.position());
               } else if (failure != null) {
                 throw new UncheckedIOException(failure);
               } else {
@@ -170,7 +211,7 @@ final class SharedGroupLog implements GroupLog {
   }
 
   @Override
-  public void setDamageHandler(Consumer<LogDamagedException> handler) {
+  public void setDamageHandler(ObjLongConsumer<LogDamagedException> handler) {
     damageHandler = handler;
   }
 
@@ -260,6 +301,7 @@ final class SharedGroupLog implements GroupLog {
   }
 
   void reopen() {
+    substitute = null;
     releasedIndex = getBaseIndex();
     // This process has held the log since the group recovered.
     provenIntact = recovered;
@@ -279,14 +321,14 @@ final class SharedGroupLog implements GroupLog {
   }
 
   LogRecord.State describeState() {
-    long baseIndex = getBaseIndex();
+    long baseIndex = entries.getBaseIndex();
     return new LogRecord.State(
         groupId,
         hardState,
         recovered,
         baseIndex,
-        getTerm(baseIndex),
-        getLastIndex(),
+        entries.getTerm(baseIndex),
+        entries.getLastIndex(),
         retainedPosition);
   }
 
@@ -350,7 +392,7 @@ final class SharedGroupLog implements GroupLog {
         newBaseIndex == lastOldIndex ? reclaimPosition : entries.getPosition(newBaseIndex + 1);
     if (position > retainedPosition) {
       retainedPosition = position;
-      entries.discardThrough(newBaseIndex, getTerm(newBaseIndex));
+      entries.discardThrough(newBaseIndex, entries.getTerm(newBaseIndex));
       cache.discardThrough(newBaseIndex);
       write(describeState());
     }
@@ -359,7 +401,7 @@ final class SharedGroupLog implements GroupLog {
   /** A long copy must fit on the disk, and must not repeat while the log holds little else. */
   private boolean isRelocationWorthwhile() {
     long byteCount =
-        LongStream.rangeClosed(releasedIndex + 1, getLastIndex()).map(this::getSize).sum();
+        LongStream.rangeClosed(releasedIndex + 1, entries.getLastIndex()).map(this::getSize).sum();
     return byteCount <= RELOCATION_CHUNK_BYTES.defaultValue()
         || (byteCount <= log.getHeadroomBytes()
             && log.getSizeBytes() - byteCount >= byteCount / MAX_RELOCATION_COST);
@@ -371,21 +413,25 @@ final class SharedGroupLog implements GroupLog {
    */
   private void relocate() {
     EntryIndex copied = new EntryIndex();
-    copied.reset(releasedIndex, getTerm(releasedIndex));
+    copied.reset(releasedIndex, entries.getTerm(releasedIndex));
     copies = copied;
     copyNextChunk(copied);
   }
 
   private void copyNextChunk(EntryIndex copied) {
-    read(
+    readEntries(
+        entries,
         copied.getLastIndex() + 1,
         getLoop().getLimit(RELOCATION_CHUNK_BYTES),
         chunk -> {
+          if (!copied.equals(copies)) {
+            return;
+          }
           if (chunk.isEmpty() || !isPrefixOfUnreleased(copied)) {
             copies = null;
           } else if (hasWriteBacklog()) {
             getLoop().schedule(RELOCATION_RETRY_DELAY_MS, () -> copyNextChunk(copied));
-          } else if (chunk.getLast().index() == getLastIndex()) {
+          } else if (chunk.getLast().index() == entries.getLastIndex()) {
             finishRelocation(copied, chunk);
           } else {
             for (LogEntry entry : chunk) {
@@ -401,8 +447,8 @@ final class SharedGroupLog implements GroupLog {
   private boolean isPrefixOfUnreleased(EntryIndex copied) {
     long lastIndex = copied.getLastIndex();
     return copied.getBaseIndex() == releasedIndex
-        && lastIndex <= getLastIndex()
-        && copied.getTerm(lastIndex) == getTerm(lastIndex)
+        && lastIndex <= entries.getLastIndex()
+        && copied.getTerm(lastIndex) == entries.getTerm(lastIndex)
         && copied.findLastIndexBefore(retainedPosition) == releasedIndex;
   }
 
@@ -414,7 +460,7 @@ final class SharedGroupLog implements GroupLog {
     evictableIndex = Math.min(evictableIndex, releasedIndex);
     write(new LogRecord.AdoptCopies(groupId));
     write(describeState());
-    lastChunk.forEach(this::append);
+    lastChunk.forEach(this::writeEntry);
     compact();
     log.countRelocation();
   }

@@ -168,6 +168,16 @@ public final class SharedLog implements AutoCloseable {
     }
   }
 
+  /** Thread-safe. */
+  void reclaimDamagedSegment(long position) {
+    space.recordDamage(position);
+  }
+
+  /** Returns whether a start would still find the damage that a read has found. Thread-safe. */
+  public boolean hasDamagedSegment() {
+    return space.hasDamagedSegment();
+  }
+
   EntryReader getReader() {
     return reader;
   }
@@ -194,7 +204,7 @@ public final class SharedLog implements AutoCloseable {
   }
 
   boolean isReclamationOverdue() {
-    return space.isOverdue();
+    return space.isReclamationUrgent();
   }
 
   long getUnsyncedBytes() {

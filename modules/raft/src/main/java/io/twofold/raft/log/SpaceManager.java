@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +33,8 @@ final class SpaceManager {
   /** The factor by which the log shrinks while the node reclaims space. */
   private static final int RETENTION_DIVISOR = 8;
 
+  private static final long NO_DAMAGE = -1;
+
   /** Receives requests to need nothing before a position. */
   interface ReclaimListener {
     /**
@@ -50,6 +53,10 @@ final class SpaceManager {
   private final LongSupplier workspaceBytes;
   private final Map<Integer, Long> retainedPositions = new TreeMap<>();
   private final AtomicInteger pollsSinceExtension = new AtomicInteger(EXTENSION_GRACE_POLLS);
+
+  /** The position of the last damaged record that a read has found, until its file is gone. */
+  private final AtomicLong damagedPosition = new AtomicLong(NO_DAMAGE);
+
   private long reclaimPosition;
   private long reclaimablePosition;
   private boolean mayRequestCopies = true;
@@ -101,6 +108,33 @@ final class SpaceManager {
     return logSize > 2 * retentionSize;
   }
 
+  /** Returns whether groups should checkpoint or copy their entries without delay. */
+  boolean isReclamationUrgent() {
+    return isOverdue() || hasDamagedSegment();
+  }
+
+  /**
+   * Reclaims the segment with {@code position}, and all before it. A start that found the damage
+   * would discard the logs of all groups. Thread-safe.
+   */
+  void recordDamage(long position) {
+    damagedPosition.accumulateAndGet(position, Math::max);
+  }
+
+  boolean hasDamagedSegment() {
+    return damagedPosition.get() != NO_DAMAGE;
+  }
+
+  boolean isActiveSegmentDamaged() {
+    return damagedPosition.get() >= chain.getEndPosition() - chain.getActiveOffset();
+  }
+
+  /** Signals that the file of every reclaimed segment is durably renamed or deleted. */
+  void onSegmentsRecycled() {
+    long startPosition = chain.getEndPosition() - chain.getSize();
+    damagedPosition.updateAndGet(position -> position < startPosition ? NO_DAMAGE : position);
+  }
+
   boolean isExhausted() {
     return hasReached(DiskLevel.EXHAUSTED)
         || (logSize > 4 * retentionSize && pollsSinceExtension.get() >= EXTENSION_GRACE_POLLS);
@@ -138,6 +172,9 @@ final class SpaceManager {
         isOverdue()
             ? chain.findNextSegmentStart(retainedStart)
             : chain.findSegmentStart(retainedStart);
+    if (hasDamagedSegment()) {
+      position = Math.max(position, chain.findNextSegmentStart(damagedPosition.get()));
+    }
     checkpointPosition =
         Math.max(chain.getEndPosition() - targetSize * 3 / 4, Math.max(position, reclaimPosition));
     if (position > reclaimPosition) {
@@ -149,6 +186,9 @@ final class SpaceManager {
   /** Samples the free disk space, and repeats a request that some group has not met. */
   void poll() throws IOException {
     updateDiskLevel();
+    if (hasDamagedSegment()) {
+      updateThresholds();
+    }
     // Copying what a group holds back would only make the log grow faster.
     mayRequestCopies =
         pollsSinceExtension.updateAndGet(count -> Math.min(count + 1, EXTENSION_GRACE_POLLS))
@@ -189,7 +229,7 @@ final class SpaceManager {
 
   private void requestReclaim() {
     // Copies move the threshold, so without a limit each round of them would request the next.
-    boolean requestsCopies = isOverdue() && mayRequestCopies;
+    boolean requestsCopies = isReclamationUrgent() && mayRequestCopies;
     mayRequestCopies &= !requestsCopies;
     listener.onReclaimRequested(reclaimPosition, requestsCopies);
   }

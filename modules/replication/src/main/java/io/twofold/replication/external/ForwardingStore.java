@@ -36,6 +36,11 @@ public abstract class ForwardingStore implements ReplicatedStore {
   }
 
   @Override
+  public boolean isComparedWithAllShards() {
+    return delegate.isComparedWithAllShards();
+  }
+
+  @Override
   public long term() {
     return delegate.term();
   }

@@ -43,6 +43,9 @@ final class FileSnapshotReader {
   /** Guarded by this, since the store may stop while a worker creates it. */
   private @Nullable CheckpointExport export;
 
+  /** Reported only after the transfer, since the peer may still get the entries. */
+  private volatile @Nullable DamagedDataException exportDamage;
+
   private volatile boolean isClosed;
   private List<ExportedFile> files = List.of();
   private BitSet unsentFiles = new BitSet();
@@ -129,6 +132,10 @@ final class FileSnapshotReader {
     if (!isClosed) {
       isClosed = true;
       resources.getTransferWorkers().execute(this::closeExport);
+      DamagedDataException damage = exportDamage;
+      if (damage != null) {
+        loop.execute(() -> diskTasks.runIfOpen(() -> diskTasks.reportFailure(damage)));
+      }
     }
   }
 
@@ -184,6 +191,9 @@ final class FileSnapshotReader {
     }
     try {
       export = CheckpointExport.create(database);
+    } catch (DamagedDataException e) {
+      exportDamage = e;
+      return List.of();
     } catch (IOException e) {
       LOG.debug("Cannot export the files of a snapshot", e);
       return List.of();

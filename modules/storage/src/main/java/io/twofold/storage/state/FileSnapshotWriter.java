@@ -6,6 +6,7 @@ import io.twofold.storage.Database;
 import io.twofold.storage.DiskFullException;
 import io.twofold.storage.FileReplacement;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -74,10 +75,13 @@ final class FileSnapshotWriter {
     }
   }
 
-  boolean tryCommit(FileReplacement replacement) throws IOException {
+  /** Installs the files if they hold the checkpoint with {@code metadata}. */
+  boolean tryCommit(FileReplacement replacement, byte[] metadata) throws IOException {
     boolean isCommitted = false;
     try {
-      isCommitted = replacement.tryCommit();
+      isCommitted =
+          replacement.tryCommit(
+              checkpoint -> Arrays.equals(CheckpointHeader.read(checkpoint).metadata(), metadata));
       return isCommitted;
     } finally {
       declinesOffer = !isCommitted;

@@ -8,8 +8,10 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
 import io.twofold.storage.Checkpoint;
+import io.twofold.storage.DamagedDataException;
 import io.twofold.storage.Database;
 import io.twofold.storage.KeyRange;
+import io.twofold.storage.Mirror;
 import io.twofold.storage.Page;
 import io.twofold.storage.ScanOrder;
 import io.twofold.storage.memory.Key;
@@ -514,12 +516,22 @@ public final class LocalStore {
     cancelMirror("a later mirror has started");
     MirrorWriter started = new MirrorWriter(loop, resources);
     // The next checkpoint runs on the same thread, so the files lack exactly the present memtables.
-    started.linkFiles(diskTasks.getWriter(), () -> target.createMirror(id, database));
+    started.linkFiles(diskTasks.getWriter(), () -> createMirror(id, target));
     memtables
         .listFrozen()
         .forEach(frozen -> started.addMemtable(frozen, tables.getTransients().getKeyspaces()));
     mirror = started;
     return started;
+  }
+
+  /** Blocks. Damage to this store's files would fail every later mirror too. */
+  private Mirror createMirror(long id, Database target) throws IOException {
+    try {
+      return target.createMirror(id, database);
+    } catch (DamagedDataException e) {
+      loop.execute(() -> diskTasks.runIfOpen(() -> diskTasks.reportFailure(e)));
+      throw e;
+    }
   }
 
   /**

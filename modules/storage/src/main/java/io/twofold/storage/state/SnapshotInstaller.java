@@ -165,7 +165,7 @@ public final class SnapshotInstaller {
 
   private boolean tryCommit(byte[] metadata) throws IOException {
     if (writer == null) {
-      return replacement != null && fileWriter.tryCommit(replacement);
+      return replacement != null && fileWriter.tryCommit(replacement, metadata);
     }
     if (transientKeyspaces == null) {
       throw new IOException("snapshot is incomplete after " + nextChunkIndex + " chunks");

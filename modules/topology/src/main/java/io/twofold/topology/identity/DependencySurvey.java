@@ -2,6 +2,7 @@ package io.twofold.topology.identity;
 
 import io.twofold.model.ShardId;
 import io.twofold.raft.LogPosition;
+import io.twofold.raft.RollbackCheck.Evidence;
 import io.twofold.replication.Dependencies;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.ByteReader;
@@ -11,16 +12,19 @@ import io.twofold.runtime.RpcServer;
 import io.twofold.topology.health.Heartbeat;
 import io.twofold.topology.health.PeerDirectory;
 import io.twofold.topology.metadata.ClusterMetadata;
-import java.util.HashSet;
+import io.twofold.topology.placement.ShardPlacement;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the positions that the reachable nodes' logs have recorded (R39), for a probe that no
- * majority of recovered voters has answered. Those voters may all run on old images. Thread-safe.
+ * Collects the positions that the members' logs have recorded (R39), for a shard whose voters may
+ * all run on old images. Times are this node's uptime, counted in heartbeats. Thread-safe.
  */
 final class DependencySurvey {
   private static final int REQUEST_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 10;
@@ -29,13 +33,21 @@ final class DependencySurvey {
   /** A node that cannot open its replicas, as on a full disk, delays the others for this long. */
   private static final int TIMEOUT_MS = 30_000;
 
+  /** The replicas that start or resume within this time share one answer of each member. */
+  private static final int ANSWER_VALIDITY_MS = 5_000;
+
   private final EventLoop loop;
   private final PeerDirectory peers;
   private final RpcClient client;
-  private final Dependencies recorded = new Dependencies();
-  private final Set<Integer> answeredIds = new HashSet<>();
-  private boolean needsAnswers;
-  private long waitedMs;
+  private final Map<Integer, Answer> answers = new TreeMap<>();
+
+  /** For how long each member has been reachable and has left a request unanswered. */
+  private final Map<Integer, Long> waitedMsByNodeId = new TreeMap<>();
+
+  private final Set<Integer> neededIds = new TreeSet<>();
+  private long uptimeMs;
+
+  private record Answer(long requestTimeMs, RecordedPositions positions) {}
 
   DependencySurvey(EventLoop loop, PeerDirectory peers) {
     this.loop = loop;
@@ -60,43 +72,115 @@ final class DependencySurvey {
   }
 
   /** Called on the first loop. */
-  synchronized void onHeartbeatInterval(ClusterMetadata metadata) {
-    if (needsAnswers) {
-      needsAnswers = false;
-      waitedMs += Heartbeat.INTERVAL_MS;
-      for (int nodeId : listAwaitedIds(metadata)) {
-        client.call(
-            nodeId, REQUEST_ADDRESS, _ -> {}, TIMEOUT_MS, response -> onResponse(nodeId, response));
-      }
+  synchronized void onHeartbeatInterval() {
+    uptimeMs += Heartbeat.INTERVAL_MS;
+    long requestTimeMs = uptimeMs;
+    waitedMsByNodeId.keySet().removeIf(nodeId -> !peers.isReachable(nodeId));
+    neededIds.removeIf(nodeId -> !peers.isReachable(nodeId));
+    for (int nodeId : neededIds) {
+      waitedMsByNodeId.merge(nodeId, (long) Heartbeat.INTERVAL_MS, Long::sum);
+      client.call(
+          nodeId,
+          REQUEST_ADDRESS,
+          _ -> {},
+          TIMEOUT_MS,
+          response -> onResponse(nodeId, requestTimeMs, response));
     }
+    neededIds.clear();
+  }
+
+  /** Returns the {@code sinceMs} of a replica that starts or resumes now. */
+  synchronized long getOldestValidTimeMs() {
+    return uptimeMs - ANSWER_VALIDITY_MS;
   }
 
   /** Returns why {@code shard} must not continue from {@code newest}, or null. */
   synchronized @Nullable String findWaitReason(
-      ShardId shard, LogPosition newest, ClusterMetadata metadata) {
+      ShardId shard, LogPosition newest, long sinceMs, ClusterMetadata metadata) {
     LogPosition required =
-        new LogPosition(recorded.getTerm(shard.code()), recorded.getIndex(shard.code()));
+        listPositions(shard).stream().reduce(LogPosition.ORIGIN, LogPosition::max);
     if (!newest.reaches(required)) {
       return "the data directory is an older copy, like those of the other replicas: their logs end at %s, but the shard has committed %s"
           .formatted(newest, required);
     }
-    List<Integer> awaitedIds = listAwaitedIds(metadata);
-    if (awaitedIds.isEmpty() || waitedMs >= TIMEOUT_MS) {
-      return null;
-    }
-    needsAnswers = true;
-    return "waiting for nodes %s to confirm that this disk has lost nothing".formatted(awaitedIds);
+    List<Integer> awaitedIds =
+        requestMissingAnswers(sinceMs, metadata).stream().filter(this::isAwaited).toList();
+    return awaitedIds.isEmpty()
+        ? null
+        : "waiting for nodes %s to confirm that this disk has lost nothing".formatted(awaitedIds);
   }
 
-  private synchronized void onResponse(int nodeId, @Nullable ByteReader response) {
-    if (response != null && answeredIds.add(nodeId)) {
-      recorded.mergeChunks(response.readBytes());
+  /** See {@link io.twofold.raft.RollbackCheck#collectEvidence}. */
+  synchronized Evidence collectEvidence(
+      ShardId shard, long sinceMs, ClusterMetadata metadata, boolean isMetadataCurrent) {
+    List<Integer> missingIds = requestMissingAnswers(sinceMs, metadata);
+    Set<Integer> answeredIds = new TreeSet<>(metadata.listCurrentMemberIds());
+    answeredIds.removeIf(nodeId -> missingIds.contains(nodeId) && !hasTimedOut(nodeId));
+    Set<Integer> coveredIds = new TreeSet<>(answeredIds);
+    boolean coversAllShards = true;
+    for (ShardPlacement placement : metadata.placement().values()) {
+      if (!hasMajority(answeredIds, placement.replicas())
+          || !hasMajority(answeredIds, placement.getEventualReplicas())) {
+        coversAllShards = false;
+        // A returning replica may pass its entries on to one that has answered without them.
+        if (placement.getHolders().stream()
+            .anyMatch(nodeId -> missingIds.contains(nodeId) && isAwaited(nodeId))) {
+          placement.getHolders().forEach(coveredIds::remove);
+        }
+      }
     }
+    // Metadata that is not current may lack members and moves.
+    boolean coversAllNodes = coversAllShards && isMetadataCurrent;
+    return new Evidence(
+        listPositions(shard),
+        nodeId -> coversAllNodes || coveredIds.contains(nodeId),
+        coversAllShards,
+        missingIds.isEmpty());
   }
 
-  private List<Integer> listAwaitedIds(ClusterMetadata metadata) {
-    return metadata.listCurrentMemberIds().stream()
-        .filter(nodeId -> peers.isReachable(nodeId) && !answeredIds.contains(nodeId))
+  private static boolean hasMajority(Set<Integer> nodeIds, List<Integer> voters) {
+    return 2 * voters.stream().filter(nodeIds::contains).count() > voters.size();
+  }
+
+  private List<LogPosition> listPositions(ShardId shard) {
+    return answers.values().stream()
+        .flatMap(answer -> answer.positions.listPositions(shard).stream())
         .toList();
+  }
+
+  private synchronized void onResponse(
+      int nodeId, long requestTimeMs, @Nullable ByteReader response) {
+    if (response != null) {
+      Answer earlier = answers.get(nodeId);
+      Answer answer =
+          earlier == null
+              ? new Answer(requestTimeMs, new RecordedPositions())
+              : new Answer(Math.max(requestTimeMs, earlier.requestTimeMs), earlier.positions);
+      answer.positions.mergeChunks(response.readBytes());
+      answers.put(nodeId, answer);
+      waitedMsByNodeId.remove(nodeId);
+    }
+  }
+
+  /** Returns the members without an answer since {@code sinceMs}, and asks the reachable ones. */
+  private List<Integer> requestMissingAnswers(long sinceMs, ClusterMetadata metadata) {
+    List<Integer> missingIds =
+        metadata.listCurrentMemberIds().stream()
+            .filter(
+                nodeId -> {
+                  Answer answer = answers.get(nodeId);
+                  return answer == null || answer.requestTimeMs < sinceMs;
+                })
+            .toList();
+    neededIds.addAll(missingIds);
+    return missingIds;
+  }
+
+  private boolean isAwaited(int nodeId) {
+    return peers.isReachable(nodeId) && !hasTimedOut(nodeId);
+  }
+
+  private boolean hasTimedOut(int nodeId) {
+    return waitedMsByNodeId.getOrDefault(nodeId, 0L) >= TIMEOUT_MS;
   }
 }

@@ -21,6 +21,7 @@ public final class OlderCopyDetector {
   private final CommitWatermarks watermarks;
   private final Set<ShardId> startedShards = ConcurrentHashMap.newKeySet();
   private final Map<ShardId, StoredReplica> openedReplicas = new ConcurrentHashMap<>();
+  private final Map<ShardId, LogPosition> lostPositions = new ConcurrentHashMap<>();
   private final Set<ShardId> committingShards = ConcurrentHashMap.newKeySet();
   private volatile boolean isDirectoryAccepted;
   private volatile @Nullable String stopReason;
@@ -36,6 +37,11 @@ public final class OlderCopyDetector {
 
   public void recordReplica(ShardId shard, StoredReplica replica) {
     openedReplicas.put(shard, replica);
+  }
+
+  /** Records that the replica of {@code shard} has continued without a committed position. */
+  void recordLostPosition(ShardId shard, LogPosition position) {
+    lostPositions.put(shard, position);
   }
 
   /** Called before this node raises the watermark of {@code shard}. */
@@ -127,7 +133,8 @@ public final class OlderCopyDetector {
    * null.
    */
   public @Nullable String findOverwrite(ShardId shard) {
-    LogPosition overwritten = watermarks.findOverwrittenPosition(shard);
+    LogPosition overwritten =
+        lostPositions.getOrDefault(shard, watermarks.findOverwrittenPosition(shard));
     return overwritten == null
         ? null
         : "the data directory is an older copy: its log of %s lacks the committed %s"

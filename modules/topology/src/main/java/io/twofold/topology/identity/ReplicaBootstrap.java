@@ -4,7 +4,6 @@ import io.twofold.model.ShardId;
 import io.twofold.raft.Expulsion;
 import io.twofold.raft.LogPosition;
 import io.twofold.raft.RollbackCheck;
-import io.twofold.replication.Dependencies;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.NodeRuntime;
@@ -82,7 +81,7 @@ public final class ReplicaBootstrap {
 
   public void onHeartbeatInterval() {
     rollbackDetector.onHeartbeatInterval();
-    dependencySurvey.onHeartbeatInterval(cache.getMetadata());
+    dependencySurvey.onHeartbeatInterval();
     watermarks.onHeartbeatInterval(cache.getMetadata());
   }
 
@@ -111,6 +110,8 @@ public final class ReplicaBootstrap {
   public RollbackCheck createRollbackCheck(ShardId shard, EventLoop replicaLoop) {
     olderCopyDetector.onReplicaStarting(shard);
     return new RollbackCheck() {
+      private long surveyStartMs;
+
       @Override
       public Expulsion getExpulsion() {
         return identity.getEpoch().getExpulsion(shard, nodeId);
@@ -119,6 +120,28 @@ public final class ReplicaBootstrap {
       @Override
       public void onOpened(StoredReplica replica) {
         olderCopyDetector.recordReplica(shard, replica);
+        onResumed();
+      }
+
+      @Override
+      public void onResumed() {
+        surveyStartMs = dependencySurvey.getOldestValidTimeMs();
+      }
+
+      @Override
+      public Evidence collectEvidence() {
+        return dependencySurvey.collectEvidence(
+            shard, surveyStartMs, cache.getMetadata(), cache.isCurrent());
+      }
+
+      @Override
+      public void onCommitLost(LogPosition position) {
+        olderCopyDetector.recordLostPosition(shard, position);
+      }
+
+      @Override
+      public boolean isSalvaged() {
+        return identity.getEpoch().isSalvaged();
       }
 
       @Override
@@ -131,7 +154,7 @@ public final class ReplicaBootstrap {
 
       @Override
       public @Nullable String findFloorWaitReason(LogPosition newest) {
-        return dependencySurvey.findWaitReason(shard, newest, cache.getMetadata());
+        return dependencySurvey.findWaitReason(shard, newest, surveyStartMs, cache.getMetadata());
       }
 
       @Override
@@ -206,7 +229,7 @@ public final class ReplicaBootstrap {
               .describeReplicas()
               .thenApply(
                   reports -> {
-                    Dependencies merged = new Dependencies();
+                    RecordedPositions merged = new RecordedPositions();
                     reports.forEach(report -> merged.mergeChunks(report.dependencies()));
                     return merged.toBytes();
                   });

@@ -2,6 +2,7 @@ package io.twofold.simulation.engine;
 
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.storage.Checkpoint;
 import io.twofold.storage.CheckpointWriter;
 import io.twofold.storage.DatabaseExport.ExportedFile;
 import io.twofold.storage.FileReplacement;
@@ -19,6 +20,7 @@ final class MemoryFileReplacement implements FileReplacement {
   private final List<ExportedFile> files;
   private final Map<String, byte[]> contentsByIdentity;
   private final Function<NavigableMap<byte[], byte[]>, CheckpointWriter> writerFactory;
+  private final Function<NavigableMap<byte[], byte[]>, Checkpoint> checkpointFactory;
   private final BitSet missingFiles = new BitSet();
   private final ByteWriter openFile = new ByteWriter();
   private int openFileIndex;
@@ -27,7 +29,9 @@ final class MemoryFileReplacement implements FileReplacement {
   MemoryFileReplacement(
       List<ExportedFile> files,
       Map<String, byte[]> contentsByIdentity,
-      Function<NavigableMap<byte[], byte[]>, CheckpointWriter> writerFactory) {
+      Function<NavigableMap<byte[], byte[]>, CheckpointWriter> writerFactory,
+      Function<NavigableMap<byte[], byte[]>, Checkpoint> checkpointFactory) {
+    this.checkpointFactory = checkpointFactory;
     this.files = files;
     this.contentsByIdentity = contentsByIdentity;
     this.writerFactory = writerFactory;
@@ -67,11 +71,15 @@ final class MemoryFileReplacement implements FileReplacement {
   }
 
   @Override
-  public boolean tryCommit() throws IOException {
+  public boolean tryCommit(Verifier verifier) throws IOException {
     if (isClosed || contentsByIdentity.size() < files.size()) {
       return false;
     }
-    writerFactory.apply(MemoryImport.decodeFiles(contentsByIdentity.values())).commit();
+    NavigableMap<byte[], byte[]> state = MemoryImport.decodeFiles(contentsByIdentity.values());
+    if (!verifier.accepts(checkpointFactory.apply(state))) {
+      return false;
+    }
+    writerFactory.apply(state).commit();
     contentsByIdentity.clear();
     close();
     return true;

@@ -64,6 +64,14 @@ public final class MemoryStorageEngine implements StorageEngine {
     return copy;
   }
 
+  /** Copies each database and mirror of {@code source} that is absent or empty here. */
+  public void addMissingDatabases(MemoryStorageEngine source) {
+    source.states.forEach(
+        (name, state) ->
+            states.merge(name, state, (present, _) -> present.isEmpty() ? state : present));
+    source.mirrorIds.forEach(mirrorIds::putIfAbsent);
+  }
+
   /** Makes commits throw {@link DiskFullException}. */
   public void setDiskFull(boolean diskFull) {
     this.diskFull = diskFull;
@@ -122,6 +130,11 @@ public final class MemoryStorageEngine implements StorageEngine {
       throw new DiskFullException("no space to open database " + name);
     }
     return new MemoryDatabase(name);
+  }
+
+  @Override
+  public List<String> listDatabases() {
+    return List.copyOf(states.keySet());
   }
 
   @Override
@@ -219,7 +232,8 @@ public final class MemoryStorageEngine implements StorageEngine {
           new MemoryFileReplacement(
               files,
               receivedFiles.computeIfAbsent(name, _ -> new TreeMap<>()),
-              state -> new MemoryWriter(this, state, maxGrowthBytes));
+              state -> new MemoryWriter(this, state, maxGrowthBytes),
+              state -> new MemoryCheckpoint(name + ".received", state));
       if (replacement.countMissingBytes() > maxGrowthBytes) {
         replacement = null;
         deleteReceivedFiles();

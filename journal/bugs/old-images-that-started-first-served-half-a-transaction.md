@@ -1,0 +1,15 @@
+# Old images that started first served half a transaction
+
+`history6-1`, found by a tester of client histories.
+
+**Symptom.** All row nodes rebooted on old images, 20 s before the other nodes. A read then returned the document of an acknowledged transaction without its row.
+
+**Cause.** Only the nodes that were reachable during the probe were asked for their recorded positions. One election then passed all of those, since positions compare by term first.
+
+**Fix.** A shard that resumes while members are silent skips terms, and its replicas store the gap. Each member is compared with it at first contact, before the leader serves that member. See [outdated replicas](../../docs/internals/old-disks.md#members-that-return-later).
+
+**Rejected.** Awaiting all members would stop transactions that need no unreachable shard. Comparing with the position at the end of the probe stops healthy shards, since a surviving leader may commit past it. A term from the clock does not fit the 19 bits that commit numbers have for it.
+
+**Tests.** `LastCopyTest.oldImagesThatStartFirstStopOnceAnotherShardReturns`, with the other nodes stopped or cut off, and `intactShardsThatStartFirstServeEachNodeThatReturnsLater`.
+
+**Cost.** It needs cluster version 7, which extends the hard state. After such a start a shard ignores a returning member until its answer, which takes about two heartbeats. The gate works by node: a member that the leader cannot reach may pass its record to one that has answered, and a shard that is used before that member is heard can show half a transaction until then. A lost position is also missed if the shard draws the same term again and passes its index.

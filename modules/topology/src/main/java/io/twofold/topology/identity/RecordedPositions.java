@@ -1,0 +1,49 @@
+package io.twofold.topology.identity;
+
+import io.twofold.model.ShardId;
+import io.twofold.raft.LogPosition;
+import io.twofold.replication.Dependencies;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * The highest recorded position in each of the last terms of each shard (R39). A position of a
+ * later term must not hide one that the shard has lost. Encoded as a chunk of {@link Dependencies}.
+ */
+final class RecordedPositions implements Message {
+  private static final int MAX_TERM_COUNT = 16;
+
+  private final Map<Integer, NavigableMap<Long, LogPosition>> termsByShardCode = new TreeMap<>();
+
+  void mergeChunks(byte[] chunks) {
+    Dependencies.forEachPosition(
+        chunks,
+        (position, shardCode) -> {
+          NavigableMap<Long, LogPosition> terms =
+              termsByShardCode.computeIfAbsent(shardCode, _ -> new TreeMap<>());
+          terms.merge(position.term(), position, LogPosition::max);
+          if (terms.size() > MAX_TERM_COUNT) {
+            terms.pollFirstEntry();
+          }
+        });
+  }
+
+  List<LogPosition> listPositions(ShardId shard) {
+    NavigableMap<Long, LogPosition> terms = termsByShardCode.get(shard.code());
+    return terms == null ? List.of() : List.copyOf(terms.values());
+  }
+
+  @Override
+  public void encode(ByteWriter writer) {
+    List<Map.Entry<Integer, LogPosition>> positions = new ArrayList<>();
+    termsByShardCode.forEach(
+        (shardCode, terms) ->
+            terms.values().forEach(position -> positions.add(Map.entry(shardCode, position))));
+    Dependencies.encodePositions(positions, writer);
+  }
+}

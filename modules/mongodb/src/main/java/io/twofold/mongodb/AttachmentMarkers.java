@@ -1,5 +1,12 @@
 package io.twofold.mongodb;
 
+import org.bson.BsonBoolean;
+import com.mongodb.client.model.Filters;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.UUID;
+
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.ReplaceOptions;
 import io.twofold.mongodb.Registration.ManagedCollection;
@@ -9,33 +16,62 @@ import org.bson.BsonDocument;
 import org.bson.BsonString;
 
 /**
- * The documents {@code {_id: "attached/NAME", uuid}} in {@link Registration#COLLECTION}. Each names
+ * The documents {@code {_id: "attached/NAME", uuid, isCreated, options}} in {@link Registration#COLLECTION}. Each names
  * a collection that has passed the checks of an attachment. A catalog does not tell such a
  * collection from a created one, which must start empty.
  */
 record AttachmentMarkers(Supplier<MongoCollection<BsonDocument>> metadata) {
-  private static final String UUID = "uuid";
+  static final String PREFIX = "attached/";
+private static final String UUID = "uuid";
 
-  void add(String name, BsonBinary uuid) {
-    metadata
-        .get()
-        .replaceOne(
-            createFilter(name), new BsonDocument(UUID, uuid), new ReplaceOptions().upsert(true));
-  }
+/** Whether this cluster created the collection, and later detached it. */
+private static final String IS_CREATED = "isCreated";
 
-  void remove(String name) {
+/** The owner's options that the guard replaces. */
+private static final String OPTIONS = "options";
+
+void add(String name, BsonBinary uuid, boolean isCreated, BsonDocument options) {
+  metadata
+      .get()
+      .replaceOne(
+          createFilter(name),
+          new BsonDocument(UUID, uuid).append(IS_CREATED, BsonBoolean.valueOf(isCreated)).append(OPTIONS, options),
+          new ReplaceOptions().upsert(true));
+}
+
+void remove(String name) {
     metadata.get().deleteOne(createFilter(name));
   }
 
   boolean contains(ManagedCollection collection) {
-    return metadata
-            .get()
-            .find(createFilter(collection.name()).append(UUID, collection.uuid()))
-            .first()
-        != null;
-  }
+  return findMarker(collection.name(), collection.uuid()) != null;
+}
 
-  private static BsonDocument createFilter(String name) {
-    return new BsonDocument(RecordFormat.ID, new BsonString("attached/" + name));
+/** Returns whether a collection was attached, and was not created by this cluster before that. */
+boolean hasForeignOrigin(String name, BsonBinary uuid) {
+  BsonDocument marker = findMarker(name, uuid);
+  return marker != null && !marker.getBoolean(IS_CREATED, BsonBoolean.FALSE).getValue();
+}
+
+BsonDocument readOptions(String name, BsonBinary uuid) {
+  BsonDocument marker = findMarker(name, uuid);
+  return marker == null ? new BsonDocument() : marker.getDocument(OPTIONS, new BsonDocument());
+}
+
+/** Returns the UUID of each marker, by its collection's name. */
+Map<String, BsonBinary> mapUuids() {
+  Map<String, BsonBinary> uuids = new HashMap<>();
+  new CollectionMarkers(metadata.get())
+      .listMarkers(PREFIX, Filters.empty())
+      .forEach(marker -> uuids.put(CollectionMarkers.getName(PREFIX, marker), marker.getBinary(UUID)));
+  return uuids;
+}
+
+private @Nullable BsonDocument findMarker(String name, BsonBinary uuid) {
+  return metadata.get().find(createFilter(name).append(UUID, uuid)).first();
+}
+
+private static BsonDocument createFilter(String name) {
+    return new BsonDocument(RecordFormat.ID, new BsonString(PREFIX + name));
   }
 }

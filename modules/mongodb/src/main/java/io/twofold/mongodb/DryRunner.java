@@ -27,7 +27,7 @@ record DryRunner(MongoConnection connection, ManagedCollection collection) {
   private static final int TOO_LARGE_FOR_CACHE = 388;
 
   /** LockTimeout, MaxTimeMSExpired, WriteConflict, memory, another UUID, TemporarilyUnavailable. */
-  private static final Set<Integer> TRANSIENT_ERROR_CODES = Set.of(24, 50, 112, 146, 361, 365);
+  static final Set<Integer> TRANSIENT_ERROR_CODES = Set.of(24, 50, 112, 146, 361, 365);
 
   /** The server's message quotes the document between the error and its reason. */
   private static final int MESSAGE_END_CHARS = 160;
@@ -74,7 +74,7 @@ record DryRunner(MongoConnection connection, ManagedCollection collection) {
     }
   }
 
-  private static String shortenMessage(String message) {
+  static String shortenMessage(String message) {
     int[] codePoints = message.codePoints().toArray();
     return codePoints.length <= 2 * MESSAGE_END_CHARS
         ? message

@@ -23,7 +23,24 @@ record IndexDefinition(BsonDocument description) {
   /** These stand for the indexed text in a text index's key. */
   private static final Set<String> TEXT_KEY_FIELDS = Set.of("_fts", "_ftsx");
 
-  static List<IndexDefinition> listAll(MongoConnection connection, String collectionName) {
+  private static final String ID_INDEX_NAME = "_id_";
+
+/** The format of MongoDB 3.4 and later. Version 1 rejects decimals. */
+private static final int SUPPORTED_VERSION = 2;
+
+/** The options whose effect on a write is known. */
+private static final Set<String> KNOWN_OPTIONS =
+    Set.of(
+        """
+        2dsphereIndexVersion background bits coarsestIndexedLevel collation default_language dropDups
+        expireAfterSeconds finestIndexedLevel hidden key language_override max min name ns
+        partialFilterExpression prepareUnique sparse storageEngine textIndexVersion unique v weights
+        wildcardProjection
+        """
+            .strip()
+            .split("\\s+", -1));
+
+static List<IndexDefinition> listAll(MongoConnection connection, String collectionName) {
     return connection
         .database()
         .getCollection(collectionName)
@@ -48,10 +65,10 @@ record IndexDefinition(BsonDocument description) {
     return hasFlag("sparse");
   }
 
-  /** An index that includes the _id is unique whatever a document holds. */
+  /** Without a collation, an index that includes the _id is unique whatever a document holds. */
   boolean isUnique() {
     return (hasFlag("unique") || hasFlag("prepareUnique"))
-        && !getKey().containsKey(RecordFormat.ID);
+        && (hasCollation() || !getKey().containsKey(RecordFormat.ID));
   }
 
   /** Returns the paths of the key as JSON Pointers. */
@@ -67,7 +84,7 @@ record IndexDefinition(BsonDocument description) {
 
   /** Returns whether the structure of a document can make this index reject it. */
   boolean needsDryRuns() {
-    return hasSpecialType() || hasNumericPath() || listDataPaths().size() > 1;
+    return hasSpecialType() || hasNumericPath() || listDataPaths().size() > 1 || findUnknownOption() != null;
   }
 
   /**
@@ -75,7 +92,7 @@ record IndexDefinition(BsonDocument description) {
    * index certainly accepts, or -1 if it also restricts other values.
    */
   int getSafeArrayCount() {
-    if (!getKey().values().stream().allMatch(type -> type.isNumber() || type.equals(HASHED))) {
+    if (findUnknownOption() != null || !getKey().values().stream().allMatch(type -> type.isNumber() || type.equals(HASHED))) {
       return -1;
     }
     return hasSpecialType() || hasNumericPath() || isWildcard() ? 0 : 1;
@@ -110,7 +127,12 @@ record IndexDefinition(BsonDocument description) {
       return "is a TTL index, which deletes documents without their locks: run %s, and then `twofold collection set-expiry`"
           .formatted(removal);
     }
-    if (needsDryRuns() && listFilterPaths().contains(RecordFormat.ID)) {
+    String unknownOption = findUnknownOption();
+if (unknownOption != null) {
+  return "has the option %s, which may reject a committed document: run %s, and create it again without that"
+      .formatted(unknownOption, removal);
+}
+if (needsDryRuns() && listFilterPaths().contains(RecordFormat.ID)) {
       return "has a filter on _id, which a dry run cannot evaluate: run " + removal;
     }
     String problem = isUnique() ? findUniquenessProblem() : null;
@@ -120,7 +142,18 @@ record IndexDefinition(BsonDocument description) {
             .formatted(problem, removal);
   }
 
-  private @Nullable String findUniquenessProblem() {
+  /** The index of the _id cannot be dropped, and holds every key type in each version. */
+private @Nullable String findUnknownOption() {
+  if (getName().equals(ID_INDEX_NAME)) {
+    return null;
+  }
+  int version = description.getNumber("v").intValue();
+  return version != SUPPORTED_VERSION
+      ? "v: " + version
+      : description.keySet().stream().filter(option -> !KNOWN_OPTIONS.contains(option)).findFirst().orElse(null);
+}
+
+private @Nullable String findUniquenessProblem() {
     if (description.containsKey(FILTER)) {
       return "partial";
     }
@@ -146,7 +179,7 @@ record IndexDefinition(BsonDocument description) {
     return getKey().keySet().stream().anyMatch(path -> path.endsWith(IndexCoverage.WILDCARD));
   }
 
-  private boolean hasFlag(String option) {
+  boolean hasFlag(String option) {
     BsonValue value = description.get(option, BsonBoolean.FALSE);
     return value instanceof BsonNumber number
         ? number.doubleValue() != 0

@@ -1,5 +1,8 @@
 package io.twofold.mongodb;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.bson.BsonBinary;
+
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
 import com.mongodb.client.model.UpdateOptions;
@@ -73,7 +76,13 @@ final class ManagedDatabase {
   private final Semaphore replyPermits;
   private final Semaphore slowReplyPermits;
   private final Map<Integer, ReadLimiter> slowReadLimiters = new ConcurrentHashMap<>();
-  private volatile long indexesCatalogVersion;
+  private final Executor executor;
+
+/** Whether a command may have changed a detached collection since the last repair began. */
+private final AtomicBoolean isRepairDue = new AtomicBoolean(true);
+
+private volatile CompletableFuture<?> lastRepair = CompletableFuture.allOf();
+private volatile long indexesCatalogVersion;
   private volatile @Nullable NodeLease lease;
   private volatile @Nullable Registration verified;
   private volatile @Nullable UpdateFailure updateFailure;
@@ -88,7 +97,8 @@ final class ManagedDatabase {
       Supplier<List<Integer>> shardIndexes,
       MemoryPlan memory,
       Executor executor) {
-    this.sharedReads = new SharedReads(executor);
+    this.executor = executor;
+this.sharedReads = new SharedReads(executor);
     this.replyPermits = ReadLimiter.createReplyPermits(memory);
     this.slowReplyPermits = ReadLimiter.createReplyPermits(memory);
     this.connection = connection;
@@ -101,7 +111,7 @@ final class ManagedDatabase {
         new ForeignWriteLog(() -> Registration.getCollection(connection), shardIndexes);
     this.detector =
         new ForeignWriteDetector(
-            connection, foreignWriteLog, () -> verified = null, this::reloadIndexes, executor);
+            connection, foreignWriteLog, this::onDefinitionChanged, this::reloadIndexes, executor);
     this.attachments = new AttachmentMarkers(() -> Registration.getCollection(connection));
     this.fences = new FencingTokens(() -> Registration.getCollection(connection));
   }
@@ -188,7 +198,12 @@ final class ManagedDatabase {
     return indexesByCollectionId.getOrDefault(collectionId, IndexRestrictions.NONE);
   }
 
-  private void reloadIndexes(Registration registration) {
+  private void onDefinitionChanged() {
+  verified = null;
+  isRepairDue.set(true);
+}
+
+private void reloadIndexes(Registration registration) {
     Set<Integer> ids = new HashSet<>();
     for (ManagedCollection collection : registration.collections()) {
       ids.add(collection.id());
@@ -210,12 +225,27 @@ final class ManagedDatabase {
   }
 
   /** Only the first shard acts, so that each node adds no feed entry or warning of its own. */
-  void runPeriodicTasks(int shardIndex) {
+  void runPeriodicTasks(int shardIndex, Catalog catalog) {
     if (shardIndex == shardIndexes.get().getFirst()) {
       foreignWriteLog.publishAcceptances(acceptancePublisher);
       evictionCheck.checkIfDue();
-    }
+startRepairIfDue(catalog);
+} }
+
+/** Runs on another thread, since making an index unique reads its collection. */
+private void startRepairIfDue(Catalog catalog) {
+  DetachedCollections detached = new DetachedCollections(connection);
+if (lastRepair.isDone() && isRepairDue.getAndSet(false) && detached.mayNeedRepair(catalog)) {
+    lastRepair =
+        CompletableFuture.supplyAsync(() -> detached.tryRepairDetachments(catalog), executor)
+            .whenComplete(
+                (isComplete, failure) -> {
+                  if (failure != null || !isComplete) {
+                    isRepairDue.set(true);
+                  }
+                });
   }
+}
 
   /** Checks a collection, and lets the next creation of {@code name} keep its documents. */
   CollectionAttachment prepareAttachment(String name, @Nullable KeyType keyType, boolean mayAlter) {
@@ -223,12 +253,15 @@ final class ManagedDatabase {
         .anyMatch(managed -> managed.name().equals(name))) {
       throw TwofoldException.unavailable("a schema change of collection " + name + " is pending");
     }
-    new DetachedCollections(connection).finishDetachments();
+    DetachedCollections detached = new DetachedCollections(connection);
+detached.finishDetachment(name);
     AttachmentCheck check =
         new AttachmentCheck(
             new MongoCollections(connection, connection.getDatabaseForScans()), name);
     CollectionAttachment attachment = check.requireAttachable(keyType, mayAlter);
-    attachments.add(name, check.getUuid());
+    BsonBinary uuid = check.getUuid();
+boolean isCreated = detached.wasDetached(name, uuid) && !attachments.hasForeignOrigin(name, uuid);
+attachments.add(name, uuid, isCreated, check.getValidationOptions());
     return attachment;
   }
 
@@ -360,8 +393,8 @@ final class ManagedDatabase {
 
   /** Makes the next call read the registration again, since the database may have been replaced. */
   void forgetCatalog() {
-    verified = null;
-    detector.requestRestart();
+    onDefinitionChanged();
+detector.requestRestart();
   }
 
   private void register(Catalog catalog) {

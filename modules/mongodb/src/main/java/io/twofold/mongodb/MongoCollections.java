@@ -1,5 +1,7 @@
 package io.twofold.mongodb;
 
+import java.util.function.BooleanSupplier;
+
 import com.mongodb.MongoCommandException;
 import com.mongodb.ReadConcern;
 import com.mongodb.client.MongoCollection;
@@ -69,9 +71,14 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
     if (description == null) {
       throw TwofoldException.unavailable("collection " + collection.name() + " was just dropped");
     }
-    addGuard(collection.name(), description);
-    new UniqueIndexes(connection, collection.name(), getUuid(description))
-        .suspendIndexes(collection.indexes());
+    DetachedCollections detached = new DetachedCollections(connection);
+if (!detached.containsCollection(collection.name(), collection.id())) {
+  detached.endRepair(collection.name(), collection.id());
+  new GuardMarkers(connection).addMarker(new GuardMarkers.Marker(collection.name(), collection.id(), getUuid(description)));
+  addGuard(collection.name(), description);
+  new UniqueIndexes(connection, collection.name(), getUuid(description)).suspendIndexes(collection.id(), collection.indexes());
+  repairIfDetached(collection.name(), collection.id());
+}
     return new ManagedCollection(
         collection.id(),
         collection.name(),
@@ -81,7 +88,15 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
         collection.keyType());
   }
 
-  /** Sets the validator, but never replaces one of the user's. */
+  /** This node may have paused before its last command, for longer than the others repair. */
+private void repairIfDetached(String name, int id) {
+  DetachedCollections detached = new DetachedCollections(connection);
+  if (detached.extendRepair(name, id)) {
+    detached.repairDetachment(name);
+  }
+}
+
+/** Sets the validator, but never replaces one of the user's. */
   private void addGuard(String name, BsonDocument description) {
     if (hasGuard(description)) {
       return;
@@ -143,46 +158,49 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
     }
   }
 
-  /** Opens a collection to other writers. Does nothing if it has been dropped or replaced. */
-  void removeGuardAndMetadata(String name, BsonBinary uuid) {
-    BsonDocument description = findDescription(name);
-    if (description == null || !uuid.equals(description.getDocument("info").get("uuid"))) {
-      return;
-    }
-    new UniqueIndexes(connection, name, uuid).restoreIndexes();
-    if (GUARD
-        .getDocument("validator")
-        .equals(description.getDocument("options").get("validator"))) {
-      // These stand for the documents that release 0.2.0 has deleted.
-      getCollection(name)
-          .deleteMany(Filters.exists(RecordFormat.ABSENT_PATH), new DeleteOptions().hint(ID_INDEX));
-      runDurably(
-          new BsonDocument("collMod", new BsonString(name))
-              .append("collectionUUID", uuid)
-              .append("validator", new BsonDocument()));
-    }
-    // The validator of a later attachment rejects this update, should it be delayed.
-    getCollection(name)
-        .updateMany(
-            Filters.exists(RecordFormat.METADATA),
-            Updates.unset(RecordFormat.METADATA),
-            new UpdateOptions().hint(ID_INDEX));
-  }
+  /** Returns whether a collection has the guard's validator, and has not been replaced. */
+boolean isGuarded(String name, BsonBinary uuid) {
+  BsonDocument description = findDescription(name, uuid);
+  return description != null
+      && GUARD.getDocument("validator").equals(description.getDocument("options").get("validator"));
+}
+
+void removeGuard(String name, BsonBinary uuid) {
+  BsonDocument command =
+      new BsonDocument("collMod", new BsonString(name))
+          .append("collectionUUID", uuid)
+          .append("validator", new BsonDocument());
+  command.putAll(new AttachmentMarkers(() -> Registration.getCollection(connection)).readOptions(name, uuid));
+  runDurably(command);
+}
+
+/** Returns the options of a collection without a validator that the guard replaces. */
+static BsonDocument selectValidationOptions(BsonDocument description) {
+  BsonDocument options = description.getDocument("options").clone();
+  options.keySet().retainAll(Set.of("validationLevel", "validationAction"));
+  return options;
+}
 
   /**
    * Throws if a collection has been dropped, or replaced, as {@code mongorestore} does. Sets each
-   * missing validator, and returns by id the problems of those that have another.
+   * missing validator, suspends each index that has become unique again, and returns by id the problems of those that have another.
    */
   Map<Integer, String> requireIntact(List<ManagedCollection> collections) {
     Map<Integer, String> problems = new HashMap<>();
-    for (ManagedCollection collection : collections) {
+    DetachedCollections detached = new DetachedCollections(connection);
+Set<String> namesWithUniqueIndexes = UniqueIndexes.listCollectionNames(connection);
+for (ManagedCollection collection : collections) {
       BsonDocument description = findDescription(collection.name());
       if (description == null || !getUuid(description).equals(collection.uuid())) {
         throw TwofoldException.unavailable(
             "it has lost collection " + collection.name() + ", which was dropped or replaced");
       }
-      if (hasGuard(description)
-          || new DetachedCollections(connection).containsCollection(collection)) {
+      BooleanSupplier isManaged = () -> !detached.containsCollection(collection.name(), collection.id());
+if (namesWithUniqueIndexes.contains(collection.name())
+    && new UniqueIndexes(connection, collection.name(), collection.uuid()).suspendAgain(isManaged)) {
+  repairIfDetached(collection.name(), collection.id());
+}
+if (hasGuard(description) || !isManaged.getAsBoolean()) {
         continue;
       }
       if (hasForeignValidator(description)) {
@@ -192,6 +210,7 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
                 .formatted(collection.name()));
       } else {
         addGuard(collection.name(), description);
+repairIfDetached(collection.name(), collection.id());
       }
     }
     return problems;
@@ -265,7 +284,13 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
     return document == null ? null : document.get(RecordFormat.ID);
   }
 
-  @Nullable BsonDocument findDescription(String name) {
+  /** Returns null if the collection has been dropped or replaced. */
+@Nullable BsonDocument findDescription(String name, BsonBinary uuid) {
+  BsonDocument description = findDescription(name);
+  return description != null && uuid.equals(description.getDocument("info").get("uuid")) ? description : null;
+}
+
+@Nullable BsonDocument findDescription(String name) {
     return connection
         .database()
         .listCollections(BsonDocument.class)

@@ -1,5 +1,7 @@
 package io.twofold.mongodb;
 
+import io.twofold.document.external.DocumentDatabase.WriteResult;
+
 import static java.util.Objects.requireNonNull;
 
 import com.mongodb.MongoException;
@@ -115,6 +117,12 @@ record MongoShard(
         timeoutMs);
   }
 
+@Override
+public DocumentDatabase withPresentAcceptances() {
+  return new MongoShard(
+      database, shard, shardMap, limiter, new AtomicReference<>(lastReport.get()), executor, minReadTimeoutMs);
+}
+
   @Override
   public CompletableFuture<Long> readFence(Catalog catalog) {
     database.getForeignWriteLog().resetShard(shard.index());
@@ -207,10 +215,7 @@ record MongoShard(
                       time -> awaitForeignWrites(catalog, collections, time, LATEST));
           if (result instanceof WriteResult.Committed) {
             database.applyCatalog(catalog);
-          } else {
-            database.forgetCatalog();
-          }
-          return result;
+          } else if (!(result instanceof WriteResult.Rejected rejected && rejected.isUnstorable())) { database.forgetCatalog(); } return result;
         });
   }
 
@@ -224,7 +229,7 @@ record MongoShard(
           database
               .getForeignWriteLog()
               .acknowledgeReport(requireNonNull(lastReport.get()), shard.index(), drainedIds);
-          database.runPeriodicTasks(shard.index());
+          database.runPeriodicTasks(shard.index(), catalog);
           database.getDetector().refreshForeignWriteLog(registration);
           // Without a failure, the caller's next write creates the pending collections.
           Map<Integer, String> problems =
@@ -259,7 +264,9 @@ record MongoShard(
     Map<Integer, String> problems = describePending(catalog, collections);
     problems.putAll(
         registration.selectManaged(
-            database.getForeignWriteLog().describe(shard.index(), snapshotTime)));
+            snapshotTime == LATEST
+    ? database.getForeignWriteLog().describe(shard.index())
+    : database.getForeignWriteLog().describeSnapshot(requireNonNull(lastReport.get()), snapshotTime)));
     return problems;
   }
 

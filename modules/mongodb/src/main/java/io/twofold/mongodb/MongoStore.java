@@ -1,5 +1,8 @@
 package io.twofold.mongodb;
 
+import io.twofold.mongodb.bson.BsonMapping;
+import io.twofold.document.json.ValueMapping;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.mongodb.MongoException;
@@ -64,9 +67,11 @@ public final class MongoStore implements DocumentDatabases {
    * Throws {@link TwofoldException} unless a new cluster can use the database of {@code url}.
    *
    * @param isDisposable whether to drop the collections of the cluster with a given id, if that has
-   *     used the database and has no {@link MongoLease}
+   *     used the database and has no {@link MongoLease}. Those that it has attached are handed back.
+   * @return a line for each collection that was dropped or handed back
    */
-  public static void prepareDatabase(String url, Predicate<String> isDisposable) {
+public static List<String> prepareDatabase(String url, Predicate<String> isDisposable) {
+List<String> actions = new ArrayList<>();
     try (MongoConnection connection = MongoConnection.open(url)) {
       runTask(
           connection,
@@ -87,13 +92,21 @@ public final class MongoStore implements DocumentDatabases {
                           previous.clusterId(),
                           MongoLease.formatReleaseCommand(previous.clusterId())));
             }
-            previous
-                .collections()
-                .forEach(new MongoCollections(connection, connection.database())::drop);
-            Registration.getCollection(connection).drop();
-          });
-    }
+            previous.collections().forEach(collection -> actions.add(disposeCollection(connection, collection)));
+new DetachedCollections(connection).finishAllDetachments();
+Registration.getCollection(connection).drop(); }); } 
+return actions;
+}
+
+private static String disposeCollection(MongoConnection connection, Registration.ManagedCollection collection) {
+  String name = collection.name();
+  if (new AttachmentMarkers(() -> Registration.getCollection(connection)).hasForeignOrigin(name, collection.uuid())) {
+    new CollectionHandBack(connection, name, collection.id(), collection.uuid(), () -> true).tryRunAllSteps();
+    return "%s: handed back collection %s, which a trial had attached".formatted(connection.name(), name);
   }
+  new MongoCollections(connection, connection.database()).drop(collection);
+  return "%s: dropped collection %s, which a trial had created".formatted(connection.name(), name);
+}
 
   /** Throws {@link TwofoldException} unless a new cluster can restore {@code catalog} there. */
   public static void checkRestoreTarget(String url, Catalog catalog) {
@@ -133,6 +146,11 @@ public final class MongoStore implements DocumentDatabases {
   }
 
   @Override
+public ValueMapping getValueMapping() {
+  return BsonMapping.INSTANCE;
+}
+
+@Override
   public void setShardMapSource(Supplier<ShardMap> source) {
     shardMapSource = source;
   }
@@ -184,8 +202,7 @@ public final class MongoStore implements DocumentDatabases {
     return runOnAll(
         database -> {
           database.awaitCatalog(catalog);
-          new DetachedCollections(database.getConnection()).finishDetachments();
-        });
+          new DetachedCollections(database.getConnection()).finishDetachments(catalog); });
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.twofold.mongodb;
 
+import java.util.List;
+import java.util.Map;
+
 import io.twofold.document.external.StoredDocument;
 import io.twofold.document.json.JsonPointers;
 import io.twofold.document.json.WriteTimes;
@@ -70,6 +73,8 @@ final class RecordFormat {
   /**
    * What the top-level fields of a record show.
    *
+   * @param hasValueField whether {@code _twofold_value} is the body. Beside a field that is no
+   *     misplaced append, it is an ordinary member, so that no read or edit drops that field.
    * @param isCanonical false if fields may have to be merged
    */
   private record Header(
@@ -112,6 +117,11 @@ final class RecordFormat {
     return isAmbiguous.get() ? document.toUneditable() : document;
   }
 
+/** Returns false if another program has added a field that this format does not write. */
+static boolean isCanonical(RawBsonDocument encoded) {
+  return readHeader(encoded).isCanonical();
+}
+
   private static Header readHeader(RawBsonDocument encoded) {
     BsonDocument metadata = new BsonDocument();
     int bodySize = getSize(encoded);
@@ -119,6 +129,7 @@ final class RecordFormat {
     boolean hasValueField = false;
     boolean isCanonical = true;
     boolean hasEscapedField = false;
+boolean hasNamedField = false;
     try (BsonBinaryReader reader = BinaryBsonSource.openReader(encoded)) {
       BsonInput input = reader.getBsonInput();
       reader.readStartDocument();
@@ -136,6 +147,7 @@ final class RecordFormat {
         } else {
           fieldCount++;
           hasValueField |= field.equals(VALUE);
+hasNamedField |= !field.equals(VALUE) && JsonPointers.parseIndex(field) < 0;
           isCanonical &= field.equals(VALUE) || field.equals(toFieldName(member));
           hasEscapedField |= field.startsWith(ESCAPE_PREFIX);
           reader.skipValue();
@@ -144,9 +156,7 @@ final class RecordFormat {
     }
     return new Header(
         metadata,
-        bodySize,
-        hasValueField,
-        hasValueField ? fieldCount == 1 : isCanonical || !hasEscapedField);
+        bodySize, hasValueField && !hasNamedField, hasValueField ? fieldCount == 1 : isCanonical || !hasEscapedField);
   }
 
   private static void streamBody(RawBsonDocument encoded, Header header, BsonSink sink) {
@@ -266,12 +276,14 @@ final class RecordFormat {
   /** Returns the body of a record in which another program may have stored a member twice. */
   private static BsonDocument mergeFields(RawBsonDocument encoded) {
     BsonDocument body = new BsonDocument();
-    BinaryBsonSource.readMembers(encoded)
-        .forEach(
+    Map<String, BsonValue> fields = BinaryBsonSource.readMembers(encoded);
+fields.keySet().removeAll(List.of(ID, METADATA));
+fields.forEach(
             (field, value) -> {
               String member = toMemberName(field);
               if (member != null) {
-                body.put(member, value);
+                // A repeated member keeps the name of its field, so that no edit drops it.
+body.put(fields.containsKey(member) ? field : member, value);
               }
             });
     return body;

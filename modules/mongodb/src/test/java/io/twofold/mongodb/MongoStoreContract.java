@@ -105,7 +105,7 @@ abstract class MongoStoreContract extends DocumentStoreContract {
     external =
         new ExternalDocumentStore(
             addCache(records),
-            awaitEachCall(),
+            awaitEachCall(mongo.getDatabase(SHARD)),
             new FlushLimiter(),
             () -> catalog,
             worker,
@@ -726,8 +726,7 @@ abstract class MongoStoreContract extends DocumentStoreContract {
   }
 
   /** Completes each future before it is returned, since the simulated loop has only one thread. */
-  private DocumentDatabase awaitEachCall() {
-    DocumentDatabase shard = mongo.getDatabase(SHARD);
+  private DocumentDatabase awaitEachCall(DocumentDatabase shard) {
     return (DocumentDatabase)
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
@@ -735,9 +734,7 @@ abstract class MongoStoreContract extends DocumentStoreContract {
             (_, method, arguments) -> {
               Object result = ReflectionSupport.invokeMethod(method, shard, arguments);
               if (result instanceof CompletableFuture<?> future) {
-                future.handle((_, _) -> true).join();
-              }
-              return result;
+                future.handle((_, _) -> true).join(); } return result instanceof DocumentDatabase derived ? awaitEachCall(derived) : result;
             });
   }
 

@@ -1,5 +1,8 @@
 package io.twofold.node;
 
+import io.twofold.model.Acceptances;
+import io.twofold.model.TwofoldException;
+
 import io.twofold.coordinator.feed.FeedShards;
 import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.model.Catalog;
@@ -46,40 +49,39 @@ public record CatalogPublisher(
                     : recordChanges(catalog));
   }
 
-  /**
-   * Adds {@code collection.attach} to the feed, unless that is disabled or the collection is
-   * dropped, and has its indexes built again (R115).
-   */
+  /** Puts {@link Acceptances#applyAcceptance} into effect, unless the collection is dropped (R115). */
   CompletableFuture<?> publishAttachment(int collectionId) {
     return topology
-        .updateMetadata(
-            metadata -> metadata.withCatalog(addAttachment(metadata.catalog(), collectionId)))
+        .updateMetadata(metadata -> metadata.withCatalog(addAttachment(metadata.catalog(), collectionId)))
         .thenCompose(
             metadata ->
                 CompletableFuture.allOf(
-                    hasIndexes(metadata.catalog(), collectionId)
+                    hasDerivedState(metadata.catalog(), collectionId)
                         ? publishCatalog(metadata.catalog())
                         : publishIfPending(metadata.catalog())));
   }
 
-  private static boolean hasIndexes(Catalog catalog, int collectionId) {
-    return catalog.collections().values().stream()
-        .anyMatch(each -> each.id() == collectionId && !each.indexes().definitions().isEmpty());
+  /** Returns whether every shard must have the catalog of an acceptance before it resumes. */
+  private static boolean hasDerivedState(Catalog catalog, int collectionId) {
+    return catalog.findExpiryPolicy(collectionId).isPresent()
+        || catalog.collections().values().stream()
+            .anyMatch(each -> each.id() == collectionId && !each.indexes().definitions().isEmpty());
   }
 
-  /** A pending attachment suffices for the feed, since no snapshot opens until the feed has it. */
-  private static Catalog addAttachment(Catalog catalog, int collectionId) {
+  private Catalog addAttachment(Catalog catalog, int collectionId) {
     return catalog.collections().values().stream()
         .filter(collection -> collection.id() == collectionId)
-        .map(collection -> new SchemaChange.AttachCollection(collection.name()))
-        .filter(
-            change ->
-                hasIndexes(catalog, collectionId)
-                    || catalog.pendingChanges().stream()
-                        .noneMatch(pending -> pending.change().equals(change)))
         .findAny()
-        .map(catalog::apply)
+        .map(collection -> Acceptances.applyAcceptance(catalog, collection, this::readTimeMs))
         .orElse(catalog);
+  }
+
+  private long readTimeMs() {
+    long timeMs = topology.getLatestClusterTimeMs();
+    if (timeMs == 0) {
+      throw TwofoldException.unavailable("expiry needs a majority of reachable nodes");
+    }
+    return timeMs;
   }
 
   private CompletableFuture<?> publishIfPending(Catalog catalog) {

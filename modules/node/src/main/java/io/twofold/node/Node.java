@@ -1,5 +1,7 @@
 package io.twofold.node;
 
+import io.twofold.document.json.ValueMapping;
+
 import io.twofold.api.wire.FeedWire;
 import io.twofold.archive.ArchiveSettings;
 import io.twofold.archive.ClusterArchive;
@@ -195,8 +197,9 @@ public final class Node implements AutoCloseable {
     int rowPageBytes = limits.applyAsInt(RowBinder.MAX_PAGE_BYTES);
     RowBinder rowBinder = new RowBinder(shardCounts, rowPageBytes);
     int documentPageBytes = limits.applyAsInt(DocumentBinder.MAX_PAGE_BYTES);
-    DocumentBinder documentBinder =
-        new DocumentBinder(shardCounts, externalDocuments == null, documentPageBytes);
+    ValueMapping documentMapping =
+        externalDocuments == null ? ValueMapping.VERBATIM : externalDocuments.getValueMapping();
+    DocumentBinder documentBinder = new DocumentBinder(shardCounts, externalDocuments == null, documentPageBytes, documentMapping);
     Supplier<CompletableFuture<Catalog>> catalogFetcher =
         () -> topology.fetchMetadata().thenApply(ClusterMetadata::catalog);
     gateway =
@@ -221,7 +224,7 @@ public final class Node implements AutoCloseable {
             // A binder caches the layouts of one catalog, and a snapshot has its own catalog.
             new OperationCodec(
                 new RowBinder(shardCounts, rowPageBytes),
-                new DocumentBinder(shardCounts, true, documentPageBytes)),
+                new DocumentBinder(shardCounts, true, documentPageBytes, documentMapping)),
             snapshotWorker);
     Executor feedWorker = runtime.createWorker("feed-reader", 2);
     int feedPageBytes = limits.applyAsInt(FeedShards.MAX_PAGE_BYTES);

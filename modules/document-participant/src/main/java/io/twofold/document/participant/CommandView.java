@@ -14,7 +14,7 @@ final class CommandView {
   private final ByteReader reader = new ByteReader(Patch.EMPTY.bytes());
   private final ByteSlice key = new ByteSlice();
   private final EditCursor edit = new EditCursor();
-  private boolean isWrite;
+  private int type;
   private long viewedBytes;
 
   /** Moves {@code view} to the key of {@code command}. */
@@ -25,7 +25,7 @@ final class CommandView {
 
   CommandView wrap(ByteSlice command) {
     reader.wrap(command.array(), command.offset(), command.length());
-    isWrite = reader.readByte() == DocumentCommand.WRITE;
+    type = reader.readByte();
     reader.readBytes(key);
     viewedBytes += command.length();
     return this;
@@ -36,9 +36,15 @@ final class CommandView {
     return viewedBytes;
   }
 
-  boolean isWrite() {
-    return isWrite;
-  }
+  /** Returns whether the command is a plain write, whose parts this view can show. */
+boolean isWrite() {
+  return type == DocumentCommand.WRITE;
+}
+
+/** Returns whether the command is a write in any form. Every rule about writes must use this. */
+boolean changesDocument() {
+  return isWrite() || type == DocumentCommand.RULE_WRITE;
+}
 
   boolean hasKey(ByteKey other) {
     return key.contentEquals(other.bytes());

@@ -1,5 +1,7 @@
 package io.twofold.document.participant;
 
+import io.twofold.document.json.ValueMapping;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twofold.api.wire.DocumentOperationView;
@@ -48,13 +50,15 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
 
   private final boolean allowsScans;
   private final int maxPageBytes;
+private final ValueMapping mapping;
 
   public DocumentBinder(ShardCounts foundingCounts) {
-    this(foundingCounts, true, MAX_PAGE_BYTES.defaultValue());
+    this(foundingCounts, true, MAX_PAGE_BYTES.defaultValue(), ValueMapping.VERBATIM);
   }
 
   /** Creates a binder that refuses scans unless {@code allowsScans}; see {@link RangeLister}. */
-  public DocumentBinder(ShardCounts foundingCounts, boolean allowsScans, int maxPageBytes) {
+  public DocumentBinder(ShardCounts foundingCounts, boolean allowsScans, int maxPageBytes, ValueMapping mapping) {
+this.mapping = mapping;
     this.maxPageBytes = maxPageBytes;
     this.allowsScans = allowsScans;
     this.foundingMap = ShardMap.createFounding(foundingCounts);
@@ -82,7 +86,7 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
             "with an external document store, document.scan runs only on a snapshot or with an index");
       }
       catalog.getShardMap(foundingMap).listShards(Role.DOCUMENT).forEach(bound::addShard);
-      ScanBinder.bind(scan, catalog, maxPageBytes, bound);
+      ScanBinder.bind(scan, catalog, maxPageBytes, mapping, bound);
       return;
     }
     ByteWriter key = bindKey(operation, catalog, bound);

@@ -1,5 +1,8 @@
 package io.twofold.document.participant;
 
+import java.util.Map;
+import java.util.IdentityHashMap;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
@@ -27,6 +30,9 @@ final class DocumentScope implements Scope {
 
   private final JsonTree body;
   private final ValueMapping mapping;
+
+/** The text of each operand that was read from a wrapper, so that a copy keeps its type. */
+private final Map<Value, byte[]> wrappersByOperand = new IdentityHashMap<>();
 
   private record JsonStructure(byte[] text, ValueMapping mapping) implements Structure {
     @Override
@@ -64,7 +70,8 @@ final class DocumentScope implements Scope {
       return path.isEmpty() ? Value.NULL : null;
     }
     return switch (text[0]) {
-      case '{', '[' -> new JsonStructure(text, mapping);
+      case '{' -> readObject(text);
+case '[' -> new JsonStructure(text, mapping);
       case '"' -> Value.of(StringDecoder.decodeString(text, 0));
       case 't', 'f' -> Value.of(text[0] == 't');
       case 'n' -> Value.NULL;
@@ -72,18 +79,30 @@ final class DocumentScope implements Scope {
     };
   }
 
-  /** Returns the compact JSON text of an expression's result. */
-  static byte[] encodeOperand(Object operand) throws EvaluationException {
-    if (operand instanceof JsonStructure structure) {
-      return structure.text;
-    }
+  /** A number or date in a wrapper of Extended JSON is a scalar, as it is in an index. */
+private Object readObject(byte[] text) throws EvaluationException {
+  Value scalar = WrappedOperands.parseWrapper(text, mapping);
+  if (scalar == null) {
+    return new JsonStructure(text, mapping);
+  }
+  wrappersByOperand.put(scalar, text);
+  return scalar;
+}
+
+/** Returns the compact JSON text of an expression's result. */
+byte[] encodeOperand(Object operand) throws EvaluationException {
+  if (operand instanceof JsonStructure structure) { return structure.text; }
+  byte[] wrapper = wrappersByOperand.get((Value) operand);
+  if (wrapper != null) {
+    return wrapper;
+  }
     String json =
         switch ((Value) operand) {
           case Value.Null _ -> "null";
           case Value.Bool(boolean flag) -> Boolean.toString(flag);
           case Value.Int64(long number) -> Long.toString(number);
           case Value.Float64(double number) -> Double.toString(number);
-          case Value.Decimal decimal -> decimal.format();
+          case Value.Decimal decimal -> formatDecimal(decimal);
           case Value.Text(String text) -> quoteText(text);
           case Value.Bytes(byte[] bytes) -> quoteText(Base64.getEncoder().encodeToString(bytes));
           case Value.Timestamp(Instant time) -> quoteText(time.toString());
@@ -93,7 +112,13 @@ final class DocumentScope implements Scope {
     return json.getBytes(UTF_8);
   }
 
-  private static String quoteText(String text) throws EvaluationException {
+  /** Returns text that is not read back as an int64, whose division would truncate. */
+private static String formatDecimal(Value.Decimal decimal) {
+  String text = decimal.format();
+  return Operands.parseNumber(text) instanceof Value.Int64 ? text + ".0" : text;
+}
+
+private static String quoteText(String text) throws EvaluationException {
     if (!Limits.isWellFormed(text)) {
       throw new EvaluationException(
           ErrorCode.TYPE_MISMATCH, "the result has an unpaired surrogate");
@@ -101,7 +126,7 @@ final class DocumentScope implements Scope {
     return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"';
   }
 
-  private static Value parseNumber(String text) throws EvaluationException {
+  static Value parseNumber(String text) throws EvaluationException {
     Value number = Operands.parseNumber(text);
     if (number == null) {
       throw new EvaluationException(ErrorCode.BOUND_VIOLATED, "a stored number is out of range");

@@ -1,5 +1,7 @@
 package io.twofold.document.participant;
 
+import io.twofold.model.ErrorCode;
+
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.Patch;
 import io.twofold.document.store.PatchValidator;
@@ -28,7 +30,7 @@ final class PatchValidation {
     CommandView command = new CommandView();
     CommandCursor commands = new CommandCursor().moveTo(branch.getCommands());
     for (commands.rewind(); commands.index() < branch.getCommands().index(); commands.advance()) {
-      if (command.wrap(commands.bytes()).isWrite()) {
+      if (command.wrap(commands.bytes()).changesDocument()) {
         writeIndexes
             .computeIfAbsent(command.copyKey(), _ -> new ArrayList<>(1))
             .add(commands.operationIndex());
@@ -38,7 +40,16 @@ final class PatchValidation {
 
   /** Passes the first rejection, or null, to {@code callback} unless the attempt ends before. */
   void run(List<DocumentHold> holds, Consumer<@Nullable TransactionError> callback) {
-    Countdown.runAll(
+    for (DocumentHold hold : holds) {
+  String refusal =
+      writeIndexes.containsKey(hold.key) ? validator.findWriteRefusal(hold.key, hold.getDraft()) : null;
+  if (refusal != null) {
+    String message = branch.participant.describeKey(hold.key) + " cannot be written: " + refusal;
+    branch.refuse(new TransactionError(ErrorCode.UNAVAILABLE, message));
+    return;
+  }
+}
+Countdown.runAll(
         holds,
         this::validateDraft,
         () -> {

@@ -92,9 +92,8 @@ record RuleWrite(ByteKey key, @Nullable BoundExpression condition, Change change
     DocumentRead.Callback onRead =
         (hold, body) -> {
           int inputBytes = commandBytes + (body == null ? 0 : body.length);
-          Evaluator evaluator =
-              new Evaluator(
-                  new DocumentScope(body, ValueMapping.of(branch.participant.store())),
+          DocumentScope scope = new DocumentScope(body, ValueMapping.of(branch.participant.store()));
+Evaluator evaluator = new Evaluator(scope,
                   BASE_EXAMINED_BYTES + EXAMINED_BYTES_PER_INPUT_BYTE * inputBytes);
           branch
               .participant
@@ -102,7 +101,7 @@ record RuleWrite(ByteKey key, @Nullable BoundExpression condition, Change change
               .examineValue(
                   branch,
                   inputBytes,
-                  () -> evaluateRules(evaluator, body != null),
+                  () -> evaluateRules(evaluator, scope, body != null),
                   resolution -> {
                     branch.addExaminedBytes(inputBytes + evaluator.getExaminedBytes());
                     callback.accept(hold, resolution);
@@ -111,7 +110,7 @@ record RuleWrite(ByteKey key, @Nullable BoundExpression condition, Change change
     new DocumentRead(branch, key, path(), isExclusive(), onRead).run();
   }
 
-  private Resolution evaluateRules(Evaluator evaluator, boolean exists) {
+  private Resolution evaluateRules(Evaluator evaluator, DocumentScope scope, boolean exists) {
     Precondition precondition =
         switch (change) {
           case PlainChange(byte[] command) ->
@@ -125,16 +124,16 @@ record RuleWrite(ByteKey key, @Nullable BoundExpression condition, Change change
       evaluator.requireCondition(condition);
       return switch (change) {
         case PlainChange(byte[] command) -> new Accepted(command, CommandResults.EMPTY);
-        case ComputedChange computed -> computeWrite(computed, evaluator);
+        case ComputedChange computed -> computeWrite(computed, evaluator, scope);
       };
     } catch (EvaluationException e) {
       return new Rejected(e.getCode(), "cannot be changed: " + e.getMessage());
     }
   }
 
-  private Accepted computeWrite(ComputedChange computed, Evaluator evaluator)
+  private Accepted computeWrite(ComputedChange computed, Evaluator evaluator, DocumentScope scope)
       throws EvaluationException {
-    byte[] value = DocumentScope.encodeOperand(evaluator.evaluateExpression(computed.expression));
+    byte[] value = scope.encodeOperand(evaluator.evaluateExpression(computed.expression));
     try {
       JsonValidator.validate(
           value, 0, value.length, JsonPointers.validate(computed.path), new ByteWriter());

@@ -1,5 +1,7 @@
 package io.twofold.document.participant;
 
+import io.twofold.document.json.ValueMapping;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -29,7 +31,7 @@ final class ScanBinder {
   private ScanBinder() {}
 
   static void bind(
-      Operation.DocumentScan scan, Catalog catalog, int maxPageBytes, BoundOperation bound) {
+      Operation.DocumentScan scan, Catalog catalog, int maxPageBytes, ValueMapping mapping, BoundOperation bound) {
     Catalog.DocumentCollection collection = catalog.getCollection(scan.collection());
     int limit = ScanPage.bindLimit(scan.limit(), DocumentBinder::createError);
     JsonPointers.validate(scan.path());
@@ -37,7 +39,7 @@ final class ScanBinder {
     ScanRange range =
         index == null
             ? ScanRange.bindKeys(scan, collection.id())
-            : ScanRange.bindIndex(requireNonNull(scan.index()), index);
+            : ScanRange.bindIndex(requireNonNull(scan.index()), index, mapping);
     ByteKey fromKey = range.fromKey();
     ByteKey toKey = range.toKey();
     if (scan.cursor() != null) {

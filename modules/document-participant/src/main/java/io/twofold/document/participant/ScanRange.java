@@ -1,5 +1,7 @@
 package io.twofold.document.participant;
 
+import io.twofold.document.json.ValueMapping;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twofold.document.store.DocumentKeys;
@@ -36,14 +38,14 @@ record ScanRange(ByteKey fromKey, ByteKey toKey, byte @Nullable [] valueKey) {
     return new ScanRange(fromKey, Collections.max(List.of(fromKey, toKey)), null);
   }
 
-  static ScanRange bindIndex(Operation.DocumentIndexRange range, DocumentIndex index) {
+  static ScanRange bindIndex(Operation.DocumentIndexRange range, DocumentIndex index, ValueMapping mapping) {
     List<String> paths = index.getPaths();
-    ByteWriter values = appendValues(new ByteWriter(), paths, "key", range.key());
+    ByteWriter values = appendValues(new ByteWriter(), paths, "key", range.key(), mapping);
     List<String> otherPaths = paths.subList(range.key().size(), paths.size());
     ByteWriter fromValues =
-        appendValues(new ByteWriter().writeRaw(values), otherPaths, "from", range.from());
+        appendValues(new ByteWriter().writeRaw(values), otherPaths, "from", range.from(), mapping);
     ByteWriter toValues =
-        appendValues(new ByteWriter().writeRaw(values), otherPaths, "to", range.to());
+        appendValues(new ByteWriter().writeRaw(values), otherPaths, "to", range.to(), mapping);
     if (otherPaths.isEmpty()) {
       return ofValue(EntryKeys.toValueKey(index.getPrefix(), values));
     }
@@ -61,7 +63,7 @@ record ScanRange(ByteKey fromKey, ByteKey toKey, byte @Nullable [] valueKey) {
 
   /** Appends {@code values}, which must be those of the first of {@code paths}. */
   private static ByteWriter appendValues(
-      ByteWriter writer, List<String> paths, String fieldName, Map<String, String> values) {
+      ByteWriter writer, List<String> paths, String fieldName, Map<String, String> values, ValueMapping mapping) {
     for (int position = 0; position < values.size(); position++) {
       String json = position < paths.size() ? values.get(paths.get(position)) : null;
       if (json == null) {
@@ -69,7 +71,8 @@ record ScanRange(ByteKey fromKey, ByteKey toKey, byte @Nullable [] valueKey) {
             "%s must have the first of the index's paths %s".formatted(fieldName, paths));
       }
       byte[] text = DocumentFilter.compactValue(json, fieldName, new ByteWriter());
-      if (!ScalarCodec.tryEncodeScalar(text, writer)) {
+      // Entries have the spelling that the store reads back.
+if (!ScalarCodec.tryEncodeScalar(mapping.normalizeIfStorable(text), writer)) {
         throw DocumentBinder.createError(
             "%s has an object or array at path '%s', expected a scalar"
                 .formatted(fieldName, paths.get(position)));

@@ -153,8 +153,7 @@ final class UniqueProbes {
     CommandView command = new CommandView();
     CommandCursor commands = new CommandCursor().moveTo(branch.getCommands());
     for (commands.rewind(); commands.hasCommand(); commands.advance()) {
-      if (command.wrap(commands.bytes()).isWrite()
-          || DocumentCommand.decode(commands.bytes()) instanceof RuleWrite) {
+      if (command.wrap(commands.bytes()).changesDocument()) {
         operationIndexes.put(command.copyKey(), commands.operationIndex());
       }
     }

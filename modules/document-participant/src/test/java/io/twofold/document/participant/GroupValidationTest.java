@@ -1,5 +1,9 @@
 package io.twofold.document.participant;
 
+import java.util.Map;
+import io.twofold.transaction.ParticipantRequest;
+import io.twofold.model.TransactionError;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
@@ -102,7 +106,24 @@ final class GroupValidationTest extends ParticipantFixture {
     assertSoftly(softly -> softly.assertThat(vote.rejection()).isNotNull());
   }
 
-  private Executed prepareGroup(Operation.DocumentOperation... members) {
+  @Test
+void unstorableWriteIsRejectedWithAConditionOrAnExpression() {
+  for (Operation.DocumentOperation write :
+      List.of(
+          new Operation.DocumentConditionalWrite(put("a", UNSTORABLE_JSON), Map.of(), "document == null"),
+          new Operation.DocumentExpressionSet(TRIPS, "b", "/v", "'unstor' + 'able'", true, Map.of(), null))) {
+    Executed vote = prepare(put("valid", "1"), write);
+    assertThat(vote.rejection()).extracting(TransactionError::code, TransactionError::operationIndex).containsExactly(ErrorCode.TYPE_MISMATCH, 1);
+    send(new ParticipantRequest.Abort(vote.attempt()));
+
+    vote = prepareGroup(put("valid", "1"), write, put(write.key(), "2"));
+    assertThat(MemberIndex.decodeMember(vote.rejection().operationIndex())).isOne();
+    send(new ParticipantRequest.Abort(vote.attempt()));
+  }
+  assertThat(store.countIntents()).isZero();
+}
+
+private Executed prepareGroup(Operation.DocumentOperation... members) {
     return call(createGroupRequest(members), Executed.class);
   }
 }

@@ -70,6 +70,8 @@ abstract class ParticipantFixture {
   /** The node of the participant to which requests go. */
   int participantNodeId;
 
+DocumentParticipant participant;
+
   private final EventLoop coordinatorLoop = world.addNode(COORDINATOR_NODE_ID, _ -> {}).loop();
   private long nextSequence;
 
@@ -90,8 +92,7 @@ abstract class ParticipantFixture {
     participantNodeId = world.nodes().size();
     world.addNode(
         participantNodeId,
-        runtime ->
-            DocumentParticipant.start(
+        runtime -> participant = DocumentParticipant.start(
                 runtime.loops().getFirst(),
                 SHARD,
                 runtime.nodeId(),

@@ -1,4 +1,5 @@
 package io.twofold.document.external;
+import java.util.SequencedSet;
 
 import static io.twofold.document.external.DocumentDatabase.NO_RECORD;
 import static io.twofold.document.store.DocumentStore.NO_ATTACHMENT;
@@ -37,7 +38,12 @@ final class ChangeFlusher {
   private final UnflushedChanges changes;
   private final Set<ByteKey> flushingKeys = new HashSet<>();
   private Set<ByteKey> dueKeys = new LinkedHashSet<>();
-  private long durableVersion;
+  
+/** The unstorable documents that wait for their next attempt, in its order. */
+private final SequencedSet<ByteKey> retryKeys = new LinkedHashSet<>();
+
+private boolean isRetryScheduled;
+private long durableVersion;
 
   /** The changes that have become due since the last {@link #flushDueKeys}. */
   private int newChangeCount;
@@ -96,20 +102,10 @@ final class ChangeFlusher {
       finish(key, version, Outcome.DURABLE);
     } else if (state.version() >= version) {
       session.confirmReads(outcome -> finish(key, version, outcome));
-    } else if (!due.getLast().result().outline().exists()) {
-      store.absentVersions.raise(key, version);
-      if (state.version() == NO_RECORD) {
-        finish(key, version, Outcome.DURABLE);
-      } else {
-        session.write(
-            new Write(key, state.version(), NO_RECORD, null),
-            RecordState.of(StoredDocument.MISSING),
-            outcome -> finish(key, version, outcome));
-      }
-    } else if (edits.isEmpty() && state.version() == NO_RECORD) {
-      // The record is gone, and only an attachment has changed.
-      finish(key, version, Outcome.DURABLE);
-    } else if (edits.isEmpty()) {
+    } else if (edits.isEmpty() ? !state.outline().exists() : edits.getLast() instanceof Edit.Delete) {
+  // The outline of a change cannot decide this, since it may predate an accepted foreign write.
+  deleteRecord(key, state, version);
+} else if (edits.isEmpty()) {
       write(key, state, version, null, state.outline(), WriteTimes.NONE);
     } else {
       StoredDocument document =
@@ -121,7 +117,8 @@ final class ChangeFlusher {
           () -> PatchPlan.compute(store.database, state, document, edits),
           plan -> {
             switch (plan) {
-              case PatchPlan.Ready ready ->
+              case PatchPlan.Ready ready when !ready.outline().exists() -> deleteRecord(key, state, version);
+case PatchPlan.Ready ready ->
                   write(
                       key,
                       state,
@@ -130,7 +127,11 @@ final class ChangeFlusher {
                       ready.outline(),
                       edits.getLast().resolveWriteTimeMs(requireNonNull(writeTimesByKey.get(key))));
               case PatchPlan.NeedsBody _ -> session.read(key, true, read -> flush(key, read, true));
-              case PatchPlan.Invalid(EditException cause, int _) -> {
+              case PatchPlan.Unstorable(EditException cause, _, _) -> {
+  store.problems.recordUnstorable(key, String.valueOf(cause.getMessage()));
+  finish(key, version, Outcome.UNSTORABLE);
+}
+case PatchPlan.Invalid(EditException cause, int _) -> {
                 store.problems.recordWriteFailure(key, String.valueOf(cause.getMessage()));
                 finish(key, version, Outcome.REJECTED);
               }
@@ -139,7 +140,19 @@ final class ChangeFlusher {
     }
   }
 
-  private void write(
+  private void deleteRecord(ByteKey key, RecordState state, long version) {
+  store.absentVersions.raise(key, version);
+  if (state.version() == NO_RECORD) {
+    finish(key, version, Outcome.DURABLE);
+  } else {
+    session.write(
+        new Write(key, state.version(), NO_RECORD, null),
+        RecordState.of(StoredDocument.MISSING),
+        outcome -> finish(key, version, outcome));
+  }
+}
+
+private void write(
       ByteKey key,
       RecordState state,
       long version,
@@ -160,13 +173,40 @@ final class ChangeFlusher {
     }
     flushingKeys.remove(key);
     if (outcome == Outcome.DURABLE) {
-      store.problems.recordWriteSuccess(key);
+      if (store.problems.isUnstorable(key)) {
+  // The cause may have been that of the other documents too.
+  retryKeys.remove(key);
+  retryNextKey();
+}
+store.problems.recordWriteSuccess(key);
       changes.removeFlushed(key, version);
       if (changes.get(key).isEmpty()) {
-        writeTimesByKey.remove(key);
-      }
-    } else {
+        writeTimesByKey.remove(key); } } else if (outcome == Outcome.UNSTORABLE) {
+  changes.removeSuperseded(key, version);
+  retryKeys.add(key);
+  scheduleRetry();
+} else {
       scheduleFlush(key);
     }
   }
+
+private void scheduleRetry() {
+  if (!isRetryScheduled && !retryKeys.isEmpty()) {
+    isRetryScheduled = true;
+    store.loop.schedule(
+        DataProblems.RETRY_DELAY_MS,
+        () -> {
+          isRetryScheduled = false;
+          retryNextKey();
+          scheduleRetry();
+        });
+  }
+}
+
+private void retryNextKey() {
+  if (!retryKeys.isEmpty()) {
+    dueKeys.add(retryKeys.removeFirst());
+    store.writeBehind.requestPromptFlush();
+  }
+}
 }

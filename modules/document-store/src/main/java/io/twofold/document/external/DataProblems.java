@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * What a reachable database cannot do for a shard. A problem stops new work on its collection,
  * which also limits the number of problems. That of a document ends when its call, which is
  * repeated, succeeds.
+ *
+ * <p>An <em>unstorable</em> document stops nothing else. The database refuses its committed
+ * content, so the shard serves that from its log until a write replaces it or the cause is removed.
  */
 final class DataProblems {
   static final long RETRY_DELAY_MS = 1_000;
@@ -22,7 +25,9 @@ final class DataProblems {
   private final NavigableMap<ByteKey, String> readFailures = new TreeMap<>();
   private final NavigableMap<ByteKey, String> writeFailures = new TreeMap<>();
 
-  /** By the lowest possible key of each collection. */
+  private final NavigableMap<ByteKey, String> unstorableDocuments = new TreeMap<>();
+
+/** By the lowest possible key of each collection. */
   private final NavigableMap<ByteKey, String> foreignWrites = new TreeMap<>();
 
   /** Has {@link #foreignWrites} and the collections that are resuming, by id. */
@@ -54,16 +59,46 @@ final class DataProblems {
   }
 
   void recordWriteSuccess(ByteKey key) {
-    writeFailures.remove(key);
-  }
+  writeFailures.remove(key);
+  unstorableDocuments.remove(key);
+}
+
+void recordUnstorable(ByteKey key, String cause) {
+  writeFailures.remove(key);
+  unstorableDocuments.put(
+      key,
+      "cannot write a commit to %s, which the shard keeps until it is replaced or deleted, or the cause is removed: %s"
+          .formatted(describeDocument(key), cause));
+}
+
+boolean isUnstorable(ByteKey key) {
+  return !unstorableDocuments.isEmpty() && unstorableDocuments.containsKey(key);
+}
+
+/** Returns the problem of each unstorable document in {@code key}'s collection. */
+Map<ByteKey, String> mapUnstorable(ByteKey key) {
+  return unstorableDocuments.isEmpty()
+      ? Map.of()
+      : unstorableDocuments.subMap(
+          DocumentKeys.encode(DocumentKeys.getCollectionId(key), ""), DocumentKeys.getCollectionEnd(key));
+}
+
+/** Returns the problem of any unstorable document, or null. */
+@Nullable String findAnyUnstorable() {
+  return unstorableDocuments.isEmpty() ? null : unstorableDocuments.firstEntry().getValue();
+}
+
+/** Returns whether the changes of {@code key} wait for an operator or a repairing write. */
+boolean isHeldBack(ByteKey key) {
+  return isUnstorable(key) || hasForeignWrite(key) || findInCollection(writeFailures, key) != null;
+}
 
   /**
    * Replaces the foreign writes, forgets dropped collections, and returns whether the former
    * differ.
    */
   boolean updateForeignWrites(Map<Integer, String> problemsByCollectionId) {
-    Stream.of(readFailures, writeFailures)
-        .forEach(
+    Stream.of(readFailures, writeFailures, unstorableDocuments).forEach(
             failures ->
                 failures
                     .keySet()

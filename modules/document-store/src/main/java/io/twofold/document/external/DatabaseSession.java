@@ -52,8 +52,10 @@ final class DatabaseSession {
     /** A write may or may not have been applied. Reads before a confirmation prove nothing. */
     UNKNOWN,
     /** A write was not applied, and would not be if it were repeated at once. */
-    REJECTED
-  }
+    REJECTED,
+
+/** As {@link #REJECTED}, but the cause is the content of that document alone. */
+UNSTORABLE }
 
   private record QueuedWrite(Write write, RecordState result, Consumer<Outcome> callback) {
     int countBytes() {
@@ -76,7 +78,14 @@ final class DatabaseSession {
   private final BatchSizer batchSizer;
   final ReadQueue reads;
   private final Deque<QueuedWrite> writes = new ArrayDeque<>();
-  private List<Consumer<Outcome>> confirmations = new ArrayList<>();
+  
+/** Writes of unstorable documents. Each is a batch of its own, so that it fails no other. */
+private final Deque<QueuedWrite> retries = new ArrayDeque<>();
+
+/** Whether the last batch was one of {@link #retries}, which take turns with the others. */
+private boolean hasSentRetry;
+
+private List<Consumer<Outcome>> confirmations = new ArrayList<>();
   private List<QueuedWrite> sentWrites = List.of();
   private long lastVersion;
   private long snapshotTime = DatabaseView.NOT_READY;
@@ -130,8 +139,7 @@ final class DatabaseSession {
         () -> {
           // Writes that wait for a permit will raise the fence, and the database is saturated.
           if (confirmations.isEmpty()
-              && writes.isEmpty()
-              && loop.nowMs() - lastWriteMs >= HEARTBEAT_INTERVAL_MS / 2) {
+              && !hasQueuedWrites() && loop.nowMs() - lastWriteMs >= HEARTBEAT_INTERVAL_MS / 2) {
             confirmReads(_ -> {});
           }
         });
@@ -149,7 +157,8 @@ final class DatabaseSession {
 
   /** Sends a write, after which the record has the state {@code result}. */
   void write(Write write, RecordState result, Consumer<Outcome> callback) {
-    writes.add(new QueuedWrite(write, result, callback));
+    boolean isRetry = write.version() != DocumentDatabase.NO_RECORD && problems.isUnstorable(write.key());
+(isRetry ? retries : writes).add(new QueuedWrite(write, result, callback));
     scheduleCalls();
   }
 
@@ -175,8 +184,11 @@ final class DatabaseSession {
 
   /** Returns whether no write is queued, running or in doubt. */
   boolean areWritesConfirmed() {
-    return isVerified && writes.isEmpty() && sentWrites.isEmpty();
-  }
+    return isVerified && !hasQueuedWrites() && sentWrites.isEmpty(); }
+
+private boolean hasQueuedWrites() {
+  return !writes.isEmpty() || !retries.isEmpty();
+}
 
   boolean hasRaisedFence() {
     return snapshotTime != DatabaseView.NOT_READY;
@@ -247,7 +259,7 @@ final class DatabaseSession {
       return;
     }
     boolean hasWaitingWrite =
-        !isWriting && (!writes.isEmpty() || !confirmations.isEmpty() || hasNewCatalog());
+        !isWriting && (hasQueuedWrites() || !confirmations.isEmpty() || hasNewCatalog());
     if (hasWaitingWrite && !reader.blocksWrites() && tryStartBatch()) {
       isWriting = true;
       int generation = calls.getGeneration();
@@ -265,7 +277,7 @@ final class DatabaseSession {
    * The fence alone needs no permit. Writes without one wait for a later {@link #scheduleCalls}.
    */
   private boolean tryStartBatch() {
-    hasPermit = !writes.isEmpty() && permit.tryAcquire(loop.nowMs());
+    hasPermit = hasQueuedWrites() && permit.tryAcquire(loop.nowMs());
     return hasPermit || !confirmations.isEmpty() || hasNewCatalog();
   }
 
@@ -316,8 +328,7 @@ final class DatabaseSession {
               onWritten(newFence, time, confirmationCount);
             }
             case WriteResult.Fenced _ -> restart();
-            case WriteResult.Rejected(Write write, String problem) ->
-                onRejected(write.key(), problem);
+            case WriteResult.Rejected rejection -> onRejected(rejection);
           }
         },
         problem -> {
@@ -326,14 +337,20 @@ final class DatabaseSession {
         });
   }
 
-  /** Sends the batch again without the write to {@code key}. */
-  private void onRejected(ByteKey key, String problem) {
-    problems.recordWriteFailure(key, problem);
+  /** Sends the batch again without the rejected write. */
+private void onRejected(WriteResult.Rejected rejection) {
+  ByteKey key = rejection.write().key();
+  if (rejection.isUnstorable()) {
+    problems.recordUnstorable(key, rejection.problem());
+    // A rejected batch postpones the heartbeat, but does not advance the snapshot time.
+    confirmations.add(_ -> {});
+  } else {
+    problems.recordWriteFailure(key, rejection.problem());
+  }
     cache.invalidate(key);
     for (QueuedWrite queued : sentWrites.reversed()) {
       if (queued.write.key().equals(key)) {
-        queued.callback.accept(Outcome.REJECTED);
-      } else {
+        queued.callback.accept(rejection.isUnstorable() ? Outcome.UNSTORABLE : Outcome.REJECTED); } else {
         writes.addFirst(queued);
       }
     }
@@ -345,20 +362,23 @@ final class DatabaseSession {
   }
 
   private List<QueuedWrite> takeBatch() {
-    List<QueuedWrite> batch = new ArrayList<>();
-    long byteCount = 0;
-    while (!writes.isEmpty() && batch.size() < batchSizer.getLimit()) {
-      if (problems.hasForeignWrite(writes.element().write.key())) {
-        writes.remove().callback.accept(Outcome.REJECTED);
-        continue;
-      }
-      byteCount += writes.element().countBytes();
-      if (byteCount > MAX_BATCH_BYTES && !batch.isEmpty()) {
-        break;
-      }
-      batch.add(writes.remove());
-    }
-    return batch;
+    hasSentRetry = !hasSentRetry && !retries.isEmpty();
+Deque<QueuedWrite> queue = hasSentRetry ? retries : writes;
+int maxCount = hasSentRetry ? 1 : batchSizer.getLimit();
+List<QueuedWrite> batch = new ArrayList<>();
+long byteCount = 0;
+while (!queue.isEmpty() && batch.size() < maxCount) {
+  if (problems.hasForeignWrite(queue.element().write.key())) {
+    queue.remove().callback.accept(Outcome.REJECTED);
+    continue;
+  }
+  byteCount += queue.element().countBytes();
+  if (byteCount > MAX_BATCH_BYTES && !batch.isEmpty()) {
+    break;
+  }
+  batch.add(queue.remove());
+}
+return batch;
   }
 
   /** A foreign write that was reported since {@code generation} may be newer than the batch. */

@@ -120,7 +120,8 @@ record DatabaseView(
     byte[] secondKey = DocumentFormat.toRecordKey(keyspace, DocumentKeys.getSuccessor(fromKey));
     DocumentDatabase source =
         query.minTimeoutMs() == 0 ? database : database.withMinReadTimeout(query.minTimeoutMs());
-    boolean isSingleKey = Arrays.equals(secondKey, toKey);
+    // Only a get names a valid key of this shard. A scan of one key's range reaches every shard.
+boolean isSingleKey = query.maxCount() == 1 && Arrays.equals(secondKey, toKey);
     return (isSingleKey
             ? CompletableFuture.completedFuture(List.of(fromKey))
             : listKeys(

@@ -95,10 +95,16 @@ public interface DocumentDatabase {
     record Fenced() implements WriteResult {}
 
     /**
-     * The database refuses {@code write}, lacks its expected version, or has a foreign write to its
-     * collection.
-     */
-    record Rejected(Write write, String problem) implements WriteResult {}
+ * The database refuses {@code write}, lacks its expected version, or has a foreign write to its
+ * collection.
+ *
+ * @param isUnstorable whether the record is intact, and only its new content is refused
+ */
+record Rejected(Write write, String problem, boolean isUnstorable) implements WriteResult {
+  public Rejected(Write write, String problem) {
+    this(write, problem, false);
+  }
+}
   }
 
   /**
@@ -170,7 +176,15 @@ public interface DocumentDatabase {
     return this;
   }
 
-  /** Reads the fence linearizably. */
+  /**
+ * Returns this shard for a view. Its reads report each foreign write whose collection has not
+ * resumed by now, also after it has: the view's indexes and catalog predate that acceptance.
+ */
+default DocumentDatabase withPresentAcceptances() {
+  return this;
+}
+
+/** Reads the fence linearizably. */
   CompletableFuture<Long> readFence(Catalog catalog);
 
   /** Gives a shard without a fence the inherited one, if its parent has durably reached that. */
@@ -193,7 +207,7 @@ public interface DocumentDatabase {
    * its id. A change since {@link #readFence} is in at least one result, even if an operator has
    * accepted it.
    *
-   * @param drainedIds the collections of the previous result in which the shard has no intent. The
+   * @param drainedIds the collections of the previous result in which the shard has no intent and nothing to flush. The
    *     caller must have raised its fence since that result.
    */
   CompletableFuture<ForeignWrites> findForeignWrites(Catalog catalog, Set<Integer> drainedIds);

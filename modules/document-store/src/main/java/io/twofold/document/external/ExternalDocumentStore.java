@@ -1,5 +1,10 @@
 package io.twofold.document.external;
 
+import java.util.function.BiConsumer;
+import io.twofold.document.json.Draft;
+import io.twofold.runtime.InternalLimit;
+import java.util.Map;
+
 import static io.twofold.document.external.DocumentDatabase.NO_RECORD;
 import static java.util.Objects.requireNonNull;
 
@@ -66,7 +71,13 @@ public final class ExternalDocumentStore
   private static final long REPORT_INTERVAL_MS = 250;
   private static final long FENCE_POLL_INTERVAL_MS = 10;
 
-  final ReplicatedStore log;
+  /** Past either limit, a collection's unstorable documents admit only the writes that repair it. */
+private static final InternalLimit MAX_UNSTORABLE_CHANGE_COUNT =
+    new InternalLimit("unstorable_change_count", 64, 2);
+
+private static final long MAX_UNSTORABLE_BYTES = 4 << 20;
+
+final ReplicatedStore log;
   final EventLoop loop;
   final DocumentDatabase database;
   final WriteBehind writeBehind;
@@ -216,8 +227,7 @@ public final class ExternalDocumentStore
       byte[] attachment,
       IndexUpdate indexUpdate,
       LongConsumer callback) {
-    Consumer<PatchPlan.@Nullable Ready> compareAndLog =
-        ready ->
+    BiConsumer<List<Edit>, @Nullable Outline> compareAndLog = (edits, newOutline) ->
             read(
                 key,
                 false,
@@ -227,8 +237,7 @@ public final class ExternalDocumentStore
                   if (current.version() == expectedVersion
                       && entries.admitsWrite(key, attachment, indexUpdate)) {
                     entries.applyUpdate(indexUpdate);
-                    Outline outline = ready != null ? ready.outline() : current.outline();
-                    List<Edit> edits = ready != null ? ready.edits() : List.of();
+                    Outline outline = newOutline != null ? newOutline : current.outline();
                     Document result =
                         new Document(session.issueVersion(), attachment, outline, null);
                     logChange(new Change(key, edits, result), callback);
@@ -237,7 +246,7 @@ public final class ExternalDocumentStore
                   }
                 });
     if (patch.editCount() == 0) {
-      compareAndLog.accept(null);
+      compareAndLog.accept(List.of(), null);
       return;
     }
     planner.planPatch(
@@ -249,7 +258,11 @@ public final class ExternalDocumentStore
         () -> true,
         (state, plan) -> {
           if (plan instanceof PatchPlan.Ready ready) {
-            compareAndLog.accept(ready);
+            compareAndLog.accept(ready.edits(), ready.outline());
+} else if (plan instanceof PatchPlan.Unstorable(_, Outline outline, List<Edit> edits)
+    && describe(key, state).hasAttachment()) {
+  // An earlier release has voted for it without validation. Its flush reports the problem.
+  compareAndLog.accept(edits, outline);
           } else if (plan instanceof PatchPlan.Invalid(var cause, int _)
               && describe(key, state).hasAttachment()) {
             // The patch was validated before the vote (R9), so another program has changed the
@@ -290,7 +303,25 @@ public final class ExternalDocumentStore
     planner.findViolation(key, version, patch, purpose, isNeeded, callback);
   }
 
-  /** Runs {@code task} once this leader's start has succeeded, failed or begun a restore. */
+  @Override
+public @Nullable String findWriteRefusal(ByteKey key, Draft draft) {
+  if (!draft.exists() || (!draft.dependsOnOriginal() && problems.isUnstorable(key))) {
+    return null;
+  }
+  int changeCount = 0;
+  long byteCount = 0;
+  for (Map.Entry<ByteKey, String> unstorable : problems.mapUnstorable(key).entrySet()) {
+    for (Change change : changes.get(unstorable.getKey())) {
+      byteCount += Edit.estimateSize(change.patch());
+      if (++changeCount >= loop.getLimit(MAX_UNSTORABLE_CHANGE_COUNT) || byteCount >= MAX_UNSTORABLE_BYTES) {
+        return database.getName() + ": " + unstorable.getValue();
+      }
+    }
+  }
+  return null;
+}
+
+/** Runs {@code task} once this leader's start has succeeded, failed or begun a restore. */
   public void whenConnectedOrFailed(Runnable task) {
     if (writeBehind.getStartDelay() == Delay.LEADER_START && health.findProblem() == null) {
       loop.schedule(FENCE_POLL_INTERVAL_MS, () -> whenConnectedOrFailed(task));
@@ -309,9 +340,7 @@ public final class ExternalDocumentStore
     unflushed.keySet().removeIf(this::isDropped);
     DatabaseView documents =
         new DatabaseView(
-            replicaLoop,
-            database,
-            collections.getCatalog(),
+            replicaLoop, database.withPresentAcceptances(), collections.getCatalog(),
             session.getFence(),
             writeBehind.isReady() ? session.getSnapshotTime() : DatabaseView.NOT_READY,
             unflushed);
@@ -391,8 +420,7 @@ public final class ExternalDocumentStore
                 stamps.stream()
                     .map(
                         stamp ->
-                            changes.get(stamp.key()).isEmpty()
-                                ? stamp
+                            changes.get(stamp.key()).isEmpty() && problems.find(stamp.key()) == null ? stamp
                                 : WriteTimeScan.createPendingStamp(stamp.key()))
                     .toList()),
         _ -> {});
@@ -434,16 +462,18 @@ public final class ExternalDocumentStore
     if (!writeBehind.isReady() || !session.hasRaisedFence() || scanner.mayHaveStoredAttachments()) {
       return "its leader is starting";
     }
-    return changes.hasChange(check.storeId())
-        ? Objects.requireNonNullElse(
-            findOutage(DocumentKeys.encode(check.storeId(), "")),
-            "a write is prepared or unflushed")
-        : null;
+    ByteKey firstKey = DocumentKeys.encode(check.storeId(), "");
+return changes.hasChange(check.storeId())
+    ? Objects.requireNonNullElse(
+        findOutage(firstKey),
+        problems.mapUnstorable(firstKey).values().stream().findFirst().orElse("a write is prepared or unflushed"))
+    : null;
   }
 
-  private boolean isDrained(int collectionId) {
-    return writeBehind.isReady() && !changes.hasAttachment(collectionId);
-  }
+  /** The outline of an unflushed change may describe the state before a foreign write. */
+private boolean isDrained(int collectionId) {
+  return writeBehind.isReady() && !changes.hasPendingChange(collectionId, key -> !problems.isUnstorable(key));
+}
 
   @Override
   public void startFlush() {
@@ -453,6 +483,7 @@ public final class ExternalDocumentStore
   @Override
   public void pollDatabase() {
     changes.storeOldestTime();
+changes.measureHeldBack(problems::isHeldBack);
   }
 
   @Override
@@ -469,7 +500,11 @@ public final class ExternalDocumentStore
   public WriteBehind.@Nullable Problem findProblem() {
     String problem = restoreFailure != null ? restoreFailure : health.findProblem();
     problem = problem != null ? problem : problems.findAny();
-    Delay delay = restoreFailure == null && health.isCallSlow() ? Delay.SLOW_CALL : Delay.NONE;
+    String unstorable = problems.findAnyUnstorable();
+if (problem == null && unstorable != null && writeBehind.getStartDelay() == Delay.NONE) {
+  return new WriteBehind.Problem(unstorable, true, Delay.NONE);
+}
+Delay delay = restoreFailure == null && health.isCallSlow() ? Delay.SLOW_CALL : Delay.NONE;
     return problem == null ? null : new WriteBehind.Problem(problem, false, delay);
   }
 

@@ -35,7 +35,10 @@ sealed interface PatchPlan {
 
   record NeedsBody() implements PatchPlan {}
 
-  /** Up to {@code validCount} edits of the patch precede the failure. */
+  /** A patch that applies, but whose result the database cannot store. No vote has this plan. */
+record Unstorable(EditException cause, Outline outline, List<Edit> edits) implements PatchPlan {}
+
+/** Up to {@code validCount} edits of the patch precede the failure. */
   record Invalid(EditException cause, int validCount) implements PatchPlan {}
 
   /** Plans the flush of edits that are in the log. */
@@ -105,7 +108,12 @@ sealed interface PatchPlan {
       List<Edit> effectiveEdits = new ArrayList<>();
       Change.appendEdits(effectiveEdits, unflushed);
       Change.appendEdits(effectiveEdits, edits);
-      EncodedPatch encoded = database.encodePatch(effectiveEdits, state.storedSize(), document);
+      EncodedPatch encoded;
+try {
+  encoded = database.encodePatch(effectiveEdits, state.storedSize(), document);
+} catch (EditException e) {
+  return isVote ? new Invalid(e, validCount) : new Unstorable(e, draft.getOutline(), edits);
+}
       return encoded == null ? new NeedsBody() : new Ready(encoded, draft.getOutline(), edits);
     } catch (EditException e) {
       return new Invalid(e, validCount);
@@ -128,7 +136,7 @@ sealed interface PatchPlan {
     if (!(edit instanceof Edit.WithValue write)) {
       return edit;
     }
-    byte[] value = mapping.normalize(write.value());
+    byte[] value = isVote ? mapping.normalize(write.value()) : mapping.normalizeIfStorable(write.value());
     if (Arrays.equals(value, write.value())) {
       return edit;
     }

@@ -95,7 +95,7 @@ final class PatchPlanner {
         });
   }
 
-  /** Passes a plan that is ready or invalid to {@code onPlanned}. */
+  /** Passes a plan that does not need the body to {@code onPlanned}. */
   void planPatch(
       ByteKey key,
       long version,

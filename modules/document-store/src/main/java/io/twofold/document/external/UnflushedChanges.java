@@ -1,5 +1,7 @@
 package io.twofold.document.external;
 
+import java.util.function.Predicate;
+
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.json.Edit;
@@ -47,6 +49,11 @@ final class UnflushedChanges implements WriteBuffer {
   private long patchBytes;
   private long flushedCount;
 
+/** The part of the changes that no flush can remove for now, as of {@link #measureHeldBack}. */
+private int heldBackCount;
+
+private long heldBackBytes;
+
   UnflushedChanges(
       ReplicatedStore log, MemoryPlan memory, ByteBudget.Account account, ReadQueue reads) {
     this.reads = reads;
@@ -73,7 +80,7 @@ final class UnflushedChanges implements WriteBuffer {
         () -> {
           Comparator<Change> byVersion = Comparator.comparingLong(Change::version);
           changesByKey.values().forEach(changes -> changes.sort(byVersion));
-          inherited.holdUntilFlushed(() -> patchBytes);
+          inherited.holdUntilFlushed(this::getPatchBytes);
           isRecovered = true;
           onRecovered.run();
         });
@@ -114,18 +121,44 @@ final class UnflushedChanges implements WriteBuffer {
     }
   }
 
-  boolean hasAttachment(int collectionId) {
-    return changesByKey.values().stream()
-        .map(List::getLast)
-        .anyMatch(
-            last ->
-                last.result().hasAttachment()
-                    && DocumentKeys.getCollectionId(last.key()) == collectionId);
-  }
+  /** Removes the changes before the last one up to {@code version} that discards the body. */
+void removeSuperseded(ByteKey key, long version) {
+  get(key).reversed().stream()
+      .filter(change -> change.version() <= version && change.patch().stream().anyMatch(Edit::discardsBody))
+      .findFirst()
+      .ifPresent(change -> removeFlushed(key, change.version() - 1));
+}
 
-  long getPatchBytes() {
-    return patchBytes;
-  }
+/**
+ * Returns whether a collection has an attachment, or a change to a document for which {@code
+ * isFlushable} holds.
+ */
+boolean hasPendingChange(int collectionId, Predicate<ByteKey> isFlushable) {
+  return changesByKey.values().stream()
+      .map(List::getLast)
+      .anyMatch(
+          last ->
+              DocumentKeys.getCollectionId(last.key()) == collectionId
+                  && (last.result().hasAttachment() || isFlushable.test(last.key())));
+}
+
+/** Stops counting the changes of documents that are held back toward the limits of the others. */
+void measureHeldBack(Predicate<ByteKey> isHeldBack) {
+  heldBackCount = 0;
+  heldBackBytes = 0;
+  changesByKey.forEach(
+      (key, changes) -> {
+        if (isHeldBack.test(key)) {
+          heldBackCount += changes.size();
+          changes.forEach(change -> heldBackBytes += Edit.estimateSize(change.patch()));
+        }
+      });
+}
+
+/** Returns the size of the patches that a flush can remove. */
+long getPatchBytes() {
+  return Math.max(0, patchBytes - heldBackBytes);
+}
 
   boolean isEmpty() {
     return entriesByVersion.isEmpty();
@@ -151,7 +184,7 @@ final class UnflushedChanges implements WriteBuffer {
 
   @Override
   public boolean isFull() {
-    return entriesByVersion.size() > loop.getLimit(MAX_CHANGE_COUNT) || patchBytes > MAX_BYTES;
+    return entriesByVersion.size() - heldBackCount > loop.getLimit(MAX_CHANGE_COUNT) || getPatchBytes() > MAX_BYTES;
   }
 
   NavigableMap<ByteKey, List<Change>> copy() {

@@ -25,6 +25,15 @@ public interface ValueMapping {
     return value;
   }
 
+/** Is {@link #normalize}, but returns {@code value} itself if the store cannot represent it. */
+default byte[] normalizeIfStorable(byte[] value) {
+  try {
+    return normalize(value);
+  } catch (EditException _) {
+    return value;
+  }
+}
+
   /**
    * Throws {@link EditException} if the store refuses {@code edit} as the next edit of {@code
    * draft}. Only the vote asks, so an edit that an earlier release has accepted still applies.

@@ -20,13 +20,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param text the same for all spellings: a JSON number, or else an opaque string
  */
-record WrappedScalar(Type type, String text) {
+public record WrappedScalar(Type type, String text) {
   private static final List<String> NUMBER_NAMES =
       List.of("$numberInt", "$numberLong", "$numberDouble", "$numberDecimal");
   private static final Pattern NUMBER =
       Pattern.compile("-?[0-9]{1,9999}(\\.[0-9]{1,9999})?([eE][+-]?[0-9]{1,9})?");
 
-  enum Type {
+  public enum Type {
     NUMBER,
     BINARY,
     OBJECT_ID,
@@ -34,7 +34,7 @@ record WrappedScalar(Type type, String text) {
   }
 
   /** Returns the value of an object's compact text, or null if it is an ordinary object. */
-  static @Nullable WrappedScalar parseObject(byte[] text) {
+  public static @Nullable WrappedScalar parseObject(byte[] text) {
     if (JsonScanner.countChildren(text) != 1) {
       return null;
     }

@@ -1,0 +1,63 @@
+package io.twofold.document.participant;
+
+import io.twofold.runtime.ByteSlice;
+import io.twofold.model.Operation;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Writes with a condition or an expression. */
+final class RuleWriteTest extends ParticipantFixture {
+  @Test
+  void onlyAConditionalDeleteAddsNoData() {
+    Operation.DocumentOperation delete = new Operation.DocumentDelete(TRIPS, "a");
+
+    assertThat(addsData(new Operation.DocumentConditionalWrite(put("a", "1"), Map.of(), "true"))).isTrue();
+    assertThat(addsData(setByExpression("1 + 1"))).isTrue();
+    assertThat(addsData(put("a", "1"))).isTrue();
+    assertThat(addsData(new Operation.DocumentConditionalWrite(delete, Map.of(), "true"))).isFalse();
+    assertThat(addsData(delete)).isFalse();
+    assertThat(addsData(get("a", ""))).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', value = {"document.v / 0.5", "decimal(21)", "math.round(20.6)", "2.1e1"})
+  void wholeDecimalIsStillADecimalInTheNextExpression(String expression) {
+    runTransaction(put("a", "{\"v\":10.5}"), setByExpression(expression));
+    runTransaction(setByExpression("document.v / 2"));
+
+    assertThat(readBody("a")).isEqualTo("{\"v\":10.5}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {"$numberLong":"7"}              | document.v / 2                                  | 3
+          {"$numberDecimal":"7"}           | document.v / 2                                  | 3.5
+          {"$numberDecimal":"12.34"}       | document.v >= 10                                | true
+          {"$numberDecimal":"12.34"}       | math.greatest(document.v, 1.0)                  | {"$numberDecimal":"12.34"}
+          {"$numberLong":"7"}              | document.v                                      | {"$numberLong":"7"}
+          {"$date":"2027-01-08T05:00:00Z"} | document.v < timestamp('2027-01-09T00:00:00Z')  | true
+          {"$date":{"$numberLong":"-1"}}   | document.v                                      | {"$date":{"$numberLong":"-1"}}
+          {"$numberDouble":"NaN"}          | size(document.v)                                | 1
+          """)
+  void wrappedNumberOrDateIsAScalarWhoseCopyKeepsItsType(String value, String expression, String expected) {
+    runTransaction(put("a", "{\"v\":" + value + "}"), setByExpression(expression));
+
+    assertThat(readBody("a")).isEqualTo("{\"v\":" + expected + "}");
+  }
+
+  private boolean addsData(Operation.DocumentOperation operation) {
+    return participant.addsData(ByteSlice.of(binder.bind(operation, catalog).command()));
+  }
+
+  private static Operation.DocumentOperation setByExpression(String expression) {
+    return new Operation.DocumentExpressionSet(TRIPS, "a", "/v", expression, false, Map.of(), null);
+  }
+}

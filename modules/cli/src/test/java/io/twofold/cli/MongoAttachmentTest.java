@@ -140,20 +140,21 @@ final class MongoAttachmentTest {
   }
 
   @Test
-void snapshotScanOfOneKeyReturnsItOnce() {
-  documents.insertOne(BsonDocument.parse("{_id: 7}"));
-  runCollectionCommand("attach", "c").assertSuccess();
+  void snapshotScanOfOneKeyReturnsItOnce() {
+    documents.insertOne(BsonDocument.parse("{_id: 7}"));
+    runCollectionCommand("attach", "c").assertSuccess();
 
-  try (TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()));
-      Snapshot snapshot = client.openSnapshot()) {
-    for (String key : List.of("7", "007", "abc")) {
-      Operation scan = new Operation.DocumentScan("c", "", key, key + "\0", "", 10, null);
-      assertThat(((Result.Documents) snapshot.read(scan).getFirst()).documents()).hasSize(key.equals("7") ? 1 : 0);
+    try (TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()));
+        Snapshot snapshot = client.openSnapshot()) {
+      for (String key : List.of("7", "007", "abc")) {
+        Operation scan = new Operation.DocumentScan("c", "", key, key + "\0", "", 10, null);
+        assertThat(((Result.Documents) snapshot.read(scan).getFirst()).documents())
+            .hasSize(key.equals("7") ? 1 : 0);
+      }
     }
   }
-}
 
-@Test
+  @Test
   void randomWritesHaveTheOutcomesThatMongoDbGivesThem() throws IOException {
     for (String name : List.of("c", "reference")) {
       database.runCommand(

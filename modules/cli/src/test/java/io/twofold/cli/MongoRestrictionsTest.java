@@ -1,7 +1,5 @@
 package io.twofold.cli;
 
-import java.util.Map;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
@@ -31,6 +29,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -117,27 +116,36 @@ final class MongoRestrictionsTest {
   }
 
   @Test
-void lookupFindsAWrapperInTheSpellingOfItsPut() throws IOException {
-  try (EmbeddedCluster cluster = startCluster(database.getName());
-      TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()))) {
-    client.createCollection("c");
-    client.changeSchema(new SchemaChange.AddCollectionIndex("c", "i", List.of("/v"), false)).join();
-    for (String value :
-        List.of(
-            "{\"$numberDouble\":\"19.989999999999998437\"}",
-            "{\"$binary\":{\"base64\":\"AQ\",\"subType\":\"8a\"}}",
-            "{\"$uuid\":\"00112233-4455-6677-8899-aabbccddeeff\"}")) {
-      Operation lookup =
-          new Operation.DocumentScan("c", "", "", "", "", 10, null)
-              .withIndex(new Operation.DocumentIndexRange("i", Map.of("/v", value), Map.of(), Map.of()));
-      assertThat(client.transact(UUID.randomUUID().toString(), Operations.putDocument("c", "k", "{\"v\":" + value + "}")).error()).isNull();
+  void lookupFindsAWrapperInTheSpellingOfItsPut() throws IOException {
+    try (EmbeddedCluster cluster = startCluster(database.getName());
+        TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()))) {
+      client.createCollection("c");
+      client
+          .changeSchema(new SchemaChange.AddCollectionIndex("c", "i", List.of("/v"), false))
+          .join();
+      for (String value :
+          List.of(
+              "{\"$numberDouble\":\"19.989999999999998437\"}",
+              "{\"$binary\":{\"base64\":\"AQ\",\"subType\":\"8a\"}}",
+              "{\"$uuid\":\"00112233-4455-6677-8899-aabbccddeeff\"}")) {
+        Operation lookup =
+            new Operation.DocumentScan("c", "", "", "", "", 10, null)
+                .withIndex(
+                    new Operation.DocumentIndexRange("i", Map.of("/v", value), Map.of(), Map.of()));
+        assertThat(
+                client
+                    .transact(
+                        UUID.randomUUID().toString(),
+                        Operations.putDocument("c", "k", "{\"v\":" + value + "}"))
+                    .error())
+            .isNull();
 
-      assertThat(((Result.Documents) client.read(lookup).getFirst()).documents()).hasSize(1);
+        assertThat(((Result.Documents) client.read(lookup).getFirst()).documents()).hasSize(1);
+      }
     }
   }
-}
 
-@Test
+  @Test
   void snapshotSurvivesTheDropOfAnotherCollection() throws IOException {
     try (EmbeddedCluster cluster = startCluster(database.getName());
         TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()))) {

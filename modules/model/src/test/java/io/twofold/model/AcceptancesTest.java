@@ -1,9 +1,9 @@
 package io.twofold.model;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 
 final class AcceptancesTest {
   private Catalog catalog = Catalog.EMPTY.apply(new SchemaChange.CreateCollection("c"));
@@ -19,7 +19,10 @@ final class AcceptancesTest {
   void documentWithoutAWriteTimeCountsFromTheAcceptance() {
     catalog =
         ExpiryChanges.applyChange(
-            catalog, new SchemaChange.SetExpiry(StoreName.ofCollection("c"), null, Duration.ofDays(1), false), () -> 1_000);
+            catalog,
+            new SchemaChange.SetExpiry(
+                StoreName.ofCollection("c"), null, Duration.ofDays(1), false),
+            () -> 1_000);
 
     Catalog accepted = applyAcceptance(5_000);
     assertThat(accepted.version()).isEqualTo(catalog.version() + 1);

@@ -67,10 +67,10 @@ final class AttachmentCheck {
   }
 
   BsonDocument getValidationOptions() {
-  return MongoCollections.selectValidationOptions(description);
-}
+    return MongoCollections.selectValidationOptions(description);
+  }
 
-/**
+  /**
    * Throws, naming every violation, unless the collection can enter the catalog.
    *
    * @param expectedKeyType null for that of the documents, or else for strings
@@ -192,9 +192,9 @@ final class AttachmentCheck {
 
   private static @Nullable String findDocumentValidationError(RawBsonDocument record) {
     if (!RecordFormat.isCanonical(record)) {
-  return "it has a field beside _twofold_value, or a _twofold:NAME that stands for no reserved name or has NAME beside it: move or remove that field";
-}
-if (RecordFormat.getSize(record) <= MAX_UNMEASURED_SIZE && PlainBson.isPlain(record)) {
+      return "it has a field beside _twofold_value, or a _twofold:NAME that stands for no reserved name or has NAME beside it: move or remove that field";
+    }
+    if (RecordFormat.getSize(record) <= MAX_UNMEASURED_SIZE && PlainBson.isPlain(record)) {
       return null;
     }
     try {

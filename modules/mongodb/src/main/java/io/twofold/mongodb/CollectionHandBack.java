@@ -1,20 +1,18 @@
 package io.twofold.mongodb;
 
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import org.bson.BsonBinary;
-import org.bson.BsonDocument;
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.MongoCursor;
+import com.mongodb.client.model.BulkWriteOptions;
 import com.mongodb.client.model.DeleteOptions;
 import com.mongodb.client.model.Filters;
-import java.util.List;
-import com.mongodb.client.MongoCursor;
 import com.mongodb.client.model.Projections;
 import com.mongodb.client.model.UpdateOneModel;
 import com.mongodb.client.model.Updates;
-
-import com.mongodb.client.MongoCollection;
-import com.mongodb.client.model.BulkWriteOptions;
-import org.bson.conversions.Bson;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.bson.BsonBinary;
+import org.bson.BsonDocument;
 
 /**
  * Opens one collection to other writers. Each step can be repeated, and does nothing if the
@@ -25,7 +23,11 @@ import org.bson.conversions.Bson;
  * @param isUnmanaged reads linearizably whether no cluster manages the collection
  */
 record CollectionHandBack(
-    MongoConnection connection, String name, int collectionId, BsonBinary uuid, BooleanSupplier isUnmanaged) {
+    MongoConnection connection,
+    String name,
+    int collectionId,
+    BsonBinary uuid,
+    BooleanSupplier isUnmanaged) {
   private static final int BATCH_COUNT = 1_000;
 
   /** Returns false if the collection has been attached again meanwhile. */
@@ -34,7 +36,10 @@ record CollectionHandBack(
       return true;
     }
     // These stand for the documents that release 0.2.0 has deleted. No later one writes them.
-    getCollection().deleteMany(Filters.exists(RecordFormat.ABSENT_PATH), new DeleteOptions().hint(MongoCollections.ID_INDEX));
+    getCollection()
+        .deleteMany(
+            Filters.exists(RecordFormat.ABSENT_PATH),
+            new DeleteOptions().hint(MongoCollections.ID_INDEX));
     restoreDefinition();
     return tryRemoveMetadata();
   }

@@ -1,14 +1,13 @@
 package io.twofold.mongodb;
 
-import java.util.ArrayList;
-import org.bson.BsonDocument;
-import com.mongodb.client.model.Filters;
-import java.util.List;
-import com.mongodb.client.model.UpdateOptions;
-
 import com.mongodb.ErrorCategory;
 import com.mongodb.MongoWriteException;
 import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.UpdateOptions;
+import java.util.ArrayList;
+import java.util.List;
+import org.bson.BsonDocument;
 import org.bson.conversions.Bson;
 
 /**
@@ -23,10 +22,15 @@ record CollectionMarkers(MongoCollection<BsonDocument> metadata) {
   }
 
   List<BsonDocument> listMarkers(String prefix, Bson condition) {
-    return metadata.find(Filters.and(Filters.regex(RecordFormat.ID, "^" + prefix), condition)).into(new ArrayList<>());
+    return metadata
+        .find(Filters.and(Filters.regex(RecordFormat.ID, "^" + prefix), condition))
+        .into(new ArrayList<>());
   }
 
-  /** Creates or updates a marker. Returns false if its {@code collectionId} is {@code endId} or higher. */
+  /**
+   * Creates or updates a marker. Returns false if its {@code collectionId} is {@code endId} or
+   * higher.
+   */
   boolean tryUpdateBelow(String markerId, int endId, Bson update) {
     Bson filter = Filters.and(Filters.eq(markerId), Filters.not(Filters.gte(COLLECTION_ID, endId)));
     try {

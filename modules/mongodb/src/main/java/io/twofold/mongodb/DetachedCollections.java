@@ -1,30 +1,28 @@
 package io.twofold.mongodb;
 
-import java.util.stream.Stream;
-
-import org.bson.BsonBinary;
-import org.bson.BsonDocument;
-import io.twofold.model.Catalog;
-import java.time.Duration;
-import java.util.HashSet;
-import java.util.List;
-import io.twofold.mongodb.Registration.ManagedCollection;
-import java.util.Map;
 import com.mongodb.MongoException;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import io.twofold.model.TwofoldException;
-import java.util.UUID;
-
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
+import io.twofold.model.Catalog;
+import io.twofold.model.TwofoldException;
+import io.twofold.mongodb.Registration.ManagedCollection;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.bson.BsonBinary;
+import org.bson.BsonDocument;
 import org.bson.conversions.Bson;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The documents {@code {_id: "detached/NAME", collectionId, uuid, isFinished, repairTime}} in {@link
- * Registration#COLLECTION}. A shard leader writes one in place of dropping a collection. Any node
- * then finishes the detachment, which takes time in proportion to the collection's size.
+ * The documents {@code {_id: "detached/NAME", collectionId, uuid, isFinished, repairTime}} in
+ * {@link Registration#COLLECTION}. A shard leader writes one in place of dropping a collection. Any
+ * node then finishes the detachment, which takes time in proportion to the collection's size.
  *
  * <p>MongoDB cannot make a {@code collMod} conditional, so a delayed one of the attachment can
  * arrive afterwards. For {@link #REPAIR_PERIOD} after {@code repairTime}, its effect is undone.
@@ -36,13 +34,16 @@ record DetachedCollections(MongoConnection connection) {
   private static final String IS_FINISHED = "isFinished";
   private static final String REPAIR_TIME = "repairTime";
 
-  /** As long as Linux retransmits a request. A paused sender restarts it with {@link #extendRepair}. */
+  /**
+   * As long as Linux retransmits a request. A paused sender restarts it with {@link #extendRepair}.
+   */
   private static final Duration REPAIR_PERIOD = Duration.ofMinutes(15);
 
   private static final Bson IS_UNFINISHED = Filters.eq(IS_FINISHED, false);
   private static final Bson IS_REPAIRABLE =
       BsonDocument.parse(
-          "{$expr: {$gt: ['$%s', {$subtract: ['$$NOW', %d]}]}}".formatted(REPAIR_TIME, REPAIR_PERIOD.toMillis()));
+          "{$expr: {$gt: ['$%s', {$subtract: ['$$NOW', %d]}]}}"
+              .formatted(REPAIR_TIME, REPAIR_PERIOD.toMillis()));
 
   /** Stands for the id of a collection that release 0.6.0 has guarded, but never registered. */
   private static final int UNKNOWN_ID = 0;
@@ -60,7 +61,9 @@ record DetachedCollections(MongoConnection connection) {
                 Updates.unset(REPAIR_TIME)));
   }
 
-  /** Returns whether the collection with {@code id} is detached, though an outdated catalog has it. */
+  /**
+   * Returns whether the collection with {@code id} is detached, though an outdated catalog has it.
+   */
   boolean containsCollection(String name, int id) {
     return hasMarker(name, Filters.gte(COLLECTION_ID, id));
   }
@@ -70,9 +73,12 @@ record DetachedCollections(MongoConnection connection) {
     return hasMarker(name, Filters.eq(UUID, uuid));
   }
 
-  /** Follows a {@code collMod} for the collection with {@code id}. Returns whether that is detached. */
+  /**
+   * Follows a {@code collMod} for the collection with {@code id}. Returns whether that is detached.
+   */
   boolean extendRepair(String name, int id) {
-    return containsCollection(name, id) && updateMarker(name, Filters.gte(COLLECTION_ID, id), Updates.currentDate(REPAIR_TIME));
+    return containsCollection(name, id)
+        && updateMarker(name, Filters.gte(COLLECTION_ID, id), Updates.currentDate(REPAIR_TIME));
   }
 
   /** Precedes the guard of a new collection, which the repair of an earlier one would remove. */
@@ -83,13 +89,14 @@ record DetachedCollections(MongoConnection connection) {
   /** Hands back all that has left {@code catalog}. A failure delays no other collection. */
   void finishDetachments(Catalog catalog) {
     addUnregistered(catalog.collections().keySet(), catalog.nextId());
-processMarkers(Filters.or(IS_UNFINISHED, IS_REPAIRABLE)); }
+    processMarkers(Filters.or(IS_UNFINISHED, IS_REPAIRABLE));
+  }
 
-/** Hands back all that is not registered. The cluster must have ended. */
-void finishAllDetachments() {
-  addUnregistered(Set.of(), Integer.MAX_VALUE);
-  processMarkers(Filters.or(IS_UNFINISHED, IS_REPAIRABLE));
-}
+  /** Hands back all that is not registered. The cluster must have ended. */
+  void finishAllDetachments() {
+    addUnregistered(Set.of(), Integer.MAX_VALUE);
+    processMarkers(Filters.or(IS_UNFINISHED, IS_REPAIRABLE));
+  }
 
   /** Hands back the collection {@code name}, if its detachment is unfinished. */
   void finishDetachment(String name) {
@@ -97,33 +104,40 @@ void finishAllDetachments() {
   }
 
   /** Undoes the delayed commands for the collection {@code name}. */
-void repairDetachment(String name) {
-  processMarkers(Filters.and(Filters.eq(PREFIX + name), Filters.eq(IS_FINISHED, true), IS_REPAIRABLE));
-}
+  void repairDetachment(String name) {
+    processMarkers(
+        Filters.and(Filters.eq(PREFIX + name), Filters.eq(IS_FINISHED, true), IS_REPAIRABLE));
+  }
 
-/** Returns false if {@link #tryRepairDetachments} would certainly do nothing. */
-boolean mayNeedRepair(Catalog catalog) {
-  Bson hasLeftCatalog =
-      Filters.and(
-          Filters.regex(RecordFormat.ID, "^(%s|%s)".formatted(GuardMarkers.PREFIX, AttachmentMarkers.PREFIX)),
-          Filters.nin(
-              RecordFormat.ID,
-              catalog.collections().keySet().stream()
-                  .flatMap(name -> Stream.of(GuardMarkers.PREFIX + name, AttachmentMarkers.PREFIX + name))
-                  .toList()));
-  return getCollection().find(hasLeftCatalog).hint(MongoCollections.ID_INDEX).first() != null
-      || !getMarkers().listMarkers(PREFIX, IS_REPAIRABLE).isEmpty();
-}
+  /** Returns false if {@link #tryRepairDetachments} would certainly do nothing. */
+  boolean mayNeedRepair(Catalog catalog) {
+    Bson hasLeftCatalog =
+        Filters.and(
+            Filters.regex(
+                RecordFormat.ID,
+                "^(%s|%s)".formatted(GuardMarkers.PREFIX, AttachmentMarkers.PREFIX)),
+            Filters.nin(
+                RecordFormat.ID,
+                catalog.collections().keySet().stream()
+                    .flatMap(
+                        name ->
+                            Stream.of(GuardMarkers.PREFIX + name, AttachmentMarkers.PREFIX + name))
+                    .toList()));
+    return getCollection().find(hasLeftCatalog).hint(MongoCollections.ID_INDEX).first() != null
+        || !getMarkers().listMarkers(PREFIX, IS_REPAIRABLE).isEmpty();
+  }
 
-/** Undoes delayed commands. Returns false if it must be called again. */
+  /** Undoes delayed commands. Returns false if it must be called again. */
   boolean tryRepairDetachments(Catalog catalog) {
-    addUnregistered(catalog.collections().keySet(), catalog.nextId()); return processMarkers(Filters.and(Filters.eq(IS_FINISHED, true), IS_REPAIRABLE));
+    addUnregistered(catalog.collections().keySet(), catalog.nextId());
+    return processMarkers(Filters.and(Filters.eq(IS_FINISHED, true), IS_REPAIRABLE));
   }
 
   /** Adds each collection that has left a catalog between its guard and its registration. */
-private void addUnregistered(Set<String> catalogNames, int nextId) {
+  private void addUnregistered(Set<String> catalogNames, int nextId) {
     List<GuardMarkers.Marker> guarded = new GuardMarkers(connection).listMarkers();
-    Map<String, BsonBinary> attached = new AttachmentMarkers(() -> Registration.getCollection(connection)).mapUuids();
+    Map<String, BsonBinary> attached =
+        new AttachmentMarkers(() -> Registration.getCollection(connection)).mapUuids();
     Registration current = Registration.read(connection);
     if (current == null) {
       return;
@@ -150,7 +164,10 @@ private void addUnregistered(Set<String> catalogNames, int nextId) {
   private void addFinished(String name, int id, BsonBinary uuid) {
     getMarkers()
         .tryUpdateBelow(
-            PREFIX + name, id, Updates.combine(Updates.set(COLLECTION_ID, id), Updates.set(UUID, uuid), createFinish()));
+            PREFIX + name,
+            id,
+            Updates.combine(
+                Updates.set(COLLECTION_ID, id), Updates.set(UUID, uuid), createFinish()));
   }
 
   private static Bson createFinish() {
@@ -170,7 +187,8 @@ private void addUnregistered(Set<String> catalogNames, int nextId) {
         firstFailure =
             firstFailure != null
                 ? firstFailure
-                : TwofoldException.unavailable("cannot hand back collection " + name + ": " + connection.describeFailure(e));
+                : TwofoldException.unavailable(
+                    "cannot hand back collection " + name + ": " + connection.describeFailure(e));
       }
     }
     if (firstFailure != null) {
@@ -182,7 +200,8 @@ private void addUnregistered(Set<String> catalogNames, int nextId) {
   private boolean tryHandBack(String name, BsonDocument marker) {
     int id = marker.getNumber(COLLECTION_ID).intValue();
     CollectionHandBack handBack =
-        new CollectionHandBack(connection, name, id, marker.getBinary(UUID), () -> findRegisteredId(name) == null);
+        new CollectionHandBack(
+            connection, name, id, marker.getBinary(UUID), () -> findRegisteredId(name) == null);
     Integer registeredId = findRegisteredId(name);
     if (registeredId != null) {
       return registeredId > id;
@@ -208,7 +227,10 @@ private void addUnregistered(Set<String> catalogNames, int nextId) {
   }
 
   private boolean updateMarker(String name, Bson condition, Bson update) {
-    return getCollection().updateOne(Filters.and(Filters.eq(PREFIX + name), condition), update).getMatchedCount() > 0;
+    return getCollection()
+            .updateOne(Filters.and(Filters.eq(PREFIX + name), condition), update)
+            .getMatchedCount()
+        > 0;
   }
 
   private boolean hasMarker(String name, Bson condition) {

@@ -192,9 +192,9 @@ final class FlushSession {
       Write write = writes.get(result.getNumber("idx").intValue());
       if (result.getNumber("ok").intValue() != 1 && !isDuplicateId(result)) {
         return new WriteResult.Rejected(
-    write,
-    DryRunner.shortenMessage(result.getString("errmsg").getValue()),
-    !DryRunner.TRANSIENT_ERROR_CODES.contains(result.getNumber("code").intValue()));
+            write,
+            DryRunner.shortenMessage(result.getString("errmsg").getValue()),
+            !DryRunner.TRANSIENT_ERROR_CODES.contains(result.getNumber("code").intValue()));
       }
       if (result.getNumber("n").intValue() != 1) {
         return rejectAsForeign(collections, write);

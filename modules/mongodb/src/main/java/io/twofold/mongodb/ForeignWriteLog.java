@@ -1,7 +1,5 @@
 package io.twofold.mongodb;
 
-import java.util.Collections;
-
 import com.mongodb.MongoCommandException;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
@@ -10,10 +8,10 @@ import com.mongodb.client.model.Projections;
 import com.mongodb.client.model.PushOptions;
 import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
-import io.twofold.document.external.DocumentDatabase;
 import io.twofold.mongodb.Registration.ManagedCollection;
 import io.twofold.mongodb.bson.BsonToJson;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,10 +36,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The documents {@code {_id: "changed/NAME", collectionId, time, documentId, accepted,
- * pendingShards, lastShard, publishedTime, idHashes}} in {@link Registration#COLLECTION}. Each is another
- * program's latest write to a collection, and stops that until an operator sets {@code accepted}.
- * Once no shard is pending, the acceptance is published in the catalog, and transactions resume.
- * Thread-safe.
+ * pendingShards, lastShard, publishedTime, idHashes}} in {@link Registration#COLLECTION}. Each is
+ * another program's latest write to a collection, and stops that until an operator sets {@code
+ * accepted}. Once no shard is pending, the acceptance is published in the catalog, and transactions
+ * resume. Thread-safe.
  */
 final class ForeignWriteLog {
   private static final String PREFIX = "changed/";
@@ -49,9 +47,9 @@ final class ForeignWriteLog {
   private static final String PENDING_SHARDS = "pendingShards";
 
   /** The highest index that {@link #PENDING_SHARDS} has had. A split adds a higher one. */
-private static final String LAST_SHARD = "lastShard";
+  private static final String LAST_SHARD = "lastShard";
 
-/** The latest {@code time} whose acceptance is in the change feed. */
+  /** The latest {@code time} whose acceptance is in the change feed. */
   private static final String PUBLISHED_TIME = "publishedTime";
 
   /** The latest {@link WrittenIds} of the writes that have caused the current stop. */
@@ -63,14 +61,17 @@ private static final String LAST_SHARD = "lastShard";
       long time,
       boolean isAccepted,
       boolean isPublished,
-      List<Integer> pendingShards, int lastShard, String problem) {
-boolean hasResumed() {
-  return isAccepted && isPublished && pendingShards.isEmpty();
-}
+      List<Integer> pendingShards,
+      int lastShard,
+      String problem) {
+    boolean hasResumed() {
+      return isAccepted && isPublished && pendingShards.isEmpty();
+    }
 
-boolean isSameWrite(Finding other) {
-  return collectionId == other.collectionId && time == other.time;
-}
+    boolean isSameWrite(Finding other) {
+      return collectionId == other.collectionId && time == other.time;
+    }
+
     /** Returns a filter that matches until a later write is recorded. */
     BsonDocument createFilter() {
       return Filters.regex(RecordFormat.ID, "^" + PREFIX)
@@ -167,7 +168,8 @@ boolean isSameWrite(Finding other) {
                 Updates.set("time", time),
                 Updates.set("documentId", documentId == null ? BsonNull.VALUE : documentId),
                 Updates.set("accepted", false),
-                createHashAppend(hashes), createPendingReset()));
+                createHashAppend(hashes),
+                createPendingReset()));
   }
 
   /**
@@ -195,17 +197,19 @@ boolean isSameWrite(Finding other) {
               filter,
               Updates.combine(
                   Updates.set("time", time),
-                  createHashAppend(insertedHashes), createPendingReset()));
+                  createHashAppend(insertedHashes),
+                  createPendingReset()));
     }
   }
 
   private Bson createPendingReset() {
-  List<Integer> indexes = shardIndexes.get();
-  return Updates.combine(
-      Updates.set(PENDING_SHARDS, indexes), Updates.set(LAST_SHARD, indexes.stream().reduce(-1, Math::max)));
-}
+    List<Integer> indexes = shardIndexes.get();
+    return Updates.combine(
+        Updates.set(PENDING_SHARDS, indexes),
+        Updates.set(LAST_SHARD, indexes.stream().reduce(-1, Math::max)));
+  }
 
-private static Bson createHashAppend(List<BsonBinary> hashes) {
+  private static Bson createHashAppend(List<BsonBinary> hashes) {
     return Updates.pushEach(ID_HASHES, hashes, new PushOptions().slice(-WrittenIds.MAX_COUNT));
   }
 
@@ -261,15 +265,16 @@ private static Bson createHashAppend(List<BsonBinary> hashes) {
 
   /**
    * Starts {@code publisher} with the collection id of each accepted finding that is not published,
-   * without waiting for it, and records each earlier call that has succeeded. A finding with a pending
- * shard waits, since that shard would build the renewed indexes from the earlier documents.
+   * without waiting for it, and records each earlier call that has succeeded. A finding with a
+   * pending shard waits, since that shard would build the renewed indexes from the earlier
+   * documents.
    */
   void publishAcceptances(IntFunction<CompletableFuture<?>> publisher) {
     List<Finding> due =
         latest.stream()
-    .filter(finding -> finding.isAccepted && !finding.isPublished)
-    .filter(finding -> !addNewShards(finding) && finding.pendingShards.isEmpty())
-    .toList();
+            .filter(finding -> finding.isAccepted && !finding.isPublished)
+            .filter(finding -> !addNewShards(finding) && finding.pendingShards.isEmpty())
+            .toList();
     publications
         .keySet()
         .retainAll(due.stream().map(Finding::createFilter).collect(Collectors.toSet()));
@@ -287,20 +292,22 @@ private static Bson createHashAppend(List<BsonBinary> hashes) {
   }
 
   /** Makes the shards that splits have added since a finding pending. Returns whether any exist. */
-private boolean addNewShards(Finding finding) {
-  List<Integer> added = shardIndexes.get().stream().filter(index -> index > finding.lastShard).toList();
-  if (!added.isEmpty()) {
-    metadata
-        .get()
-        .updateOne(
-            finding.createFilter(),
-            Updates.combine(
-                Updates.addEachToSet(PENDING_SHARDS, added), Updates.max(LAST_SHARD, Collections.max(added))));
+  private boolean addNewShards(Finding finding) {
+    List<Integer> added =
+        shardIndexes.get().stream().filter(index -> index > finding.lastShard).toList();
+    if (!added.isEmpty()) {
+      metadata
+          .get()
+          .updateOne(
+              finding.createFilter(),
+              Updates.combine(
+                  Updates.addEachToSet(PENDING_SHARDS, added),
+                  Updates.max(LAST_SHARD, Collections.max(added))));
+    }
+    return !added.isEmpty();
   }
-  return !added.isEmpty();
-}
 
-/**
+  /**
    * Follows the invalidation of a shard's cache, which accepted foreign writes then cannot concern.
    */
   void resetShard(int shardIndex) {
@@ -308,38 +315,42 @@ private boolean addNewShards(Finding finding) {
   }
 
   /** Describes each collection, by its id, whose latest state a shard must not use. */
-Map<Integer, String> describe(int shardIndex) {
-  return describe(latest, shardIndex);
-}
-
-private Map<Integer, String> describe(List<Finding> foreignWriteLog, int shardIndex) {
-  List<Finding> reported = reportedByShard.getOrDefault(shardIndex, foreignWriteLog);
-  Map<Integer, String> problems = new HashMap<>();
-  for (Finding finding : foreignWriteLog) {
-    if (!finding.isAccepted || reported.stream().noneMatch(finding::isSameWrite)) {
-      problems.put(finding.collectionId, finding.problem);
-    }
+  Map<Integer, String> describe(int shardIndex) {
+    return describe(latest, shardIndex);
   }
-  return problems;
-}
 
-/** Describes each collection, by its id, that a view must not read. It was opened at {@code report}. */
-Map<Integer, String> describeSnapshot(Report report, long snapshotTime) {
-  Map<Integer, String> problems = new HashMap<>();
-  for (Finding finding : latest) {
-    if (!finding.isAccepted) {
-      problems.put(finding.collectionId, finding.problem);
-    } else if (snapshotTime < finding.time
-        || report.foreignWriteLog.stream().noneMatch(known -> known.isSameWrite(finding) && known.hasResumed())) {
-      problems.put(
-          finding.collectionId,
-          "the snapshot was opened before its collection resumed from a write of another program");
+  private Map<Integer, String> describe(List<Finding> foreignWriteLog, int shardIndex) {
+    List<Finding> reported = reportedByShard.getOrDefault(shardIndex, foreignWriteLog);
+    Map<Integer, String> problems = new HashMap<>();
+    for (Finding finding : foreignWriteLog) {
+      if (!finding.isAccepted || reported.stream().noneMatch(finding::isSameWrite)) {
+        problems.put(finding.collectionId, finding.problem);
+      }
     }
+    return problems;
   }
-  return problems;
-}
 
-private static Finding decode(BsonDocument document) {
+  /**
+   * Describes each collection, by its id, that a view must not read. It was opened at {@code
+   * report}.
+   */
+  Map<Integer, String> describeSnapshot(Report report, long snapshotTime) {
+    Map<Integer, String> problems = new HashMap<>();
+    for (Finding finding : latest) {
+      if (!finding.isAccepted) {
+        problems.put(finding.collectionId, finding.problem);
+      } else if (snapshotTime < finding.time
+          || report.foreignWriteLog.stream()
+              .noneMatch(known -> known.isSameWrite(finding) && known.hasResumed())) {
+        problems.put(
+            finding.collectionId,
+            "the snapshot was opened before its collection resumed from a write of another program");
+      }
+    }
+    return problems;
+  }
+
+  private static Finding decode(BsonDocument document) {
     String id = document.getString(RecordFormat.ID).getValue();
     String name = id.substring(PREFIX.length());
     BsonValue documentId = document.get("documentId", BsonNull.VALUE);
@@ -358,7 +369,7 @@ private static Finding decode(BsonDocument document) {
         document.getArray(PENDING_SHARDS, new BsonArray()).stream()
             .map(index -> index.asNumber().intValue())
             .toList(),
-document.getNumber(LAST_SHARD, new BsonInt32(Integer.MAX_VALUE)).intValue(),
+        document.getNumber(LAST_SHARD, new BsonInt32(Integer.MAX_VALUE)).intValue(),
         "%s; check its contents, then run db.getCollection('%s').updateOne({_id: '%s'}, {$set: {accepted: true}})"
             .formatted(cause, Registration.COLLECTION, id));
   }

@@ -1,10 +1,10 @@
 package io.twofold.mongodb;
 
-import org.bson.BsonBinary;
 import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.Updates;
 import java.util.List;
 import java.util.UUID;
-import com.mongodb.client.model.Updates;
+import org.bson.BsonBinary;
 
 /**
  * The documents {@code {_id: "guarded/NAME", collectionId, uuid}} in {@link
@@ -23,11 +23,16 @@ record GuardMarkers(MongoConnection connection) {
         .tryUpdateBelow(
             PREFIX + marker.name,
             marker.collectionId + 1,
-            Updates.combine(Updates.set(COLLECTION_ID, marker.collectionId), Updates.set(UUID, marker.uuid)));
+            Updates.combine(
+                Updates.set(COLLECTION_ID, marker.collectionId), Updates.set(UUID, marker.uuid)));
   }
 
   void removeMarker(Marker marker) {
-    getMarkers().metadata().deleteOne(Filters.and(Filters.eq(PREFIX + marker.name), Filters.eq(COLLECTION_ID, marker.collectionId)));
+    getMarkers()
+        .metadata()
+        .deleteOne(
+            Filters.and(
+                Filters.eq(PREFIX + marker.name), Filters.eq(COLLECTION_ID, marker.collectionId)));
   }
 
   List<Marker> listMarkers() {
@@ -35,7 +40,9 @@ record GuardMarkers(MongoConnection connection) {
         .map(
             marker ->
                 new Marker(
-                    CollectionMarkers.getName(PREFIX, marker), marker.getNumber(COLLECTION_ID).intValue(), marker.getBinary(UUID)))
+                    CollectionMarkers.getName(PREFIX, marker),
+                    marker.getNumber(COLLECTION_ID).intValue(),
+                    marker.getBinary(UUID)))
         .toList();
   }
 

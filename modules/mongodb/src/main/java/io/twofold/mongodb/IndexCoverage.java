@@ -1,10 +1,9 @@
 package io.twofold.mongodb;
 
 import io.twofold.document.json.JsonPointers;
-import java.util.BitSet;
-
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
@@ -29,13 +28,12 @@ final class IndexCoverage {
   }
 
   /**
- * Returns whether the value at {@code path}, or a part of it, may have a key. A numeric token of
- * {@code path} may be a name or an array index.
- */
+   * Returns whether the value at {@code path}, or a part of it, may have a key. A numeric token of
+   * {@code path} may be a name or an array index.
+   */
   boolean coversPath(List<String> path) {
     return (includedPaths.isEmpty()
-            || includedPaths.stream()
-                .anyMatch(included -> overlapsPath(path, included)))
+            || includedPaths.stream().anyMatch(included -> overlapsPath(path, included)))
         && excludedPaths.stream().noneMatch(excluded -> hasPrefix(path, excluded));
   }
 
@@ -56,27 +54,27 @@ final class IndexCoverage {
   }
 
   /** Returns whether one path is a prefix of the other, once array indexes are omitted. */
-private static boolean overlapsPath(List<String> tokens, List<String> included) {
-  // Bit N is set if the tokens so far can stand for the first N names of the included path.
-  BitSet matchedCounts = new BitSet();
-  matchedCounts.set(0);
-  for (String token : tokens) {
-    if (matchedCounts.get(included.size())) {
-      return true;
+  private static boolean overlapsPath(List<String> tokens, List<String> included) {
+    // Bit N is set if the tokens so far can stand for the first N names of the included path.
+    BitSet matchedCounts = new BitSet();
+    matchedCounts.set(0);
+    for (String token : tokens) {
+      if (matchedCounts.get(included.size())) {
+        return true;
+      }
+      BitSet nextCounts = new BitSet();
+      matchedCounts.stream()
+          .filter(count -> included.get(count).equals(token))
+          .forEach(count -> nextCounts.set(count + 1));
+      if (JsonPointers.isIndex(token)) {
+        nextCounts.or(matchedCounts);
+      }
+      matchedCounts = nextCounts;
     }
-    BitSet nextCounts = new BitSet();
-    matchedCounts.stream()
-        .filter(count -> included.get(count).equals(token))
-        .forEach(count -> nextCounts.set(count + 1));
-    if (JsonPointers.isIndex(token)) {
-      nextCounts.or(matchedCounts);
-    }
-    matchedCounts = nextCounts;
+    return !matchedCounts.isEmpty();
   }
-  return !matchedCounts.isEmpty();
-}
 
-private static boolean hasPrefix(List<String> names, List<String> prefix) {
+  private static boolean hasPrefix(List<String> names, List<String> prefix) {
     return names.size() >= prefix.size() && names.subList(0, prefix.size()).equals(prefix);
   }
 }

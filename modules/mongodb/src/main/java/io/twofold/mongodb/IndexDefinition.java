@@ -25,22 +25,22 @@ record IndexDefinition(BsonDocument description) {
 
   private static final String ID_INDEX_NAME = "_id_";
 
-/** The format of MongoDB 3.4 and later. Version 1 rejects decimals. */
-private static final int SUPPORTED_VERSION = 2;
+  /** The format of MongoDB 3.4 and later. Version 1 rejects decimals. */
+  private static final int SUPPORTED_VERSION = 2;
 
-/** The options whose effect on a write is known. */
-private static final Set<String> KNOWN_OPTIONS =
-    Set.of(
-        """
+  /** The options whose effect on a write is known. */
+  private static final Set<String> KNOWN_OPTIONS =
+      Set.of(
+          """
         2dsphereIndexVersion background bits coarsestIndexedLevel collation default_language dropDups
         expireAfterSeconds finestIndexedLevel hidden key language_override max min name ns
         partialFilterExpression prepareUnique sparse storageEngine textIndexVersion unique v weights
         wildcardProjection
         """
-            .strip()
-            .split("\\s+", -1));
+              .strip()
+              .split("\\s+", -1));
 
-static List<IndexDefinition> listAll(MongoConnection connection, String collectionName) {
+  static List<IndexDefinition> listAll(MongoConnection connection, String collectionName) {
     return connection
         .database()
         .getCollection(collectionName)
@@ -84,7 +84,10 @@ static List<IndexDefinition> listAll(MongoConnection connection, String collecti
 
   /** Returns whether the structure of a document can make this index reject it. */
   boolean needsDryRuns() {
-    return hasSpecialType() || hasNumericPath() || listDataPaths().size() > 1 || findUnknownOption() != null;
+    return hasSpecialType()
+        || hasNumericPath()
+        || listDataPaths().size() > 1
+        || findUnknownOption() != null;
   }
 
   /**
@@ -92,7 +95,8 @@ static List<IndexDefinition> listAll(MongoConnection connection, String collecti
    * index certainly accepts, or -1 if it also restricts other values.
    */
   int getSafeArrayCount() {
-    if (findUnknownOption() != null || !getKey().values().stream().allMatch(type -> type.isNumber() || type.equals(HASHED))) {
+    if (findUnknownOption() != null
+        || !getKey().values().stream().allMatch(type -> type.isNumber() || type.equals(HASHED))) {
       return -1;
     }
     return hasSpecialType() || hasNumericPath() || isWildcard() ? 0 : 1;
@@ -128,11 +132,11 @@ static List<IndexDefinition> listAll(MongoConnection connection, String collecti
           .formatted(removal);
     }
     String unknownOption = findUnknownOption();
-if (unknownOption != null) {
-  return "has the option %s, which may reject a committed document: run %s, and create it again without that"
-      .formatted(unknownOption, removal);
-}
-if (needsDryRuns() && listFilterPaths().contains(RecordFormat.ID)) {
+    if (unknownOption != null) {
+      return "has the option %s, which may reject a committed document: run %s, and create it again without that"
+          .formatted(unknownOption, removal);
+    }
+    if (needsDryRuns() && listFilterPaths().contains(RecordFormat.ID)) {
       return "has a filter on _id, which a dry run cannot evaluate: run " + removal;
     }
     String problem = isUnique() ? findUniquenessProblem() : null;
@@ -143,17 +147,20 @@ if (needsDryRuns() && listFilterPaths().contains(RecordFormat.ID)) {
   }
 
   /** The index of the _id cannot be dropped, and holds every key type in each version. */
-private @Nullable String findUnknownOption() {
-  if (getName().equals(ID_INDEX_NAME)) {
-    return null;
+  private @Nullable String findUnknownOption() {
+    if (getName().equals(ID_INDEX_NAME)) {
+      return null;
+    }
+    int version = description.getNumber("v").intValue();
+    return version != SUPPORTED_VERSION
+        ? "v: " + version
+        : description.keySet().stream()
+            .filter(option -> !KNOWN_OPTIONS.contains(option))
+            .findFirst()
+            .orElse(null);
   }
-  int version = description.getNumber("v").intValue();
-  return version != SUPPORTED_VERSION
-      ? "v: " + version
-      : description.keySet().stream().filter(option -> !KNOWN_OPTIONS.contains(option)).findFirst().orElse(null);
-}
 
-private @Nullable String findUniquenessProblem() {
+  private @Nullable String findUniquenessProblem() {
     if (description.containsKey(FILTER)) {
       return "partial";
     }

@@ -1,8 +1,5 @@
 package io.twofold.mongodb;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.bson.BsonBinary;
-
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
 import com.mongodb.client.model.UpdateOptions;
@@ -27,9 +24,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonTimestamp;
@@ -78,11 +77,11 @@ final class ManagedDatabase {
   private final Map<Integer, ReadLimiter> slowReadLimiters = new ConcurrentHashMap<>();
   private final Executor executor;
 
-/** Whether a command may have changed a detached collection since the last repair began. */
-private final AtomicBoolean isRepairDue = new AtomicBoolean(true);
+  /** Whether a command may have changed a detached collection since the last repair began. */
+  private final AtomicBoolean isRepairDue = new AtomicBoolean(true);
 
-private volatile CompletableFuture<?> lastRepair = CompletableFuture.allOf();
-private volatile long indexesCatalogVersion;
+  private volatile CompletableFuture<?> lastRepair = CompletableFuture.allOf();
+  private volatile long indexesCatalogVersion;
   private volatile @Nullable NodeLease lease;
   private volatile @Nullable Registration verified;
   private volatile @Nullable UpdateFailure updateFailure;
@@ -98,7 +97,7 @@ private volatile long indexesCatalogVersion;
       MemoryPlan memory,
       Executor executor) {
     this.executor = executor;
-this.sharedReads = new SharedReads(executor);
+    this.sharedReads = new SharedReads(executor);
     this.replyPermits = ReadLimiter.createReplyPermits(memory);
     this.slowReplyPermits = ReadLimiter.createReplyPermits(memory);
     this.connection = connection;
@@ -199,11 +198,11 @@ this.sharedReads = new SharedReads(executor);
   }
 
   private void onDefinitionChanged() {
-  verified = null;
-  isRepairDue.set(true);
-}
+    verified = null;
+    isRepairDue.set(true);
+  }
 
-private void reloadIndexes(Registration registration) {
+  private void reloadIndexes(Registration registration) {
     Set<Integer> ids = new HashSet<>();
     for (ManagedCollection collection : registration.collections()) {
       ids.add(collection.id());
@@ -229,23 +228,24 @@ private void reloadIndexes(Registration registration) {
     if (shardIndex == shardIndexes.get().getFirst()) {
       foreignWriteLog.publishAcceptances(acceptancePublisher);
       evictionCheck.checkIfDue();
-startRepairIfDue(catalog);
-} }
-
-/** Runs on another thread, since making an index unique reads its collection. */
-private void startRepairIfDue(Catalog catalog) {
-  DetachedCollections detached = new DetachedCollections(connection);
-if (lastRepair.isDone() && isRepairDue.getAndSet(false) && detached.mayNeedRepair(catalog)) {
-    lastRepair =
-        CompletableFuture.supplyAsync(() -> detached.tryRepairDetachments(catalog), executor)
-            .whenComplete(
-                (isComplete, failure) -> {
-                  if (failure != null || !isComplete) {
-                    isRepairDue.set(true);
-                  }
-                });
+      startRepairIfDue(catalog);
+    }
   }
-}
+
+  /** Runs on another thread, since making an index unique reads its collection. */
+  private void startRepairIfDue(Catalog catalog) {
+    DetachedCollections detached = new DetachedCollections(connection);
+    if (lastRepair.isDone() && isRepairDue.getAndSet(false) && detached.mayNeedRepair(catalog)) {
+      lastRepair =
+          CompletableFuture.supplyAsync(() -> detached.tryRepairDetachments(catalog), executor)
+              .whenComplete(
+                  (isComplete, failure) -> {
+                    if (failure != null || !isComplete) {
+                      isRepairDue.set(true);
+                    }
+                  });
+    }
+  }
 
   /** Checks a collection, and lets the next creation of {@code name} keep its documents. */
   CollectionAttachment prepareAttachment(String name, @Nullable KeyType keyType, boolean mayAlter) {
@@ -254,14 +254,15 @@ if (lastRepair.isDone() && isRepairDue.getAndSet(false) && detached.mayNeedRepai
       throw TwofoldException.unavailable("a schema change of collection " + name + " is pending");
     }
     DetachedCollections detached = new DetachedCollections(connection);
-detached.finishDetachment(name);
+    detached.finishDetachment(name);
     AttachmentCheck check =
         new AttachmentCheck(
             new MongoCollections(connection, connection.getDatabaseForScans()), name);
     CollectionAttachment attachment = check.requireAttachable(keyType, mayAlter);
     BsonBinary uuid = check.getUuid();
-boolean isCreated = detached.wasDetached(name, uuid) && !attachments.hasForeignOrigin(name, uuid);
-attachments.add(name, uuid, isCreated, check.getValidationOptions());
+    boolean isCreated =
+        detached.wasDetached(name, uuid) && !attachments.hasForeignOrigin(name, uuid);
+    attachments.add(name, uuid, isCreated, check.getValidationOptions());
     return attachment;
   }
 
@@ -394,7 +395,7 @@ attachments.add(name, uuid, isCreated, check.getValidationOptions());
   /** Makes the next call read the registration again, since the database may have been replaced. */
   void forgetCatalog() {
     onDefinitionChanged();
-detector.requestRestart();
+    detector.requestRestart();
   }
 
   private void register(Catalog catalog) {

@@ -1,16 +1,11 @@
 package io.twofold.mongodb;
 
-import java.util.function.BooleanSupplier;
-
 import com.mongodb.MongoCommandException;
 import com.mongodb.ReadConcern;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
-import com.mongodb.client.model.DeleteOptions;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Projections;
-import com.mongodb.client.model.UpdateOptions;
-import com.mongodb.client.model.Updates;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
@@ -20,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.bson.BsonArray;
 import org.bson.BsonBinary;
 import org.bson.BsonBoolean;
@@ -72,13 +68,16 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
       throw TwofoldException.unavailable("collection " + collection.name() + " was just dropped");
     }
     DetachedCollections detached = new DetachedCollections(connection);
-if (!detached.containsCollection(collection.name(), collection.id())) {
-  detached.endRepair(collection.name(), collection.id());
-  new GuardMarkers(connection).addMarker(new GuardMarkers.Marker(collection.name(), collection.id(), getUuid(description)));
-  addGuard(collection.name(), description);
-  new UniqueIndexes(connection, collection.name(), getUuid(description)).suspendIndexes(collection.id(), collection.indexes());
-  repairIfDetached(collection.name(), collection.id());
-}
+    if (!detached.containsCollection(collection.name(), collection.id())) {
+      detached.endRepair(collection.name(), collection.id());
+      new GuardMarkers(connection)
+          .addMarker(
+              new GuardMarkers.Marker(collection.name(), collection.id(), getUuid(description)));
+      addGuard(collection.name(), description);
+      new UniqueIndexes(connection, collection.name(), getUuid(description))
+          .suspendIndexes(collection.id(), collection.indexes());
+      repairIfDetached(collection.name(), collection.id());
+    }
     return new ManagedCollection(
         collection.id(),
         collection.name(),
@@ -89,14 +88,14 @@ if (!detached.containsCollection(collection.name(), collection.id())) {
   }
 
   /** This node may have paused before its last command, for longer than the others repair. */
-private void repairIfDetached(String name, int id) {
-  DetachedCollections detached = new DetachedCollections(connection);
-  if (detached.extendRepair(name, id)) {
-    detached.repairDetachment(name);
+  private void repairIfDetached(String name, int id) {
+    DetachedCollections detached = new DetachedCollections(connection);
+    if (detached.extendRepair(name, id)) {
+      detached.repairDetachment(name);
+    }
   }
-}
 
-/** Sets the validator, but never replaces one of the user's. */
+  /** Sets the validator, but never replaces one of the user's. */
   private void addGuard(String name, BsonDocument description) {
     if (hasGuard(description)) {
       return;
@@ -159,48 +158,55 @@ private void repairIfDetached(String name, int id) {
   }
 
   /** Returns whether a collection has the guard's validator, and has not been replaced. */
-boolean isGuarded(String name, BsonBinary uuid) {
-  BsonDocument description = findDescription(name, uuid);
-  return description != null
-      && GUARD.getDocument("validator").equals(description.getDocument("options").get("validator"));
-}
+  boolean isGuarded(String name, BsonBinary uuid) {
+    BsonDocument description = findDescription(name, uuid);
+    return description != null
+        && GUARD
+            .getDocument("validator")
+            .equals(description.getDocument("options").get("validator"));
+  }
 
-void removeGuard(String name, BsonBinary uuid) {
-  BsonDocument command =
-      new BsonDocument("collMod", new BsonString(name))
-          .append("collectionUUID", uuid)
-          .append("validator", new BsonDocument());
-  command.putAll(new AttachmentMarkers(() -> Registration.getCollection(connection)).readOptions(name, uuid));
-  runDurably(command);
-}
+  void removeGuard(String name, BsonBinary uuid) {
+    BsonDocument command =
+        new BsonDocument("collMod", new BsonString(name))
+            .append("collectionUUID", uuid)
+            .append("validator", new BsonDocument());
+    command.putAll(
+        new AttachmentMarkers(() -> Registration.getCollection(connection))
+            .readOptions(name, uuid));
+    runDurably(command);
+  }
 
-/** Returns the options of a collection without a validator that the guard replaces. */
-static BsonDocument selectValidationOptions(BsonDocument description) {
-  BsonDocument options = description.getDocument("options").clone();
-  options.keySet().retainAll(Set.of("validationLevel", "validationAction"));
-  return options;
-}
+  /** Returns the options of a collection without a validator that the guard replaces. */
+  static BsonDocument selectValidationOptions(BsonDocument description) {
+    BsonDocument options = description.getDocument("options").clone();
+    options.keySet().retainAll(Set.of("validationLevel", "validationAction"));
+    return options;
+  }
 
   /**
    * Throws if a collection has been dropped, or replaced, as {@code mongorestore} does. Sets each
-   * missing validator, suspends each index that has become unique again, and returns by id the problems of those that have another.
+   * missing validator, suspends each index that has become unique again, and returns by id the
+   * problems of those that have another.
    */
   Map<Integer, String> requireIntact(List<ManagedCollection> collections) {
     Map<Integer, String> problems = new HashMap<>();
     DetachedCollections detached = new DetachedCollections(connection);
-Set<String> namesWithUniqueIndexes = UniqueIndexes.listCollectionNames(connection);
-for (ManagedCollection collection : collections) {
+    Set<String> namesWithUniqueIndexes = UniqueIndexes.listCollectionNames(connection);
+    for (ManagedCollection collection : collections) {
       BsonDocument description = findDescription(collection.name());
       if (description == null || !getUuid(description).equals(collection.uuid())) {
         throw TwofoldException.unavailable(
             "it has lost collection " + collection.name() + ", which was dropped or replaced");
       }
-      BooleanSupplier isManaged = () -> !detached.containsCollection(collection.name(), collection.id());
-if (namesWithUniqueIndexes.contains(collection.name())
-    && new UniqueIndexes(connection, collection.name(), collection.uuid()).suspendAgain(isManaged)) {
-  repairIfDetached(collection.name(), collection.id());
-}
-if (hasGuard(description) || !isManaged.getAsBoolean()) {
+      BooleanSupplier isManaged =
+          () -> !detached.containsCollection(collection.name(), collection.id());
+      if (namesWithUniqueIndexes.contains(collection.name())
+          && new UniqueIndexes(connection, collection.name(), collection.uuid())
+              .suspendAgain(isManaged)) {
+        repairIfDetached(collection.name(), collection.id());
+      }
+      if (hasGuard(description) || !isManaged.getAsBoolean()) {
         continue;
       }
       if (hasForeignValidator(description)) {
@@ -210,7 +216,7 @@ if (hasGuard(description) || !isManaged.getAsBoolean()) {
                 .formatted(collection.name()));
       } else {
         addGuard(collection.name(), description);
-repairIfDetached(collection.name(), collection.id());
+        repairIfDetached(collection.name(), collection.id());
       }
     }
     return problems;
@@ -285,12 +291,14 @@ repairIfDetached(collection.name(), collection.id());
   }
 
   /** Returns null if the collection has been dropped or replaced. */
-@Nullable BsonDocument findDescription(String name, BsonBinary uuid) {
-  BsonDocument description = findDescription(name);
-  return description != null && uuid.equals(description.getDocument("info").get("uuid")) ? description : null;
-}
+  @Nullable BsonDocument findDescription(String name, BsonBinary uuid) {
+    BsonDocument description = findDescription(name);
+    return description != null && uuid.equals(description.getDocument("info").get("uuid"))
+        ? description
+        : null;
+  }
 
-@Nullable BsonDocument findDescription(String name) {
+  @Nullable BsonDocument findDescription(String name) {
     return connection
         .database()
         .listCollections(BsonDocument.class)

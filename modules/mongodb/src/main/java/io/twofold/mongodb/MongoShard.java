@@ -1,11 +1,10 @@
 package io.twofold.mongodb;
 
-import io.twofold.document.external.DocumentDatabase.WriteResult;
-
 import static java.util.Objects.requireNonNull;
 
 import com.mongodb.MongoException;
 import io.twofold.document.external.DocumentDatabase;
+import io.twofold.document.external.DocumentDatabase.WriteResult;
 import io.twofold.document.external.StoredDocument;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.ValueMapping;
@@ -117,11 +116,17 @@ record MongoShard(
         timeoutMs);
   }
 
-@Override
-public DocumentDatabase withPresentAcceptances() {
-  return new MongoShard(
-      database, shard, shardMap, limiter, new AtomicReference<>(lastReport.get()), executor, minReadTimeoutMs);
-}
+  @Override
+  public DocumentDatabase withPresentAcceptances() {
+    return new MongoShard(
+        database,
+        shard,
+        shardMap,
+        limiter,
+        new AtomicReference<>(lastReport.get()),
+        executor,
+        minReadTimeoutMs);
+  }
 
   @Override
   public CompletableFuture<Long> readFence(Catalog catalog) {
@@ -215,7 +220,11 @@ public DocumentDatabase withPresentAcceptances() {
                       time -> awaitForeignWrites(catalog, collections, time, LATEST));
           if (result instanceof WriteResult.Committed) {
             database.applyCatalog(catalog);
-          } else if (!(result instanceof WriteResult.Rejected rejected && rejected.isUnstorable())) { database.forgetCatalog(); } return result;
+          } else if (!(result instanceof WriteResult.Rejected rejected
+              && rejected.isUnstorable())) {
+            database.forgetCatalog();
+          }
+          return result;
         });
   }
 
@@ -265,8 +274,10 @@ public DocumentDatabase withPresentAcceptances() {
     problems.putAll(
         registration.selectManaged(
             snapshotTime == LATEST
-    ? database.getForeignWriteLog().describe(shard.index())
-    : database.getForeignWriteLog().describeSnapshot(requireNonNull(lastReport.get()), snapshotTime)));
+                ? database.getForeignWriteLog().describe(shard.index())
+                : database
+                    .getForeignWriteLog()
+                    .describeSnapshot(requireNonNull(lastReport.get()), snapshotTime)));
     return problems;
   }
 

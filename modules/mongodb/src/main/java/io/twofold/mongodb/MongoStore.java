@@ -1,8 +1,5 @@
 package io.twofold.mongodb;
 
-import io.twofold.mongodb.bson.BsonMapping;
-import io.twofold.document.json.ValueMapping;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.mongodb.MongoException;
@@ -11,6 +8,7 @@ import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.DocumentDatabases;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
+import io.twofold.document.json.ValueMapping;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.KeyType;
@@ -20,6 +18,7 @@ import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
+import io.twofold.mongodb.bson.BsonMapping;
 import io.twofold.replication.external.NodeLease;
 import io.twofold.runtime.MemoryPlan;
 import java.util.ArrayList;
@@ -67,11 +66,12 @@ public final class MongoStore implements DocumentDatabases {
    * Throws {@link TwofoldException} unless a new cluster can use the database of {@code url}.
    *
    * @param isDisposable whether to drop the collections of the cluster with a given id, if that has
-   *     used the database and has no {@link MongoLease}. Those that it has attached are handed back.
+   *     used the database and has no {@link MongoLease}. Those that it has attached are handed
+   *     back.
    * @return a line for each collection that was dropped or handed back
    */
-public static List<String> prepareDatabase(String url, Predicate<String> isDisposable) {
-List<String> actions = new ArrayList<>();
+  public static List<String> prepareDatabase(String url, Predicate<String> isDisposable) {
+    List<String> actions = new ArrayList<>();
     try (MongoConnection connection = MongoConnection.open(url)) {
       runTask(
           connection,
@@ -92,21 +92,30 @@ List<String> actions = new ArrayList<>();
                           previous.clusterId(),
                           MongoLease.formatReleaseCommand(previous.clusterId())));
             }
-            previous.collections().forEach(collection -> actions.add(disposeCollection(connection, collection)));
-new DetachedCollections(connection).finishAllDetachments();
-Registration.getCollection(connection).drop(); }); } 
-return actions;
-}
-
-private static String disposeCollection(MongoConnection connection, Registration.ManagedCollection collection) {
-  String name = collection.name();
-  if (new AttachmentMarkers(() -> Registration.getCollection(connection)).hasForeignOrigin(name, collection.uuid())) {
-    new CollectionHandBack(connection, name, collection.id(), collection.uuid(), () -> true).tryRunAllSteps();
-    return "%s: handed back collection %s, which a trial had attached".formatted(connection.name(), name);
+            previous
+                .collections()
+                .forEach(collection -> actions.add(disposeCollection(connection, collection)));
+            new DetachedCollections(connection).finishAllDetachments();
+            Registration.getCollection(connection).drop();
+          });
+    }
+    return actions;
   }
-  new MongoCollections(connection, connection.database()).drop(collection);
-  return "%s: dropped collection %s, which a trial had created".formatted(connection.name(), name);
-}
+
+  private static String disposeCollection(
+      MongoConnection connection, Registration.ManagedCollection collection) {
+    String name = collection.name();
+    if (new AttachmentMarkers(() -> Registration.getCollection(connection))
+        .hasForeignOrigin(name, collection.uuid())) {
+      new CollectionHandBack(connection, name, collection.id(), collection.uuid(), () -> true)
+          .tryRunAllSteps();
+      return "%s: handed back collection %s, which a trial had attached"
+          .formatted(connection.name(), name);
+    }
+    new MongoCollections(connection, connection.database()).drop(collection);
+    return "%s: dropped collection %s, which a trial had created"
+        .formatted(connection.name(), name);
+  }
 
   /** Throws {@link TwofoldException} unless a new cluster can restore {@code catalog} there. */
   public static void checkRestoreTarget(String url, Catalog catalog) {
@@ -146,11 +155,11 @@ private static String disposeCollection(MongoConnection connection, Registration
   }
 
   @Override
-public ValueMapping getValueMapping() {
-  return BsonMapping.INSTANCE;
-}
+  public ValueMapping getValueMapping() {
+    return BsonMapping.INSTANCE;
+  }
 
-@Override
+  @Override
   public void setShardMapSource(Supplier<ShardMap> source) {
     shardMapSource = source;
   }
@@ -202,7 +211,8 @@ public ValueMapping getValueMapping() {
     return runOnAll(
         database -> {
           database.awaitCatalog(catalog);
-          new DetachedCollections(database.getConnection()).finishDetachments(catalog); });
+          new DetachedCollections(database.getConnection()).finishDetachments(catalog);
+        });
   }
 
   @Override

@@ -1,8 +1,5 @@
 package io.twofold.mongodb;
 
-import java.util.List;
-import java.util.Map;
-
 import io.twofold.document.external.StoredDocument;
 import io.twofold.document.json.JsonPointers;
 import io.twofold.document.json.WriteTimes;
@@ -21,6 +18,8 @@ import io.twofold.runtime.ByteKey;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.bson.BsonBinary;
@@ -117,10 +116,10 @@ final class RecordFormat {
     return isAmbiguous.get() ? document.toUneditable() : document;
   }
 
-/** Returns false if another program has added a field that this format does not write. */
-static boolean isCanonical(RawBsonDocument encoded) {
-  return readHeader(encoded).isCanonical();
-}
+  /** Returns false if another program has added a field that this format does not write. */
+  static boolean isCanonical(RawBsonDocument encoded) {
+    return readHeader(encoded).isCanonical();
+  }
 
   private static Header readHeader(RawBsonDocument encoded) {
     BsonDocument metadata = new BsonDocument();
@@ -129,7 +128,7 @@ static boolean isCanonical(RawBsonDocument encoded) {
     boolean hasValueField = false;
     boolean isCanonical = true;
     boolean hasEscapedField = false;
-boolean hasNamedField = false;
+    boolean hasNamedField = false;
     try (BsonBinaryReader reader = BinaryBsonSource.openReader(encoded)) {
       BsonInput input = reader.getBsonInput();
       reader.readStartDocument();
@@ -147,7 +146,7 @@ boolean hasNamedField = false;
         } else {
           fieldCount++;
           hasValueField |= field.equals(VALUE);
-hasNamedField |= !field.equals(VALUE) && JsonPointers.parseIndex(field) < 0;
+          hasNamedField |= !field.equals(VALUE) && JsonPointers.parseIndex(field) < 0;
           isCanonical &= field.equals(VALUE) || field.equals(toFieldName(member));
           hasEscapedField |= field.startsWith(ESCAPE_PREFIX);
           reader.skipValue();
@@ -156,7 +155,9 @@ hasNamedField |= !field.equals(VALUE) && JsonPointers.parseIndex(field) < 0;
     }
     return new Header(
         metadata,
-        bodySize, hasValueField && !hasNamedField, hasValueField ? fieldCount == 1 : isCanonical || !hasEscapedField);
+        bodySize,
+        hasValueField && !hasNamedField,
+        hasValueField ? fieldCount == 1 : isCanonical || !hasEscapedField);
   }
 
   private static void streamBody(RawBsonDocument encoded, Header header, BsonSink sink) {
@@ -277,15 +278,15 @@ hasNamedField |= !field.equals(VALUE) && JsonPointers.parseIndex(field) < 0;
   private static BsonDocument mergeFields(RawBsonDocument encoded) {
     BsonDocument body = new BsonDocument();
     Map<String, BsonValue> fields = BinaryBsonSource.readMembers(encoded);
-fields.keySet().removeAll(List.of(ID, METADATA));
-fields.forEach(
-            (field, value) -> {
-              String member = toMemberName(field);
-              if (member != null) {
-                // A repeated member keeps the name of its field, so that no edit drops it.
-body.put(fields.containsKey(member) ? field : member, value);
-              }
-            });
+    fields.keySet().removeAll(List.of(ID, METADATA));
+    fields.forEach(
+        (field, value) -> {
+          String member = toMemberName(field);
+          if (member != null) {
+            // A repeated member keeps the name of its field, so that no edit drops it.
+            body.put(fields.containsKey(member) ? field : member, value);
+          }
+        });
     return body;
   }
 }

@@ -1,12 +1,5 @@
 package io.twofold.mongodb;
 
-import io.twofold.document.json.Draft;
-import io.twofold.document.json.Outline;
-import io.twofold.model.ShardCounts;
-import io.twofold.model.ShardMap;
-import io.twofold.document.store.WriteTimeStore;
-import io.twofold.document.json.WriteTimes;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
@@ -24,8 +17,11 @@ import com.mongodb.client.model.Updates;
 import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.ExternalDocumentStore;
 import io.twofold.document.external.FlushLimiter;
+import io.twofold.document.json.Draft;
 import io.twofold.document.json.Edit;
+import io.twofold.document.json.Outline;
 import io.twofold.document.json.Patch;
+import io.twofold.document.json.WriteTimes;
 import io.twofold.document.store.BodyWindows;
 import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.Document;
@@ -34,12 +30,15 @@ import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.document.store.PatchValidator;
 import io.twofold.document.store.TreeModel;
+import io.twofold.document.store.WriteTimeStore;
 import io.twofold.model.Catalog;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.external.ReadCancellation;
 import io.twofold.runtime.ByteKey;
@@ -985,8 +984,8 @@ final class DeferredWritesTest extends MongoStoreContract {
 
     awaitUnstorable("duplicate key");
 
-trips.dropIndex("i");
-world.runUntil("the problem ends", 5_000, () -> state.problem() == null);
+    trips.dropIndex("i");
+    world.runUntil("the problem ends", 5_000, () -> state.problem() == null);
     assertThat(findBodies()).hasSize(2);
   }
 
@@ -1014,7 +1013,6 @@ world.runUntil("the problem ends", 5_000, () -> state.problem() == null);
   }
 
   @Test
-  
   void indexThatIsCreatedBetweenAVoteAndItsFlushLeavesTheCollectionServing() {
     writeAndFlushArray();
     Edit edit = append("/a", "{\"$symbol\":\"x\"}");
@@ -1030,7 +1028,6 @@ world.runUntil("the problem ends", 5_000, () -> state.problem() == null);
 
   /** A congested store makes its shard refuse writes to every collection with OVERLOADED. */
   @Test
-  
   void unflushedCommitsOfAStoppedCollectionDoNotCongestTheStore() {
     catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
     writeAndFlushArray();
@@ -1044,8 +1041,8 @@ world.runUntil("the problem ends", 5_000, () -> state.problem() == null);
           keys.get(index), versions.get(index), patch, new byte[0], committedVersions::add);
     }
     // No flush of these commits passes this write, which stops the collection.
-insertWithBypass("foreign");
-world.runUntil("the collection stops", 10_000, () -> store.findOutage(KEY) != null);
+    insertWithBypass("foreign");
+    world.runUntil("the collection stops", 10_000, () -> store.findOutage(KEY) != null);
     assertThat(committedVersions).hasSameSizeAs(keys).allMatch(version -> version > 0);
 
     world.runFor(3_000);
@@ -1176,198 +1173,210 @@ world.runUntil("the collection stops", 10_000, () -> store.findOutage(KEY) != nu
     }
   }
 
-  /** A change event names each changed value by its full path, which makes 100 MB here. */
   /** Release 0.6.0 has voted for such writes if they had a condition or an expression. */
-@ParameterizedTest
-@ValueSource(strings = {"replace", "edit", "delete"})
-void committedValueThatBsonLacksIsReadableUntilAWriteRepairsIt(String repair) {
-  String number = "17.0850000000000000000000000000000034";
-  writeAndFlushArray();
-  long version = compareAndSet(KEY, get(KEY, null).version(), ATTACHMENT);
-  startLeader();
-  compareAndSet(KEY, version, DocumentStore.NO_ATTACHMENT, new Edit.Assign("/fare", toBytes(number)));
-  awaitUnstorable("cannot store the number");
+  @ParameterizedTest
+  @ValueSource(strings = {"replace", "edit", "delete"})
+  void committedValueThatBsonLacksIsReadableUntilAWriteRepairsIt(String repair) {
+    String number = "17.0850000000000000000000000000000034";
+    writeAndFlushArray();
+    long version = compareAndSet(KEY, get(KEY, null).version(), ATTACHMENT);
+    startLeader();
+    compareAndSet(
+        KEY, version, DocumentStore.NO_ATTACHMENT, new Edit.Assign("/fare", toBytes(number)));
+    awaitUnstorable("cannot store the number");
 
-  restartNode();
-  awaitUnstorable("1234567/12");
-  assertThat(read("/fare")).isEqualTo(number);
-  List<Object> pages = new ArrayList<>();
-  scanBodies(external.openView(records.loop()), pages, new ArrayList<>());
-  world.runFor(100);
-  assertThat(((ShardView.Page) pages.getFirst()).entries().getFirst().value()).asString().contains(number);
-  assertThat(validate(append("/a", "2"))).contains(ErrorCode.TYPE_MISMATCH);
-  write(DocumentKeys.encode(1, "other"), replace("{}"));
-  assertThat(findBodies()).hasSize(2);
+    restartNode();
+    awaitUnstorable("1234567/12");
+    assertThat(read("/fare")).isEqualTo(number);
+    List<Object> pages = new ArrayList<>();
+    scanBodies(external.openView(records.loop()), pages, new ArrayList<>());
+    world.runFor(100);
+    assertThat(((ShardView.Page) pages.getFirst()).entries().getFirst().value())
+        .asString()
+        .contains(number);
+    assertThat(validate(append("/a", "2"))).contains(ErrorCode.TYPE_MISMATCH);
+    write(DocumentKeys.encode(1, "other"), replace("{}"));
+    assertThat(findBodies()).hasSize(2);
 
-  Edit edit =
-      switch (repair) {
-        case "replace" -> replace("{\"a\":[1],\"fare\":17}");
-        case "edit" -> new Edit.Assign("/fare", toBytes("17"));
-        default -> new Edit.Delete();
-      };
-  assertThat(validate(edit)).isEmpty();
-  write(KEY, edit);
-  world.runUntil("the problem ends", 5_000, () -> state.problem() == null);
-  assertThat(findBodies().contains(parseBody("a: [1], fare: 17"))).isEqualTo(!repair.equals("delete"));
-  assertThat(findBodies()).hasSize(repair.equals("delete") ? 1 : 2);
-}
-
-@Test
-void manyRejectedCommitsAdmitOnlyRepairsAndDelayNoOtherCollection() {
-  catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
-  writeAndFlushArray();
-  runCommand("{createIndexes: 'trips', indexes: [{name: 'i', key: {a: 1}, unique: true}]}");
-  Draft put = new Draft(Outline.ABSENT);
-  put.tryApply(replace("{}"));
-  ByteKey rejectedKey = DocumentKeys.encode(1, "0");
-  for (int index = 0; index < 64; index++) {
-    write(DocumentKeys.encode(1, "" + index), replace("{\"a\":1}"));
+    Edit edit =
+        switch (repair) {
+          case "replace" -> replace("{\"a\":[1],\"fare\":17}");
+          case "edit" -> new Edit.Assign("/fare", toBytes("17"));
+          default -> new Edit.Delete();
+        };
+    assertThat(validate(edit)).isEmpty();
+    write(KEY, edit);
+    world.runUntil("the problem ends", 5_000, () -> state.problem() == null);
+    assertThat(findBodies().contains(parseBody("a: [1], fare: 17")))
+        .isEqualTo(!repair.equals("delete"));
+    assertThat(findBodies()).hasSize(repair.equals("delete") ? 1 : 2);
   }
-  world.runUntil("writes are refused", 10_000, () -> external.findWriteRefusal(KEY, put) != null);
-  assertThat(external.findWriteRefusal(rejectedKey, put)).isNull();
-  assertThat(external.findWriteRefusal(KEY, new Draft(Outline.ABSENT))).isNull();
-  assertThat(external.findWriteRefusal(DocumentKeys.encode(2, "k"), put)).isNull();
 
-  write(DocumentKeys.encode(2, "k"), replace("{}"));
-  write(rejectedKey, replace("{\"a\":2}"));
-  assertThat(findBodies()).hasSize(2);
-  assertThat(database.getCollection("other").countDocuments()).isOne();
+  @Test
+  void manyRejectedCommitsAdmitOnlyRepairsAndDelayNoOtherCollection() {
+    catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
+    writeAndFlushArray();
+    runCommand("{createIndexes: 'trips', indexes: [{name: 'i', key: {a: 1}, unique: true}]}");
+    Draft put = new Draft(Outline.ABSENT);
+    put.tryApply(replace("{}"));
+    ByteKey rejectedKey = DocumentKeys.encode(1, "0");
+    for (int index = 0; index < 64; index++) {
+      write(DocumentKeys.encode(1, "" + index), replace("{\"a\":1}"));
+    }
+    world.runUntil("writes are refused", 10_000, () -> external.findWriteRefusal(KEY, put) != null);
+    assertThat(external.findWriteRefusal(rejectedKey, put)).isNull();
+    assertThat(external.findWriteRefusal(KEY, new Draft(Outline.ABSENT))).isNull();
+    assertThat(external.findWriteRefusal(DocumentKeys.encode(2, "k"), put)).isNull();
 
-  trips.dropIndex("i");
-  world.runUntil("the problem ends", 10_000, () -> state.problem() == null);
-  assertThat(findBodies()).hasSize(65);
-}
+    write(DocumentKeys.encode(2, "k"), replace("{}"));
+    write(rejectedKey, replace("{\"a\":2}"));
+    assertThat(findBodies()).hasSize(2);
+    assertThat(database.getCollection("other").countDocuments()).isOne();
 
-@Test
-void appendInsideAnArrayIsCheckedAgainstTheIndexesOnItsPath() {
-  write(KEY, replace("{\"legs\":[{\"stops\":[]}]}"));
-  awaitFlush();
-  runCommand("{createIndexes: 'trips', indexes: [{name: 'i', key: {'legs.stops.at': '2dsphere'}}]}");
-  world.runFor(3_000);
-  write(KEY, append("/legs/0/stops", "{\"at\":[10.7,59.9]}"));
-  awaitFlush();
+    trips.dropIndex("i");
+    world.runUntil("the problem ends", 10_000, () -> state.problem() == null);
+    assertThat(findBodies()).hasSize(65);
+  }
 
-  assertThat(validate(append("/legs/0/stops", "{\"at\":[37.8,-122.4]}"))).contains(ErrorCode.TYPE_MISMATCH);
-  assertThat(validate(append("/legs/0/stops", "{\"at\":[-122.4,37.8]}"))).isEmpty();
-}
+  @Test
+  void appendInsideAnArrayIsCheckedAgainstTheIndexesOnItsPath() {
+    write(KEY, replace("{\"legs\":[{\"stops\":[]}]}"));
+    awaitFlush();
+    runCommand(
+        "{createIndexes: 'trips', indexes: [{name: 'i', key: {'legs.stops.at': '2dsphere'}}]}");
+    world.runFor(3_000);
+    write(KEY, append("/legs/0/stops", "{\"at\":[10.7,59.9]}"));
+    awaitFlush();
 
-@Test
-void decimalIsRejectedBeforeTheVoteUnderAnIndexOfVersion1() {
-  writeAndFlushArray();
-  runCommand("{createIndexes: 'trips', indexes: [{name: 'i', key: {a: 1}, v: 1}]}");
-  world.runFor(3_000);
+    assertThat(validate(append("/legs/0/stops", "{\"at\":[37.8,-122.4]}")))
+        .contains(ErrorCode.TYPE_MISMATCH);
+    assertThat(validate(append("/legs/0/stops", "{\"at\":[-122.4,37.8]}"))).isEmpty();
+  }
 
-  assertThat(validate(append("/a", "12.50"))).contains(ErrorCode.TYPE_MISMATCH);
-  assertThat(validate(append("/a", "12.5"))).isEmpty();
-}
+  @Test
+  void decimalIsRejectedBeforeTheVoteUnderAnIndexOfVersion1() {
+    writeAndFlushArray();
+    runCommand("{createIndexes: 'trips', indexes: [{name: 'i', key: {a: 1}, v: 1}]}");
+    world.runFor(3_000);
 
-@Test
-void abortedInsertKeepsTheAcceptedDocumentOfAnotherProgram() {
-  write(DocumentKeys.encode(1, "other"), replace("{}"));
-  awaitFlush();
-  long version = compareAndSet(KEY, get(KEY, null).version(), ATTACHMENT);
-  insertWithBypass("1234567/12");
-  awaitProblem("collection trips");
-  compareAndSet(KEY, version, DocumentStore.NO_ATTACHMENT);
-  acceptContents();
+    assertThat(validate(append("/a", "12.50"))).contains(ErrorCode.TYPE_MISMATCH);
+    assertThat(validate(append("/a", "12.5"))).isEmpty();
+  }
 
-  assertThat(read("")).isEqualTo("{}");
-  world.runFor(3_000);
-  assertThat(findBodies()).hasSize(2);
-}
+  @Test
+  void abortedInsertKeepsTheAcceptedDocumentOfAnotherProgram() {
+    write(DocumentKeys.encode(1, "other"), replace("{}"));
+    awaitFlush();
+    long version = compareAndSet(KEY, get(KEY, null).version(), ATTACHMENT);
+    insertWithBypass("1234567/12");
+    awaitProblem("collection trips");
+    compareAndSet(KEY, version, DocumentStore.NO_ATTACHMENT);
+    acceptContents();
 
-@Test
-void unsetAfterAnAcceptedDeleteCreatesNoDocument() {
-  writeAndFlushArray();
-  write(KEY, new Edit.Unset("/a"));
-  trips.deleteMany(new BsonDocument());
-  awaitProblem("collection trips");
-  acceptContents();
+    assertThat(read("")).isEqualTo("{}");
+    world.runFor(3_000);
+    assertThat(findBodies()).hasSize(2);
+  }
 
-  assertThat(get(KEY, null).outline().exists()).isFalse();
-  world.runFor(3_000);
-  assertThat(findBodies()).isEmpty();
-}
+  @Test
+  void unsetAfterAnAcceptedDeleteCreatesNoDocument() {
+    writeAndFlushArray();
+    write(KEY, new Edit.Unset("/a"));
+    trips.deleteMany(new BsonDocument());
+    awaitProblem("collection trips");
+    acceptContents();
 
-@Test
-void viewFromAStopIsRefusedAfterTheAcceptance() {
-  writeAndFlushArray();
-  setArrayWithBypass("[7]");
-  awaitProblem("collection trips");
-  ShardView stoppedView = external.openView(records.loop());
-  acceptContents();
+    assertThat(get(KEY, null).outline().exists()).isFalse();
+    world.runFor(3_000);
+    assertThat(findBodies()).isEmpty();
+  }
 
-  List<Object> pages = new ArrayList<>();
-  List<String> failures = new ArrayList<>();
-  scanBodies(stoppedView, pages, failures);
-  scanBodies(external.openView(records.loop()), pages, failures);
-  world.runFor(100);
-  assertThat(failures).singleElement().asString().contains("before its collection resumed");
-  assertThat(pages).hasSize(1);
-}
+  @Test
+  void viewFromAStopIsRefusedAfterTheAcceptance() {
+    writeAndFlushArray();
+    setArrayWithBypass("[7]");
+    awaitProblem("collection trips");
+    ShardView stoppedView = external.openView(records.loop());
+    acceptContents();
 
-/** The second shard is either there at the finding, or the child of a later split. */
-@ParameterizedTest
-@ValueSource(ints = {1, 2})
-void acceptanceIsPublishedOnlyOnceNoShardIsPending(int initialShardCount) {
-  mongo.close();
-  mongo = createStore(initialShardCount);
-  List<Integer> publishedIds = new CopyOnWriteArrayList<>();
-  mongo.setAcceptancePublisher(id -> CompletableFuture.completedFuture(publishedIds.add(id)));
-  startLeader();
-  writeAndFlushArray();
-  setArrayWithBypass("[7]");
-  awaitProblem("collection trips");
-  mongo.setShardMapSource(() -> ShardMap.createFounding(new ShardCounts(1, 1, 2)));
-  setAccepted();
-  world.runFor(5_000);
-  assertThat(publishedIds).isEmpty();
+    List<Object> pages = new ArrayList<>();
+    List<String> failures = new ArrayList<>();
+    scanBodies(stoppedView, pages, failures);
+    scanBodies(external.openView(records.loop()), pages, failures);
+    world.runFor(100);
+    assertThat(failures).singleElement().asString().contains("before its collection resumed");
+    assertThat(pages).hasSize(1);
+  }
 
-  DocumentDatabase otherShard = mongo.getDatabase(ShardId.of(Role.DOCUMENT, 1));
-  otherShard.findForeignWrites(catalog, Set.of()).join();
-  otherShard.findForeignWrites(catalog, Set.of(1)).join();
-  world.runUntil("the problem ends", 5_000, () -> state.isServing());
-  assertThat(publishedIds).containsExactly(1);
-}
+  /** The second shard is either there at the finding, or the child of a later split. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void acceptanceIsPublishedOnlyOnceNoShardIsPending(int initialShardCount) {
+    mongo.close();
+    mongo = createStore(initialShardCount);
+    List<Integer> publishedIds = new CopyOnWriteArrayList<>();
+    mongo.setAcceptancePublisher(id -> CompletableFuture.completedFuture(publishedIds.add(id)));
+    startLeader();
+    writeAndFlushArray();
+    setArrayWithBypass("[7]");
+    awaitProblem("collection trips");
+    mongo.setShardMapSource(() -> ShardMap.createFounding(new ShardCounts(1, 1, 2)));
+    setAccepted();
+    world.runFor(5_000);
+    assertThat(publishedIds).isEmpty();
 
-@Test
-void replacedDocumentHasNoExpiredStampBeforeItsAcceptance() {
-  writeAndFlushArray();
-  trips.replaceOne(new BsonDocument(), parseBody("a: 7"), new ReplaceOptions().bypassDocumentValidation(true));
+    DocumentDatabase otherShard = mongo.getDatabase(ShardId.of(Role.DOCUMENT, 1));
+    otherShard.findForeignWrites(catalog, Set.of()).join();
+    otherShard.findForeignWrites(catalog, Set.of(1)).join();
+    world.runUntil("the problem ends", 5_000, () -> state.isServing());
+    assertThat(publishedIds).containsExactly(1);
+  }
 
-  List<WriteTimeStore.Stamp> stamps = await(callback -> external.scanWriteTimes(DocumentKeys.encode(1, ""), 10, callback));
-  assertThat(stamps).map(WriteTimeStore.Stamp::writeTimeMs).containsExactly(WriteTimes.PENDING);
-}
+  @Test
+  void replacedDocumentHasNoExpiredStampBeforeItsAcceptance() {
+    writeAndFlushArray();
+    trips.replaceOne(
+        new BsonDocument(), parseBody("a: 7"), new ReplaceOptions().bypassDocumentValidation(true));
 
-@ParameterizedTest
-@CsvSource(
-    delimiter = '|',
-    textBlock =
-        """
+    List<WriteTimeStore.Stamp> stamps =
+        await(callback -> external.scanWriteTimes(DocumentKeys.encode(1, ""), 10, callback));
+    assertThat(stamps).map(WriteTimeStore.Stamp::writeTimeMs).containsExactly(WriteTimes.PENDING);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
         _twofold_value: [1], owner: 'x' | {"_twofold_value":[1],"owner":"x","b":2}
         '_twofold:$a': 1, '_twofold:c': 2, c: 3 | {"$a":1,"_twofold:c":2,"c":3,"b":2}
         """)
-void fieldThatAnotherProgramAddedBesideAReservedOneSurvivesAnEdit(String fields, String expected) {
-  write(DocumentKeys.encode(1, "registers the database"));
-  replaceUndetected("trips", parseBody(fields));
-  write(KEY, new Edit.Assign("/b", toBytes("2")));
-  awaitFlush();
-  assertThat(read("")).isEqualTo(expected);
-}
-
-/** Waits for the report of an unstorable document, which must last and must stop nothing. */
-private void awaitUnstorable(String expectedText) {
-  world.runUntil("the problem is reported", 5_000, () -> String.valueOf(state.problem()).contains(expectedText));
-  for (int reportCount = 0; reportCount < 10; reportCount++) {
-    world.runFor(250);
-    assertThat(state.problem()).contains(expectedText);
-    assertThat(state.isServing()).isTrue();
-    assertThat(state.unflushedCount()).isOne();
-    assertThat(store.findOutage(KEY)).isNull();
+  void fieldThatAnotherProgramAddedBesideAReservedOneSurvivesAnEdit(
+      String fields, String expected) {
+    write(DocumentKeys.encode(1, "registers the database"));
+    replaceUndetected("trips", parseBody(fields));
+    write(KEY, new Edit.Assign("/b", toBytes("2")));
+    awaitFlush();
+    assertThat(read("")).isEqualTo(expected);
   }
-}
 
-private static String createBodyWithLongPaths(int value) {
+  /** Waits for the report of an unstorable document, which must last and must stop nothing. */
+  private void awaitUnstorable(String expectedText) {
+    world.runUntil(
+        "the problem is reported",
+        5_000,
+        () -> String.valueOf(state.problem()).contains(expectedText));
+    for (int reportCount = 0; reportCount < 10; reportCount++) {
+      world.runFor(250);
+      assertThat(state.problem()).contains(expectedText);
+      assertThat(state.isServing()).isTrue();
+      assertThat(state.unflushedCount()).isOne();
+      assertThat(store.findOutage(KEY)).isNull();
+    }
+  }
+
+  /** A change event names each changed value by its full path, which makes 100 MB here. */
+  private static String createBodyWithLongPaths(int value) {
     String element = "{\"id\":\"%s\",\"state\":%d}".formatted("x".repeat(40), value);
     return "{\"%s\":[%s]}"
         .formatted("n".repeat(10_000), String.join(",", Collections.nCopies(10_000, element)));

@@ -1,41 +1,40 @@
 package io.twofold.mongodb;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.function.BooleanSupplier;
-import org.bson.BsonBinary;
-import org.bson.BsonDocument;
-import io.twofold.model.Catalog;
-import io.twofold.document.external.CollectionAttachment;
-import io.twofold.document.external.DocumentDatabase;
-import io.twofold.document.store.DocumentKeys;
-import io.twofold.document.json.Edit;
-import org.junit.jupiter.api.condition.EnabledIf;
-import java.util.List;
-import io.twofold.runtime.MemoryPlan;
-import com.mongodb.client.MongoClient;
-import com.mongodb.client.MongoClients;
-import com.mongodb.client.MongoDatabase;
-import io.twofold.databases.MongoReplicaSet;
-import java.nio.file.Path;
-import io.twofold.model.Role;
-import io.twofold.model.SchemaChange;
-import java.util.Set;
-import io.twofold.runtime.Settings;
-import io.twofold.model.ShardCounts;
-import io.twofold.model.ShardId;
-import io.twofold.model.ShardMap;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import com.mongodb.WriteConcern;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mongodb.WriteConcern;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoCollection;
-import io.twofold.model.Status;
+import com.mongodb.client.MongoDatabase;
+import io.twofold.databases.MongoReplicaSet;
+import io.twofold.document.external.CollectionAttachment;
+import io.twofold.document.external.DocumentDatabase;
+import io.twofold.document.json.Edit;
+import io.twofold.document.store.DocumentKeys;
+import io.twofold.model.Catalog;
+import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardCounts;
+import io.twofold.model.ShardId;
+import io.twofold.model.ShardMap;
+import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.Settings;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import org.bson.BsonBinary;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,14 +42,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
 final class DetachmentTest {
   private static final String GUARD_COMMAND = "{collMod: 'c', validator: {$expr: false}}";
-  private static final String SUSPEND_COMMAND = "{collMod: 'c', index: {name: 'i', forceNonUnique: true}}";
+  private static final String SUSPEND_COMMAND =
+      "{collMod: 'c', index: {name: 'i', forceNonUnique: true}}";
 
   @AutoClose private static MongoReplicaSet server;
   @AutoClose private static MongoClient client;
   private static int databaseCount;
 
   private final MongoDatabase database = client.getDatabase("test" + databaseCount++);
-  private final MongoCollection<BsonDocument> documents = database.getCollection("c", BsonDocument.class);
+  private final MongoCollection<BsonDocument> documents =
+      database.getCollection("c", BsonDocument.class);
   private final String url = server.getUrl(database.getName());
 
   @AutoClose private final MongoConnection connection = MongoConnection.open(url);
@@ -59,7 +60,8 @@ final class DetachmentTest {
   private final MongoStore store =
       new MongoStore(
           List.of(url),
-          new MongoStore.Owner("cluster", () -> "founding", ShardMap.createFounding(new ShardCounts(1, 1, 1))),
+          new MongoStore.Owner(
+              "cluster", () -> "founding", ShardMap.createFounding(new ShardCounts(1, 1, 1))),
           MemoryPlan.createSimulated(Settings.DEFAULTS));
 
   private final DocumentDatabase shard = store.getDatabase(ShardId.of(Role.DOCUMENT, 0));
@@ -100,7 +102,8 @@ final class DetachmentTest {
     new CollectionHandBack(connection, "c", id, getUuid(), isUnmanaged).tryRunAllSteps();
 
     waitUntil(() -> isGuarded() && !isUnique());
-    assertThat(documents.find().first().getDocument("_twofold").getInt64("version").getValue()).isEqualTo(3);
+    assertThat(documents.find().first().getDocument("_twofold").getInt64("version").getValue())
+        .isEqualTo(3);
     assertThat(shard.findForeignWrites(catalog, Set.of()).join().stopped()).isEmpty();
     detachCollection();
     assertHandedBack();
@@ -141,7 +144,8 @@ final class DetachmentTest {
     attachCollection();
     writeDocument("old", 1, 2);
     runCommand("{collMod: 'c', validator: {b: {$exists: true}}, validationLevel: 'strict'}");
-    runCommand("{update: 'c', updates: [{q: {}, u: {$set: {x: 1}}}], bypassDocumentValidation: true}");
+    runCommand(
+        "{update: 'c', updates: [{q: {}, u: {$set: {x: 1}}}], bypassDocumentValidation: true}");
 
     detachCollection();
     assertThat(documents.find()).containsExactly(BsonDocument.parse("{_id: 'old', a: 2, x: 1}"));
@@ -170,22 +174,30 @@ final class DetachmentTest {
     detachCollection();
     runCommand("{insert: 'c', documents: [{_id: 'k', a: 7, %s}]}".formatted(fields));
 
-    assertThatThrownBy(store.attachCollection("c", null, true)::join).hasMessageContaining("document \"k\": it has a field beside");
+    assertThatThrownBy(store.attachCollection("c", null, true)::join)
+        .hasMessageContaining("document \"k\": it has a field beside");
   }
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"key: {b: 1}, v: 1", "key: {b: 1, _id: 1}, unique: true, collation: {locale: 'en', strength: 2}"})
+      strings = {
+        "key: {b: 1}, v: 1",
+        "key: {b: 1, _id: 1}, unique: true, collation: {locale: 'en', strength: 2}"
+      })
   void indexThatCouldRejectACommitIsNotAttached(String definition) {
     runCommand("{createIndexes: 'c', indexes: [{name: 'other', %s}]}".formatted(definition));
 
-    assertThatThrownBy(store.attachCollection("c", null, true)::join).hasMessageContaining("dropIndex(\"other\")");
+    assertThatThrownBy(store.attachCollection("c", null, true)::join)
+        .hasMessageContaining("dropIndex(\"other\")");
   }
 
   private void assertHandedBack() {
     assertThat(isUnique()).isTrue();
-    assertThat(getOptions()).isEqualTo(BsonDocument.parse("{validationLevel: 'moderate', validationAction: 'warn'}"));
-    assertThat(documents.find()).singleElement().satisfies(document -> assertThat(document).containsOnlyKeys("_id", "a"));
+    assertThat(getOptions())
+        .isEqualTo(BsonDocument.parse("{validationLevel: 'moderate', validationAction: 'warn'}"));
+    assertThat(documents.find())
+        .singleElement()
+        .satisfies(document -> assertThat(document).containsOnlyKeys("_id", "a"));
   }
 
   private void attachCollection() {
@@ -219,11 +231,13 @@ final class DetachmentTest {
             expectedVersion,
             version,
             shard.encodePatch(List.of(new Edit.Replace(body)), 0, null));
-    assertThat(shard.write(catalog, List.of(write), 0, ++fence).join()).isInstanceOf(DocumentDatabase.WriteResult.Committed.class);
+    assertThat(shard.write(catalog, List.of(write), 0, ++fence).join())
+        .isInstanceOf(DocumentDatabase.WriteResult.Committed.class);
   }
 
   private void raiseFence() {
-    assertThat(shard.write(catalog, List.of(), 0, ++fence).join()).isInstanceOf(DocumentDatabase.WriteResult.Committed.class);
+    assertThat(shard.write(catalog, List.of(), 0, ++fence).join())
+        .isInstanceOf(DocumentDatabase.WriteResult.Committed.class);
   }
 
   /** Makes the periodic calls of a shard's leader until {@code condition} holds. */
@@ -256,6 +270,7 @@ final class DetachmentTest {
   }
 
   private void runCommand(String json) {
-    database.runCommand(BsonDocument.parse(json).append("writeConcern", WriteConcern.MAJORITY.asDocument()));
+    database.runCommand(
+        BsonDocument.parse(json).append("writeConcern", WriteConcern.MAJORITY.asDocument()));
   }
 }

@@ -734,7 +734,9 @@ abstract class MongoStoreContract extends DocumentStoreContract {
             (_, method, arguments) -> {
               Object result = ReflectionSupport.invokeMethod(method, shard, arguments);
               if (result instanceof CompletableFuture<?> future) {
-                future.handle((_, _) -> true).join(); } return result instanceof DocumentDatabase derived ? awaitEachCall(derived) : result;
+                future.handle((_, _) -> true).join();
+              }
+              return result instanceof DocumentDatabase derived ? awaitEachCall(derived) : result;
             });
   }
 

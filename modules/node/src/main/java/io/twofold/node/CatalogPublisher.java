@@ -1,12 +1,10 @@
 package io.twofold.node;
 
-import io.twofold.model.Acceptances;
-import io.twofold.model.TwofoldException;
-
 import io.twofold.coordinator.feed.FeedShards;
 import io.twofold.coordinator.gateway.Gateway;
+import io.twofold.model.Acceptances;
 import io.twofold.model.Catalog;
-import io.twofold.model.SchemaChange;
+import io.twofold.model.TwofoldException;
 import io.twofold.replication.LeaderService;
 import io.twofold.topology.Topology;
 import io.twofold.topology.metadata.ClusterMetadata;
@@ -49,10 +47,13 @@ public record CatalogPublisher(
                     : recordChanges(catalog));
   }
 
-  /** Puts {@link Acceptances#applyAcceptance} into effect, unless the collection is dropped (R115). */
+  /**
+   * Puts {@link Acceptances#applyAcceptance} into effect, unless the collection is dropped (R115).
+   */
   CompletableFuture<?> publishAttachment(int collectionId) {
     return topology
-        .updateMetadata(metadata -> metadata.withCatalog(addAttachment(metadata.catalog(), collectionId)))
+        .updateMetadata(
+            metadata -> metadata.withCatalog(addAttachment(metadata.catalog(), collectionId)))
         .thenCompose(
             metadata ->
                 CompletableFuture.allOf(

@@ -1,7 +1,5 @@
 package io.twofold.node;
 
-import io.twofold.document.json.ValueMapping;
-
 import io.twofold.api.wire.FeedWire;
 import io.twofold.archive.ArchiveSettings;
 import io.twofold.archive.ClusterArchive;
@@ -15,6 +13,7 @@ import io.twofold.coordinator.gateway.OperationCodec;
 import io.twofold.coordinator.trace.Tracer;
 import io.twofold.document.external.DocumentDatabases;
 import io.twofold.document.external.DocumentFences;
+import io.twofold.document.json.ValueMapping;
 import io.twofold.document.participant.DocumentBinder;
 import io.twofold.document.participant.DocumentServices;
 import io.twofold.document.participant.DocumentSettings;
@@ -199,7 +198,9 @@ public final class Node implements AutoCloseable {
     int documentPageBytes = limits.applyAsInt(DocumentBinder.MAX_PAGE_BYTES);
     ValueMapping documentMapping =
         externalDocuments == null ? ValueMapping.VERBATIM : externalDocuments.getValueMapping();
-    DocumentBinder documentBinder = new DocumentBinder(shardCounts, externalDocuments == null, documentPageBytes, documentMapping);
+    DocumentBinder documentBinder =
+        new DocumentBinder(
+            shardCounts, externalDocuments == null, documentPageBytes, documentMapping);
     Supplier<CompletableFuture<Catalog>> catalogFetcher =
         () -> topology.fetchMetadata().thenApply(ClusterMetadata::catalog);
     gateway =

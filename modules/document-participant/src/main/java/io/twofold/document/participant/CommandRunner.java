@@ -205,6 +205,9 @@ final class CommandRunner {
     } catch (EditException e) {
       rejectEdit(branch, hold, e);
       return;
+    } catch (RuntimeException e) {
+      rejectDefect(branch, e);
+      return;
     }
     onWriteTried(branch, hold, isApplied, byteCount);
   }
@@ -387,6 +390,23 @@ final class CommandRunner {
     } else {
       finish(branch, rejection);
     }
+  }
+
+  /** Rejects the request for an unexpected failure of a computation on its data (R27). */
+  void rejectDefect(DocumentBranch branch, RuntimeException failure) {
+    participant.loop().reportDefect(failure);
+    // Index entries are computed after the last command.
+    CommandCursor commands = new CommandCursor().moveTo(branch.getCommands());
+    int operationIndex = TransactionError.NO_OPERATION;
+    for (commands.rewind();
+        commands.hasCommand() && commands.index() <= branch.getCommands().index();
+        commands.advance()) {
+      operationIndex = commands.operationIndex();
+    }
+    EditException cause = EditException.ofDefect(failure);
+    finish(
+        branch,
+        new TransactionError(cause.getCode(), String.valueOf(cause.getMessage()), operationIndex));
   }
 
   private boolean hasWritten(DocumentBranch branch, ByteKey key) {

@@ -37,14 +37,14 @@ final class CommandView {
   }
 
   /** Returns whether the command is a plain write, whose parts this view can show. */
-boolean isWrite() {
-  return type == DocumentCommand.WRITE;
-}
+  boolean isWrite() {
+    return type == DocumentCommand.WRITE;
+  }
 
-/** Returns whether the command is a write in any form. Every rule about writes must use this. */
-boolean changesDocument() {
-  return isWrite() || type == DocumentCommand.RULE_WRITE;
-}
+  /** Returns whether the command is a write in any form. Every rule about writes must use this. */
+  boolean changesDocument() {
+    return isWrite() || type == DocumentCommand.RULE_WRITE;
+  }
 
   boolean hasKey(ByteKey other) {
     return key.contentEquals(other.bytes());

@@ -217,19 +217,33 @@ final class DocumentAccess {
     }
   }
 
-  /** Runs a task on the worker if it is large, and passes on its result unless the attempt ends. */
+  /**
+   * Runs a task on the worker if it is large, and passes on its result unless the attempt ends. The
+   * task may change only the attempt's drafts, so that its failure just rejects the request (R27).
+   */
   <T extends @Nullable Object> void compute(
       DocumentBranch branch, long byteCount, Supplier<T> task, Consumer<T> callback) {
     participant
         .worker()
         .run(
             byteCount,
-            task,
-            result -> {
+            () -> runTask(branch, task, callback),
+            continuation -> {
               if (branch.isActive()) {
-                callback.accept(result);
+                continuation.run();
               }
             });
+  }
+
+  /** Returns how the loop continues. */
+  private <T extends @Nullable Object> Runnable runTask(
+      DocumentBranch branch, Supplier<T> task, Consumer<T> callback) {
+    try {
+      T result = task.get();
+      return () -> callback.accept(result);
+    } catch (RuntimeException e) {
+      return () -> participant.commands().rejectDefect(branch, e);
+    }
   }
 
   private void refuse(DocumentBranch branch, ErrorCode code, ByteKey key, String predicate) {

@@ -1,7 +1,5 @@
 package io.twofold.document.participant;
 
-import io.twofold.document.json.ValueMapping;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twofold.api.wire.DocumentOperationView;
@@ -11,6 +9,7 @@ import io.twofold.document.json.Edit;
 import io.twofold.document.json.JsonPointers;
 import io.twofold.document.json.JsonScanner;
 import io.twofold.document.json.JsonValidator;
+import io.twofold.document.json.ValueMapping;
 import io.twofold.document.json.WriteTimes;
 import io.twofold.document.participant.DocumentCommand.Precondition;
 import io.twofold.document.store.DocumentKeys;
@@ -50,15 +49,16 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
 
   private final boolean allowsScans;
   private final int maxPageBytes;
-private final ValueMapping mapping;
+  private final ValueMapping mapping;
 
   public DocumentBinder(ShardCounts foundingCounts) {
     this(foundingCounts, true, MAX_PAGE_BYTES.defaultValue(), ValueMapping.VERBATIM);
   }
 
   /** Creates a binder that refuses scans unless {@code allowsScans}; see {@link RangeLister}. */
-  public DocumentBinder(ShardCounts foundingCounts, boolean allowsScans, int maxPageBytes, ValueMapping mapping) {
-this.mapping = mapping;
+  public DocumentBinder(
+      ShardCounts foundingCounts, boolean allowsScans, int maxPageBytes, ValueMapping mapping) {
+    this.mapping = mapping;
     this.maxPageBytes = maxPageBytes;
     this.allowsScans = allowsScans;
     this.foundingMap = ShardMap.createFounding(foundingCounts);

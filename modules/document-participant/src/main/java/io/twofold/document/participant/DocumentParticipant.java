@@ -197,10 +197,11 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
   public boolean addsData(ByteSlice command) {
     CommandView view = new CommandView().wrap(command);
     if (view.isWrite() || !view.changesDocument()) {
-  return view.isWrite() && view.getEdit().getType() != Edit.Type.DELETE;
-}
-return !(((RuleWrite) DocumentCommand.decode(command)).change() instanceof RuleWrite.PlainChange(byte[] write))
-    || addsData(ByteSlice.of(write));
+      return view.isWrite() && view.getEdit().getType() != Edit.Type.DELETE;
+    }
+    return !(((RuleWrite) DocumentCommand.decode(command)).change()
+            instanceof RuleWrite.PlainChange(byte[] write))
+        || addsData(ByteSlice.of(write));
   }
 
   @Override

@@ -1,8 +1,5 @@
 package io.twofold.document.participant;
 
-import java.util.Map;
-import java.util.IdentityHashMap;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
@@ -20,6 +17,7 @@ import io.twofold.transaction.expression.Structure;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Base64;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +29,8 @@ final class DocumentScope implements Scope {
   private final JsonTree body;
   private final ValueMapping mapping;
 
-/** The text of each operand that was read from a wrapper, so that a copy keeps its type. */
-private final Map<Value, byte[]> wrappersByOperand = new IdentityHashMap<>();
+  /** The text of each operand that was read from a wrapper, so that a copy keeps its type. */
+  private final IdentityHashMap<Value, byte[]> wrappersByOperand = new IdentityHashMap<>();
 
   private record JsonStructure(byte[] text, ValueMapping mapping) implements Structure {
     @Override
@@ -71,7 +69,7 @@ private final Map<Value, byte[]> wrappersByOperand = new IdentityHashMap<>();
     }
     return switch (text[0]) {
       case '{' -> readObject(text);
-case '[' -> new JsonStructure(text, mapping);
+      case '[' -> new JsonStructure(text, mapping);
       case '"' -> Value.of(StringDecoder.decodeString(text, 0));
       case 't', 'f' -> Value.of(text[0] == 't');
       case 'n' -> Value.NULL;
@@ -80,22 +78,24 @@ case '[' -> new JsonStructure(text, mapping);
   }
 
   /** A number or date in a wrapper of Extended JSON is a scalar, as it is in an index. */
-private Object readObject(byte[] text) throws EvaluationException {
-  Value scalar = WrappedOperands.parseWrapper(text, mapping);
-  if (scalar == null) {
-    return new JsonStructure(text, mapping);
+  private Object readObject(byte[] text) {
+    Value scalar = WrappedOperands.parseWrapper(text, mapping);
+    if (scalar == null) {
+      return new JsonStructure(text, mapping);
+    }
+    wrappersByOperand.put(scalar, text);
+    return scalar;
   }
-  wrappersByOperand.put(scalar, text);
-  return scalar;
-}
 
-/** Returns the compact JSON text of an expression's result. */
-byte[] encodeOperand(Object operand) throws EvaluationException {
-  if (operand instanceof JsonStructure structure) { return structure.text; }
-  byte[] wrapper = wrappersByOperand.get((Value) operand);
-  if (wrapper != null) {
-    return wrapper;
-  }
+  /** Returns the compact JSON text of an expression's result. */
+  byte[] encodeOperand(Object operand) throws EvaluationException {
+    if (operand instanceof JsonStructure structure) {
+      return structure.text;
+    }
+    byte[] wrapper = wrappersByOperand.get((Value) operand);
+    if (wrapper != null) {
+      return wrapper;
+    }
     String json =
         switch ((Value) operand) {
           case Value.Null _ -> "null";
@@ -113,12 +113,12 @@ byte[] encodeOperand(Object operand) throws EvaluationException {
   }
 
   /** Returns text that is not read back as an int64, whose division would truncate. */
-private static String formatDecimal(Value.Decimal decimal) {
-  String text = decimal.format();
-  return Operands.parseNumber(text) instanceof Value.Int64 ? text + ".0" : text;
-}
+  private static String formatDecimal(Value.Decimal decimal) {
+    String text = decimal.format();
+    return Operands.parseNumber(text) instanceof Value.Int64 ? text + ".0" : text;
+  }
 
-private static String quoteText(String text) throws EvaluationException {
+  private static String quoteText(String text) throws EvaluationException {
     if (!Limits.isWellFormed(text)) {
       throw new EvaluationException(
           ErrorCode.TYPE_MISMATCH, "the result has an unpaired surrogate");
@@ -126,7 +126,7 @@ private static String quoteText(String text) throws EvaluationException {
     return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"';
   }
 
-  static Value parseNumber(String text) throws EvaluationException {
+  private static Value parseNumber(String text) throws EvaluationException {
     Value number = Operands.parseNumber(text);
     if (number == null) {
       throw new EvaluationException(ErrorCode.BOUND_VIOLATED, "a stored number is out of range");

@@ -1,10 +1,9 @@
 package io.twofold.document.participant;
 
-import io.twofold.model.ErrorCode;
-
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.Patch;
 import io.twofold.document.store.PatchValidator;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.Countdown;
@@ -41,15 +40,18 @@ final class PatchValidation {
   /** Passes the first rejection, or null, to {@code callback} unless the attempt ends before. */
   void run(List<DocumentHold> holds, Consumer<@Nullable TransactionError> callback) {
     for (DocumentHold hold : holds) {
-  String refusal =
-      writeIndexes.containsKey(hold.key) ? validator.findWriteRefusal(hold.key, hold.getDraft()) : null;
-  if (refusal != null) {
-    String message = branch.participant.describeKey(hold.key) + " cannot be written: " + refusal;
-    branch.refuse(new TransactionError(ErrorCode.UNAVAILABLE, message));
-    return;
-  }
-}
-Countdown.runAll(
+      String refusal =
+          writeIndexes.containsKey(hold.key)
+              ? validator.findWriteRefusal(hold.key, hold.getDraft())
+              : null;
+      if (refusal != null) {
+        String message =
+            branch.participant.describeKey(hold.key) + " cannot be written: " + refusal;
+        branch.refuse(new TransactionError(ErrorCode.UNAVAILABLE, message));
+        return;
+      }
+    }
+    Countdown.runAll(
         holds,
         this::validateDraft,
         () -> {

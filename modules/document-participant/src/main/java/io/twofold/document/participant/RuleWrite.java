@@ -92,9 +92,11 @@ record RuleWrite(ByteKey key, @Nullable BoundExpression condition, Change change
     DocumentRead.Callback onRead =
         (hold, body) -> {
           int inputBytes = commandBytes + (body == null ? 0 : body.length);
-          DocumentScope scope = new DocumentScope(body, ValueMapping.of(branch.participant.store()));
-Evaluator evaluator = new Evaluator(scope,
-                  BASE_EXAMINED_BYTES + EXAMINED_BYTES_PER_INPUT_BYTE * inputBytes);
+          DocumentScope scope =
+              new DocumentScope(body, ValueMapping.of(branch.participant.store()));
+          Evaluator evaluator =
+              new Evaluator(
+                  scope, BASE_EXAMINED_BYTES + EXAMINED_BYTES_PER_INPUT_BYTE * inputBytes);
           branch
               .participant
               .access()

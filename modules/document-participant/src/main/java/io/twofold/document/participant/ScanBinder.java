@@ -1,11 +1,10 @@
 package io.twofold.document.participant;
 
-import io.twofold.document.json.ValueMapping;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.json.JsonPointers;
+import io.twofold.document.json.ValueMapping;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.index.DocumentIndex;
 import io.twofold.document.store.index.EntryKeys;
@@ -31,7 +30,11 @@ final class ScanBinder {
   private ScanBinder() {}
 
   static void bind(
-      Operation.DocumentScan scan, Catalog catalog, int maxPageBytes, ValueMapping mapping, BoundOperation bound) {
+      Operation.DocumentScan scan,
+      Catalog catalog,
+      int maxPageBytes,
+      ValueMapping mapping,
+      BoundOperation bound) {
     Catalog.DocumentCollection collection = catalog.getCollection(scan.collection());
     int limit = ScanPage.bindLimit(scan.limit(), DocumentBinder::createError);
     JsonPointers.validate(scan.path());

@@ -1,9 +1,8 @@
 package io.twofold.document.participant;
 
-import io.twofold.document.json.ValueMapping;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twofold.document.json.ValueMapping;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.index.DocumentIndex;
 import io.twofold.document.store.index.EntryKeys;
@@ -38,7 +37,8 @@ record ScanRange(ByteKey fromKey, ByteKey toKey, byte @Nullable [] valueKey) {
     return new ScanRange(fromKey, Collections.max(List.of(fromKey, toKey)), null);
   }
 
-  static ScanRange bindIndex(Operation.DocumentIndexRange range, DocumentIndex index, ValueMapping mapping) {
+  static ScanRange bindIndex(
+      Operation.DocumentIndexRange range, DocumentIndex index, ValueMapping mapping) {
     List<String> paths = index.getPaths();
     ByteWriter values = appendValues(new ByteWriter(), paths, "key", range.key(), mapping);
     List<String> otherPaths = paths.subList(range.key().size(), paths.size());
@@ -63,7 +63,11 @@ record ScanRange(ByteKey fromKey, ByteKey toKey, byte @Nullable [] valueKey) {
 
   /** Appends {@code values}, which must be those of the first of {@code paths}. */
   private static ByteWriter appendValues(
-      ByteWriter writer, List<String> paths, String fieldName, Map<String, String> values, ValueMapping mapping) {
+      ByteWriter writer,
+      List<String> paths,
+      String fieldName,
+      Map<String, String> values,
+      ValueMapping mapping) {
     for (int position = 0; position < values.size(); position++) {
       String json = position < paths.size() ? values.get(paths.get(position)) : null;
       if (json == null) {
@@ -72,7 +76,7 @@ record ScanRange(ByteKey fromKey, ByteKey toKey, byte @Nullable [] valueKey) {
       }
       byte[] text = DocumentFilter.compactValue(json, fieldName, new ByteWriter());
       // Entries have the spelling that the store reads back.
-if (!ScalarCodec.tryEncodeScalar(mapping.normalizeIfStorable(text), writer)) {
+      if (!ScalarCodec.tryEncodeScalar(mapping.normalizeIfStorable(text), writer)) {
         throw DocumentBinder.createError(
             "%s has an object or array at path '%s', expected a scalar"
                 .formatted(fieldName, paths.get(position)));

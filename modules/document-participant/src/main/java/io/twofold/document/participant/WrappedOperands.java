@@ -1,13 +1,14 @@
 package io.twofold.document.participant;
 
-import java.math.BigDecimal;
-import io.twofold.transaction.expression.EvaluationException;
-import java.time.Instant;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.twofold.model.Value;
+
 import io.twofold.document.json.ValueMapping;
 import io.twofold.document.store.index.WrappedScalar;
+import io.twofold.model.Value;
+import io.twofold.transaction.expression.Operands;
+import java.math.BigDecimal;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the numbers and dates of Extended JSON as operands of expressions. */
 final class WrappedOperands {
@@ -20,7 +21,7 @@ final class WrappedOperands {
   private WrappedOperands() {}
 
   /** Returns a new instance of the value that an object denotes, or null if it is no operand. */
-  static @Nullable Value parseWrapper(byte[] object, ValueMapping mapping) throws EvaluationException {
+  static @Nullable Value parseWrapper(byte[] object, ValueMapping mapping) {
     // An escape in the name marks an ordinary object that has the form of a wrapper.
     String text = object.length > MAX_WRAPPER_BYTES ? "" : new String(object, UTF_8);
     if (!text.startsWith("{\"$number") && !text.startsWith("{\"$date")) {
@@ -31,14 +32,14 @@ final class WrappedOperands {
         stored[0] == '{'
             ? WrappedScalar.parseObject(stored)
             : new WrappedScalar(WrappedScalar.Type.NUMBER, new String(stored, UTF_8));
-    if (scalar == null) {
+    Value parsed = scalar == null ? null : Operands.parseNumber(scalar.text());
+    if (scalar == null || parsed == null) {
       return null;
     }
     BigDecimal number =
-        switch (DocumentScope.parseNumber(scalar.text())) {
-          case Value.Int64(long integer) -> BigDecimal.valueOf(integer);
-          case Value other -> ((Value.Decimal) other).value();
-        };
+        parsed instanceof Value.Int64(long whole)
+            ? BigDecimal.valueOf(whole)
+            : ((Value.Decimal) parsed).value();
     if (text.startsWith("{\"$numberD")) {
       return new Value.Decimal(number);
     }

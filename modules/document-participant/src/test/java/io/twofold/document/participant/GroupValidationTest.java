@@ -1,9 +1,5 @@
 package io.twofold.document.participant;
 
-import java.util.Map;
-import io.twofold.transaction.ParticipantRequest;
-import io.twofold.model.TransactionError;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
@@ -14,11 +10,14 @@ import io.twofold.document.json.Patch;
 import io.twofold.document.store.PatchValidator;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
+import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteKey;
 import io.twofold.transaction.MemberIndex;
+import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse.Executed;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -107,23 +106,27 @@ final class GroupValidationTest extends ParticipantFixture {
   }
 
   @Test
-void unstorableWriteIsRejectedWithAConditionOrAnExpression() {
-  for (Operation.DocumentOperation write :
-      List.of(
-          new Operation.DocumentConditionalWrite(put("a", UNSTORABLE_JSON), Map.of(), "document == null"),
-          new Operation.DocumentExpressionSet(TRIPS, "b", "/v", "'unstor' + 'able'", true, Map.of(), null))) {
-    Executed vote = prepare(put("valid", "1"), write);
-    assertThat(vote.rejection()).extracting(TransactionError::code, TransactionError::operationIndex).containsExactly(ErrorCode.TYPE_MISMATCH, 1);
-    send(new ParticipantRequest.Abort(vote.attempt()));
+  void unstorableWriteIsRejectedWithAConditionOrAnExpression() {
+    for (Operation.DocumentOperation write :
+        List.of(
+            new Operation.DocumentConditionalWrite(
+                put("a", UNSTORABLE_JSON), Map.of(), "document == null"),
+            new Operation.DocumentExpressionSet(
+                TRIPS, "b", "/v", "'unstor' + 'able'", true, Map.of(), null))) {
+      Executed vote = prepare(put("valid", "1"), write);
+      assertThat(vote.rejection())
+          .extracting(TransactionError::code, TransactionError::operationIndex)
+          .containsExactly(ErrorCode.TYPE_MISMATCH, 1);
+      send(new ParticipantRequest.Abort(vote.attempt()));
 
-    vote = prepareGroup(put("valid", "1"), write, put(write.key(), "2"));
-    assertThat(MemberIndex.decodeMember(vote.rejection().operationIndex())).isOne();
-    send(new ParticipantRequest.Abort(vote.attempt()));
+      vote = prepareGroup(put("valid", "1"), write, put(write.key(), "2"));
+      assertThat(MemberIndex.decodeMember(vote.rejection().operationIndex())).isOne();
+      send(new ParticipantRequest.Abort(vote.attempt()));
+    }
+    assertThat(store.countIntents()).isZero();
   }
-  assertThat(store.countIntents()).isZero();
-}
 
-private Executed prepareGroup(Operation.DocumentOperation... members) {
+  private Executed prepareGroup(Operation.DocumentOperation... members) {
     return call(createGroupRequest(members), Executed.class);
   }
 }

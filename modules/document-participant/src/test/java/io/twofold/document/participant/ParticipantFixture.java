@@ -70,7 +70,7 @@ abstract class ParticipantFixture {
   /** The node of the participant to which requests go. */
   int participantNodeId;
 
-DocumentParticipant participant;
+  DocumentParticipant participant;
 
   private final EventLoop coordinatorLoop = world.addNode(COORDINATOR_NODE_ID, _ -> {}).loop();
   private long nextSequence;
@@ -92,24 +92,26 @@ DocumentParticipant participant;
     participantNodeId = world.nodes().size();
     world.addNode(
         participantNodeId,
-        runtime -> participant = DocumentParticipant.start(
-                runtime.loops().getFirst(),
-                SHARD,
-                runtime.nodeId(),
-                new ClusterContext(
-                    ShardMap.createFounding(SHARD_COUNTS),
-                    ROUTER,
-                    () -> catalog,
-                    Settings.DEFAULTS,
-                    runtime.meters(),
-                    budgets),
-                new ParticipantStamp(
-                    new SimulatedStore(
-                        SHARD, runtime.nodeId(), runtime.loops().getFirst(), new TreeMap<>()),
+        runtime ->
+            participant =
+                DocumentParticipant.start(
+                    runtime.loops().getFirst(),
                     SHARD,
-                    false),
-                store,
-                new BodyWorker(runtime.loops().getFirst(), Runnable::run, 16)));
+                    runtime.nodeId(),
+                    new ClusterContext(
+                        ShardMap.createFounding(SHARD_COUNTS),
+                        ROUTER,
+                        () -> catalog,
+                        Settings.DEFAULTS,
+                        runtime.meters(),
+                        budgets),
+                    new ParticipantStamp(
+                        new SimulatedStore(
+                            SHARD, runtime.nodeId(), runtime.loops().getFirst(), new TreeMap<>()),
+                        SHARD,
+                        false),
+                    store,
+                    new BodyWorker(runtime.loops().getFirst(), Runnable::run, 16)));
   }
 
   final AttemptId createAttemptId() {

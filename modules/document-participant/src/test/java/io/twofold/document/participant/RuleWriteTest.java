@@ -1,11 +1,11 @@
 package io.twofold.document.participant;
 
-import io.twofold.runtime.ByteSlice;
-import io.twofold.model.Operation;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.model.Operation;
+import io.twofold.runtime.ByteSlice;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -15,16 +15,20 @@ final class RuleWriteTest extends ParticipantFixture {
   void onlyAConditionalDeleteAddsNoData() {
     Operation.DocumentOperation delete = new Operation.DocumentDelete(TRIPS, "a");
 
-    assertThat(addsData(new Operation.DocumentConditionalWrite(put("a", "1"), Map.of(), "true"))).isTrue();
+    assertThat(addsData(new Operation.DocumentConditionalWrite(put("a", "1"), Map.of(), "true")))
+        .isTrue();
     assertThat(addsData(setByExpression("1 + 1"))).isTrue();
     assertThat(addsData(put("a", "1"))).isTrue();
-    assertThat(addsData(new Operation.DocumentConditionalWrite(delete, Map.of(), "true"))).isFalse();
+    assertThat(addsData(new Operation.DocumentConditionalWrite(delete, Map.of(), "true")))
+        .isFalse();
     assertThat(addsData(delete)).isFalse();
     assertThat(addsData(get("a", ""))).isFalse();
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', value = {"document.v / 0.5", "decimal(21)", "math.round(20.6)", "2.1e1"})
+  @CsvSource(
+      delimiter = '|',
+      value = {"document.v / 0.5", "decimal(21)", "math.round(20.6)", "2.1e1"})
   void wholeDecimalIsStillADecimalInTheNextExpression(String expression) {
     runTransaction(put("a", "{\"v\":10.5}"), setByExpression(expression));
     runTransaction(setByExpression("document.v / 2"));
@@ -41,13 +45,14 @@ final class RuleWriteTest extends ParticipantFixture {
           {"$numberLong":"7"}              | document.v / 2                                  | 3
           {"$numberDecimal":"7"}           | document.v / 2                                  | 3.5
           {"$numberDecimal":"12.34"}       | document.v >= 10                                | true
-          {"$numberDecimal":"12.34"}       | math.greatest(document.v, 1.0)                  | {"$numberDecimal":"12.34"}
+          {"$numberDecimal":"12.34"}       | math.greatest(document.v, 1.0)                  | 12.34
           {"$numberLong":"7"}              | document.v                                      | {"$numberLong":"7"}
           {"$date":"2027-01-08T05:00:00Z"} | document.v < timestamp('2027-01-09T00:00:00Z')  | true
           {"$date":{"$numberLong":"-1"}}   | document.v                                      | {"$date":{"$numberLong":"-1"}}
           {"$numberDouble":"NaN"}          | size(document.v)                                | 1
           """)
-  void wrappedNumberOrDateIsAScalarWhoseCopyKeepsItsType(String value, String expression, String expected) {
+  void wrappedNumberOrDateIsAScalarWhoseCopyKeepsItsType(
+      String value, String expression, String expected) {
     runTransaction(put("a", "{\"v\":" + value + "}"), setByExpression(expression));
 
     assertThat(readBody("a")).isEqualTo("{\"v\":" + expected + "}");

@@ -1,5 +1,4 @@
 package io.twofold.document.external;
-import java.util.SequencedSet;
 
 import static io.twofold.document.external.DocumentDatabase.NO_RECORD;
 import static io.twofold.document.store.DocumentStore.NO_ATTACHMENT;
@@ -19,6 +18,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -38,12 +38,12 @@ final class ChangeFlusher {
   private final UnflushedChanges changes;
   private final Set<ByteKey> flushingKeys = new HashSet<>();
   private Set<ByteKey> dueKeys = new LinkedHashSet<>();
-  
-/** The unstorable documents that wait for their next attempt, in its order. */
-private final SequencedSet<ByteKey> retryKeys = new LinkedHashSet<>();
 
-private boolean isRetryScheduled;
-private long durableVersion;
+  /** The unstorable documents that wait for their next attempt, in its order. */
+  private final SequencedSet<ByteKey> retryKeys = new LinkedHashSet<>();
+
+  private boolean isRetryScheduled;
+  private long durableVersion;
 
   /** The changes that have become due since the last {@link #flushDueKeys}. */
   private int newChangeCount;
@@ -102,10 +102,12 @@ private long durableVersion;
       finish(key, version, Outcome.DURABLE);
     } else if (state.version() >= version) {
       session.confirmReads(outcome -> finish(key, version, outcome));
-    } else if (edits.isEmpty() ? !state.outline().exists() : edits.getLast() instanceof Edit.Delete) {
-  // The outline of a change cannot decide this, since it may predate an accepted foreign write.
-  deleteRecord(key, state, version);
-} else if (edits.isEmpty()) {
+    } else if (edits.isEmpty()
+        ? !state.outline().exists()
+        : edits.getLast() instanceof Edit.Delete) {
+      // The outline of a change cannot decide this, since it may predate an accepted foreign write.
+      deleteRecord(key, state, version);
+    } else if (edits.isEmpty()) {
       write(key, state, version, null, state.outline(), WriteTimes.NONE);
     } else {
       StoredDocument document =
@@ -117,8 +119,9 @@ private long durableVersion;
           () -> PatchPlan.compute(store.database, state, document, edits),
           plan -> {
             switch (plan) {
-              case PatchPlan.Ready ready when !ready.outline().exists() -> deleteRecord(key, state, version);
-case PatchPlan.Ready ready ->
+              case PatchPlan.Ready ready when !ready.outline().exists() ->
+                  deleteRecord(key, state, version);
+              case PatchPlan.Ready ready ->
                   write(
                       key,
                       state,
@@ -128,10 +131,10 @@ case PatchPlan.Ready ready ->
                       edits.getLast().resolveWriteTimeMs(requireNonNull(writeTimesByKey.get(key))));
               case PatchPlan.NeedsBody _ -> session.read(key, true, read -> flush(key, read, true));
               case PatchPlan.Unstorable(EditException cause, _, _) -> {
-  store.problems.recordUnstorable(key, String.valueOf(cause.getMessage()));
-  finish(key, version, Outcome.UNSTORABLE);
-}
-case PatchPlan.Invalid(EditException cause, int _) -> {
+                store.problems.recordUnstorable(key, String.valueOf(cause.getMessage()));
+                finish(key, version, Outcome.UNSTORABLE);
+              }
+              case PatchPlan.Invalid(EditException cause, int _) -> {
                 store.problems.recordWriteFailure(key, String.valueOf(cause.getMessage()));
                 finish(key, version, Outcome.REJECTED);
               }
@@ -141,18 +144,18 @@ case PatchPlan.Invalid(EditException cause, int _) -> {
   }
 
   private void deleteRecord(ByteKey key, RecordState state, long version) {
-  store.absentVersions.raise(key, version);
-  if (state.version() == NO_RECORD) {
-    finish(key, version, Outcome.DURABLE);
-  } else {
-    session.write(
-        new Write(key, state.version(), NO_RECORD, null),
-        RecordState.of(StoredDocument.MISSING),
-        outcome -> finish(key, version, outcome));
+    store.absentVersions.raise(key, version);
+    if (state.version() == NO_RECORD) {
+      finish(key, version, Outcome.DURABLE);
+    } else {
+      session.write(
+          new Write(key, state.version(), NO_RECORD, null),
+          RecordState.of(StoredDocument.MISSING),
+          outcome -> finish(key, version, outcome));
+    }
   }
-}
 
-private void write(
+  private void write(
       ByteKey key,
       RecordState state,
       long version,
@@ -174,39 +177,41 @@ private void write(
     flushingKeys.remove(key);
     if (outcome == Outcome.DURABLE) {
       if (store.problems.isUnstorable(key)) {
-  // The cause may have been that of the other documents too.
-  retryKeys.remove(key);
-  retryNextKey();
-}
-store.problems.recordWriteSuccess(key);
+        // The cause may have been that of the other documents too.
+        retryKeys.remove(key);
+        retryNextKey();
+      }
+      store.problems.recordWriteSuccess(key);
       changes.removeFlushed(key, version);
       if (changes.get(key).isEmpty()) {
-        writeTimesByKey.remove(key); } } else if (outcome == Outcome.UNSTORABLE) {
-  changes.removeSuperseded(key, version);
-  retryKeys.add(key);
-  scheduleRetry();
-} else {
+        writeTimesByKey.remove(key);
+      }
+    } else if (outcome == Outcome.UNSTORABLE) {
+      changes.removeSuperseded(key, version);
+      retryKeys.add(key);
+      scheduleRetry();
+    } else {
       scheduleFlush(key);
     }
   }
 
-private void scheduleRetry() {
-  if (!isRetryScheduled && !retryKeys.isEmpty()) {
-    isRetryScheduled = true;
-    store.loop.schedule(
-        DataProblems.RETRY_DELAY_MS,
-        () -> {
-          isRetryScheduled = false;
-          retryNextKey();
-          scheduleRetry();
-        });
+  private void scheduleRetry() {
+    if (!isRetryScheduled && !retryKeys.isEmpty()) {
+      isRetryScheduled = true;
+      store.loop.schedule(
+          DataProblems.RETRY_DELAY_MS,
+          () -> {
+            isRetryScheduled = false;
+            retryNextKey();
+            scheduleRetry();
+          });
+    }
   }
-}
 
-private void retryNextKey() {
-  if (!retryKeys.isEmpty()) {
-    dueKeys.add(retryKeys.removeFirst());
-    store.writeBehind.requestPromptFlush();
+  private void retryNextKey() {
+    if (!retryKeys.isEmpty()) {
+      dueKeys.add(retryKeys.removeFirst());
+      store.writeBehind.requestPromptFlush();
+    }
   }
-}
 }

@@ -27,7 +27,7 @@ final class DataProblems {
 
   private final NavigableMap<ByteKey, String> unstorableDocuments = new TreeMap<>();
 
-/** By the lowest possible key of each collection. */
+  /** By the lowest possible key of each collection. */
   private final NavigableMap<ByteKey, String> foreignWrites = new TreeMap<>();
 
   /** Has {@link #foreignWrites} and the collections that are resuming, by id. */
@@ -59,46 +59,50 @@ final class DataProblems {
   }
 
   void recordWriteSuccess(ByteKey key) {
-  writeFailures.remove(key);
-  unstorableDocuments.remove(key);
-}
+    writeFailures.remove(key);
+    unstorableDocuments.remove(key);
+  }
 
-void recordUnstorable(ByteKey key, String cause) {
-  writeFailures.remove(key);
-  unstorableDocuments.put(
-      key,
-      "cannot write a commit to %s, which the shard keeps until it is replaced or deleted, or the cause is removed: %s"
-          .formatted(describeDocument(key), cause));
-}
+  void recordUnstorable(ByteKey key, String cause) {
+    writeFailures.remove(key);
+    unstorableDocuments.put(
+        key,
+        "cannot write a commit to %s, which the shard keeps until it is replaced or deleted, or the cause is removed: %s"
+            .formatted(describeDocument(key), cause));
+  }
 
-boolean isUnstorable(ByteKey key) {
-  return !unstorableDocuments.isEmpty() && unstorableDocuments.containsKey(key);
-}
+  boolean isUnstorable(ByteKey key) {
+    return !unstorableDocuments.isEmpty() && unstorableDocuments.containsKey(key);
+  }
 
-/** Returns the problem of each unstorable document in {@code key}'s collection. */
-Map<ByteKey, String> mapUnstorable(ByteKey key) {
-  return unstorableDocuments.isEmpty()
-      ? Map.of()
-      : unstorableDocuments.subMap(
-          DocumentKeys.encode(DocumentKeys.getCollectionId(key), ""), DocumentKeys.getCollectionEnd(key));
-}
+  /** Returns the problem of each unstorable document in {@code key}'s collection. */
+  Map<ByteKey, String> mapUnstorable(ByteKey key) {
+    return unstorableDocuments.isEmpty()
+        ? Map.of()
+        : unstorableDocuments.subMap(
+            DocumentKeys.encode(DocumentKeys.getCollectionId(key), ""),
+            DocumentKeys.getCollectionEnd(key));
+  }
 
-/** Returns the problem of any unstorable document, or null. */
-@Nullable String findAnyUnstorable() {
-  return unstorableDocuments.isEmpty() ? null : unstorableDocuments.firstEntry().getValue();
-}
+  /** Returns the problem of any unstorable document, or null. */
+  @Nullable String findAnyUnstorable() {
+    return unstorableDocuments.isEmpty() ? null : unstorableDocuments.firstEntry().getValue();
+  }
 
-/** Returns whether the changes of {@code key} wait for an operator or a repairing write. */
-boolean isHeldBack(ByteKey key) {
-  return isUnstorable(key) || hasForeignWrite(key) || findInCollection(writeFailures, key) != null;
-}
+  /** Returns whether the changes of {@code key} wait for an operator or a repairing write. */
+  boolean isHeldBack(ByteKey key) {
+    return isUnstorable(key)
+        || hasForeignWrite(key)
+        || findInCollection(writeFailures, key) != null;
+  }
 
   /**
    * Replaces the foreign writes, forgets dropped collections, and returns whether the former
    * differ.
    */
   boolean updateForeignWrites(Map<Integer, String> problemsByCollectionId) {
-    Stream.of(readFailures, writeFailures, unstorableDocuments).forEach(
+    Stream.of(readFailures, writeFailures, unstorableDocuments)
+        .forEach(
             failures ->
                 failures
                     .keySet()

@@ -54,8 +54,9 @@ final class DatabaseSession {
     /** A write was not applied, and would not be if it were repeated at once. */
     REJECTED,
 
-/** As {@link #REJECTED}, but the cause is the content of that document alone. */
-UNSTORABLE }
+    /** As {@link #REJECTED}, but the cause is the content of that document alone. */
+    UNSTORABLE
+  }
 
   private record QueuedWrite(Write write, RecordState result, Consumer<Outcome> callback) {
     int countBytes() {
@@ -78,14 +79,14 @@ UNSTORABLE }
   private final BatchSizer batchSizer;
   final ReadQueue reads;
   private final Deque<QueuedWrite> writes = new ArrayDeque<>();
-  
-/** Writes of unstorable documents. Each is a batch of its own, so that it fails no other. */
-private final Deque<QueuedWrite> retries = new ArrayDeque<>();
 
-/** Whether the last batch was one of {@link #retries}, which take turns with the others. */
-private boolean hasSentRetry;
+  /** Writes of unstorable documents. Each is a batch of its own, so that it fails no other. */
+  private final Deque<QueuedWrite> retries = new ArrayDeque<>();
 
-private List<Consumer<Outcome>> confirmations = new ArrayList<>();
+  /** Whether the last batch was one of {@link #retries}, which take turns with the others. */
+  private boolean hasSentRetry;
+
+  private List<Consumer<Outcome>> confirmations = new ArrayList<>();
   private List<QueuedWrite> sentWrites = List.of();
   private long lastVersion;
   private long snapshotTime = DatabaseView.NOT_READY;
@@ -139,7 +140,8 @@ private List<Consumer<Outcome>> confirmations = new ArrayList<>();
         () -> {
           // Writes that wait for a permit will raise the fence, and the database is saturated.
           if (confirmations.isEmpty()
-              && !hasQueuedWrites() && loop.nowMs() - lastWriteMs >= HEARTBEAT_INTERVAL_MS / 2) {
+              && !hasQueuedWrites()
+              && loop.nowMs() - lastWriteMs >= HEARTBEAT_INTERVAL_MS / 2) {
             confirmReads(_ -> {});
           }
         });
@@ -157,8 +159,9 @@ private List<Consumer<Outcome>> confirmations = new ArrayList<>();
 
   /** Sends a write, after which the record has the state {@code result}. */
   void write(Write write, RecordState result, Consumer<Outcome> callback) {
-    boolean isRetry = write.version() != DocumentDatabase.NO_RECORD && problems.isUnstorable(write.key());
-(isRetry ? retries : writes).add(new QueuedWrite(write, result, callback));
+    boolean isRetry =
+        write.version() != DocumentDatabase.NO_RECORD && problems.isUnstorable(write.key());
+    (isRetry ? retries : writes).add(new QueuedWrite(write, result, callback));
     scheduleCalls();
   }
 
@@ -184,11 +187,12 @@ private List<Consumer<Outcome>> confirmations = new ArrayList<>();
 
   /** Returns whether no write is queued, running or in doubt. */
   boolean areWritesConfirmed() {
-    return isVerified && !hasQueuedWrites() && sentWrites.isEmpty(); }
+    return isVerified && !hasQueuedWrites() && sentWrites.isEmpty();
+  }
 
-private boolean hasQueuedWrites() {
-  return !writes.isEmpty() || !retries.isEmpty();
-}
+  private boolean hasQueuedWrites() {
+    return !writes.isEmpty() || !retries.isEmpty();
+  }
 
   boolean hasRaisedFence() {
     return snapshotTime != DatabaseView.NOT_READY;
@@ -338,19 +342,20 @@ private boolean hasQueuedWrites() {
   }
 
   /** Sends the batch again without the rejected write. */
-private void onRejected(WriteResult.Rejected rejection) {
-  ByteKey key = rejection.write().key();
-  if (rejection.isUnstorable()) {
-    problems.recordUnstorable(key, rejection.problem());
-    // A rejected batch postpones the heartbeat, but does not advance the snapshot time.
-    confirmations.add(_ -> {});
-  } else {
-    problems.recordWriteFailure(key, rejection.problem());
-  }
+  private void onRejected(WriteResult.Rejected rejection) {
+    ByteKey key = rejection.write().key();
+    if (rejection.isUnstorable()) {
+      problems.recordUnstorable(key, rejection.problem());
+      // A rejected batch postpones the heartbeat, but does not advance the snapshot time.
+      confirmations.add(_ -> {});
+    } else {
+      problems.recordWriteFailure(key, rejection.problem());
+    }
     cache.invalidate(key);
     for (QueuedWrite queued : sentWrites.reversed()) {
       if (queued.write.key().equals(key)) {
-        queued.callback.accept(rejection.isUnstorable() ? Outcome.UNSTORABLE : Outcome.REJECTED); } else {
+        queued.callback.accept(rejection.isUnstorable() ? Outcome.UNSTORABLE : Outcome.REJECTED);
+      } else {
         writes.addFirst(queued);
       }
     }
@@ -363,22 +368,22 @@ private void onRejected(WriteResult.Rejected rejection) {
 
   private List<QueuedWrite> takeBatch() {
     hasSentRetry = !hasSentRetry && !retries.isEmpty();
-Deque<QueuedWrite> queue = hasSentRetry ? retries : writes;
-int maxCount = hasSentRetry ? 1 : batchSizer.getLimit();
-List<QueuedWrite> batch = new ArrayList<>();
-long byteCount = 0;
-while (!queue.isEmpty() && batch.size() < maxCount) {
-  if (problems.hasForeignWrite(queue.element().write.key())) {
-    queue.remove().callback.accept(Outcome.REJECTED);
-    continue;
-  }
-  byteCount += queue.element().countBytes();
-  if (byteCount > MAX_BATCH_BYTES && !batch.isEmpty()) {
-    break;
-  }
-  batch.add(queue.remove());
-}
-return batch;
+    Deque<QueuedWrite> queue = hasSentRetry ? retries : writes;
+    int maxCount = hasSentRetry ? 1 : batchSizer.getLimit();
+    List<QueuedWrite> batch = new ArrayList<>();
+    long byteCount = 0;
+    while (!queue.isEmpty() && batch.size() < maxCount) {
+      if (problems.hasForeignWrite(queue.element().write.key())) {
+        queue.remove().callback.accept(Outcome.REJECTED);
+        continue;
+      }
+      byteCount += queue.element().countBytes();
+      if (byteCount > MAX_BATCH_BYTES && !batch.isEmpty()) {
+        break;
+      }
+      batch.add(queue.remove());
+    }
+    return batch;
   }
 
   /** A foreign write that was reported since {@code generation} may be newer than the batch. */

@@ -121,7 +121,7 @@ record DatabaseView(
     DocumentDatabase source =
         query.minTimeoutMs() == 0 ? database : database.withMinReadTimeout(query.minTimeoutMs());
     // Only a get names a valid key of this shard. A scan of one key's range reaches every shard.
-boolean isSingleKey = query.maxCount() == 1 && Arrays.equals(secondKey, toKey);
+    boolean isSingleKey = query.maxCount() == 1 && Arrays.equals(secondKey, toKey);
     return (isSingleKey
             ? CompletableFuture.completedFuture(List.of(fromKey))
             : listKeys(

@@ -95,16 +95,16 @@ public interface DocumentDatabase {
     record Fenced() implements WriteResult {}
 
     /**
- * The database refuses {@code write}, lacks its expected version, or has a foreign write to its
- * collection.
- *
- * @param isUnstorable whether the record is intact, and only its new content is refused
- */
-record Rejected(Write write, String problem, boolean isUnstorable) implements WriteResult {
-  public Rejected(Write write, String problem) {
-    this(write, problem, false);
-  }
-}
+     * The database refuses {@code write}, lacks its expected version, or has a foreign write to its
+     * collection.
+     *
+     * @param isUnstorable whether the record is intact, and only its new content is refused
+     */
+    record Rejected(Write write, String problem, boolean isUnstorable) implements WriteResult {
+      public Rejected(Write write, String problem) {
+        this(write, problem, false);
+      }
+    }
   }
 
   /**
@@ -177,14 +177,14 @@ record Rejected(Write write, String problem, boolean isUnstorable) implements Wr
   }
 
   /**
- * Returns this shard for a view. Its reads report each foreign write whose collection has not
- * resumed by now, also after it has: the view's indexes and catalog predate that acceptance.
- */
-default DocumentDatabase withPresentAcceptances() {
-  return this;
-}
+   * Returns this shard for a view. Its reads report each foreign write whose collection has not
+   * resumed by now, also after it has: the view's indexes and catalog predate that acceptance.
+   */
+  default DocumentDatabase withPresentAcceptances() {
+    return this;
+  }
 
-/** Reads the fence linearizably. */
+  /** Reads the fence linearizably. */
   CompletableFuture<Long> readFence(Catalog catalog);
 
   /** Gives a shard without a fence the inherited one, if its parent has durably reached that. */
@@ -207,8 +207,8 @@ default DocumentDatabase withPresentAcceptances() {
    * its id. A change since {@link #readFence} is in at least one result, even if an operator has
    * accepted it.
    *
-   * @param drainedIds the collections of the previous result in which the shard has no intent and nothing to flush. The
-   *     caller must have raised its fence since that result.
+   * @param drainedIds the collections of the previous result in which the shard has no intent and
+   *     nothing to flush. The caller must have raised its fence since that result.
    */
   CompletableFuture<ForeignWrites> findForeignWrites(Catalog catalog, Set<Integer> drainedIds);
 

@@ -1,7 +1,6 @@
 package io.twofold.document.external;
 
 import io.twofold.document.json.ValueMapping;
-
 import io.twofold.model.KeyType;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
@@ -18,10 +17,10 @@ public interface DocumentDatabases extends ExternalStore {
   /** Returns a shard's part of its database, without contacting it. */
   DocumentDatabase getDatabase(ShardId shard);
 
-/** Returns the mapping of every shard's database. */
-default ValueMapping getValueMapping() {
-  return ValueMapping.VERBATIM;
-}
+  /** Returns the mapping of every shard's database. */
+  default ValueMapping getValueMapping() {
+    return ValueMapping.VERBATIM;
+  }
 
   /**
    * Checks an existing collection, and lets the next creation of {@code name} keep its documents.

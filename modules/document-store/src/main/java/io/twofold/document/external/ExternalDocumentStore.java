@@ -1,14 +1,10 @@
 package io.twofold.document.external;
 
-import java.util.function.BiConsumer;
-import io.twofold.document.json.Draft;
-import io.twofold.runtime.InternalLimit;
-import java.util.Map;
-
 import static io.twofold.document.external.DocumentDatabase.NO_RECORD;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.external.PatchPlanner.PlanPurpose;
+import io.twofold.document.json.Draft;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.Outline;
@@ -43,10 +39,13 @@ import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.Countdown;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.MemoryPlan;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -71,13 +70,15 @@ public final class ExternalDocumentStore
   private static final long REPORT_INTERVAL_MS = 250;
   private static final long FENCE_POLL_INTERVAL_MS = 10;
 
-  /** Past either limit, a collection's unstorable documents admit only the writes that repair it. */
-private static final InternalLimit MAX_UNSTORABLE_CHANGE_COUNT =
-    new InternalLimit("unstorable_change_count", 64, 2);
+  /**
+   * Past either limit, a collection's unstorable documents admit only the writes that repair it.
+   */
+  private static final InternalLimit MAX_UNSTORABLE_CHANGE_COUNT =
+      new InternalLimit("unstorable_change_count", 64, 2);
 
-private static final long MAX_UNSTORABLE_BYTES = 4 << 20;
+  private static final long MAX_UNSTORABLE_BYTES = 4 << 20;
 
-final ReplicatedStore log;
+  final ReplicatedStore log;
   final EventLoop loop;
   final DocumentDatabase database;
   final WriteBehind writeBehind;
@@ -227,7 +228,8 @@ final ReplicatedStore log;
       byte[] attachment,
       IndexUpdate indexUpdate,
       LongConsumer callback) {
-    BiConsumer<List<Edit>, @Nullable Outline> compareAndLog = (edits, newOutline) ->
+    BiConsumer<List<Edit>, @Nullable Outline> compareAndLog =
+        (edits, newOutline) ->
             read(
                 key,
                 false,
@@ -259,10 +261,11 @@ final ReplicatedStore log;
         (state, plan) -> {
           if (plan instanceof PatchPlan.Ready ready) {
             compareAndLog.accept(ready.edits(), ready.outline());
-} else if (plan instanceof PatchPlan.Unstorable(_, Outline outline, List<Edit> edits)
-    && describe(key, state).hasAttachment()) {
-  // An earlier release has voted for it without validation. Its flush reports the problem.
-  compareAndLog.accept(edits, outline);
+          } else if (plan instanceof PatchPlan.Unstorable(_, Outline outline, List<Edit> edits)
+              && describe(key, state).hasAttachment()) {
+            // An earlier release has voted for it without validation. Its flush reports the
+            // problem.
+            compareAndLog.accept(edits, outline);
           } else if (plan instanceof PatchPlan.Invalid(var cause, int _)
               && describe(key, state).hasAttachment()) {
             // The patch was validated before the vote (R9), so another program has changed the
@@ -304,24 +307,25 @@ final ReplicatedStore log;
   }
 
   @Override
-public @Nullable String findWriteRefusal(ByteKey key, Draft draft) {
-  if (!draft.exists() || (!draft.dependsOnOriginal() && problems.isUnstorable(key))) {
-    return null;
-  }
-  int changeCount = 0;
-  long byteCount = 0;
-  for (Map.Entry<ByteKey, String> unstorable : problems.mapUnstorable(key).entrySet()) {
-    for (Change change : changes.get(unstorable.getKey())) {
-      byteCount += Edit.estimateSize(change.patch());
-      if (++changeCount >= loop.getLimit(MAX_UNSTORABLE_CHANGE_COUNT) || byteCount >= MAX_UNSTORABLE_BYTES) {
-        return database.getName() + ": " + unstorable.getValue();
+  public @Nullable String findWriteRefusal(ByteKey key, Draft draft) {
+    if (!draft.exists() || (!draft.dependsOnOriginal() && problems.isUnstorable(key))) {
+      return null;
+    }
+    int changeCount = 0;
+    long byteCount = 0;
+    for (Map.Entry<ByteKey, String> unstorable : problems.mapUnstorable(key).entrySet()) {
+      for (Change change : changes.get(unstorable.getKey())) {
+        byteCount += Edit.estimateSize(change.patch());
+        if (++changeCount >= loop.getLimit(MAX_UNSTORABLE_CHANGE_COUNT)
+            || byteCount >= MAX_UNSTORABLE_BYTES) {
+          return database.getName() + ": " + unstorable.getValue();
+        }
       }
     }
+    return null;
   }
-  return null;
-}
 
-/** Runs {@code task} once this leader's start has succeeded, failed or begun a restore. */
+  /** Runs {@code task} once this leader's start has succeeded, failed or begun a restore. */
   public void whenConnectedOrFailed(Runnable task) {
     if (writeBehind.getStartDelay() == Delay.LEADER_START && health.findProblem() == null) {
       loop.schedule(FENCE_POLL_INTERVAL_MS, () -> whenConnectedOrFailed(task));
@@ -340,7 +344,9 @@ public @Nullable String findWriteRefusal(ByteKey key, Draft draft) {
     unflushed.keySet().removeIf(this::isDropped);
     DatabaseView documents =
         new DatabaseView(
-            replicaLoop, database.withPresentAcceptances(), collections.getCatalog(),
+            replicaLoop,
+            database.withPresentAcceptances(),
+            collections.getCatalog(),
             session.getFence(),
             writeBehind.isReady() ? session.getSnapshotTime() : DatabaseView.NOT_READY,
             unflushed);
@@ -420,7 +426,8 @@ public @Nullable String findWriteRefusal(ByteKey key, Draft draft) {
                 stamps.stream()
                     .map(
                         stamp ->
-                            changes.get(stamp.key()).isEmpty() && problems.find(stamp.key()) == null ? stamp
+                            changes.get(stamp.key()).isEmpty() && problems.find(stamp.key()) == null
+                                ? stamp
                                 : WriteTimeScan.createPendingStamp(stamp.key()))
                     .toList()),
         _ -> {});
@@ -463,17 +470,20 @@ public @Nullable String findWriteRefusal(ByteKey key, Draft draft) {
       return "its leader is starting";
     }
     ByteKey firstKey = DocumentKeys.encode(check.storeId(), "");
-return changes.hasChange(check.storeId())
-    ? Objects.requireNonNullElse(
-        findOutage(firstKey),
-        problems.mapUnstorable(firstKey).values().stream().findFirst().orElse("a write is prepared or unflushed"))
-    : null;
+    return changes.hasChange(check.storeId())
+        ? Objects.requireNonNullElse(
+            findOutage(firstKey),
+            problems.mapUnstorable(firstKey).values().stream()
+                .findFirst()
+                .orElse("a write is prepared or unflushed"))
+        : null;
   }
 
   /** The outline of an unflushed change may describe the state before a foreign write. */
-private boolean isDrained(int collectionId) {
-  return writeBehind.isReady() && !changes.hasPendingChange(collectionId, key -> !problems.isUnstorable(key));
-}
+  private boolean isDrained(int collectionId) {
+    return writeBehind.isReady()
+        && !changes.hasPendingChange(collectionId, key -> !problems.isUnstorable(key));
+  }
 
   @Override
   public void startFlush() {
@@ -483,7 +493,7 @@ private boolean isDrained(int collectionId) {
   @Override
   public void pollDatabase() {
     changes.storeOldestTime();
-changes.measureHeldBack(problems::isHeldBack);
+    changes.measureHeldBack(problems::isHeldBack);
   }
 
   @Override
@@ -501,10 +511,10 @@ changes.measureHeldBack(problems::isHeldBack);
     String problem = restoreFailure != null ? restoreFailure : health.findProblem();
     problem = problem != null ? problem : problems.findAny();
     String unstorable = problems.findAnyUnstorable();
-if (problem == null && unstorable != null && writeBehind.getStartDelay() == Delay.NONE) {
-  return new WriteBehind.Problem(unstorable, true, Delay.NONE);
-}
-Delay delay = restoreFailure == null && health.isCallSlow() ? Delay.SLOW_CALL : Delay.NONE;
+    if (problem == null && unstorable != null && writeBehind.getStartDelay() == Delay.NONE) {
+      return new WriteBehind.Problem(unstorable, true, Delay.NONE);
+    }
+    Delay delay = restoreFailure == null && health.isCallSlow() ? Delay.SLOW_CALL : Delay.NONE;
     return problem == null ? null : new WriteBehind.Problem(problem, false, delay);
   }
 

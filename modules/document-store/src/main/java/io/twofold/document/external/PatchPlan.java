@@ -36,9 +36,9 @@ sealed interface PatchPlan {
   record NeedsBody() implements PatchPlan {}
 
   /** A patch that applies, but whose result the database cannot store. No vote has this plan. */
-record Unstorable(EditException cause, Outline outline, List<Edit> edits) implements PatchPlan {}
+  record Unstorable(EditException cause, Outline outline, List<Edit> edits) implements PatchPlan {}
 
-/** Up to {@code validCount} edits of the patch precede the failure. */
+  /** Up to {@code validCount} edits of the patch precede the failure. */
   record Invalid(EditException cause, int validCount) implements PatchPlan {}
 
   /** Plans the flush of edits that are in the log. */
@@ -109,11 +109,11 @@ record Unstorable(EditException cause, Outline outline, List<Edit> edits) implem
       Change.appendEdits(effectiveEdits, unflushed);
       Change.appendEdits(effectiveEdits, edits);
       EncodedPatch encoded;
-try {
-  encoded = database.encodePatch(effectiveEdits, state.storedSize(), document);
-} catch (EditException e) {
-  return isVote ? new Invalid(e, validCount) : new Unstorable(e, draft.getOutline(), edits);
-}
+      try {
+        encoded = database.encodePatch(effectiveEdits, state.storedSize(), document);
+      } catch (EditException e) {
+        return isVote ? new Invalid(e, validCount) : new Unstorable(e, draft.getOutline(), edits);
+      }
       return encoded == null ? new NeedsBody() : new Ready(encoded, draft.getOutline(), edits);
     } catch (EditException e) {
       return new Invalid(e, validCount);
@@ -136,7 +136,8 @@ try {
     if (!(edit instanceof Edit.WithValue write)) {
       return edit;
     }
-    byte[] value = isVote ? mapping.normalize(write.value()) : mapping.normalizeIfStorable(write.value());
+    byte[] value =
+        isVote ? mapping.normalize(write.value()) : mapping.normalizeIfStorable(write.value());
     if (Arrays.equals(value, write.value())) {
       return edit;
     }

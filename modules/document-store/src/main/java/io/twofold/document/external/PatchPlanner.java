@@ -2,6 +2,7 @@ package io.twofold.document.external;
 
 import io.twofold.document.json.Draft;
 import io.twofold.document.json.Edit;
+import io.twofold.document.json.EditException;
 import io.twofold.document.json.Patch;
 import io.twofold.document.store.BodyWindows;
 import io.twofold.document.store.BodyWorker;
@@ -145,15 +146,15 @@ final class PatchPlanner {
    * Is {@link BodyWorker#run} for a task that applies edits to a body from the database. A large
    * one waits for the node's window, and is dropped unless {@code isNeeded} at its turn (R31).
    */
-  <T> void runOnWorker(
+  void runOnWorker(
       long editBytes,
       int bodyBytes,
       BooleanSupplier isNeeded,
-      Supplier<T> task,
-      Consumer<T> callback) {
+      Supplier<PatchPlan> task,
+      Consumer<PatchPlan> callback) {
     long inputBytes = editBytes + bodyBytes;
     if (worker.isInline(inputBytes)) {
-      callback.accept(task.get());
+      callback.accept(runTask(task));
       return;
     }
     Runnable releaser =
@@ -171,11 +172,21 @@ final class PatchPlanner {
           }
           worker.run(
               inputBytes,
-              task,
+              () -> runTask(task),
               result -> {
                 releaser.run();
                 callback.accept(result);
               });
         });
+  }
+
+  /** An unexpected failure rejects a vote, and holds back the collection of a commit (R27). */
+  private PatchPlan runTask(Supplier<PatchPlan> task) {
+    try {
+      return task.get();
+    } catch (RuntimeException e) {
+      store.loop.reportDefect(e);
+      return new PatchPlan.Invalid(EditException.ofDefect(e), Integer.MAX_VALUE);
+    }
   }
 }

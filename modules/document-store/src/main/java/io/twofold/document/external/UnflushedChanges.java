@@ -1,7 +1,5 @@
 package io.twofold.document.external;
 
-import java.util.function.Predicate;
-
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.json.Edit;
@@ -27,6 +25,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Each document's changes that its database may lack, in memory and in the shard's log. */
 final class UnflushedChanges implements WriteBuffer {
@@ -49,10 +48,10 @@ final class UnflushedChanges implements WriteBuffer {
   private long patchBytes;
   private long flushedCount;
 
-/** The part of the changes that no flush can remove for now, as of {@link #measureHeldBack}. */
-private int heldBackCount;
+  /** The part of the changes that no flush can remove for now, as of {@link #measureHeldBack}. */
+  private int heldBackCount;
 
-private long heldBackBytes;
+  private long heldBackBytes;
 
   UnflushedChanges(
       ReplicatedStore log, MemoryPlan memory, ByteBudget.Account account, ReadQueue reads) {
@@ -122,43 +121,45 @@ private long heldBackBytes;
   }
 
   /** Removes the changes before the last one up to {@code version} that discards the body. */
-void removeSuperseded(ByteKey key, long version) {
-  get(key).reversed().stream()
-      .filter(change -> change.version() <= version && change.patch().stream().anyMatch(Edit::discardsBody))
-      .findFirst()
-      .ifPresent(change -> removeFlushed(key, change.version() - 1));
-}
+  void removeSuperseded(ByteKey key, long version) {
+    get(key).reversed().stream()
+        .filter(
+            change ->
+                change.version() <= version && change.patch().stream().anyMatch(Edit::discardsBody))
+        .findFirst()
+        .ifPresent(change -> removeFlushed(key, change.version() - 1));
+  }
 
-/**
- * Returns whether a collection has an attachment, or a change to a document for which {@code
- * isFlushable} holds.
- */
-boolean hasPendingChange(int collectionId, Predicate<ByteKey> isFlushable) {
-  return changesByKey.values().stream()
-      .map(List::getLast)
-      .anyMatch(
-          last ->
-              DocumentKeys.getCollectionId(last.key()) == collectionId
-                  && (last.result().hasAttachment() || isFlushable.test(last.key())));
-}
+  /**
+   * Returns whether a collection has an attachment, or a change to a document for which {@code
+   * isFlushable} holds.
+   */
+  boolean hasPendingChange(int collectionId, Predicate<ByteKey> isFlushable) {
+    return changesByKey.values().stream()
+        .map(List::getLast)
+        .anyMatch(
+            last ->
+                DocumentKeys.getCollectionId(last.key()) == collectionId
+                    && (last.result().hasAttachment() || isFlushable.test(last.key())));
+  }
 
-/** Stops counting the changes of documents that are held back toward the limits of the others. */
-void measureHeldBack(Predicate<ByteKey> isHeldBack) {
-  heldBackCount = 0;
-  heldBackBytes = 0;
-  changesByKey.forEach(
-      (key, changes) -> {
-        if (isHeldBack.test(key)) {
-          heldBackCount += changes.size();
-          changes.forEach(change -> heldBackBytes += Edit.estimateSize(change.patch()));
-        }
-      });
-}
+  /** Stops counting the changes of documents that are held back toward the limits of the others. */
+  void measureHeldBack(Predicate<ByteKey> isHeldBack) {
+    heldBackCount = 0;
+    heldBackBytes = 0;
+    changesByKey.forEach(
+        (key, changes) -> {
+          if (isHeldBack.test(key)) {
+            heldBackCount += changes.size();
+            changes.forEach(change -> heldBackBytes += Edit.estimateSize(change.patch()));
+          }
+        });
+  }
 
-/** Returns the size of the patches that a flush can remove. */
-long getPatchBytes() {
-  return Math.max(0, patchBytes - heldBackBytes);
-}
+  /** Returns the size of the patches that a flush can remove. */
+  long getPatchBytes() {
+    return Math.max(0, patchBytes - heldBackBytes);
+  }
 
   boolean isEmpty() {
     return entriesByVersion.isEmpty();
@@ -184,7 +185,8 @@ long getPatchBytes() {
 
   @Override
   public boolean isFull() {
-    return entriesByVersion.size() - heldBackCount > loop.getLimit(MAX_CHANGE_COUNT) || getPatchBytes() > MAX_BYTES;
+    return entriesByVersion.size() - heldBackCount > loop.getLimit(MAX_CHANGE_COUNT)
+        || getPatchBytes() > MAX_BYTES;
   }
 
   NavigableMap<ByteKey, List<Change>> copy() {

@@ -42,14 +42,19 @@ final class WriteTimeScan {
       return CompletableFuture.completedFuture(List.of());
     }
     int collectionId = DocumentKeys.getCollectionId(keys.getFirst());
-return database.readWriteTimes(catalog, keys)
-    // A foreign write can remove a write time, which only its acceptance makes up for.
-    .thenCompose(
-        stamps ->
-            database
-                .read(catalog, List.of(), DocumentDatabase.LATEST)
-                .thenApply(result -> result.foreignWrites().containsKey(collectionId) ? List.<Stamp>of() : stamps))
-    .thenApply(
+    return database
+        .readWriteTimes(catalog, keys)
+        // A foreign write can remove a write time, which only its acceptance makes up for.
+        .thenCompose(
+            stamps ->
+                database
+                    .read(catalog, List.of(), DocumentDatabase.LATEST)
+                    .thenApply(
+                        result ->
+                            result.foreignWrites().containsKey(collectionId)
+                                ? List.<Stamp>of()
+                                : stamps))
+        .thenApply(
             stamps -> {
               Map<ByteKey, Stamp> stampsByKey = new HashMap<>();
               stamps.forEach(stamp -> stampsByKey.put(stamp.key(), stamp));

@@ -11,6 +11,13 @@ public final class EditException extends RuntimeException {
     this.code = code;
   }
 
+  /** Describes the unexpected failure of a computation on a request's data. */
+  public static EditException ofDefect(RuntimeException failure) {
+    return new EditException(
+        ErrorCode.TYPE_MISMATCH,
+        "the operation's values cannot be processed: " + failure.getClass().getSimpleName());
+  }
+
   public ErrorCode getCode() {
     return code;
   }

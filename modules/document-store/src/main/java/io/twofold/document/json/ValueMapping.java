@@ -25,14 +25,14 @@ public interface ValueMapping {
     return value;
   }
 
-/** Is {@link #normalize}, but returns {@code value} itself if the store cannot represent it. */
-default byte[] normalizeIfStorable(byte[] value) {
-  try {
-    return normalize(value);
-  } catch (EditException _) {
-    return value;
+  /** Is {@link #normalize}, but returns {@code value} itself if the store cannot represent it. */
+  default byte[] normalizeIfStorable(byte[] value) {
+    try {
+      return normalize(value);
+    } catch (EditException _) {
+      return value;
+    }
   }
-}
 
   /**
    * Throws {@link EditException} if the store refuses {@code edit} as the next edit of {@code

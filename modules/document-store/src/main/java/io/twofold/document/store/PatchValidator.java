@@ -1,7 +1,6 @@
 package io.twofold.document.store;
 
 import io.twofold.document.json.Draft;
-
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.Patch;
 import io.twofold.runtime.ByteKey;
@@ -44,8 +43,8 @@ public interface PatchValidator {
       BooleanSupplier isNeeded,
       Consumer<@Nullable Violation> callback);
 
-/** Returns why the store takes no further write like that of {@code draft} for now, or null. */
-default @Nullable String findWriteRefusal(ByteKey key, Draft draft) {
-  return null;
-}
+  /** Returns why the store takes no further write like that of {@code draft} for now, or null. */
+  default @Nullable String findWriteRefusal(ByteKey key, Draft draft) {
+    return null;
+  }
 }

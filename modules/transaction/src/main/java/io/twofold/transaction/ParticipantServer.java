@@ -254,7 +254,7 @@ public final class ParticipantServer<A extends Branch> implements Drainable {
         request.timeoutMs()
             - (request.sendTimeMs() == Execute.UNTIMED
                 ? 0
-                : transitDelays.measureDelayMs(request, request.sendTimeMs(), loop.nowMs()));
+                : transitDelays.measureDelayMs(request, request.sendTimeMs(), loop.readClockMs()));
     TransactionError error = admission.findRefusal(known, request, remainingMs);
     if (error != null) {
       runner.refuse(

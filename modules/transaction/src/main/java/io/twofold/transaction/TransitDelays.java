@@ -7,11 +7,15 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
  * although the two nodes share no clock (R72).
  *
  * <p>A request's delay is its arrival time minus its send time, less the smallest such difference
- * for its sender's clock. It errs low, so a request may run late, but does not expire early.
+ * for its sender's clock. A clock that stops, as in a suspended machine, makes that difference too
+ * small, so it expires unless requests confirm it.
  */
 public final class TransitDelays {
   /** The smallest difference rises by a millisecond in this many, which outruns clock drift. */
   private static final int MS_PER_DRIFT_MS = 32;
+
+  /** After requests have seemed late for so long, the fastest of them sets the difference. */
+  private static final int MIN_OFFSET_EXPIRY_MS = 5_000;
 
   private static final class MinOffset {
     long clockId;
@@ -20,6 +24,40 @@ public final class TransitDelays {
     int offsetMs;
 
     long sampleTimeMs;
+
+    /** Whether every request since {@link #firstLateTimeMs} has had a delay. */
+    boolean hasLateRequests;
+
+    long firstLateTimeMs;
+    int minLateOffsetMs;
+    long minLateSampleTimeMs;
+
+    void setSample(int newOffsetMs, long timeMs) {
+      offsetMs = newOffsetMs;
+      sampleTimeMs = timeMs;
+      hasLateRequests = false;
+    }
+
+    /**
+     * The interval starts with a late request, and not with the last punctual one, so that a pause
+     * of the receiver expires nothing.
+     */
+    void expireIfUnconfirmed(long nowMs) {
+      if (hasLateRequests && nowMs - firstLateTimeMs >= MIN_OFFSET_EXPIRY_MS) {
+        setSample(minLateOffsetMs, minLateSampleTimeMs);
+      }
+    }
+
+    void recordLateRequest(int lateOffsetMs, long nowMs) {
+      if (!hasLateRequests) {
+        firstLateTimeMs = nowMs;
+      }
+      if (!hasLateRequests || lateOffsetMs - minLateOffsetMs <= 0) {
+        minLateOffsetMs = lateOffsetMs;
+        minLateSampleTimeMs = nowMs;
+      }
+      hasLateRequests = true;
+    }
   }
 
   private final Int2ObjectOpenHashMap<MinOffset> offsetsBySenderId = new Int2ObjectOpenHashMap<>();
@@ -32,7 +70,10 @@ public final class TransitDelays {
         : measureDelayMs(attempt.coordinatorShard(), attempt.term(), sendTimeMs, nowMs);
   }
 
-  /** {@code clockId} must change whenever the sender's monotonic clock does. */
+  /**
+   * {@code clockId} must change whenever the sender's monotonic clock does. {@code nowMs} must be
+   * read after the request has arrived.
+   */
   public int measureDelayMs(int senderId, long clockId, int sendTimeMs, long nowMs) {
     int offsetMs = (int) nowMs - sendTimeMs;
     MinOffset minimum = offsetsBySenderId.get(senderId);
@@ -40,15 +81,16 @@ public final class TransitDelays {
       minimum = new MinOffset();
       offsetsBySenderId.put(senderId, minimum);
     } else if (clockId == minimum.clockId) {
+      minimum.expireIfUnconfirmed(nowMs);
       int excessMs = offsetMs - minimum.offsetMs;
       long delayMs = excessMs - (nowMs - minimum.sampleTimeMs) / MS_PER_DRIFT_MS;
       if (delayMs > 0) {
+        minimum.recordLateRequest(offsetMs, nowMs);
         return (int) delayMs;
       }
     }
     minimum.clockId = clockId;
-    minimum.offsetMs = offsetMs;
-    minimum.sampleTimeMs = nowMs;
+    minimum.setSample(offsetMs, nowMs);
     return 0;
   }
 }

@@ -25,6 +25,38 @@ final class TransitDelaysTest {
   }
 
   @Test
+  void senderWhoseClockWasSuspendedIsServedAgainWithinSeconds() {
+    delays.measureDelayMs(ATTEMPT, 0, 0);
+
+    assertThat(measureSteadyTraffic(3_600_000, 3_600_000, 5_100)).isZero();
+  }
+
+  @Test
+  void arrivalTimeThatWasReadTooEarlyIsForgottenWithinSeconds() {
+    delays.measureDelayMs(ATTEMPT, 0, 0);
+    delays.measureDelayMs(ATTEMPT, 10_000, 1);
+
+    assertThat(measureSteadyTraffic(10_001, 0, 5_100)).isZero();
+  }
+
+  @Test
+  void requestsThatWaitedForAPausedReceiverStayLate() {
+    delays.measureDelayMs(ATTEMPT, 0, 0);
+    delays.measureDelayMs(ATTEMPT, 1, 3);
+
+    assertThat(measureSteadyTraffic(20_000, 19_990, 4_000)).isGreaterThan(19_000);
+  }
+
+  /** Returns the delay of the last request of those that arrive every 100 ms. */
+  private int measureSteadyTraffic(int startMs, int offsetMs, int durationMs) {
+    int delayMs = 0;
+    for (int nowMs = startMs; nowMs <= startMs + durationMs; nowMs += 100) {
+      delayMs = delays.measureDelayMs(ATTEMPT, nowMs - offsetMs, nowMs);
+    }
+    return delayMs;
+  }
+
+  @Test
   void eachTermHasItsOwnClock() {
     delays.measureDelayMs(ATTEMPT, 1_000_000, 0);
 

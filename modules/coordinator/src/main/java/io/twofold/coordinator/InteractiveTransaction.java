@@ -29,6 +29,10 @@ final class InteractiveTransaction extends Transaction {
   private static final TransactionError ABANDONED =
       new TransactionError(ErrorCode.ROLLED_BACK, "the client abandoned the attempt");
 
+  private static final TransactionError MEMORY_PREEMPTION =
+      new TransactionError(
+          ErrorCode.LOCK_LOST, "the transaction was idle while its coordinator lacked memory");
+
   private static final InternalLimit MAX_RETAINED_STEPS =
       new InternalLimit("retained_step_count", 1_000, 1);
 
@@ -71,6 +75,10 @@ final class InteractiveTransaction extends Transaction {
   private long commandBytes;
   private int lastStep;
   private long lastStepEndMs;
+
+  /** The shortage count of {@link Coordinator#attemptMemory} at {@link #lastStepEndMs}. */
+  private long shortageCount;
+
   private long leaseEndMs;
 
   InteractiveTransaction(Coordinator coordinator, Call call, CoordinatorRequest.Begin begin) {
@@ -218,6 +226,11 @@ final class InteractiveTransaction extends Transaction {
       refuse(
           new TransactionError(
               ErrorCode.LEASE_EXPIRED, "no call arrived within the lease of " + leaseMs + " ms"));
+    } else if (activeCall == null
+        && isPreemptible
+        && reservedBytes > 0
+        && coordinator.attemptMemory.getShortageCount() > shortageCount) {
+      refuse(MEMORY_PREEMPTION);
     } else {
       super.onTick();
     }
@@ -445,6 +458,7 @@ final class InteractiveTransaction extends Transaction {
     completedSteps.addLast(step);
     retainedResults.put(step.number, results);
     lastStepEndMs = coordinator.loop.nowMs();
+    shortageCount = coordinator.attemptMemory.getShortageCount();
     retainedResultBytes += ShardResult.countBytes(results);
   }
 
@@ -462,7 +476,7 @@ final class InteractiveTransaction extends Transaction {
     }
     TransactionError error =
         coordinator.attemptMemory.reserveBytes(
-            attempt, startTimeMs, reservedBytes, missingBytes, /* favorsOldest= */ false);
+            attempt, startTimeMs, reservedBytes, missingBytes, isPreemptible, /* favorsOldest= */ false);
     if (error == null) {
       reservedBytes += missingBytes;
 

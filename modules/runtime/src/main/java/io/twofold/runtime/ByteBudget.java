@@ -97,7 +97,7 @@ public final class ByteBudget {
   }
 
   /** Returns a count that rises with each refusal that a release in this pool might prevent. */
-  long getShortageCount() {
+  public long getShortageCount() {
     return refusalCount.get()
         + (pool.region == MemoryPool.Region.DIRECT ? 0 : heap.getRefusalCount());
   }

@@ -38,14 +38,15 @@ public final class AttemptMemory {
   /**
    * Adds {@code byteCount} to the attempt's {@code heldBytes}, or returns why it cannot.
    *
+   * @param isPreemptible whether the attempt must leave memory for the small requests of writers
    * @param favorsOldest whether the oldest large attempt gets the memory that the others leave. All
    *     nodes choose the same one, so of many concurrent reads at least that one keeps its results.
    */
   public @Nullable TransactionError reserveBytes(
-      AttemptRef attempt, long startTimeMs, long heldBytes, long byteCount, boolean favorsOldest) {
+      AttemptRef attempt, long startTimeMs, long heldBytes, long byteCount, boolean isPreemptible, boolean favorsOldest) {
     long totalBytes = heldBytes + byteCount;
     if (totalBytes <= ByteBudget.SMALL_BUFFER_BYTES) {
-      return account.tryReserve(byteCount, Priority.HIGH) ? null : exhaustionError;
+      return account.tryReserve(byteCount, isPreemptible ? Priority.MEDIUM : Priority.HIGH) ? null : exhaustionError;
     }
     AttemptId id = attempt.attempt();
     long nodeBytes = recordReservation(id, startTimeMs, totalBytes);
@@ -66,6 +67,11 @@ public final class AttemptMemory {
     if (heldBytes > ByteBudget.SMALL_BUFFER_BYTES) {
       recordReservation(attempt.attempt(), 0, heldBytes - byteCount);
     }
+  }
+
+  /** See {@link ByteBudget#getShortageCount}. An idle preemptible attempt ends when it rises. */
+  public long getShortageCount() {
+    return budget.getShortageCount();
   }
 
   /** Releases everything. Later reservations fail. */

@@ -46,6 +46,10 @@ public abstract class Branch extends LockOwner implements AttemptRef {
 
   boolean isPrepared;
   boolean isPreemptible;
+
+  /** The low bits of {@link AttemptMemory#getShortageCount} at the latest preemptible request. */
+  int shortageCount;
+
   boolean isCommitting;
   boolean isGroup;
   boolean isWaitReported;
@@ -265,6 +269,10 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   /** Reserves memory until the attempt ends, or refuses the running request. */
   public final boolean reserveData(long byteCount) {
     return getRunner().memory.reserveData(this, byteCount);
+  }
+
+  final boolean mustYieldMemory() {
+    return isActive() && getRunner().memory.mustYield(this);
   }
 
   /** Returns the memory that is reserved for the attempt's commands and loaded data. */

@@ -34,6 +34,7 @@ final class BranchMemory {
             branch.startTimeMs,
             branch.getHeldBytes(),
             byteCount,
+            branch.isPreemptible,
             /* favorsOldest= */ false);
     if (error == null) {
       branch.dataBytes += byteCount;
@@ -57,7 +58,7 @@ final class BranchMemory {
       return false;
     }
     if (account.reserveBytes(
-            branch, branch.startTimeMs, branch.getHeldBytes(), heapBytes, /* favorsOldest= */ true)
+            branch, branch.startTimeMs, branch.getHeldBytes(), heapBytes, branch.isPreemptible, /* favorsOldest= */ true)
         == null) {
       content.reservedBytes += heapBytes;
       return true;
@@ -102,6 +103,25 @@ final class BranchMemory {
         content.expiry = null;
       }
     }
+  }
+
+  /** Makes a preemptible attempt yield to the shortages from now on. */
+  void recordShortageCount(Branch branch) {
+    if (branch.isPreemptible) {
+      branch.shortageCount = (int) account.getShortageCount();
+    }
+  }
+
+  /**
+   * Returns whether a preemptible attempt is idle, and the node has refused memory since its latest
+   * request began. Large results expire by themselves, and may have caused the refusal.
+   */
+  boolean mustYield(Branch branch) {
+    return branch.isPreemptible
+        && !branch.isBusy()
+        && !branch.isPrepared
+        && (branch.content == null || branch.content.reservedBytes <= ByteBudget.SMALL_BUFFER_BYTES)
+        && branch.shortageCount != (int) account.getShortageCount();
   }
 
   void releaseAll(Branch branch) {

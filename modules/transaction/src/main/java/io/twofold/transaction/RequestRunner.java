@@ -104,6 +104,7 @@ final class RequestRunner<A extends Branch> {
     branch.isDistributed = request.mode() != Mode.CONFIRM;
     branch.isPrepareRequested = request.mode() == Mode.PREPARE;
     branch.isPreemptible = request.isPreemptible();
+    memory.recordShortageCount(branch);
     branch.isCommitting = request.isCommitting();
     loop.recordStep(request.isCommitting() && request.requestNumber() == 1);
     branch.isGroup = request.isGroup();

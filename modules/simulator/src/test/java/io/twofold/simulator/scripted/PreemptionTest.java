@@ -1,5 +1,7 @@
 package io.twofold.simulator.scripted;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import io.twofold.runtime.ByteBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.api.wire.RequestWire;
@@ -88,6 +90,40 @@ class PreemptionTest extends ScriptedCluster {
     assertThat(call(new Request.Rollback(attempt + ".")).status()).isEqualTo(Status.ABORTED);
     assertThat(waitFor(readReply).error().code()).isEqualTo(ErrorCode.ROLLED_BACK);
     assertThat(call(createOneShot(ID, SHORT_TIMEOUT_MS, first.increment())).isCommitted()).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ROWS", "DOCUMENTS"})
+  void readersLeaveMemoryForWriters(StoreKind kind) {
+    startCluster(kind, "buffer_budget=96MiB");
+    ByteBudget budget = getLeader(first.shard()).node().budgets().participants();
+    budget.forceReserve(budget.getLimitBytes(ByteBudget.Priority.MEDIUM));
+    String handle = call(new Request.Begin(null, Limits.MAX_TIMEOUT_MS, null, true)).handle();
+
+    Reply read = call(createStep(handle, 1, first.read()));
+
+    assertThat(read.status()).isEqualTo(Status.RETRY);
+    assertThat(read.error().code()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(call(createOneShot(ID, SHORT_TIMEOUT_MS, first.increment())).isCommitted()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idleReaderReleasesItsMemoryAfterAShortage(boolean isOnCoordinator) {
+    startCluster(StoreKind.ROWS);
+    ByteBudget budget =
+        getLeader(isOnCoordinator ? COORDINATOR : first.shard()).node().budgets().participants();
+    String handle = beginPreemptible(first.read());
+    world.runFor(1_000);
+    assertThat(call(createStep(handle, 2, first.read())).status()).isEqualTo(Status.ACTIVE);
+    assertThat(budget.getUsedBytes()).isPositive();
+
+    assertThat(budget.tryReserve(Long.MAX_VALUE / 2, ByteBudget.Priority.LOW)).isFalse();
+    world.runFor(1_000);
+
+    assertThat(budget.getUsedBytes()).isZero();
+    assertThat(call(createStep(handle, 3, first.read())).error().code())
+        .isEqualTo(ErrorCode.LOCK_LOST);
   }
 
   private String beginPreemptible(Operation read) {

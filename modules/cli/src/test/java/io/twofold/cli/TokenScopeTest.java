@@ -1,5 +1,7 @@
 package io.twofold.cli;
 
+import io.twofold.model.FeedTransaction;
+import java.util.ArrayList;
 import static io.twofold.client.Operations.columns;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -202,6 +204,27 @@ class TokenScopeTest {
         .satisfies(entry -> assertThat(entry.operations()).containsExactly(OWN_WRITE));
     assertThat(admin.getFeed().read(cursor, 0).transactions()).hasSize(3);
     assertThat(scoped.getFeed().read(page.cursor(), 0).transactions()).isEmpty();
+  }
+
+  @Test
+  void feedPageIsEmptyOnlyAtTheEnd() {
+    admin.getFeed().enable();
+    String cursor = admin.getFeed().findLatestCursor();
+    admin.transact("first-foreign", SECRET_WRITE);
+    admin.transact("second-foreign", SECRET_WRITE);
+    admin.transact("own-entry", OWN_WRITE);
+    admin.transact("last-foreign", SECRET_WRITE);
+
+    List<FeedTransaction> entries = new ArrayList<>();
+    for (Result.Feed page = scoped.getFeed().read(cursor, 1);
+        !page.transactions().isEmpty();
+        page = scoped.getFeed().read(page.cursor(), 1)) {
+      entries.addAll(page.transactions());
+    }
+
+    assertThat(entries).flatMap(FeedTransaction::operations).containsExactly(OWN_WRITE);
+    assertThat(entries).last().extracting(FeedTransaction::id).isEqualTo("own-entry");
+    assertThat(entries.toString()).doesNotContain("foreign");
   }
 
   @Test

@@ -46,6 +46,11 @@ public record FeedCursor(
     throw TwofoldException.invalid(ErrorCode.MALFORMED, "cursor is not one that the feed returned");
   }
 
+  /** Returns whether the page that has {@code cursor} ended before the latest commit. */
+  public static boolean isPageTruncated(String cursor) {
+    return parse(cursor).shardIndex != ALL_SHARDS;
+  }
+
   /** The text ends with a checksum, since a damaged stamp would skip transactions. */
   public String format() {
     String fields =

@@ -241,7 +241,8 @@ public final class FeedShards {
     }
     List<ShardEntry> selected = entries.subList(0, countPageEntries(entries, limit));
     boolean isComplete =
-        selected.size() == entries.size()
+        completeStamp >= lastStamp
+            && selected.size() == entries.size()
             && (entries.isEmpty() || entries.getLast().entry.stamp() <= completeStamp);
     FeedCursor next =
         isComplete

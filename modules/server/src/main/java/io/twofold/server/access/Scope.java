@@ -1,5 +1,6 @@
 package io.twofold.server.access;
 
+import io.twofold.coordinator.feed.FeedCursor;
 import io.twofold.api.wire.RequestView;
 import io.twofold.model.Catalog;
 import io.twofold.model.ClusterService;
@@ -104,8 +105,24 @@ public record Scope(long ownerId, Set<StoreName> stores) {
     }
     List<FeedTransaction> entries =
         page.transactions().stream().flatMap(this::filterEntry).toList();
+    if (entries.isEmpty()
+        && !page.transactions().isEmpty()
+        && FeedCursor.isPageTruncated(page.cursor())) {
+      // An empty page would say that the reader has caught up.
+      entries = List.of(createPlaceholder(page.transactions().getLast()));
+    }
     List<Result> results = List.of(new Result.Feed(entries, page.cursor()));
     return new Reply(reply.id(), reply.status(), results, null, false, false, null, null);
+  }
+
+  private static FeedTransaction createPlaceholder(FeedTransaction omitted) {
+    return new FeedTransaction(
+        "omitted-" + omitted.position(),
+        omitted.commitTime(),
+        omitted.position(),
+        omitted.catalogVersion(),
+        List.of(),
+        null);
   }
 
   private Stream<FeedTransaction> filterEntry(FeedTransaction entry) {

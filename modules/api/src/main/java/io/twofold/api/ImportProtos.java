@@ -43,6 +43,8 @@ public final class ImportProtos {
           .setToken(batch.token())
           .setWriteBatch(ByteString.copyFrom(request))
           .addAllWriteTimesMs(batch.writeTimesMs());
+    } else if (step instanceof ImportStep.AddIndex add) {
+      proto.setToken(add.token()).setAddIndex(SchemaProtos.toProto(add.addition()));
     } else if (step instanceof ImportStep.Publish publish) {
       Proto.ImportStep.Publish.Builder builder =
           proto.setToken(publish.token()).getPublishBuilder();
@@ -98,6 +100,7 @@ public final class ImportProtos {
                   .toList());
       case WRITE_BATCH ->
           decodeBatch(token, proto.getWriteBatch().toByteArray(), proto.getWriteTimesMsList());
+      case ADD_INDEX -> new ImportStep.AddIndex(token, SchemaProtos.fromProto(proto.getAddIndex()));
       case PUBLISH ->
           new ImportStep.Publish(
               token,

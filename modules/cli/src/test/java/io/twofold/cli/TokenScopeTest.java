@@ -1,7 +1,5 @@
 package io.twofold.cli;
 
-import io.twofold.model.FeedTransaction;
-import java.util.ArrayList;
 import static io.twofold.client.Operations.columns;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +11,7 @@ import io.twofold.client.Snapshot;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.ClusterService.Target;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.FeedTransaction;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
@@ -23,6 +22,7 @@ import io.twofold.model.TwofoldException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;

@@ -360,8 +360,10 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
 
   @Override
   public CompletableFuture<ImportStep.Response> runImportStep(ImportStep step) {
-    return unaryCaller
-        .callWithLargeMessage(TwofoldGrpc.getRunImportStepMethod(), ImportProtos.toProto(step))
+    Proto.ImportStep request = ImportProtos.toProto(step);
+    return (step instanceof ImportStep.AddIndex
+            ? unaryCaller.callWithLongTimeout(TwofoldGrpc.getRunImportStepMethod(), request)
+            : unaryCaller.callWithLargeMessage(TwofoldGrpc.getRunImportStepMethod(), request))
         .thenApply(ImportProtos::fromProto);
   }
 

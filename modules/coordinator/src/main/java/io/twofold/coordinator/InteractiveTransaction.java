@@ -476,7 +476,12 @@ final class InteractiveTransaction extends Transaction {
     }
     TransactionError error =
         coordinator.attemptMemory.reserveBytes(
-            attempt, startTimeMs, reservedBytes, missingBytes, isPreemptible, /* favorsOldest= */ false);
+            attempt,
+            startTimeMs,
+            reservedBytes,
+            missingBytes,
+            isPreemptible,
+            /* favorsOldest= */ false);
     if (error == null) {
       reservedBytes += missingBytes;
 

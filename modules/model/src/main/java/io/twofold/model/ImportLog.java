@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,12 @@ public final class ImportLog {
   public static String describeLock(StoreName store) {
     return store
         + " is locked by an unfinished import; if that has stopped, run it again or run import --abort";
+  }
+
+  /** Applies the holder's own {@code change} to {@code catalog}, whose locks would refuse it. */
+  public static Catalog applyUnderLock(Catalog catalog, UnaryOperator<Catalog> change) {
+    Catalog changed = change.apply(catalog.withImports(EMPTY).withVersion(catalog.version()));
+    return changed.withImports(catalog.imports()).withVersion(changed.version());
   }
 
   public List<ImportRecord> listRecords() {

@@ -31,6 +31,14 @@ public sealed interface ImportStep {
     }
   }
 
+  /**
+   * Adds an index to a locked store whose records are written, and completes once it serves. Fails
+   * with CHANGE_UNDONE if the records violate it.
+   *
+   * @param addition a {@link SchemaChange.AddIndex} or {@link SchemaChange.AddCollectionIndex}
+   */
+  record AddIndex(long token, SchemaChange addition) implements ImportStep {}
+
   /** Makes everything visible. {@code source} is the catalog of the outcomes, if there are any. */
   record Publish(long token, @Nullable Catalog source) implements ImportStep {}
 

@@ -17,7 +17,8 @@ public final class CatalogLimits {
   private CatalogLimits() {}
 
   /** A catalog of format 1 may be over the limit in the present format, and can still shrink. */
-  static Catalog applyChange(Catalog catalog, SchemaChange change, SchemaChange... followUps) {
+  public static Catalog applyChange(
+      Catalog catalog, SchemaChange change, SchemaChange... followUps) {
     Catalog changed = applyWithoutLimits(catalog, change, followUps);
     if (changed.equals(catalog)) {
       return catalog;

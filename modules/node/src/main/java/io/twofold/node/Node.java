@@ -257,7 +257,6 @@ public final class Node implements AutoCloseable {
                 Optional.of(topology.getEpoch())
                     .filter(Epoch::isSalvaged)
                     .map(epoch -> new Salvage(config.clusterId(), epoch.losses())));
-    importService = new ImportService(topology, gateway, catalogPublisher, snapshotService, limits);
     schemaChanger =
         new SchemaChanger(
             topology,
@@ -268,6 +267,14 @@ public final class Node implements AutoCloseable {
             new PendingBounds(topology, gateway, catalogPublisher),
             new RunningChecks(),
             firstLoop);
+    importService =
+        new ImportService(
+            topology,
+            gateway,
+            catalogPublisher,
+            snapshotService,
+            PendingIndexes.createSettler(schemaChanger),
+            limits);
     archive =
         new ClusterArchive(
             runtime, topology, config.settings(), viewClient, cutScheduler, archiveStores, engine);

@@ -3,6 +3,7 @@ package io.twofold.node;
 import io.twofold.model.Catalog;
 import io.twofold.model.CollectionIndexChanges;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.ImportLog;
 import io.twofold.model.IndexChanges;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
@@ -13,8 +14,10 @@ import io.twofold.model.StoreName;
 import io.twofold.model.TableIndexes.Index;
 import io.twofold.model.TableIndexes.Phase;
 import io.twofold.model.TransactionError;
+import io.twofold.model.TransactionService;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
+import io.twofold.node.imports.IndexSettler;
 import io.twofold.replication.LeaderService;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,12 +34,20 @@ import java.util.function.UnaryOperator;
  *
  * @param recorded the index as it was recorded in the store with the id {@code storeId}
  */
-record PendingIndexes(SchemaChanger changer, StoreName store, int storeId, Index recorded) {
+record PendingIndexes(
+    SchemaChanger changer, TransactionService reads, StoreName store, int storeId, Index recorded) {
   private static final int POLL_INTERVAL_MS = 100;
   private static final int SERVICE_INTERVAL_MS = 5_000;
 
   /** After so many lookups the caller gets UNKNOWN, and its resend continues to wait. */
   private static final int MAX_POLL_COUNT = 6_000;
+
+  static IndexSettler createSettler(SchemaChanger changer) {
+    return (catalog, addition, reads) ->
+        changer
+            .activateCatalog(catalog)
+            .thenCompose(active -> settleAddition(changer, reads, active, addition));
+  }
 
   /** Returns the service of the metadata shard's leader. */
   static LeaderService createService(SchemaChanger changer) {
@@ -44,16 +55,23 @@ record PendingIndexes(SchemaChanger changer, StoreName store, int storeId, Index
   }
 
   /**
-   * Completes once the index of {@code addition} serves, or fails with CHANGE_UNDONE. After a
+   * Completes once the index that {@code change} adds serves, or fails with CHANGE_UNDONE. After a
    * resend, {@code catalog} may have another index of that name.
    */
   static CompletableFuture<Catalog> settleAddition(
-      SchemaChanger changer, Catalog catalog, StoreName store, SchemaChange.AddIndex addition) {
+      SchemaChanger changer, TransactionService reads, Catalog catalog, SchemaChange change) {
+    StoreName store = change.findStore().orElseThrow();
+    SchemaChange.AddIndex addition =
+        change instanceof SchemaChange.AddCollectionIndex add
+            ? new SchemaChange.AddIndex(
+                add.collection(), add.name(), add.paths(), add.isUnique(), null)
+            : (SchemaChange.AddIndex) change;
     Index index =
         findNamedIndex(catalog, store, addition.name())
             .filter(found -> found.toAddition(store.name()).equals(addition))
             .orElseThrow(() -> createReplacedError(addition.name()));
-    return new PendingIndexes(changer, store, store.getId(catalog), index).settleIndex(catalog);
+    return new PendingIndexes(changer, reads, store, store.getId(catalog), index)
+        .settleIndex(catalog);
   }
 
   private CompletableFuture<Catalog> settleIndex(Catalog catalog) {
@@ -68,7 +86,7 @@ record PendingIndexes(SchemaChanger changer, StoreName store, int storeId, Index
         if (index.isPending()) {
           // The service asks again, and a leader that has been deposed does not.
           results.add(
-              new PendingIndexes(changer, store, store.getId(catalog), index)
+              new PendingIndexes(changer, changer.gateway(), store, store.getId(catalog), index)
                   .pollShards(catalog, 1));
         }
       }
@@ -78,8 +96,7 @@ record PendingIndexes(SchemaChanger changer, StoreName store, int storeId, Index
 
   private CompletableFuture<Catalog> pollShards(Catalog catalog, int remainingCount) {
     Operation lookup = createEmptyLookup(getIndex(catalog));
-    return changer
-        .gateway()
+    return reads
         .submit(new Request.OneShot(null, List.of(lookup)))
         .thenCompose(reply -> handleReply(catalog, reply, remainingCount - 1));
   }
@@ -142,10 +159,8 @@ record PendingIndexes(SchemaChanger changer, StoreName store, int storeId, Index
             new RunningChecks.Key(store.isTable(), store.getId(catalog), index),
             () ->
                 store.isTable()
-                    ? new ConstraintCheck(changer.gateway(), catalog, store.name(), index)
-                        .findViolation()
-                    : new DuplicateDocumentCheck(
-                            changer.gateway(), catalog.getCollection(store.name()), index)
+                    ? new ConstraintCheck(reads, catalog, store.name(), index).findViolation()
+                    : new DuplicateDocumentCheck(reads, catalog.getCollection(store.name()), index)
                         .findDuplicate());
   }
 
@@ -162,7 +177,8 @@ record PendingIndexes(SchemaChanger changer, StoreName store, int storeId, Index
 
   private CompletableFuture<Catalog> dropIndex(Catalog catalog, String cause) {
     SchemaChange drop = store.createIndexDrop(recorded.name());
-    return updateIfUnchanged(catalog, current -> current.apply(drop))
+    return updateIfUnchanged(
+            catalog, current -> ImportLog.applyUnderLock(current, unlocked -> unlocked.apply(drop)))
         .thenCompose(
             current ->
                 findIndex(current).isEmpty()

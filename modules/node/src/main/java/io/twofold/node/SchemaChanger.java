@@ -68,16 +68,11 @@ record SchemaChanger(
       case SchemaChange.DetachCollection(String name) ->
           new Detacher(this).detach(request, change, Role.DOCUMENT, name);
       case SchemaChange.ExpiryChange expiry -> changeExpiry(request, expiry);
-      case SchemaChange.AddIndex add -> addIndex(request, add, add, listFeatures(add));
+      case SchemaChange.AddIndex add -> addIndex(request, add, listFeatures(add));
       case SchemaChange.AdoptIndex _, SchemaChange.AdoptCollectionIndex _ ->
           throw new IllegalArgumentException("only an attachment applies " + change);
       case SchemaChange.AddCollectionIndex add ->
-          addIndex(
-              request,
-              add,
-              new SchemaChange.AddIndex(
-                  add.collection(), add.name(), add.paths(), add.isUnique(), null),
-              List.of(Feature.DOCUMENT_INDEXES));
+          addIndex(request, add, List.of(Feature.DOCUMENT_INDEXES));
       case SchemaChange.DropCollectionIndex _ -> commitChange(request, change);
       case SchemaChange.DropIndex drop ->
           fetchCatalog().thenCompose(catalog -> dropIndex(request, drop, catalog));
@@ -155,18 +150,14 @@ record SchemaChanger(
   }
 
   private CompletableFuture<Catalog> addIndex(
-      Administration.Change request,
-      SchemaChange addition,
-      SchemaChange.AddIndex definition,
-      List<Feature> features) {
-    StoreName store = addition.findStore().orElseThrow();
+      Administration.Change request, SchemaChange addition, List<Feature> features) {
     return requireFeatures(features)
         .thenCompose(_ -> commitChange(request, addition))
         .thenCompose(
             recorded ->
                 finishChange(
                     recorded,
-                    active -> PendingIndexes.settleAddition(this, active, store, definition)));
+                    active -> PendingIndexes.settleAddition(this, gateway, active, addition)));
   }
 
   private static List<Feature> listFeatures(SchemaChange.AddIndex add) {

@@ -43,10 +43,17 @@ public final class AttemptMemory {
    *     nodes choose the same one, so of many concurrent reads at least that one keeps its results.
    */
   public @Nullable TransactionError reserveBytes(
-      AttemptRef attempt, long startTimeMs, long heldBytes, long byteCount, boolean isPreemptible, boolean favorsOldest) {
+      AttemptRef attempt,
+      long startTimeMs,
+      long heldBytes,
+      long byteCount,
+      boolean isPreemptible,
+      boolean favorsOldest) {
     long totalBytes = heldBytes + byteCount;
     if (totalBytes <= ByteBudget.SMALL_BUFFER_BYTES) {
-      return account.tryReserve(byteCount, isPreemptible ? Priority.MEDIUM : Priority.HIGH) ? null : exhaustionError;
+      return account.tryReserve(byteCount, isPreemptible ? Priority.MEDIUM : Priority.HIGH)
+          ? null
+          : exhaustionError;
     }
     AttemptId id = attempt.attempt();
     long nodeBytes = recordReservation(id, startTimeMs, totalBytes);

@@ -58,7 +58,12 @@ final class BranchMemory {
       return false;
     }
     if (account.reserveBytes(
-            branch, branch.startTimeMs, branch.getHeldBytes(), heapBytes, branch.isPreemptible, /* favorsOldest= */ true)
+            branch,
+            branch.startTimeMs,
+            branch.getHeldBytes(),
+            heapBytes,
+            branch.isPreemptible,
+            /* favorsOldest= */ true)
         == null) {
       content.reservedBytes += heapBytes;
       return true;

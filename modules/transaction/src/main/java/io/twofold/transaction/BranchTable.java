@@ -208,9 +208,10 @@ final class BranchTable<A extends Branch> {
   private void onLingering(A branch, List<A> attemptsToAskAbout) {
     branch.nextInquiryTimeMs = loop.nowMs() + INQUIRY_INTERVAL_MS;
     branches.renumber(branch);
-    if (branch.mustYieldMemory() || (!branch.isPrepared
-        && router.getAvailability(branch.getCoordinator())
-            == ShardRouter.Availability.UNAVAILABLE)) {
+    if (branch.mustYieldMemory()
+        || (!branch.isPrepared
+            && router.getAvailability(branch.getCoordinator())
+                == ShardRouter.Availability.UNAVAILABLE)) {
       branch.refuse(lockLostError);
     } else if (branch.isActive() && !isWaitingForFirstLock(branch)) {
       attemptsToAskAbout.add(branch);

@@ -23,7 +23,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Imports an export (R55). It validates the files, locks the empty tables and collections, reserves
- * the ids, writes the records, and then publishes all of it at once.
+ * the ids, writes the records, adds the indexes, and then publishes all of it at once.
  *
  * @param replaces whether the last of several lines with one key wins
  */
@@ -32,12 +32,6 @@ public record ExportImport(
   private record DataFile(StoreName store, InputFile file, ImportTarget target) {}
 
   public FileImport.Counts importAll() throws IOException {
-    FileImport.Counts counts = importRecords();
-    findHeader().ifPresent(header -> new IndexImport(client, header.catalog()).addIndexes());
-    return counts;
-  }
-
-  private FileImport.Counts importRecords() throws IOException {
     export.validate();
     Catalog plannedCatalog = client.await(client.getCatalog());
     for (SchemaChange creation : export.listCreations(plannedCatalog)) {
@@ -46,14 +40,30 @@ public record ExportImport(
     List<DataFile> files = openFiles(plannedCatalog, replaces);
     long recordCount =
         files.stream().mapToLong(data -> FileImport.validateRecords(data.file, data.target)).sum();
-    ImportStep.Response begun = beginImport(files.stream().map(DataFile::store).toList());
+    String digest = export.computeDigest();
+    IndexImport indexes =
+        new IndexImport(
+            client,
+            findHeader().map(OutcomeFiles.Header::catalog).orElse(Catalog.EMPTY),
+            client.await(client.getStatus()).clusterVersion());
+    if (plannedCatalog
+        .imports()
+        .findImportOf(digest)
+        .map(ImportRecord::isUnfinished)
+        .orElse(true)) {
+      indexes.checkIndexes(plannedCatalog);
+    }
+    ImportStep.Response begun = beginImport(digest, files.stream().map(DataFile::store).toList());
     return switch (begun.phase()) {
       case LOADING -> {
-        FileImport.Counts counts = loadOrReportLock(begun.token());
+        FileImport.Counts counts = loadOrReportLock(begun.token(), indexes);
         // In a first run, only a resend finds its batch written.
         yield begun.isRepeated() ? counts : new FileImport.Counts(recordCount, 0);
       }
-      case PUBLISHING, PUBLISHED -> new FileImport.Counts(0, recordCount);
+      case PUBLISHING, PUBLISHED -> {
+        indexes.reportAbsentIndexes();
+        yield new FileImport.Counts(0, recordCount);
+      }
       case ABORTING, EMPTIED ->
           throw new CommandException(
               "an import of this export is being aborted. Wait for that with import --abort, and run the command again");
@@ -63,8 +73,7 @@ public record ExportImport(
     };
   }
 
-  private ImportStep.Response beginImport(List<StoreName> stores) throws IOException {
-    String digest = export.computeDigest();
+  private ImportStep.Response beginImport(String digest, List<StoreName> stores) {
     long watermarkMs = findHeader().map(OutcomeFiles.Header::getExpiredBeforeMs).orElse(0L);
     long catalogVersion = client.await(client.getCatalog()).version();
     return client.await(
@@ -72,7 +81,7 @@ public record ExportImport(
   }
 
   /** Reports the lock that a failure or a signal leaves behind. */
-  private FileImport.Counts loadOrReportLock(long token) throws IOException {
+  private FileImport.Counts loadOrReportLock(long token, IndexImport indexes) throws IOException {
     AtomicBoolean isLocked = new AtomicBoolean(true);
     Runnable lockReporter =
         () -> {
@@ -85,8 +94,18 @@ public record ExportImport(
     ImportRecord record =
         client.await(client.getCatalog()).imports().findRecord(token).orElseThrow();
     try {
-      FileImport.Counts counts = loadAndPublish(record);
-      isLocked.set(false);
+      FileImport.Counts counts = loadRecords(record);
+      Catalog source = findHeader().map(OutcomeFiles.Header::catalog).orElse(null);
+      List<String> failures =
+          indexes.addIndexesAndPublish(
+              token,
+              () -> {
+                client.await(client.runImportStep(new ImportStep.Publish(token, source)));
+                isLocked.set(false);
+              });
+      if (!failures.isEmpty()) {
+        throw new CommandException("the data is imported, but " + String.join(", and ", failures));
+      }
       return counts;
     } catch (TwofoldException e) {
       if (e.getError().code() != ErrorCode.ID_CONFLICT || record.mayHoldOtherData()) {
@@ -103,7 +122,7 @@ public record ExportImport(
     }
   }
 
-  private FileImport.Counts loadAndPublish(ImportRecord record) throws IOException {
+  private FileImport.Counts loadRecords(ImportRecord record) throws IOException {
     export.findOutcomes().ifPresent(outcomes -> outcomes.reserveIds(client, record.token()));
     for (SchemaChange creation : export.listCreations(client.await(client.getCatalog()))) {
       client.await(client.changeSchema(creation));
@@ -125,11 +144,7 @@ public record ExportImport(
       String options = format.describe(data.file.path(), overwrites, "");
       counts = counts.addCounts(FileImport.writeRecords(data.file, data.target, options, writer));
     }
-    Catalog source = findHeader().map(OutcomeFiles.Header::catalog).orElse(null);
-    if (source != null) {
-      copyExpiryPolicies(source);
-    }
-    client.await(client.runImportStep(new ImportStep.Publish(record.token(), source)));
+    findHeader().ifPresent(header -> copyExpiryPolicies(header.catalog()));
     return counts;
   }
 

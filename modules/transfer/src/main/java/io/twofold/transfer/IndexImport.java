@@ -4,53 +4,121 @@ import io.twofold.client.TwofoldClient;
 import io.twofold.configuration.CommandException;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.ImportLog;
+import io.twofold.model.ImportStep;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.StoreName;
 import io.twofold.model.TableIndexes;
 import io.twofold.model.TwofoldException;
+import io.twofold.node.imports.ExportFeatures;
+import io.twofold.replication.FeatureGate;
+import io.twofold.runtime.Feature;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
-/** Adds the indexes of an export, whose catalog is {@code source}, to the published data. */
-record IndexImport(TwofoldClient client, Catalog source) {
-  /** Adds each index whose name is unused, even if the data violates another. */
-  void addIndexes() {
-    Catalog target = client.await(client.getCatalog());
-    List<String> failures = new ArrayList<>();
-    for (StoreName store : source.listStores()) {
-      for (TableIndexes.Index index : store.getIndexes(source).definitions()) {
-        if (store.existsIn(target)
-            && (index.parentTable() == null || target.tables().containsKey(index.parentTable()))
-            && store.getIndexes(target).findIndex(index.name()).isEmpty()) {
-          addIndex(store, index, failures);
-        }
-      }
+/** Adds the indexes and constraints of an export, whose catalog is {@code source}. */
+record IndexImport(TwofoldClient client, Catalog source, int clusterVersion) {
+  private record Definition(StoreName store, TableIndexes.Index index) {
+    SchemaChange toAddition() {
+      return store.isTable()
+          ? index.toAddition(store.name())
+          : new SchemaChange.AddCollectionIndex(
+              store.name(), index.name(), index.columns(), index.isUnique());
     }
-    if (!failures.isEmpty()) {
-      throw new CommandException("the data is imported, but " + String.join(", and ", failures));
+
+    boolean hasParentIn(Catalog catalog) {
+      return index.parentTable() == null || catalog.tables().containsKey(index.parentTable());
+    }
+
+    String describe() {
+      return "index %s of %s".formatted(index.name(), store);
     }
   }
 
-  private void addIndex(StoreName store, TableIndexes.Index index, List<String> failures) {
-    SchemaChange addition =
-        store.isTable()
-            ? index.toAddition(store.name())
-            : new SchemaChange.AddCollectionIndex(
-                store.name(), index.name(), index.columns(), index.isUnique());
-    try {
-      client.await(client.changeSchema(addition));
-    } catch (TwofoldException e) {
-      if (e.getError().code() != ErrorCode.CHANGE_UNDONE) {
-        throw e;
+  /** Throws unless the indexes fit {@code plannedCatalog}, which has the export's stores. */
+  void checkIndexes(Catalog plannedCatalog) {
+    ExportFeatures.requireEnabled(source, clusterVersion);
+    Catalog catalog = plannedCatalog;
+    for (Definition definition : listDefinitions(plannedCatalog)) {
+      if (!definition.hasParentIn(catalog)) {
+        System.err.printf(
+            "The import omits %s, because neither the export nor the cluster has table %s.%n",
+            definition.describe(), definition.index.parentTable());
+        continue;
       }
-      String failure =
-          "index %s of %s was not added: %s".formatted(index.name(), store, e.getError().message());
-      if (index.isPending()) {
-        // The source cluster had not acknowledged it, and would have undone it too.
-        System.err.println("The pending " + failure);
-      } else {
-        failures.add(failure);
+      if (definition.index.isUnique() || definition.index.parentTable() != null) {
+        FeatureGate.requireEnabled(Feature.IMPORT_INDEXES, clusterVersion);
+      }
+      try {
+        catalog = ImportLog.applyUnderLock(catalog, next -> next.apply(definition.toAddition()));
+      } catch (TwofoldException e) {
+        throw new CommandException(
+            "cannot add the export's %s: %s".formatted(definition.describe(), e.getMessage()), e);
       }
     }
+  }
+
+  /**
+   * Adds each index, even if the data violates another, and publishes the import. Returns a
+   * description of each index that the data violates.
+   */
+  List<String> addIndexesAndPublish(long token, Runnable publication) {
+    if (!Feature.IMPORT_INDEXES.isEnabledAt(clusterVersion)) {
+      // No index has a constraint, so clients may use the data meanwhile.
+      publication.run();
+      return addIndexes(client::changeSchema);
+    }
+    List<String> failures =
+        addIndexes(addition -> client.runImportStep(new ImportStep.AddIndex(token, addition)));
+    publication.run();
+    return failures;
+  }
+
+  /** Names the indexes that a published import's stores lack. */
+  void reportAbsentIndexes() {
+    Catalog target = client.await(client.getCatalog());
+    for (Definition definition : listDefinitions(target)) {
+      if (definition.store.getIndexes(target).findIndex(definition.index.name()).isEmpty()) {
+        System.err.printf(
+            "The cluster lacks the export's %s. If it is needed, add it with add-index.%n",
+            definition.describe());
+      }
+    }
+  }
+
+  private List<String> addIndexes(Function<SchemaChange, CompletableFuture<?>> sender) {
+    Catalog target = client.await(client.getCatalog());
+    List<String> failures = new ArrayList<>();
+    for (Definition definition : listDefinitions(target)) {
+      try {
+        if (definition.hasParentIn(target)) {
+          client.await(sender.apply(definition.toAddition()));
+        }
+      } catch (TwofoldException e) {
+        if (e.getError().code() != ErrorCode.CHANGE_UNDONE) {
+          throw e;
+        }
+        String failure = definition.describe() + " was not added: " + e.getError().message();
+        if (definition.index.isPending()) {
+          // The source cluster had not acknowledged it, and would have undone it too.
+          System.err.println("The pending " + failure);
+        } else {
+          failures.add(failure);
+        }
+      }
+    }
+    return failures;
+  }
+
+  private List<Definition> listDefinitions(Catalog target) {
+    return source.listStores().stream()
+        .filter(store -> store.existsIn(target))
+        .flatMap(
+            store ->
+                store.getIndexes(source).definitions().stream()
+                    .map(index -> new Definition(store, index)))
+        .toList();
   }
 }

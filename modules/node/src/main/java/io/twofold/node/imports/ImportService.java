@@ -1,5 +1,7 @@
 package io.twofold.node.imports;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.model.Catalog;
@@ -7,20 +9,27 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.ImportRecord;
 import io.twofold.model.ImportRecord.Phase;
 import io.twofold.model.ImportStep;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
 import io.twofold.model.Result;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.StoreName;
 import io.twofold.model.TwofoldException;
 import io.twofold.node.CatalogPublisher;
 import io.twofold.node.SnapshotScan;
+import io.twofold.replication.FeatureGate;
 import io.twofold.replication.LeaderService;
+import io.twofold.runtime.Feature;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.snapshot.SnapshotService;
 import io.twofold.topology.Topology;
 import io.twofold.topology.metadata.ClusterMetadata;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -41,6 +50,7 @@ public final class ImportService {
   private final Gateway gateway;
   private final CatalogPublisher publisher;
   private final SnapshotService snapshots;
+  private final IndexSettler indexSettler;
   private final ImportWriter writer;
   private final int deletionBatchSize;
 
@@ -49,11 +59,13 @@ public final class ImportService {
       Gateway gateway,
       CatalogPublisher publisher,
       SnapshotService snapshots,
+      IndexSettler indexSettler,
       ToIntFunction<InternalLimit> limits) {
     this.topology = topology;
     this.gateway = gateway;
     this.publisher = publisher;
     this.snapshots = snapshots;
+    this.indexSettler = indexSettler;
     this.writer = new ImportWriter(gateway);
     this.deletionBatchSize = limits.applyAsInt(DELETION_BATCH_SIZE);
   }
@@ -84,10 +96,9 @@ public final class ImportService {
                       .writeBatch(
                           holder, batch.batchName(), batch.operations(), batch.writeTimesMs())
                       .thenApply(isRepeated -> ImportStep.Response.of(holder, isRepeated)));
+      case ImportStep.AddIndex add -> addIndex(add.token(), add.addition());
       case ImportStep.Publish publish ->
-          updateCatalog(
-                  catalog ->
-                      ImportTransitions.sealImport(catalog, publish.token(), publish.source()))
+          sealImport(publish)
               .thenCompose(catalog -> advanceImport(catalog, publish.token()))
               .thenApply(record -> ImportStep.Response.of(requireSealed(record), false));
       case ImportStep.Abort(long token) ->
@@ -122,6 +133,49 @@ public final class ImportService {
                         .orElseThrow(ImportTransitions::createStaleError)
                         .token()))
         .thenApply(record -> ImportStep.Response.of(record, isResumed));
+  }
+
+  private CompletableFuture<ImportStep.Response> addIndex(long token, SchemaChange addition) {
+    if (!(addition instanceof SchemaChange.AddIndex
+        || addition instanceof SchemaChange.AddCollectionIndex)) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED, "add_index is not the addition of an index");
+    }
+    StoreName store = addition.findStore().orElseThrow();
+    return updateGatedCatalog(
+            version -> FeatureGate.requireEnabled(Feature.IMPORT_INDEXES, version),
+            catalog -> ImportTransitions.addIndex(catalog, token, addition))
+        .thenCompose(
+            catalog -> {
+              ImportRecord record = ImportTransitions.getRecord(catalog, token);
+              return record.phase() == Phase.LOADING
+                  ? indexSettler
+                      .settleIndex(catalog, addition, read -> readStore(store, read))
+                      .thenApply(_ -> ImportStep.Response.of(record, false))
+                  : CompletableFuture.completedFuture(
+                      ImportStep.Response.of(requireSealed(record), true));
+            });
+  }
+
+  /** Serves a read of {@code store}, whether or not an import still locks it. */
+  private CompletableFuture<Reply> readStore(StoreName store, Request read) {
+    if (read instanceof Request.SnapshotRequest snapshotRequest) {
+      return snapshots.submitForImport(snapshotRequest);
+    }
+    return topology
+        .getMetadata()
+        .catalog()
+        .imports()
+        .findLockHolder(store)
+        .map(holder -> gateway.submitImportBatch((Request.OneShot) read, Map.of(), holder))
+        .orElseGet(() -> gateway.submit(read));
+  }
+
+  private CompletableFuture<Catalog> sealImport(ImportStep.Publish publish) {
+    Catalog source = requireNonNullElse(publish.source(), Catalog.EMPTY);
+    return updateGatedCatalog(
+        version -> ExportFeatures.requireEnabled(source, version),
+        catalog -> ImportTransitions.sealImport(catalog, publish.token(), publish.source()));
   }
 
   /** A step that arrives after the import is complete repeats an earlier one. */
@@ -272,6 +326,15 @@ public final class ImportService {
     return topology
         .updateMetadata(metadata -> metadata.withCatalog(update.apply(metadata.catalog())))
         .thenApply(ClusterMetadata::catalog);
+  }
+
+  /** {@code gate} gets the cluster version, and throws to refuse the update. */
+  private CompletableFuture<Catalog> updateGatedCatalog(
+      IntConsumer gate, UnaryOperator<Catalog> update) {
+    return topology
+        .fetchMetadata()
+        .thenAccept(metadata -> gate.accept(metadata.state().clusterVersion()))
+        .thenCompose(_ -> updateCatalog(update));
   }
 
   private CompletableFuture<Catalog> fetchCatalog() {

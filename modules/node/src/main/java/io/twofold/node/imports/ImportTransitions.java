@@ -2,10 +2,13 @@ package io.twofold.node.imports;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.ImportLog;
 import io.twofold.model.ImportRecord;
 import io.twofold.model.ImportRecord.Phase;
 import io.twofold.model.ImportStep;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.StoreName;
+import io.twofold.model.TableIndexes;
 import io.twofold.model.TwofoldException;
 import io.twofold.node.CatalogLimits;
 import java.util.List;
@@ -95,12 +98,41 @@ final class ImportTransitions {
     return record.phase() == expected ? putRecord(catalog, record.withPhase(next)) : catalog;
   }
 
+  static Catalog addIndex(Catalog catalog, long token, SchemaChange addition) {
+    ImportRecord record = getRecord(catalog, token);
+    if (record.phase() != Phase.LOADING) {
+      return catalog;
+    }
+    if (addition.findStore().filter(record.stores()::contains).isEmpty()) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED, "add_index must name one of " + record.stores());
+    }
+    return ImportLog.applyUnderLock(
+        catalog, unlocked -> CatalogLimits.applyChange(unlocked, addition));
+  }
+
   static Catalog abortImport(Catalog catalog, long token) {
-    return changePhase(
-        changePhase(catalog, token, Phase.CHECKING, Phase.ABORTED),
-        token,
-        Phase.LOADING,
-        Phase.ABORTING);
+    ImportRecord record = getRecord(catalog, token);
+    return record.phase() == Phase.LOADING
+        ? putRecord(
+            ImportLog.applyUnderLock(catalog, unlocked -> dropForeignKeys(unlocked, record)),
+            record.withPhase(Phase.ABORTING))
+        : changePhase(catalog, token, Phase.CHECKING, Phase.ABORTED);
+  }
+
+  /** The import has added them all, and they would reject the deletion of a parent row. */
+  private static Catalog dropForeignKeys(Catalog catalog, ImportRecord record) {
+    Catalog changed = catalog;
+    for (StoreName store : record.stores()) {
+      if (store.existsIn(catalog)) {
+        for (TableIndexes.Index index : store.getIndexes(catalog).definitions()) {
+          if (index.parentTable() != null) {
+            changed = changed.apply(store.createIndexDrop(index.name()));
+          }
+        }
+      }
+    }
+    return changed;
   }
 
   /** Decides to publish. {@code source} is the catalog of the import's outcomes. */

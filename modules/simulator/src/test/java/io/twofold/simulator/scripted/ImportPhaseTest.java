@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.model.ClusterService;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
 import io.twofold.model.ImportRecord;
 import io.twofold.model.ImportRecord.Phase;
 import io.twofold.model.ImportStep;
@@ -15,6 +17,9 @@ import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.model.StoreName;
+import io.twofold.model.TableIndexes;
+import io.twofold.model.TableSchema;
+import io.twofold.model.Value;
 import io.twofold.replication.Endpoint;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
@@ -127,6 +132,39 @@ final class ImportPhaseTest extends ScriptedCluster {
 
     assertThatThrownBy(() -> runStep(BEGIN)).hasMessageContaining("an import ended");
     assertThat(readDocument()).isEqualTo(Result.NONE);
+  }
+
+  @Test
+  void abortDropsTheForeignKeyThatWouldKeepAParentRow() {
+    List<StoreName> tables = List.of(StoreName.ofTable("parents"), StoreName.ofTable("children"));
+    long token = runStep(new ImportStep.Begin(0, "export", tables, 0)).token();
+    for (StoreName table : tables) {
+      List<Column> columns = List.of(Column.of("id", ColumnType.INT64));
+      cluster.changeSchema(
+          new SchemaChange.CreateTable(
+              new TableSchema(table.name(), List.of("id"), List.of(), columns)));
+      Operation put = new Operation.RowPut(table.name(), Map.of("id", Value.of(1)), Map.of());
+      String batchName = "0".repeat(32) + "/" + tables.indexOf(table);
+      runStep(new ImportStep.WriteBatch(token, batchName, List.of(put)));
+    }
+    ImportStep addition =
+        new ImportStep.AddIndex(
+            token, new SchemaChange.AddIndex("children", "link", List.of("id"), false, "parents"));
+    runStep(addition);
+    assertThat(fetchIndexes("children").definitions())
+        .extracting(TableIndexes.Index::phase)
+        .containsExactly(TableIndexes.Phase.VALID);
+
+    runStep(new ImportStep.Abort(token));
+
+    waitForPhase(Phase.ABORTED);
+    assertThatThrownBy(() -> runStep(addition)).hasMessageContaining("was aborted");
+    assertThat(fetchIndexes("children").hasForeignKey()).isFalse();
+    assertThat(fetchIndexes("parents").hasForeignKey()).isFalse();
+  }
+
+  private TableIndexes fetchIndexes(String table) {
+    return waitFor(getGateway().node().cluster().getCatalog()).getTable(table).indexes();
   }
 
   private void assertClientWriteSurvives(

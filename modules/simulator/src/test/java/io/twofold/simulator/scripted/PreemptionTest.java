@@ -1,7 +1,5 @@
 package io.twofold.simulator.scripted;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import io.twofold.runtime.ByteBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.api.wire.RequestWire;
@@ -12,12 +10,14 @@ import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Status;
+import io.twofold.runtime.ByteBudget;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PreemptionTest extends ScriptedCluster {
   @ParameterizedTest

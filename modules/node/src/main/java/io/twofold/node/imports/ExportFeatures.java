@@ -1,0 +1,43 @@
+package io.twofold.node.imports;
+
+import io.twofold.model.Catalog;
+import io.twofold.model.KeyType;
+import io.twofold.model.SqlTraits;
+import io.twofold.model.TableIndexes;
+import io.twofold.replication.FeatureGate;
+import io.twofold.runtime.Feature;
+import java.util.EnumSet;
+import java.util.Set;
+
+/** An import stores its export's catalog in the metadata, so every node must decode all of it. */
+public final class ExportFeatures {
+  private ExportFeatures() {}
+
+  /** Throws like {@link FeatureGate} unless a cluster of that version can store {@code source}. */
+  public static void requireEnabled(Catalog source, int clusterVersion) {
+    listFeatures(source).forEach(feature -> FeatureGate.requireEnabled(feature, clusterVersion));
+  }
+
+  private static Set<Feature> listFeatures(Catalog catalog) {
+    Set<Feature> features = EnumSet.noneOf(Feature.class);
+    if (!SqlTraits.removeTraits(catalog).equals(catalog)) {
+      features.add(Feature.COLUMN_TYPES);
+    }
+    for (Catalog.Table table : catalog.tables().values()) {
+      if (table.indexes().hasConstraint()) {
+        features.add(
+            table.indexes().hasForeignKey() ? Feature.FOREIGN_KEYS : Feature.UNIQUE_INDEXES);
+      }
+    }
+    for (Catalog.DocumentCollection collection : catalog.collections().values()) {
+      if (!collection.indexes().equals(TableIndexes.NONE)) {
+        features.add(Feature.DOCUMENT_INDEXES);
+      }
+      if (collection.keyType() != KeyType.STRING) {
+        features.add(Feature.DOCUMENT_KEY_TYPES);
+      }
+    }
+    catalog.importedCatalogs().forEach(imported -> features.addAll(listFeatures(imported)));
+    return features;
+  }
+}

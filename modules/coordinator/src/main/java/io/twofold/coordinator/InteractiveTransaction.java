@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.coordinator.CoordinatorRequest.Action;
 import io.twofold.coordinator.feed.FeedLog;
+import io.twofold.coordinator.outcome.Fingerprints;
 import io.twofold.coordinator.outcome.StepDigests;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
@@ -13,7 +14,6 @@ import io.twofold.runtime.InternalLimit;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -391,7 +391,7 @@ final class InteractiveTransaction extends Transaction {
     CoordinatorRequest.Step request = (CoordinatorRequest.Step) call.getRequest();
     for (CompletedStep step : completedSteps) {
       if (step.number == request.number()
-          && Arrays.equals(step.workFingerprint, request.work().fingerprint())) {
+          && Fingerprints.areEqual(step.workFingerprint, request.work().fingerprint())) {
         repeatReply(call, step.number);
         return;
       }

@@ -3,6 +3,7 @@ package io.twofold.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.coordinator.commit.CommitRecord;
+import io.twofold.coordinator.outcome.Fingerprints;
 import io.twofold.coordinator.outcome.Outcome;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
@@ -65,7 +66,7 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     this.id = call.getRequest().id();
     this.key = call.key;
     this.keyHash = call.keyHash;
-    this.fingerprint = fingerprint;
+    this.fingerprint = Fingerprints.toStored(fingerprint);
     long nowMs = coordinator.getWallClockMs();
     startTimeMs = key == null ? nowMs : coordinator.table.takeStartTime(keyHash, nowMs);
     attempt = coordinator.table.addAttempt(this);

@@ -1,11 +1,13 @@
 package io.twofold.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.api.wire.RequestView;
 import io.twofold.api.wire.RequestWire;
 import io.twofold.coordinator.Work;
 import io.twofold.coordinator.gateway.OperationCodec;
+import io.twofold.coordinator.outcome.Fingerprints;
 import io.twofold.document.participant.DocumentBinder;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
@@ -18,7 +20,9 @@ import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.rowstore.RowBinder;
+import io.twofold.runtime.Feature;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -35,6 +39,7 @@ import org.junit.jupiter.api.Test;
 /** Fingerprints are stored with outcomes (R15), so they must never change. */
 class FingerprintTest {
   private static final ShardCounts SHARD_COUNTS = new ShardCounts(1, 4, 3);
+  private static final int STRONG_VERSION = Feature.STRONG_FINGERPRINTS.getVersion();
   private static final Map<String, Value> NONE = Map.of();
   private static final Map<String, Value> TYPED = createTypedValues();
   private static final Map<String, Value> PARTITION = Map.of("source", Value.of("a\0é"));
@@ -137,6 +142,89 @@ class FingerprintTest {
     assertThat(fingerprints).containsExactlyElementsOf(EXPECTED_FINGERPRINTS.lines().toList());
   }
 
+  @Test
+  void strongFingerprintIsStableAndMatchesAnEarlierOutcome() {
+    byte[] weak = computeFingerprint(OPERATIONS, STRONG_VERSION - 1);
+    byte[] strong = computeFingerprint(OPERATIONS, STRONG_VERSION);
+    byte[] other = computeFingerprint(OPERATIONS.subList(0, 1), STRONG_VERSION - 1);
+
+    assertThat(HexFormat.of().formatHex(Fingerprints.toStored(strong)))
+        .isEqualTo("5db982d251043a10ce6b2d8749e390f67eb9ad7a");
+    for (byte[] form : List.of(strong, Fingerprints.toStored(strong))) {
+      assertThat(Fingerprints.areEqual(weak, form)).isTrue();
+      assertThat(Fingerprints.areEqual(form, strong)).isTrue();
+      assertThat(Fingerprints.areEqual(form, other)).isFalse();
+    }
+  }
+
+  /** XXH3 ignores the position of a lane whose lower half equals its public constant. */
+  @Test
+  void collisionOfTheWeakHashIsAnotherRequest() {
+    int collisionCount = 0;
+    for (int offset = 0; offset < 64; offset++) {
+      List<Operation> first = createPayloadPut(offset, 1, 9);
+      List<Operation> second = createPayloadPut(offset, 9, 1);
+      collisionCount += formatFingerprint(first).equals(formatFingerprint(second)) ? 1 : 0;
+
+      assertThat(isDuplicate(first, second)).isFalse();
+    }
+    assertThat(collisionCount).isPositive();
+  }
+
+  @Test
+  void typedParameterEqualsItsText() {
+    Map<String, String> textsByType =
+        Map.of(
+            "timestamp", "2027-01-15T08:00:00.000000005Z",
+            "date", "1969-12-31",
+            "uuid", "00000000-0000-0001-ffff-fffffffffffe",
+            "bytes", "AP8=");
+    textsByType.forEach(
+        (type, text) -> {
+          List<Operation> typed = createParameterWrites(type, TYPED.get(type));
+          assertThat(isDuplicate(typed, createParameterWrites(type, Value.of(text)))).isTrue();
+          assertThat(isDuplicate(typed, createParameterWrites(type, Value.of("")))).isFalse();
+        });
+  }
+
+  @Test
+  void quotedNameNeedsItsClusterVersion() {
+    List<Operation> operations =
+        List.of(
+            new Operation.RowExpressionUpdate("events", KEY, NONE, Map.of(), NONE, "`int64` == 1"));
+
+    assertThat(computeFingerprint(operations, Feature.QUOTED_NAMES.getVersion())).isNotEmpty();
+    assertThatThrownBy(() -> computeFingerprint(operations, Feature.QUOTED_NAMES.getVersion() - 1))
+        .hasMessageContaining("needs cluster version");
+  }
+
+  private static List<Operation> createParameterWrites(String column, Value parameter) {
+    Map<String, Value> parameters = Map.of("p", parameter);
+    return List.of(
+        new Operation.RowExpressionUpdate(
+            "events", KEY, NONE, Map.of(column, "p"), parameters, null),
+        new Operation.DocumentConditionalWrite(
+            new Operation.DocumentDelete("trips", "k"), parameters, "document.a == p"));
+  }
+
+  private static List<Operation> createPayloadPut(int offset, int first, int second) {
+    ByteBuffer payload = ByteBuffer.allocate(400);
+    payload.putInt(offset, 0x7c01812c).putInt(offset + 4, first);
+    payload.putInt(offset + 64, 0xded46de9).putInt(offset + 68, second);
+    return List.of(new Operation.RowPut("events", KEY, Map.of("bytes", Value.of(payload.array()))));
+  }
+
+  private boolean isDuplicate(List<Operation> decided, List<Operation> resent) {
+    return Fingerprints.areEqual(
+        Fingerprints.toStored(computeFingerprint(decided, STRONG_VERSION)),
+        computeFingerprint(resent, STRONG_VERSION));
+  }
+
+  private byte[] computeFingerprint(List<Operation> operations, int clusterVersion) {
+    byte[] request = RequestWire.encode(new Request.OneShot("id", operations));
+    return codec.bind(RequestView.open(request), CATALOG, clusterVersion).fingerprint();
+  }
+
   /** A thread's views memoize names and their meaning in a catalog. A new thread has none. */
   @Test
   void bindingDoesNotDependOnEarlierRequestsOrCatalogs() throws Exception {
@@ -191,8 +279,7 @@ class FingerprintTest {
   }
 
   private String formatFingerprint(List<Operation> operations) {
-    byte[] request = RequestWire.encode(new Request.OneShot("id", operations));
-    return HexFormat.of().formatHex(codec.bind(RequestView.open(request), CATALOG).fingerprint());
+    return HexFormat.of().formatHex(computeFingerprint(operations, STRONG_VERSION - 1));
   }
 
   /** Returns a value for each type, under the type's label and in reverse column order. */

@@ -56,6 +56,12 @@ record RuleBinder(RowOperationView operation, TableLayout layout, BoundOperation
         throw createError(
             ErrorCode.MALFORMED, "create needs a default for the NOT NULL column " + column.name());
       }
+      if (column.traits().hasComputedDefault() && operation.values().find(column.name()) != null) {
+        throw createError(
+            ErrorCode.MALFORMED,
+            "create cannot add to the default that PostgreSQL computes for column %s; insert the row first, or attach the table with a plain literal as that default"
+                .formatted(column.name()));
+      }
     }
   }
 
@@ -121,6 +127,7 @@ record RuleBinder(RowOperationView operation, TableLayout layout, BoundOperation
 
   /** Each expression has a copy of its parameters, so the size is checked after each. */
   private void encodeExpression(String source, Map<String, Value> parameters) {
+    BoundExpression.requireUnambiguous(source, name -> layout.findStoredIndex(name) >= 0);
     BoundExpression.encodeSource(source, parameters, this::resolveVariable, bound.commandWriter());
     if (!layout.getDryRunColumns().isEmpty()) {
       requireOrderedVariables(source, parameters);

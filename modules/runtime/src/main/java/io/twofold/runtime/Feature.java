@@ -46,7 +46,13 @@ public enum Feature {
   UNUSED_ID_TIMES(7),
 
   /** The times of restore points may step back, and the metadata shard records each point. */
-  ARCHIVE_POINT_RUNS(7);
+  ARCHIVE_POINT_RUNS(7),
+
+  /** A request's fingerprint has a cryptographic hash. */
+  STRONG_FINGERPRINTS(7),
+
+  /** An expression may have a name in backticks. */
+  QUOTED_NAMES(7);
 
   private final int version;
 

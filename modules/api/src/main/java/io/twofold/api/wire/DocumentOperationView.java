@@ -94,6 +94,7 @@ public final class DocumentOperationView implements OperationView {
     return slice;
   }
 
+  @Override
   public ExpressionFields expressions() {
     return expressions;
   }

@@ -1,10 +1,15 @@
 package io.twofold.api.wire;
 
 import io.twofold.api.v1.Proto;
+import io.twofold.model.ColumnType;
 import io.twofold.model.Value;
 import java.io.IOException;
+import java.util.Base64;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A reusable view of the fields by which row and document writes carry expressions. */
@@ -29,6 +34,32 @@ public final class ExpressionFields {
 
   public Map<String, Value> parameters() {
     return parameters.toMap();
+  }
+
+  /**
+   * Makes {@link #parameters} return a string for each type that JSON writes as one, and returns
+   * whether that changes any.
+   */
+  public boolean convertParametersToText() {
+    for (int position = 0; position < parameters.size(); position++) {
+      FieldView field = parameters.get(position);
+      Value value = field.isInPlaceAs(ColumnType.STRING) ? Value.NULL : field.getValue();
+      if (value instanceof Value.Bytes bytes) {
+        field.setConvertedValue(Value.of(Base64.getEncoder().encodeToString(bytes.value())));
+      } else if (value instanceof Value.Timestamp
+          || value instanceof Value.Date
+          || value instanceof Value.Uuid) {
+        field.setConvertedValue(Value.of(value.describe()));
+      }
+    }
+    return parameters.isChangedByConversion();
+  }
+
+  /** Returns the condition and all expressions. */
+  public List<String> listSources() {
+    return Stream.concat(Stream.of(condition, expression), columnExpressions.values().stream())
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   public @Nullable String condition() {

@@ -11,6 +11,8 @@ public sealed interface OperationView permits RowOperationView, DocumentOperatio
   /** Returns whether it has an expression, a condition, or an option of {@code row.add}. */
   boolean hasRules();
 
+  ExpressionFields expressions();
+
   /** Returns whether only its participant knows what it writes, and so reports that (R101). */
   boolean isComputed();
 

@@ -101,6 +101,7 @@ public final class RowOperationView implements OperationView {
     return create;
   }
 
+  @Override
   public ExpressionFields expressions() {
     return expressions;
   }

@@ -52,12 +52,12 @@ final class CallRunner {
     this.timerLoop = timerLoop;
     this.context = context;
     this.router = router;
-    this.binder = new RequestBinder(codec, context.foundingMap(), context.router());
+    this.binder = new RequestBinder(codec, context.foundingMap(), context.router(), timerLoop);
     this.responder = new CallResponder(codec, context.meters());
     this.refresher =
         new CatalogRefresher(
             timerLoop, context.router(), context.catalog(), catalogFetcher, responder, this::rerun);
-    this.idChecker = new IdChecker(timerLoop, context, router, responder, refresher);
+    this.idChecker = new IdChecker(timerLoop, context, binder, router, responder, refresher);
     this.replyDecoder =
         new ReplyDecoder(
             timerLoop, binder, new ResultWorker(worker, context.budgets()), responder, refresher);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.api.wire.RequestView;
 import io.twofold.coordinator.CoordinatorReply;
+import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.coordinator.trace.StageTrace;
 import io.twofold.coordinator.trace.Tracer;
 import io.twofold.model.Catalog;
@@ -93,6 +94,22 @@ public abstract class ClientCall extends RoutedCall {
         responder.accept(reply);
       }
     };
+  }
+
+  /** Makes this new call send {@code bound} in place of {@code original}. */
+  final void continueCall(ClientCall original, CoordinatorRequest bound) {
+    ownerId = original.ownerId;
+    queuedMs = original.queuedMs;
+    runner = original.runner;
+    catalog = original.catalog;
+    isCatalogFetched = original.isCatalogFetched;
+    callId = original.callId;
+    isInDoubt = original.isInDoubt;
+    bindTimeMs = original.bindTimeMs;
+    rebindDeadlineMs = original.rebindDeadlineMs;
+    id = bound.id();
+    operationCount = openRequest().getOperationCount();
+    setRequest(bound);
   }
 
   /** Receives the reply, once, on any thread. It must not block. */

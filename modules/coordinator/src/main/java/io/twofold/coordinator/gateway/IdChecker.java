@@ -3,6 +3,7 @@ package io.twofold.coordinator.gateway;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.api.wire.RequestView;
+import io.twofold.api.wire.RequestWire;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.model.ErrorCode;
@@ -17,6 +18,7 @@ import io.twofold.runtime.EventLoop;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the calls that do not run under their id, because they only read, cannot be bound or use
@@ -25,6 +27,7 @@ import java.util.function.UnaryOperator;
 record IdChecker(
     EventLoop timerLoop,
     ClusterContext context,
+    RequestBinder binder,
     CoordinatorRouter router,
     CallResponder responder,
     CatalogRefresher refresher) {
@@ -63,6 +66,8 @@ record IdChecker(
       renewLease(call, () -> responder.refuse(call, cause.getStatus(), error));
     } else if (!call.isCatalogFetched) {
       refresher.restartWithNewestCatalog(call);
+    } else if (request instanceof Request.OneShot oneShot && oneShot.id() != null) {
+      answerUnboundResend(call, oneShot, error);
     } else {
       refuseUnboundCall(call, error);
     }
@@ -77,6 +82,47 @@ record IdChecker(
       onDone.run();
     } else {
       router.deliver(RoutedCall.of(renewal, _ -> onDone.run()));
+    }
+  }
+
+  /** Answers a request that was valid before an upgrade or a restore with its stored outcome. */
+  private void answerUnboundResend(
+      ClientCall call, Request.OneShot request, TransactionError error) {
+    ClientCall resend = bindResend(call, request, error);
+    if (resend == null || resend.id == null) {
+      refuseUnboundCall(call, error);
+      return;
+    }
+    Consumer<CoordinatorReply> onOutcome =
+        reply -> {
+          switch (reply.status()) {
+            // The outcome is final, so the coordinator repeats it and runs nothing.
+            case COMMITTED, ABORTED -> timerLoop.execute(() -> router.deliver(resend));
+            default -> timerLoop.execute(() -> refuseUnboundCall(call, error));
+          }
+        };
+    deliverLookup(call, new CoordinatorRequest.GetOutcome(resend.id), onOutcome);
+  }
+
+  /** Returns a call that answers {@code call}, or null if no release or schema accepted that. */
+  private @Nullable ClientCall bindResend(
+      ClientCall call, Request.OneShot request, TransactionError error) {
+    try {
+      ClientCall resend =
+          ClientCall.of(
+              RequestWire.encode(ExtendedYears.convertRequest(request, call.catalog)),
+              reply -> {
+                if (reply.status() == Status.ID_CONFLICT) {
+                  timerLoop.execute(() -> refuseUnboundCall(call, error));
+                } else {
+                  call.complete(reply);
+                }
+              });
+      CoordinatorRequest bound = binder.bindForComparison(resend.openRequest(), call.catalog, call);
+      resend.continueCall(call, bound);
+      return resend;
+    } catch (TwofoldException _) {
+      return null;
     }
   }
 

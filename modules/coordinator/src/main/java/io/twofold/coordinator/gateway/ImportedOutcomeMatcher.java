@@ -71,7 +71,7 @@ record ImportedOutcomeMatcher(RequestBinder binder) {
   private @Nullable Match compareUnder(Catalog source, ClientCall call, Outcome outcome) {
     CoordinatorRequest bound;
     try {
-      bound = binder.bind(call.openRequest(), source, call);
+      bound = binder.bindForComparison(call.openRequest(), source, call);
     } catch (TwofoldException _) {
       return null;
     }

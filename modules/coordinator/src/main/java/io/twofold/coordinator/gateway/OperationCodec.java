@@ -2,6 +2,7 @@ package io.twofold.coordinator.gateway;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.twofold.api.wire.DocumentOperationView;
+import io.twofold.api.wire.ExpressionFields;
 import io.twofold.api.wire.OperationView;
 import io.twofold.api.wire.RequestView;
 import io.twofold.api.wire.RowOperationView;
@@ -18,9 +19,13 @@ import io.twofold.model.Result;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
+import io.twofold.replication.FeatureGate;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Feature;
 import io.twofold.transaction.BoundOperation;
 import io.twofold.transaction.InternalArgument;
 import io.twofold.transaction.OperationBinder;
+import io.twofold.transaction.expression.BoundExpression;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -52,13 +57,18 @@ public final class OperationCodec {
     this.documentBinder = documentBinder;
   }
 
-  /** Validates and groups operations, or throws an INVALID {@link TwofoldException}. */
+  /** Binds reads that have no outcome, and so use no {@link Feature}. */
   public Work bind(RequestView request, Catalog catalog) {
-    return bind(request, Map.of(), catalog, _ -> {});
+    return bind(request, catalog, 0);
+  }
+
+  /** Validates and groups operations, or throws an INVALID {@link TwofoldException}. */
+  public Work bind(RequestView request, Catalog catalog, int clusterVersion) {
+    return bind(request, Map.of(), catalog, clusterVersion, _ -> {});
   }
 
   /**
-   * As {@link #bind(RequestView, Catalog)}.
+   * As {@link #bind(RequestView, Catalog, int)}.
    *
    * @param arguments by operation index
    * @param memoryReserver gets the size of {@link Work#parts} before their allocation, and may
@@ -68,10 +78,11 @@ public final class OperationCodec {
       RequestView request,
       Map<Integer, InternalArgument> arguments,
       Catalog catalog,
+      int clusterVersion,
       LongConsumer memoryReserver) {
-    WorkBuilder builder = WorkBuilder.acquire(request.getByteCount());
+    WorkBuilder builder = WorkBuilder.acquire(request.getByteCount(), clusterVersion);
     try {
-      return bind(request, arguments, catalog, memoryReserver, builder);
+      return bind(request, arguments, catalog, clusterVersion, memoryReserver, builder);
     } finally {
       builder.release();
     }
@@ -81,6 +92,7 @@ public final class OperationCodec {
       RequestView request,
       Map<Integer, InternalArgument> arguments,
       Catalog catalog,
+      int clusterVersion,
       LongConsumer memoryReserver,
       WorkBuilder builder) {
     WireWriter feedWrites = catalog.hasFeed() ? new WireWriter(request.getByteCount()) : null;
@@ -96,7 +108,13 @@ public final class OperationCodec {
       BoundOperation bound = builder.beginOperation();
       bindOperation(operation, argument, index, catalog, bound);
       boolean isReported = bound.reportsWrite();
-      builder.endOperation(operation instanceof RowOperationView, operation.isWrite());
+      ByteWriter strongHashInput = bound.fingerprintInputWriter();
+      if (operation.hasRules()) {
+        requireSyntaxEnabled(operation.expressions(), index, clusterVersion);
+        strongHashInput = bindTextParameters(operation, index, catalog, strongHashInput);
+      }
+      builder.endOperation(
+          operation instanceof RowOperationView, operation.isWrite(), strongHashInput);
       onlyWrites &= operation.isWrite();
       canJoinRowGroup &= operation.isWrite() || !isScan(operation);
       if (operation instanceof DocumentOperationView document) {
@@ -188,6 +206,36 @@ public final class OperationCodec {
       }
     } catch (TwofoldException e) {
       throw e.withOperationIndex(index);
+    }
+  }
+
+  /** A shard of the previous release halts on a source that it cannot parse. */
+  private static void requireSyntaxEnabled(ExpressionFields fields, int index, int clusterVersion) {
+    try {
+      if (!Feature.QUOTED_NAMES.isEnabledAt(clusterVersion)
+          && fields.listSources().stream().anyMatch(BoundExpression::hasQuotedName)) {
+        FeatureGate.requireEnabled(Feature.QUOTED_NAMES, clusterVersion);
+      }
+    } catch (TwofoldException e) {
+      throw e.withOperationIndex(index);
+    }
+  }
+
+  /**
+   * Returns the fingerprint input that an operation has in JSON, where a timestamp, date, uuid or
+   * bytes parameter can only be a string.
+   */
+  private ByteWriter bindTextParameters(
+      OperationView operation, int index, Catalog catalog, ByteWriter typedInput) {
+    if (!operation.expressions().convertParametersToText()) {
+      return typedInput;
+    }
+    BoundOperation bound = new BoundOperation();
+    try {
+      bindOperation(operation, null, index, catalog, bound);
+      return bound.fingerprintInputWriter();
+    } catch (TwofoldException _) {
+      return typedInput; // Its base64 is too large, so JSON cannot express the operation.
     }
   }
 

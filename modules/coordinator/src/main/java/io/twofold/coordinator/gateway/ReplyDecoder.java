@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.api.wire.RequestView;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
+import io.twofold.coordinator.outcome.Fingerprints;
 import io.twofold.coordinator.outcome.Outcome;
 import io.twofold.model.Catalog;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.EventLoop;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -76,7 +76,7 @@ record ReplyDecoder(
   /** Returns whether the call's operations mean under its catalog what they did when sent. */
   private boolean hasSameBinding(ClientCall call) {
     try {
-      return Arrays.equals(
+      return Fingerprints.areEqual(
           binder.bind(call.openRequest(), call.catalog, call).work().fingerprint(),
           call.getRequest().work().fingerprint());
     } catch (TwofoldException _) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twofold.api.Requests;
 import io.twofold.api.wire.RequestView;
+import io.twofold.api.wire.RowOperationView;
 import io.twofold.coordinator.CommitStep;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.coordinator.CoordinatorRequest.Action;
@@ -19,11 +20,15 @@ import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.model.Status;
+import io.twofold.model.TableSchema;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
+import io.twofold.runtime.EventLoop;
 import io.twofold.transaction.AttemptId;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +41,10 @@ final class RequestBinder {
   private final OperationCodec codec;
   private final ShardMap foundingMap;
   private final ShardRouter router;
+  private final EventLoop loop;
 
-  RequestBinder(OperationCodec codec, ShardMap foundingMap, ShardRouter router) {
+  RequestBinder(OperationCodec codec, ShardMap foundingMap, ShardRouter router, EventLoop loop) {
+    this.loop = loop;
     this.router = router;
     this.codec = codec;
     this.foundingMap = foundingMap;
@@ -65,6 +72,40 @@ final class RequestBinder {
     };
   }
 
+  /**
+   * Binds a request only to compare it with an outcome; the result must never run. An insert may
+   * omit any column, since a restore or an import removes the defaults that PostgreSQL computed.
+   */
+  CoordinatorRequest bindForComparison(RequestView request, Catalog catalog, ClientCall call) {
+    try {
+      return bind(request, catalog, call);
+    } catch (TwofoldException _) {
+      Map<String, Catalog.Table> tables = new LinkedHashMap<>();
+      for (int index = 0; index < request.getOperationCount(); index++) {
+        if (request.readOperation(index) instanceof RowOperationView row) {
+          tables.computeIfAbsent(
+              row.table().toString(), name -> makeValuesNullable(catalog.getTable(name)));
+        }
+      }
+      return bind(
+          request,
+          new Catalog(catalog.version(), catalog.nextId(), tables, catalog.collections()),
+          call);
+    }
+  }
+
+  private static Catalog.Table makeValuesNullable(Catalog.Table table) {
+    TableSchema schema = table.schema();
+    return table.withSchema(
+        new TableSchema(
+            schema.name(),
+            schema.partitionKey(),
+            schema.clusteringKey(),
+            schema.columns().stream()
+                .map(column -> schema.isKeyColumn(column.name()) ? column : column.withNullable())
+                .toList()));
+  }
+
   /** Returns whether the handle of {@code request} names a shard that {@code catalog} lacks. */
   boolean hasUnknownShard(RequestView request, Catalog catalog) {
     return switch (request.kind()) {
@@ -82,9 +123,12 @@ final class RequestBinder {
       return error.code() == ErrorCode.TOO_LARGE && catalog.hasFeed();
     }
     Operation operation = Requests.getOperations(request).get(error.operationIndex());
-    // A cursor contains the id of its collection, and a lookup names an index.
+    // A cursor contains the id of its collection, and a lookup names an index. Release 0.6.0
+    // accepted parameters that are out of range.
     return error.code() == ErrorCode.UNKNOWN_COLLECTION
         || operation instanceof Operation.RowOperation
+        || operation instanceof Operation.DocumentExpressionSet
+        || operation instanceof Operation.DocumentConditionalWrite
         || (operation instanceof Operation.DocumentScan scan
             && (scan.cursor() != null || scan.index() != null));
   }
@@ -150,13 +194,13 @@ final class RequestBinder {
         call.callId);
   }
 
-  private static CoordinatorRequest bindBegin(RequestView request, ClientCall call) {
+  private CoordinatorRequest bindBegin(RequestView request, ClientCall call) {
     String id = request.id().isPresent() ? readId(request) : null;
     byte[] fingerprint = CoordinatorRequest.ANY_FINGERPRINT;
     if (request.fingerprint() != null) {
       // The prefix keeps a description from equalling the encoding of any list of operations.
       byte[] description = ("description:" + request.fingerprint()).getBytes(UTF_8);
-      fingerprint = WorkBuilder.computeFingerprint(description, description.length);
+      fingerprint = WorkBuilder.computeFingerprint(description, loop.getClusterVersion());
     }
     int leaseMs = Limits.resolveDuration(request.leaseMs(), DEFAULT_LEASE_MS, "lease_ms");
     return new CoordinatorRequest.Begin(
@@ -207,7 +251,9 @@ final class RequestBinder {
       Catalog catalog,
       ClientCall call,
       LongConsumer memoryReserver) {
-    Work work = codec.bind(request, call.internalArguments, catalog, memoryReserver);
+    Work work =
+        codec.bind(
+            request, call.internalArguments, catalog, loop.getClusterVersion(), memoryReserver);
     require(id != null || !work.writes(), "a transaction that writes needs an id");
     return work;
   }

@@ -4,14 +4,18 @@ import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.twofold.coordinator.ProbeRequest;
 import io.twofold.coordinator.Work;
+import io.twofold.coordinator.outcome.Fingerprints;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Feature;
 import io.twofold.transaction.BoundOperation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +42,10 @@ final class WorkBuilder {
    */
   private @Nullable HashStream128 fingerprintInputHash;
 
+  private final MessageDigest strongHash = createStrongHash();
+  private final ByteWriter strongHashHeader = new ByteWriter(8);
+  private boolean hasStrongHash;
+
   private final ByteWriter commands = new ByteWriter(1024);
   private final ByteWriter parts = new ByteWriter(1024);
 
@@ -55,10 +63,12 @@ final class WorkBuilder {
   private WorkBuilder() {}
 
   /** Returns an empty builder, the thread's own for a small request, until {@link #release}. */
-  static WorkBuilder acquire(int requestBytes) {
+  static WorkBuilder acquire(int requestBytes, int clusterVersion) {
     WorkBuilder builder = requestBytes <= MAX_REUSED_BYTES ? BUILDERS.get() : new WorkBuilder();
     builder.fingerprintInputs.truncate(0);
     builder.fingerprintInputHash = null;
+    builder.strongHash.reset();
+    builder.hasStrongHash = Feature.STRONG_FINGERPRINTS.isEnabledAt(clusterVersion);
     builder.commands.truncate(0);
     builder.commands.reserve(requestBytes);
     builder.parts.truncate(0);
@@ -72,9 +82,24 @@ final class WorkBuilder {
     return builder;
   }
 
-  /** Returns the 128-bit hash by which requests are compared (R15). */
-  static byte[] computeFingerprint(byte[] bytes, int length) {
+  /** Returns the {@link Fingerprints fingerprint} of a request whose meaning is {@code bytes}. */
+  static byte[] computeFingerprint(byte[] bytes, int clusterVersion) {
+    byte[] weakHash = computeWeakHash(bytes, bytes.length);
+    return Feature.STRONG_FINGERPRINTS.isEnabledAt(clusterVersion)
+        ? Fingerprints.joinHashes(weakHash, createStrongHash().digest(bytes))
+        : weakHash;
+  }
+
+  private static byte[] computeWeakHash(byte[] bytes, int length) {
     return Hashing.xxh3_128().hashBytesTo128Bits(bytes, 0, length).toByteArray();
+  }
+
+  private static MessageDigest createStrongHash() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
   }
 
   /** A small request can grow, since each shard gets a copy of a scan. */
@@ -90,7 +115,8 @@ final class WorkBuilder {
     return operation;
   }
 
-  void endOperation(boolean isRowOperation, boolean isWrite) {
+  /** The strong hash covers {@code strongHashInput} in place of the operation's own input. */
+  void endOperation(boolean isRowOperation, boolean isWrite, ByteWriter strongHashInput) {
     int shardCount = operation.getShardCount();
     byteCount += (long) operation.commandWriter().size() * shardCount;
     if (byteCount > Limits.MAX_REQUEST_BYTES) {
@@ -103,6 +129,12 @@ final class WorkBuilder {
     }
     commandOffsets.add(commands.writeRaw(operation.commandWriter()).size());
     addFingerprintInput(isRowOperation, operation.fingerprintInputWriter());
+    if (hasStrongHash) {
+      strongHashHeader.truncate(0);
+      strongHashHeader.writeBoolean(isRowOperation).writeVarint(strongHashInput.size());
+      strongHash.update(strongHashHeader.array(), 0, strongHashHeader.size());
+      strongHash.update(strongHashInput.array(), 0, strongHashInput.size());
+    }
     writes |= isWrite;
     rowKeys.addOperation(operation);
     byte[] listCommand = operation.getProbeListCommand();
@@ -166,9 +198,9 @@ final class WorkBuilder {
       Work.endPart(parts, partOffset);
     }
     commands.clear(2 * MAX_REUSED_BYTES);
-    byte[] fingerprint =
+    byte[] weakHash =
         fingerprintInputHash == null
-            ? computeFingerprint(fingerprintInputs.array(), fingerprintInputs.size())
+            ? computeWeakHash(fingerprintInputs.array(), fingerprintInputs.size())
             : fingerprintInputHash
                 .putBytes(fingerprintInputs.array(), 0, fingerprintInputs.size())
                 .get()
@@ -177,7 +209,7 @@ final class WorkBuilder {
     boolean mayJoinGroup = probeRequests.isEmpty();
     return new Work(
         catalogVersion,
-        fingerprint,
+        hasStrongHash ? Fingerprints.joinHashes(weakHash, strongHash.digest()) : weakHash,
         writes,
         parts.toByteArray(),
         List.of(),

@@ -16,7 +16,6 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
 import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.AttemptRef;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +79,9 @@ public record Outcome(
     private static final StoredResults OMITTED = new StoredResults(new byte[0], List.of());
 
     public static StoredResults of(Work work, List<ShardResult> results) {
-      return canStore(results) ? new StoredResults(work.fingerprint(), results) : OMITTED;
+      return canStore(results)
+          ? new StoredResults(Fingerprints.toStored(work.fingerprint()), results)
+          : OMITTED;
     }
   }
 
@@ -105,7 +106,7 @@ public record Outcome(
         && origin.isDataIncomplete
         && request instanceof CoordinatorRequest.ImportOutcome imported
         && !requireNonNull(imported.outcome().origin).isDataIncomplete
-        && Arrays.equals(fingerprint, request.fingerprint())
+        && Fingerprints.areEqual(fingerprint, request.fingerprint())
         && imported.outcome().error == null;
   }
 
@@ -178,7 +179,7 @@ public record Outcome(
   public CoordinatorReply replyUnderOwnCatalog(CoordinatorRequest request) {
     if (fingerprint.length > 0
         && request.fingerprint().length > 0
-        && !Arrays.equals(fingerprint, request.fingerprint())) {
+        && !Fingerprints.areEqual(fingerprint, request.fingerprint())) {
       return createConflict(request);
     }
     StepDigests digests = new StepDigests(stepDigests);
@@ -246,7 +247,9 @@ public record Outcome(
       // An empty list reports every read as absent, which holds only for the committed operations.
       return request.attempt() == null || digests.hasHeader() ? List.of() : null;
     }
-    return Arrays.equals(results.workFingerprint, work.fingerprint()) ? results.values : null;
+    return Fingerprints.areEqual(results.workFingerprint, work.fingerprint())
+        ? results.values
+        : null;
   }
 
   @Override

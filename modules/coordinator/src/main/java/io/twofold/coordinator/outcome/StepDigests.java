@@ -2,7 +2,6 @@ package io.twofold.coordinator.outcome;
 
 import io.twofold.coordinator.CommitStep;
 import io.twofold.coordinator.CoordinatorRequest;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -28,13 +27,13 @@ public record StepDigests(List<Integer> values) {
     return List.of(
         HEADER_MARKER,
         stepNumber,
-        Arrays.hashCode(commit.work().fingerprint()),
+        Fingerprints.computeDigest(commit.work().fingerprint()),
         step == null ? 0 : step.operationsChecksum(),
         step == null ? 0 : step.callId());
   }
 
   public static int computeStepDigest(int stepNumber, byte[] workFingerprint) {
-    return Arrays.hashCode(workFingerprint) + stepNumber;
+    return Fingerprints.computeDigest(workFingerprint) + stepNumber;
   }
 
   boolean hasHeader() {
@@ -94,7 +93,8 @@ public record StepDigests(List<Integer> values) {
     boolean hasSameNumber = step.number() == 0 || step.number() == values.get(STEP_NUMBER_INDEX);
     boolean hasSameOperations =
         step.operationsChecksum() == values.get(CHECKSUM_INDEX)
-            || Arrays.hashCode(request.work().fingerprint()) == values.get(FINGERPRINT_INDEX);
+            || Fingerprints.computeDigest(request.work().fingerprint())
+                == values.get(FINGERPRINT_INDEX);
     return !(hasSameNumber && hasSameOperations);
   }
 }

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class ExtendedYearResendTest {
   @ParameterizedTest
   @ValueSource(strings = {"+12345-01-01T00:00:00Z", "9999-12-31T23:59:59-02:00"})
-  void resendReportsItsOutcome(String text) {
+  void resendIsADuplicate(String text) {
     OneNodeCluster node = new OneNodeCluster(1, Settings.DEFAULTS);
     List<Column> columns =
         List.of(Column.of("id", ColumnType.INT64), Column.of("time", ColumnType.TIMESTAMP));
@@ -37,8 +37,10 @@ final class ExtendedYearResendTest {
 
     Reply resend = node.call(createPut(time));
 
-    assertThat(resend.status()).isEqualTo(Status.ID_CONFLICT);
-    assertThat(resend.outcome()).isEqualTo(Status.COMMITTED);
+    assertThat(resend.status()).isEqualTo(Status.COMMITTED);
+    assertThat(resend.duplicate()).isTrue();
+    assertThat(node.call(createPut(Value.of("+23456-01-01T00:00:00Z"))).status())
+        .isEqualTo(Status.ID_CONFLICT);
   }
 
   private static Request createPut(Value time) {

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * An expression as a command carries it: its source, and for each variable either a constant or a
@@ -49,6 +50,7 @@ public final class BoundExpression {
       Map<String, Value> parameters,
       Function<String, Binding> resolver,
       ByteWriter writer) {
+    requireUnambiguous(source, parameters::containsKey);
     List<String> variables = Expression.compileSource(source).variables();
     writer.writeString(source).writeVarint(variables.size());
     for (String name : variables) {
@@ -85,6 +87,22 @@ public final class BoundExpression {
    */
   public static Set<String> listOrderedVariables(String source) {
     return Expression.compileSource(source).listOrderedVariables();
+  }
+
+  /** Throws an INVALID {@link TwofoldException} if a subtraction spells a variable's name. */
+  public static void requireUnambiguous(String source, Predicate<String> isVariable) {
+    for (String name : Expression.compileSource(source).hyphenatedNames()) {
+      if (isVariable.test(name)) {
+        throw TwofoldException.invalid(
+            ErrorCode.MALFORMED,
+            "%1$s is ambiguous in %2$s; write `%1$s` for that name, or put spaces around a minus"
+                .formatted(name, Expression.describeSource(source)));
+      }
+    }
+  }
+
+  public static boolean hasQuotedName(String source) {
+    return Expression.compileSource(source).hasQuotedName();
   }
 
   public static BoundExpression decode(ByteReader reader) {

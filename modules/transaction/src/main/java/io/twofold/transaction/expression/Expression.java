@@ -13,8 +13,14 @@ import org.jspecify.annotations.Nullable;
  * A parsed expression, which depends on no schema. Immutable.
  *
  * @param variables the distinct variable names, in the order of their first use
+ * @param hyphenatedNames the unspaced subtractions whose text could also be one name
  */
-record Expression(String source, Node root, List<String> variables) {
+record Expression(
+    String source,
+    Node root,
+    List<String> variables,
+    List<String> hyphenatedNames,
+    boolean hasQuotedName) {
   /** Direct-mapped by the source's hash. A miss only costs a parse. */
   private static final AtomicReferenceArray<@Nullable Expression> CACHE =
       new AtomicReferenceArray<>(256);

@@ -4,6 +4,9 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.TwofoldException;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -13,18 +16,22 @@ final class Lexer {
     NUMBER,
     STRING,
     NAME,
+    QUOTED_NAME,
     SYMBOL,
     END
   }
 
   private static final Pattern TOKEN =
       Pattern.compile(
-          "(?<number>(?:\\d*+\\.\\d++|\\d++)(?:[eE][+-]?\\d++)?)|(?<name>[A-Za-z_]\\w*+)|&&|\\|\\||[=!<>]=|[-+*/%!<>?:.,()\\[\\]]");
+          "(?<number>(?:\\d*+\\.\\d++|\\d++)(?:[eE][+-]?\\d++)?)|(?<name>[A-Za-z_]\\w*+)|`(?<quoted>[A-Za-z_][\\w-]*+)`|&&|\\|\\||[=!<>]=|[-+*/%!<>?:.,()\\[\\]]");
+  private static final Pattern COLUMN_NAME = Pattern.compile("[\\w-]{1,64}");
   private static final String ESCAPE_LETTERS = "abfnrtv\\'\"`?";
   private static final String ESCAPED_CHARACTERS = "\007\b\f\n\r\t\013\\'\"`?";
 
   private final String source;
   private final Matcher matcher;
+  private final Set<String> hyphenatedNames = new LinkedHashSet<>();
+  private boolean hasQuotedName;
   private int tokenOffset;
   private int offset;
   private Kind kind = Kind.END;
@@ -42,7 +49,7 @@ final class Lexer {
 
   /** Returns whether the current token is the symbol or keyword {@code expected}. */
   boolean isAt(String expected) {
-    return kind != Kind.STRING && text.equals(expected);
+    return kind != Kind.STRING && kind != Kind.QUOTED_NAME && text.equals(expected);
   }
 
   boolean skipIfAt(String expected) {
@@ -60,7 +67,7 @@ final class Lexer {
   }
 
   String takeName() {
-    if (kind != Kind.NAME) {
+    if (kind != Kind.NAME && kind != Kind.QUOTED_NAME) {
       throw createError("expected a name");
     }
     return takeToken();
@@ -80,12 +87,7 @@ final class Lexer {
       kind = Kind.STRING;
       text = readString();
     } else if (matcher.region(offset, source.length()).lookingAt()) {
-      kind =
-          matcher.start("number") >= 0
-              ? Kind.NUMBER
-              : matcher.start("name") >= 0 ? Kind.NAME : Kind.SYMBOL;
-      text = matcher.group();
-      offset = matcher.end();
+      readMatch();
     } else {
       throw createError(
           "unexpected character '" + Character.toString(source.codePointAt(offset)) + "'");
@@ -97,6 +99,43 @@ final class Lexer {
     return TwofoldException.invalid(
         ErrorCode.MALFORMED,
         problem + " at offset " + tokenOffset + " of " + Expression.describeSource(source));
+  }
+
+  boolean hasQuotedName() {
+    return hasQuotedName;
+  }
+
+  /** Returns the unspaced subtractions so far whose text could also be one name. */
+  List<String> listHyphenatedNames() {
+    return List.copyOf(hyphenatedNames);
+  }
+
+  private void readMatch() {
+    boolean isMember = isAt(".");
+    text = matcher.group();
+    offset = matcher.end();
+    if (matcher.start("quoted") >= 0) {
+      kind = Kind.QUOTED_NAME;
+      text = matcher.group("quoted");
+      hasQuotedName = true;
+    } else if (matcher.start("name") >= 0) {
+      kind = Kind.NAME;
+      if (!isMember && source.startsWith("-", offset)) {
+        addHyphenatedNames();
+      }
+    } else {
+      kind = matcher.start("number") >= 0 ? Kind.NUMBER : Kind.SYMBOL;
+    }
+  }
+
+  private void addHyphenatedNames() {
+    Matcher name = COLUMN_NAME.matcher(source).region(tokenOffset, source.length());
+    int lastOffset = name.lookingAt() ? name.end() : offset;
+    for (int endOffset = offset + 1; endOffset <= lastOffset; endOffset++) {
+      if (endOffset == lastOffset || source.charAt(endOffset) == '-') {
+        hyphenatedNames.add(source.substring(tokenOffset, endOffset));
+      }
+    }
   }
 
   private String readString() {

@@ -44,7 +44,12 @@ final class Parser {
     if (parser.lexer.getKind() != Lexer.Kind.END) {
       throw parser.lexer.createError("expected an operator");
     }
-    return new Expression(source, root, List.copyOf(parser.variables));
+    return new Expression(
+        source,
+        root,
+        List.copyOf(parser.variables),
+        parser.lexer.listHyphenatedNames(),
+        parser.lexer.hasQuotedName());
   }
 
   private static void requireWithinLimit(int count, int limit, String unit) {
@@ -137,6 +142,7 @@ final class Parser {
       case NUMBER -> parseNumber("");
       case STRING -> new Node.Literal(Value.of(lexer.takeToken()));
       case NAME -> parseName(lexer.takeToken());
+      case QUOTED_NAME -> createReference(lexer.takeToken());
       case SYMBOL, END -> throw lexer.createError("expected an operand");
     };
   }
@@ -164,6 +170,10 @@ final class Parser {
       List<Node> arguments = parseList("(", ")");
       return name.equals("has") ? createPresence(arguments) : createCall(name, arguments);
     }
+    return createReference(name);
+  }
+
+  private Node createReference(String name) {
     if (!variables.contains(name)) {
       variables.add(name);
     }

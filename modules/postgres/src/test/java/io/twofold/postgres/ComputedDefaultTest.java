@@ -1,0 +1,77 @@
+package io.twofold.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.Status;
+import io.twofold.model.Value;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Requests that rely on a default which only PostgreSQL computes. */
+class ComputedDefaultTest extends TestServer {
+  private static final Map<String, Value> KEY = Map.of("id", Value.of(1));
+
+  @Test
+  void resentInsertIsADuplicateAfterARestore(@TempDir Path directory) throws IOException {
+    String url = createDatabase();
+    runSql(
+        url,
+        "CREATE TABLE orders (id int8 PRIMARY KEY, cents int8, created_at timestamptz NOT NULL DEFAULT now())");
+    try (RowCluster source = RowCluster.createOnPostgres(1, url);
+        RowCluster target = RowCluster.createSimulated(2, 0)) {
+      source.changeSchema(new SchemaChange.AttachTable("orders"));
+      assertThat(source.submit(createInsert("order-1", 5)).isCommitted()).isTrue();
+      target.restore(source.takeBackup(directory, () -> {}));
+      target.cluster.waitUntilHealthy();
+
+      Reply resend = target.submit(createInsert("order-1", 5));
+
+      assertThat(resend.status()).isEqualTo(Status.COMMITTED);
+      assertThat(resend.duplicate()).isTrue();
+      assertThat(target.submit(createInsert("order-1", 6)).status()).isEqualTo(Status.ID_CONFLICT);
+      assertThat(target.submit(createInsert("order-2", 5)).status()).isEqualTo(Status.INVALID);
+    }
+  }
+
+  @Test
+  void addThatWouldCreateARowFromAComputedDefaultIsInvalid() {
+    String url = createDatabase();
+    runSql(
+        url,
+        """
+        CREATE TABLE totals (id int8 PRIMARY KEY, amount numeric(10, 2) NOT NULL DEFAULT 0::numeric,
+          credit int8 NOT NULL DEFAULT 1000)
+        """);
+    try (RowCluster cluster = RowCluster.createOnPostgres(1, url)) {
+      cluster.changeSchema(new SchemaChange.AttachTable("totals"));
+
+      Reply refusal = cluster.execute(List.of(createAdd("amount")));
+      cluster.commit(createAdd("credit"));
+
+      assertThat(refusal.status()).isEqualTo(Status.INVALID);
+      assertThat(refusal.error().message()).contains("PostgreSQL computes", "amount");
+      assertThat(cluster.scanTable("totals").getFirst())
+          .containsEntry("amount", Value.of(new BigDecimal("0.00")))
+          .containsEntry("credit", Value.of(1005));
+    }
+  }
+
+  private static Operation createAdd(String column) {
+    return new Operation.RowBoundedAdd(
+        "totals", KEY, Map.of(column, Value.of(5)), true, Map.of(), Map.of());
+  }
+
+  private static Request createInsert(String id, long cents) {
+    return new Request.OneShot(
+        id, List.of(new Operation.RowInsert("orders", KEY, Map.of("cents", Value.of(cents)))));
+  }
+}

@@ -35,18 +35,26 @@ public final class DatabaseSetup {
     return "%s-%08x".formatted(text, checksum.getValue());
   }
 
-  /** Drops what a temporary cluster has left in each database, or throws if one is unusable. */
+  private static void printAction(String action) {
+    System.err.println("removing an earlier trial: " + action);
+  }
+
+  /**
+   * Drops what a temporary cluster has created in each database and hands back what it has
+   * attached, or throws if a database is unusable.
+   */
   public static void prepareDatabases(DatabaseUrls urls) {
     for (String url : urls.rowStores()) {
       PostgresDatabase database = new PostgresDatabase(url, "");
       try (database) {
-        database.dropClusters(DatabaseSetup::isTemporaryId);
+        database.dropClusters(DatabaseSetup::isTemporaryId).forEach(DatabaseSetup::printAction);
       } catch (DatabaseException e) {
         throw new CommandException(database.getName() + ": " + e.getMessage(), e);
       }
     }
     for (String url : urls.documentStores()) {
-      MongoStore.prepareDatabase(url, DatabaseSetup::isTemporaryId);
+      MongoStore.prepareDatabase(url, DatabaseSetup::isTemporaryId)
+          .forEach(DatabaseSetup::printAction);
     }
   }
 }

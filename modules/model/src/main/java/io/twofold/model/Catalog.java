@@ -171,7 +171,7 @@ public record Catalog(
    *
    * @param table the last definition of a recently detached table, for a standby that lacks its
    *     rows
-   * @param minFences with {@code table}: by row shard index, the fence from which a database has
+   * @param minFences of a finished table: by row shard index, the fence from which a database has
    *     them all
    */
   public record Detachment(
@@ -187,7 +187,7 @@ public record Catalog(
 
     Detachment toFinished(@Nullable Table lastTable, List<Long> fences) {
       return new Detachment(
-          storeId, isTable, startVersion, true, lastTable, lastTable == null ? List.of() : fences);
+          storeId, isTable, startVersion, true, lastTable, isTable ? fences : List.of());
     }
   }
 

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 
 /** The effects of schema changes on {@link Catalog#detachments}. */
 final class Detachments {
-  private static final int MAX_KEPT_DEFINITION_COUNT = 16;
+  private static final int MIN_KEPT_DEFINITION_COUNT = 16;
 
   private Detachments() {}
 
@@ -67,18 +67,31 @@ final class Detachments {
             .orElseThrow();
     List<Catalog.Detachment> detachments = new ArrayList<>(catalog.detachments());
     Catalog.Detachment running = catalog.findDetachment(storeId).orElseThrow();
-    detachments.remove(running);
+    int runningIndex = detachments.indexOf(running);
+    detachments.remove(runningIndex);
     detachments.add(
         running.toFinished(
             drop instanceof SchemaChange.DropTable table ? catalog.getTable(table.name()) : null,
             minFences));
-    List<Catalog.Detachment> withDefinitions =
-        detachments.stream().filter(each -> each.table() != null).toList();
-    if (withDefinitions.size() > MAX_KEPT_DEFINITION_COUNT) {
-      Catalog.Detachment oldest = withDefinitions.get(0);
-      detachments.set(detachments.indexOf(oldest), oldest.toFinished(null, List.of()));
+    if (running.isTable()) {
+      evictDefinitions(detachments, runningIndex);
     }
     return catalog.applyDefinition(drop).withDetachments(catalog.version() + 1, detachments);
+  }
+
+  /**
+   * Evicts only among the first {@code count} entries, which had finished when the detachment that
+   * is finishing began. A replay needs a database with that start (R50), which has their rows.
+   */
+  private static void evictDefinitions(List<Catalog.Detachment> detachments, int count) {
+    long definitionCount = detachments.stream().filter(each -> each.table() != null).count();
+    for (int index = 0; index < count && definitionCount > MIN_KEPT_DEFINITION_COUNT; index++) {
+      Catalog.Detachment detachment = detachments.get(index);
+      if (detachment.table() != null) {
+        detachments.set(index, detachment.toFinished(null, detachment.minFences()));
+        definitionCount--;
+      }
+    }
   }
 
   private static Catalog startDetachment(Catalog catalog, int storeId, boolean isTable) {

@@ -4,6 +4,7 @@ import static io.twofold.postgres.SqlSession.quoteText;
 
 import io.twofold.model.AttachmentPlan;
 import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.SqlTraits;
 import io.twofold.model.TwofoldException;
@@ -15,8 +16,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Plans the DDL after which no constraint across rows, and no trigger, can fail a flush (R172). */
 final class AttachmentPlanner {
@@ -164,6 +167,13 @@ final class AttachmentPlanner {
           trigger.subject(),
           "has an EXCEPTION handler or reads the name of its table, so it could act differently in a dry run",
           disable + " disables it");
+    } else if (trigger.isAdoptable() && trigger.rowTypeFunction() != null) {
+      plan.refuseSubject(
+          tableName,
+          trigger.subject(),
+          "calls %s, to which a dry run cannot pass its row, since that has another type"
+              .formatted(trigger.rowTypeFunction()),
+          "pass the columns instead, or " + disable + " disables it");
     } else if (trigger.isAdoptable()) {
       String enable =
           "ALTER TABLE %s ENABLE %sTRIGGER %s"
@@ -207,25 +217,41 @@ final class AttachmentPlanner {
             index.table(),
             "constraint %s compares column %s, whose type %s only PostgreSQL can compare; drop the constraint, or alter the column to text"
                 .formatted(index.name(), column.name(), column.traits().type()));
-      } else if (column != null && referenced != null && !hasEqualComparison(column, referenced)) {
-        plan.addRefusal(
-            index.table(),
-            "constraint %s compares column %s of type %s with one of type %s; alter them to one type"
-                .formatted(
-                    index.name(), column.name(), describeType(column), describeType(referenced)));
+      } else if (column != null && parent != null && referenced != null) {
+        String type = own.baseTypes.get(column.name());
+        String referencedType = parent.baseTypes.get(referenced.name());
+        if (!hasEqualComparison(column, referenced, Objects.equals(type, referencedType))) {
+          plan.addRefusal(
+              index.table(),
+              "constraint %s compares column %s of type %s with one of type %s; alter them to one type"
+                  .formatted(
+                      index.name(),
+                      column.name(),
+                      describeType(column, type),
+                      describeType(referenced, referencedType)));
+        }
       }
     }
   }
 
-  /** A {@code char(n)} key equals a string with trailing spaces only in PostgreSQL. */
-  private static boolean hasEqualComparison(Column column, Column referenced) {
+  /**
+   * Only the casts among integers and among strings keep the value that Twofold reads. A {@code
+   * char(n)} key equals a string with trailing spaces only in PostgreSQL.
+   */
+  private static boolean hasEqualComparison(
+      Column column, Column referenced, boolean hasSameBaseType) {
     return column.type() == referenced.type()
         && column.scale() == referenced.scale()
-        && (isChar(column) || !isChar(referenced));
+        && (hasSameBaseType
+            || column.type() == ColumnType.INT64
+            || (column.type() == ColumnType.STRING && !isChar(referenced)));
   }
 
-  private static String describeType(Column column) {
-    return isChar(column) ? "char" : column.describeType();
+  private static @Nullable String describeType(Column column, @Nullable String baseType) {
+    return switch (column.type()) {
+      case FLOAT64, TIMESTAMP -> baseType;
+      default -> isChar(column) ? "char" : column.describeType();
+    };
   }
 
   private static boolean isChar(Column column) {

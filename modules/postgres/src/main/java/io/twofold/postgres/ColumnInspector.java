@@ -32,6 +32,13 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
       WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum
       """;
 
+  /** The types directly within {@code id} and its row of {@code pg_type}, with nulls and zeros. */
+  static final String INNER_TYPES =
+      """
+      unnest(ARRAY[typbasetype, CASE typcategory WHEN 'A' THEN typelem END,
+        (SELECT rngsubtype FROM pg_range WHERE rngtypid = id), (SELECT rngsubtype FROM pg_range WHERE rngmultitypid = id)])
+      """;
+
   /**
    * Each type within a column's type, with each constraint of a domain. The text of a supported
    * type means the same value in every later session, and {@link TableGuard#COLUMN_SIGNATURE} has
@@ -41,9 +48,7 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
       """
       WITH RECURSIVE parts(name, column_type, id) AS (
         SELECT attname, atttypid, atttypid FROM pg_attribute WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped
-        UNION SELECT name, column_type, part FROM parts JOIN pg_type ON oid = id,
-          unnest(ARRAY[typbasetype, CASE typcategory WHEN 'A' THEN typelem END,
-            (SELECT rngsubtype FROM pg_range WHERE id IN (rngtypid, rngmultitypid))]) part
+        UNION SELECT name, column_type, part FROM parts JOIN pg_type ON oid = id, %s part
         WHERE part > 0)
       SELECT name, format_type(id, NULL), CASE
           WHEN typtype = 'e' THEN (SELECT id IN (oid, typelem, typbasetype) FROM pg_type WHERE oid = column_type)
@@ -53,7 +58,8 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
         typnotnull OR conbin NOTNULL, conname, conbin::text, convalidated
       FROM parts JOIN pg_type y ON y.oid = id LEFT JOIN pg_constraint ON contypid = id AND contype = 'c'
       ORDER BY name, id, conname
-      """;
+      """
+          .formatted(INNER_TYPES);
 
   /** A literal, as {@code pg_get_expr} prints it. */
   private static final Pattern CONSTANT =
@@ -99,6 +105,7 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
                     row.getBoolean(7)),
             qualifiedName)) {
       stored.columnNames.put(sql.number(), sql.name());
+      stored.baseTypes.put(sql.name(), sql.castType());
       try {
         Column column = sql.isNullable() ? convertType(sql).withNullable() : convertType(sql);
         requireKeyType(column, sql);

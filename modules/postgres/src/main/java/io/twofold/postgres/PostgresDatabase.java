@@ -27,6 +27,9 @@ public final class PostgresDatabase implements RowDatabase {
   /** Frees the locks of a paused node's snapshots. A shorter pause does not end a backup. */
   private static final int SNAPSHOT_IDLE_TIMEOUT_MS = 20_000;
 
+  /** Only its own session can vacuum a temporary table, whose age holds back the whole database. */
+  private static final int MAX_DRY_RUN_SESSION_AGE_MS = 60_000;
+
   private final PostgresUrl url;
 
   private final String clusterId;
@@ -53,11 +56,16 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   PostgresDatabase(String url, String clusterId, int snapshotIdleTimeoutMs) {
+    this(url, clusterId, snapshotIdleTimeoutMs, MAX_DRY_RUN_SESSION_AGE_MS);
+  }
+
+  PostgresDatabase(
+      String url, String clusterId, int snapshotIdleTimeoutMs, int maxDryRunSessionAgeMs) {
 
     this.url = new PostgresUrl(url);
     this.clusterId = clusterId;
     this.pool = new SessionPool(this.url);
-    this.dryRunPool = new SessionPool(this.url);
+    this.dryRunPool = new SessionPool(this.url, maxDryRunSessionAgeMs);
     this.rows = new RowCalls(pool, dryRunPool, snapshotIdleTimeoutMs);
   }
 
@@ -329,17 +337,20 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   /**
-   * Drops the tables of every cluster whose id {@code clusterIdFilter} accepts, unless it has a
-   * {@link PostgresLease}. Fails if the role cannot start a new cluster.
+   * Removes every cluster whose id {@code clusterIdFilter} accepts, unless it has a {@link
+   * PostgresLease}. Drops the tables that it has created, and hands the attached ones back. Fails
+   * if the role cannot start a new cluster.
+   *
+   * @return what was done to each table
    */
-  public void dropClusters(Predicate<String> clusterIdFilter) throws DatabaseException {
-    changeSchema(
+  public List<String> dropClusters(Predicate<String> clusterIdFilter) throws DatabaseException {
+    return changeSchema(
         session -> {
           session.queryDefaultSchema();
           GuardPublication.requireCreatePrivilege(session);
-          TableChanges.dropClusters(session, clusterIdFilter);
+          List<String> actions = TableChanges.dropClusters(session, clusterIdFilter);
           session.commit();
-          return clusterIdFilter;
+          return actions;
         });
   }
 

@@ -88,7 +88,7 @@ final class RowCalls {
               unreadKeys.addAll(group.getValue());
               continue;
             }
-            SqlTable.Result result = group.getKey().readRows(session, caller, group.getValue());
+            SqlTable.Result result = readRows(session, caller, group.getKey(), group.getValue());
             rows.addAll(result.rows());
             unreadKeys.addAll(result.unreadKeys());
             fences.add(result.fence());
@@ -105,6 +105,20 @@ final class RowCalls {
         });
   }
 
+  private static SqlTable.Result readRows(
+      SqlSession session, Caller caller, SqlTable table, List<byte[]> keys)
+      throws SQLException, DatabaseException {
+    try {
+      return table.readRows(session, caller, keys);
+    } catch (SQLException e) {
+      if (!SqlFailures.isDataError(e)) {
+        throw e;
+      }
+      requireCallerCatalog(FencingToken.query(session, caller, List.of(table)), caller);
+      throw SqlFailures.convertReadFailure(e, table);
+    }
+  }
+
   RowDryRun.Outcome tryWrite(Caller caller, RowDryRun dryRun) throws DatabaseException {
     int tableId = RowKeys.decodeTableId(dryRun.key().bytes());
     KnownTables tables = checkTable(caller, tableId);
@@ -112,12 +126,13 @@ final class RowCalls {
     try {
       session = dryRunPool.acquire();
       session.selectCluster(caller.foundingId());
-      return new TableCopy(
+      TableCopy copy =
+          new TableCopy(
               session,
               caller.foundingId(),
               tables.schemaName(),
-              requireNonNull(tables.byId().get(tableId)))
-          .tryWrite(dryRun);
+              requireNonNull(tables.byId().get(tableId)));
+      return new SqlDryRun(copy, dryRun).tryWrite();
     } catch (SQLException e) {
       throw SqlFailures.convertFailure(e);
     } finally {
@@ -229,7 +244,7 @@ final class RowCalls {
           Map<SqlTable, List<Entry>> groups =
               groupByTable(tables.withTables(batch.detachedTables()), batch.rows(), Entry::key);
           for (Map.Entry<SqlTable, List<Entry>> group : groups.entrySet()) {
-            group.getKey().writeRows(session, group.getValue());
+            writeRows(session, caller, batch, group.getKey(), group.getValue());
           }
           // Only now do the locks on the tables keep their definitions from changing.
           List<Catalog.Table> written = groups.keySet().stream().map(SqlTable::getTable).toList();
@@ -244,6 +259,24 @@ final class RowCalls {
           pool.release(session);
           return batch;
         });
+  }
+
+  /** Writes the {@code rows} of one table within the transaction of {@code batch}. */
+  private static void writeRows(
+      SqlSession session, Caller caller, Batch batch, SqlTable table, List<Entry> rows)
+      throws SQLException, DatabaseException {
+    try {
+      table.writeRows(session, rows);
+    } catch (SQLException e) {
+      if (!SqlFailures.isDataError(e)) {
+        throw e;
+      }
+      session.rollBack();
+      session.begin();
+      FencingToken.advance(session, caller, batch);
+      requireCallerCatalog(FencingToken.query(session, caller, List.of(table)), caller);
+      throw new RejectedRowSearch(session, table).searchRows(rows);
+    }
   }
 
   /**

@@ -47,6 +47,16 @@ record RowRuleInspector(SqlSession session, String qualifiedName, StoredDefiniti
           WHERE NOT i.relispartition ORDER BY i.relname
           """;
 
+  /** The size of an index entry depends on these, and a dry run has those of the parent. */
+  private static final String PARTITION_STORAGE =
+      TableInspector.WITH_FAMILY
+          + """
+          SELECT format('partition %I has another COMPRESSION or STORAGE than its parent for the indexed column %I', f.relname, own.attname)
+          FROM t JOIN pg_attribute parent ON parent.attrelid = t.oid, family f JOIN pg_attribute own ON own.attrelid = f.oid
+          WHERE own.attname = parent.attname AND own.attname = ANY (?::name[])
+            AND (own.attcompression, own.attstorage) <> (parent.attcompression, parent.attstorage)
+          """;
+
   private record Expression(String name, String text, ExpressionTree tree) {}
 
   private record Index(
@@ -89,6 +99,13 @@ record RowRuleInspector(SqlSession session, String qualifiedName, StoredDefiniti
             qualifiedName)) {
       addIndex(index);
     }
+    if (!stored.longIndexedNames.isEmpty()) {
+      stored.violations.addAll(
+          session.queryStrings(
+              PARTITION_STORAGE,
+              qualifiedName,
+              session.createArray("text", stored.longIndexedNames.toArray(String[]::new))));
+    }
   }
 
   private List<Expression> queryExpressions(String sql) throws SQLException {
@@ -130,6 +147,10 @@ record RowRuleInspector(SqlSession session, String qualifiedName, StoredDefiniti
         && columns.getFirst().traits().type().isEmpty()) {
       stored.changeTraits(
           columns.getFirst().name(), subject, traits -> traits.withMaxBytes(MAX_BTREE_VALUE_BYTES));
+      if (index.isOfPartition()) {
+        stored.partitionIndexedNames.add(columns.getFirst().name());
+        stored.traitReasons.put(columns.getFirst().name(), subject);
+      }
     } else if (index.isOfPartition()) {
       stored.violations.add(
           "%s, and belongs to one partition; %s removes it".formatted(subject, fix));
@@ -143,6 +164,10 @@ record RowRuleInspector(SqlSession session, String qualifiedName, StoredDefiniti
       }
       if (hasExpression) {
         addExpression(index.tree(), subject, fix);
+      }
+      if (index.method().equals("btree")) {
+        stored.longIndexedNames.addAll(index.columnNames());
+        stored.longIndexedNames.addAll(stored.listColumnNames(index.tree().listColumnNumbers()));
       }
     }
   }

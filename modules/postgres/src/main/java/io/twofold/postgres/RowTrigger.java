@@ -2,6 +2,7 @@ package io.twofold.postgres;
 
 import java.sql.SQLException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A user's trigger. An attachment <em>adopts</em> a {@code BEFORE} row trigger: it disables it on
@@ -10,7 +11,9 @@ import java.util.List;
  * @param type the bits of {@code tgtype}
  * @param state {@code tgenabled}
  * @param dependsOnItsTable whether its function could act differently on the copy: it names its
- *     table, or could swallow the error of a write
+ *     table, or could swallow an error
+ * @param rowTypeFunction a function of the table's row type that its function names, or null. The
+ *     copy has another row type.
  */
 record RowTrigger(
     String quotedName,
@@ -18,14 +21,15 @@ record RowTrigger(
     int type,
     String state,
     String definition,
-    boolean dependsOnItsTable) {
+    boolean dependsOnItsTable,
+    @Nullable String rowTypeFunction) {
   /** The setting under which the copy takes a row without its triggers. */
   static final String SKIP_SETTING = "twofold.skips_triggers";
 
   /**
-   * Whether the function {@code tgfoid}, or one that it can call at any depth, has a handler for
-   * the error with which a dry run refuses a write. The handler would discard that write. Any
-   * function can call those of operators and casts, and dynamic SQL can call all.
+   * Whether the function {@code tgfoid}, or one that it names at any depth, has a handler for the
+   * error with which a dry run of release 0.6.0 refuses a write. Such a node may run during an
+   * upgrade. {@link TableAccesses} does not depend on this search.
    */
   private static final String CATCHES_WRITE_ERRORS =
       """
@@ -50,7 +54,11 @@ record RowTrigger(
         """
         SELECT quote_ident(tgname), (pg_identify_object('pg_class'::regclass, tgrelid, 0)).identity, tgtype, tgenabled,
           pg_get_triggerdef(oid),
-          (SELECT prosrc ~* 'tg_table_|tg_relname|tg_relid|exception\\s+when' FROM pg_proc WHERE oid = tgfoid) OR %s FROM pg_trigger
+          (SELECT prosrc ~* 'tg_table_|tg_relname|tg_relid|exception\\s+when' FROM pg_proc WHERE oid = tgfoid) OR %s,
+          (SELECT min(p.oid::regprocedure::text) FROM pg_proc own, pg_class c JOIN pg_depend ON refobjid = reltype AND refclassid = 'pg_type'::regclass
+            JOIN pg_proc p ON p.oid = objid AND classid = 'pg_proc'::regclass
+            WHERE own.oid = tgfoid AND c.oid = tgrelid AND reltype = ANY (p.proargtypes) AND strpos(lower(own.prosrc), lower(p.proname)) > 0)
+        FROM pg_trigger
         WHERE tgrelid = ?::regclass AND NOT tgisinternal AND NOT starts_with(tgname, 'twofold_guard') ORDER BY tgname
         """
             .formatted(CATCHES_WRITE_ERRORS),
@@ -61,7 +69,8 @@ record RowTrigger(
                 row.getInt(3),
                 row.getString(4),
                 row.getString(5),
-                row.getBoolean(6)),
+                row.getBoolean(6),
+                row.getString(7)),
         qualifiedName);
   }
 

@@ -3,6 +3,7 @@ package io.twofold.postgres;
 import java.sql.SQLException;
 import java.util.Set;
 import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.TimeUnit;
@@ -25,7 +26,10 @@ final class SessionPool {
 
   private static final long MAX_SURPLUS_IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  private static final int EXPIRY_POLL_INTERVAL_MS = 1_000;
+
   private final PostgresUrl url;
+  private final int maxAgeMs;
   private final BlockingDeque<IdleSession> idleSessions = new LinkedBlockingDeque<>();
 
   /**
@@ -38,7 +42,16 @@ final class SessionPool {
   private record IdleSession(SqlSession session, long releaseNanos) {}
 
   SessionPool(PostgresUrl url) {
+    this(url, 0);
+  }
+
+  /**
+   * Unless {@code maxAgeMs} is 0, a session of {@link #acquire} is closed once it is that old and
+   * idle.
+   */
+  SessionPool(PostgresUrl url, int maxAgeMs) {
     this.url = url;
+    this.maxAgeMs = maxAgeMs;
   }
 
   SqlSession acquire() throws SQLException {
@@ -51,6 +64,9 @@ final class SessionPool {
     try {
       SqlSession session = SqlSession.open(url);
       sharedSessions.add(session);
+      if (maxAgeMs > 0) {
+        scheduleExpiry(session, maxAgeMs);
+      }
       return session;
     } catch (SQLException e) {
       if (hasSessions && SqlFailures.isConnectionLimit(e)) {
@@ -119,6 +135,23 @@ final class SessionPool {
     for (IdleSession idle = idleSessions.poll(); idle != null; idle = idleSessions.poll()) {
       idle.session().close();
     }
+  }
+
+  /** A session in a call is closed by its release, or by the next poll if that has just begun. */
+  private void scheduleExpiry(SqlSession session, int delayMs) {
+    CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+        .execute(
+            () -> {
+              session.preventReuse();
+              for (IdleSession idle : idleSessions) {
+                if (idle.session().equals(session) && idleSessions.remove(idle)) {
+                  session.close();
+                }
+              }
+              if (!session.isClosed()) {
+                scheduleExpiry(session, EXPIRY_POLL_INTERVAL_MS);
+              }
+            });
   }
 
   /** Returns the connections of a past burst to the server, where other nodes may lack them. */

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.sql.SQLException;
 import java.util.Collection;
+import java.util.Map;
 
 /**
  * Keeps a snapshot from reading a table that was redefined or rewritten after it began, which
@@ -21,6 +22,18 @@ record SnapshotLocks(SqlSession session, boolean holdsTableLocks) {
         AND relfilenode = coalesce(pg_relation_filenode(relation), 0)
         AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = relation AND attnum > 0
           AND attname <> (pg_identify_object_as_address('pg_class'::regclass, attrelid, attnum)).object_names[3])
+        AND ARRAY(SELECT concat(p.oid, ' ', p.relfilenode) FROM pg_inherits JOIN pg_class p ON p.oid = inhrelid
+            WHERE inhparent = relation AND p.relispartition ORDER BY p.oid)
+          = ARRAY(SELECT concat(relid::oid, ' ', coalesce(pg_relation_filenode(relid), 0)) FROM pg_partition_tree(relation)
+            WHERE level = 1 ORDER BY relid::oid)
+      """;
+
+  /** The enums of the columns of the table in parameter 1. */
+  private static final String ENUM_TYPES =
+      """
+      SELECT DISTINCT e.oid, e.oid::regtype::text FROM pg_attribute JOIN pg_type y ON y.oid = atttypid
+        JOIN pg_type e ON e.oid = ANY (ARRAY[y.oid, y.typelem, y.typbasetype]) AND e.typtype = 'e'
+      WHERE attrelid = ?::regclass AND atttypid >= 16384
       """;
 
   /**
@@ -43,6 +56,7 @@ record SnapshotLocks(SqlSession session, boolean holdsTableLocks) {
   void readTable(String foundingId, SqlTable table, SqlSession.Task read) throws SQLException {
     if (holdsTableLocks) {
       read.run();
+      requireUnchangedLabels(table);
       return;
     }
     session.runAndReleaseLocks(
@@ -55,7 +69,33 @@ record SnapshotLocks(SqlSession session, boolean holdsTableLocks) {
                     .formatted(table.getQualifiedName()));
           }
           read.run();
+          requireUnchangedLabels(table);
         });
+  }
+
+  /** No lock blocks the renaming of a label, and PostgreSQL prints the current one. */
+  private void requireUnchangedLabels(SqlTable table) throws SQLException {
+    if (table.getTable().schema().columns().stream()
+        .noneMatch(column -> column.traits().isOpaque())) {
+      return;
+    }
+    for (Map.Entry<Long, String> type :
+        session.query(
+            ENUM_TYPES,
+            row -> Map.entry(row.getLong(1), row.getString(2)),
+            table.getQualifiedName())) {
+      // A value of an enum is the OID of its label, so both have the same hash.
+      if (session.hasResult(
+          """
+          SELECT enumlabel::text, hashoid(oid) FROM pg_enum WHERE enumtypid = ?::int8::oid
+          EXCEPT SELECT current::text, hashenum(current) FROM unnest(enum_range(NULL::%s)) current
+          """
+              .formatted(type.getValue()),
+          type.getKey())) {
+        throw new SQLException(
+            "a label of type %s was renamed after the snapshot began".formatted(type.getValue()));
+      }
+    }
   }
 
   private static String formatTableLock(SqlTable table) {

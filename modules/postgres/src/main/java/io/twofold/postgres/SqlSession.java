@@ -23,7 +23,7 @@ public final class SqlSession implements AutoCloseable {
   private final Connection connection;
   private final SessionSettings settings;
   private String roleSearchPath = "";
-  private volatile boolean hasTimeoutProbes;
+  private volatile boolean isReusePrevented;
   private volatile @Nullable ServerTimeline timeline;
   private InternalSchemaName internalSchema = InternalSchemaName.DEFAULT;
   private @Nullable String foundingId;
@@ -124,16 +124,23 @@ public final class SqlSession implements AutoCloseable {
   }
 
   /**
-   * Returns whether the session is open, has its socket timeout and is not on a former primary.
-   * Thread-safe.
+   * Returns whether the session is open, may be pooled and is not on a former primary. Thread-safe.
    */
   boolean isReusable() {
+    return !isReusePrevented && !url.getTimelines().isOutdated(timeline) && !isClosed();
+  }
+
+  /** Makes the pool close this session at its release. Thread-safe. */
+  void preventReuse() {
+    isReusePrevented = true;
+  }
+
+  /** Thread-safe. */
+  boolean isClosed() {
     try {
-      return !hasTimeoutProbes
-          && !url.getTimelines().isOutdated(timeline)
-          && !connection.isClosed();
+      return connection.isClosed();
     } catch (SQLException _) {
-      return false;
+      return true;
     }
   }
 
@@ -299,7 +306,7 @@ public final class SqlSession implements AutoCloseable {
     String backendId = queryStrings(BACKEND_IDS + " WHERE pid = pg_backend_pid()").getFirst();
     int intervalMs = connection.getNetworkTimeout();
     if (intervalMs > 0) {
-      hasTimeoutProbes = true;
+      preventReuse();
       connection.setNetworkTimeout(Runnable::run, 0);
       scheduleProbe(backendId, intervalMs);
     }

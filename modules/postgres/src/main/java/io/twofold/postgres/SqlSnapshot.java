@@ -78,7 +78,7 @@ final class SqlSnapshot implements RowDatabase.Snapshot {
               table.scanRows(
                   session, caller, range, expectedCount, keyFilter, isCancelled, consumer));
     } catch (SQLException e) {
-      throw SqlFailures.convertFailure(e);
+      throw SqlFailures.convertReadFailure(e, table);
     }
   }
 

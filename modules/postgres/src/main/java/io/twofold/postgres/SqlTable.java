@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The statements that read and write the rows of one version of a table. Thread-safe. */
 final class SqlTable {
+  private static final String DATA_EXCEPTION_STATE = "22000";
   private static final int FIRST_PAGE_KEY_COUNT = 1024;
   private static final int MAX_PAGE_KEY_COUNT = 16_384;
 
@@ -68,7 +69,7 @@ final class SqlTable {
     private static final long serialVersionUID = 1;
 
     UnreadableValueException(String message) {
-      super(message);
+      super(message, DATA_EXCEPTION_STATE);
     }
   }
 
@@ -114,6 +115,22 @@ final class SqlTable {
   /** Returns the select list for {@link #readRow}, from the alias {@code t}. */
   String formatOutputs() {
     return join(columns, SqlTable::formatOutput);
+  }
+
+  /**
+   * Returns the size of the variable-length values in {@code alias}, a row of {@link
+   * #formatOutputs}.
+   */
+  String formatValueBytes(String alias) {
+    return hasVariableLengthValues
+        ? valueColumns.stream()
+            .filter(SqlType::hasVariableLength)
+            .map(
+                column ->
+                    "coalesce(octet_length(%s.%s), 0)::int8"
+                        .formatted(alias, quoteName(column.name())))
+            .collect(joining(" + "))
+        : "0";
   }
 
   Entry readRow(ResultSet row, int firstIndex) throws SQLException {
@@ -166,7 +183,8 @@ final class SqlTable {
         storableRows.add(values);
         deletionFlags.add(row.value().length == 0);
       } else if (row.value().length > 0) {
-        throw new SQLException("a row of table " + layout.getName() + ": " + validationError);
+        throw new SQLException(
+            "a row of table " + layout.getName() + ": " + validationError, DATA_EXCEPTION_STATE);
       }
     }
     List<Object> parameters = new ArrayList<>();
@@ -291,12 +309,7 @@ final class SqlTable {
           """
           .formatted(FencingToken.QUERY, lookup);
     }
-    String rowBytes =
-        valueColumns.stream()
-            .filter(SqlType::hasVariableLength)
-            .map(
-                column -> "coalesce(octet_length(found.%s), 0)".formatted(quoteName(column.name())))
-            .collect(joining(" + "));
+    String rowBytes = formatValueBytes("found");
     return """
         SELECT fence.*, sized.* FROM (%1$s) fence
         LEFT JOIN (

@@ -4,10 +4,12 @@ import io.twofold.model.Column;
 import io.twofold.model.SqlTraits;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** A table as the inspectors read it from the system catalogs. They fill it in turn. */
@@ -19,6 +21,15 @@ final class StoredDefinition {
 
   /** The column names by {@code attnum}. */
   final Map<Integer, String> columnNames = new HashMap<>();
+
+  /** By column, the name of its type without domains and modifiers. */
+  final Map<String, String> baseTypes = new HashMap<>();
+
+  /** The columns with a limit in bytes from one partition's index, which a dry run lacks. */
+  final Set<String> partitionIndexedNames = new HashSet<>();
+
+  /** The columns of the B-trees that need a dry run. */
+  final Set<String> longIndexedNames = new HashSet<>();
 
   /** By column, the first object because of which it has a dry run or a limit in bytes. */
   final Map<String, String> traitReasons = new HashMap<>();

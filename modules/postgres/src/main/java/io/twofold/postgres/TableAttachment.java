@@ -142,5 +142,6 @@ final class TableAttachment {
     // The guard's lock keeps writers out while the rows are checked.
     tables.installGuard(table.id(), name, GuardState.ATTACHING);
     tables.inspect(name).requireConformance(table.schema());
+    TableGuard.recordRowCheck(session, tables.qualifyName(name));
   }
 }

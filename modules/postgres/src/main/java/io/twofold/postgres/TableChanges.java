@@ -6,6 +6,7 @@ import io.twofold.postgres.RecordedCatalog.StoredTable;
 import io.twofold.postgres.RecordedCatalog.TableChange;
 import io.twofold.postgres.migration.IncompleteGuards;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,19 +26,22 @@ final class TableChanges {
     this.foundingId = tables.foundingId();
   }
 
-  /** Begins a transaction, and drops all that clusters with such an id and no lease have stored. */
-  static void dropClusters(SqlSession session, Predicate<String> clusterIdFilter)
+  /** Begins a transaction, and implements {@link PostgresDatabase#dropClusters}. */
+  static List<String> dropClusters(SqlSession session, Predicate<String> clusterIdFilter)
       throws SQLException {
     InternalSchema.beginTransaction(session);
+    List<String> actions = new ArrayList<>();
     for (Map.Entry<String, String> ids :
         session.query(
             "SELECT cluster_id, founding_id FROM twofold_internal.clusters",
             row -> Map.entry(row.getString(1), row.getString(2)))) {
       if (clusterIdFilter.test(ids.getKey()) && !PostgresLease.isHeld(session, ids.getKey())) {
-        new TableChanges(ClusterTables.openRegistered(session, ids.getValue(), Catalog.EMPTY))
-            .dropCluster();
+        actions.addAll(
+            new TableChanges(ClusterTables.openRegistered(session, ids.getValue(), Catalog.EMPTY))
+                .dropCluster());
       }
     }
+    return actions;
   }
 
   /**
@@ -117,20 +121,53 @@ final class TableChanges {
         : null;
   }
 
-  private void dropCluster() throws SQLException {
+  private List<String> dropCluster() throws SQLException {
+    List<String> actions = new ArrayList<>();
     for (StoredTable table : tables.queryRecords().tables()) {
-      removeTable(table, false);
+      String relation = findRelation(table);
+      boolean isDropped = isDeletable(table) && isCreatedByCluster(table);
+      if (relation != null) {
+        actions.add((isDropped ? "dropped table " : "handed back table ") + table.name());
+        if (!isDropped) {
+          new TableSequences(session, relation).advancePastStoredValues();
+        }
+      }
+      removeTable(table, !isDropped);
       tables.getAlterations().revertReleased(tables, table.name());
     }
     new GuardPublication(session, foundingId).dropPublication();
     session.update("DELETE FROM twofold_internal.fences WHERE founding_id = ?", foundingId);
     session.update("DELETE FROM twofold_internal.clusters WHERE founding_id = ?", foundingId);
+    return actions;
+  }
+
+  /**
+   * Each attachment leaves a comment on the guard. The table's own comment identifies one that the
+   * cluster has created, and then detached and attached.
+   */
+  private boolean isCreatedByCluster(StoredTable table) throws SQLException {
+    return session.hasResult(
+        """
+        SELECT FROM pg_trigger WHERE tgrelid = to_regclass(?) AND tgname = 'twofold_guard'
+          AND (obj_description(oid, 'pg_trigger') ISNULL OR obj_description(tgrelid, 'pg_class') = ?)
+        """,
+        tables.qualifyName(table.name()),
+        formatCreationComment());
+  }
+
+  private String formatCreationComment() {
+    return "Created by Twofold cluster " + foundingId;
   }
 
   /** Adds the steps that a dry run could not roll back. */
   private void applyCommittedChange(Catalog catalog, TableChange change) throws SQLException {
     if (change.isDetachment()) {
-      requireFlushedRows(catalog.findDetachment(change.tableId()).orElseThrow().minFences());
+      Catalog.Detachment own = catalog.findDetachment(change.tableId()).orElseThrow();
+      // Release 0.6.0 evicted all fences but the last 16, which belong to later flushes.
+      for (Catalog.Detachment detachment :
+          own.minFences().isEmpty() ? catalog.detachments() : List.of(own)) {
+        requireFlushedRows(detachment.minFences());
+      }
     }
     if (change.target() == null) {
       ViewExclusion.terminateViews(session, foundingId, change.tableId());
@@ -213,6 +250,9 @@ final class TableChanges {
     }
     if (!tables.hasRelation(name)) {
       tables.define(table).createTable();
+      session.execute(
+          "COMMENT ON TABLE %s IS %s"
+              .formatted(tables.qualifyName(name), SqlSession.quoteText(formatCreationComment())));
     } else if (!tables.isOwner(name) || !tables.inspect(name).hasSchema(table.schema())) {
       throw tables.createExistsError(name);
     }

@@ -220,7 +220,8 @@ final class TableInspector {
             "column %s is missing or is no %s".formatted(column.name(), column.describeType()));
       } else if (column.nullable() && !widest.nullable()) {
         violations.add("column %s is NOT NULL only in PostgreSQL".formatted(column.name()));
-      } else if (!hasTraitsOf(column, widest.traits())) {
+      } else if (!hasTraitsOf(
+          column, widest.traits(), stored.partitionIndexedNames.contains(column.name()))) {
         violations.add(
             "%s, but column %s was attached without that"
                 .formatted(
@@ -243,12 +244,14 @@ final class TableInspector {
   }
 
   /** Returns whether each write of {@code column} gets the checks that {@code needed} names. */
-  private static boolean hasTraitsOf(Column column, SqlTraits needed) {
+  private static boolean hasTraitsOf(Column column, SqlTraits needed, boolean isLimitOfPartition) {
     SqlTraits traits = column.traits();
     return (traits.isChecked() || !needed.isChecked())
         && (traits.hasUpdateTrigger() || !needed.hasUpdateTrigger())
         && traits.isGenerated() == needed.isGenerated()
-        && (needed.maxBytes() == 0 || traits.maxBytes() > 0 || traits.isChecked());
+        && (needed.maxBytes() == 0
+            || traits.maxBytes() > 0
+            || (traits.isChecked() && !isLimitOfPartition));
   }
 
   /** Throws unless the table can be served under {@code schema}, with the rows that it has. */
@@ -285,7 +288,10 @@ final class TableInspector {
     }
     addSizeCondition(listKeyColumns(schema), Limits.MAX_KEY_BYTES, conditions);
     addSizeCondition(schema.columns(), Limits.MAX_ROW_BYTES, conditions);
+    StoredRowCheck check = new StoredRowCheck(session, qualifiedName, schema);
+    requireNone(check.listUnreadableColumns());
     requireRows(conditions);
+    requireNone(check.listOversizedEntries(readDefinition(false, Set.of()).longIndexedNames));
   }
 
   /** Throws unless every row's values of {@code columns} fit an entry of Twofold's indexes. */

@@ -23,8 +23,11 @@ final class TableMonitor {
           ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = part),
           ARRAY(SELECT xmin FROM pg_attrdef WHERE adrelid = part),
           ARRAY(SELECT xmin FROM pg_constraint WHERE conrelid = part),
-          ARRAY(SELECT c.xmin FROM pg_attribute JOIN pg_constraint c ON conrelid = 0 AND contypid = atttypid
-            WHERE attrelid = part AND atttypid >= 16384),
+          ARRAY(WITH RECURSIVE types(id) AS (
+                  SELECT atttypid FROM pg_attribute WHERE attrelid = part AND atttypid >= 16384 AND part = relation
+                  UNION SELECT inner_id FROM types JOIN pg_type ON oid = id, %s inner_id WHERE inner_id >= 16384)
+                SELECT concat((SELECT xmin FROM pg_type WHERE oid = id),
+                  ARRAY(SELECT xmin FROM pg_constraint WHERE conrelid = 0 AND contypid = id)) FROM types ORDER BY id),
           ARRAY(SELECT xmin FROM pg_index WHERE indrelid = part),
           ARRAY(SELECT xmin FROM pg_trigger WHERE tgrelid = part),
           ARRAY(SELECT xmin FROM pg_rewrite WHERE ev_class = part),
@@ -32,7 +35,8 @@ final class TableMonitor {
           ARRAY(SELECT xmin FROM pg_publication_rel WHERE prrelid = part),
           ARRAY(SELECT xmin FROM pg_subscription_rel WHERE srrelid = part)), '' ORDER BY part)
         FROM (SELECT relation::oid UNION ALL SELECT inhrelid FROM pg_inherits WHERE inhparent = relation) parts(part))
-      """;
+      """
+          .formatted(ColumnInspector.INNER_TYPES);
 
   /** Locks no table. */
   private static final String STATES =

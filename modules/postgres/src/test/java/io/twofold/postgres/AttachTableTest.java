@@ -443,9 +443,12 @@ class AttachTableTest extends TestServer {
 
       assertThatThrownBy(() -> second.attachTable("second", "t", Map.of(), CLUSTER_VERSION))
           .hasMessageContaining("another Twofold cluster");
-      second.dropClusters("temporary-1"::equals);
-      assertThat(runSql(url, "SELECT tablename FROM pg_tables WHERE schemaname = 'public'"))
+      assertThat(second.dropClusters("temporary-1"::equals)).containsExactly("handed back table u");
+      assertThat(
+              runSql(
+                  url, "SELECT DISTINCT tgrelid::regclass FROM pg_trigger WHERE NOT tgisinternal"))
           .containsExactly("t");
+      assertThat(runSql(url, "SELECT count(*) FROM u")).containsExactly("0");
     }
   }
 

@@ -3,16 +3,22 @@ package io.twofold.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Handing a table back to its owner (R51), and failovers around that and around attachments (R50).
@@ -114,11 +120,26 @@ class DetachTableTest extends TestServer {
     assertThat(cluster.scanTable("other")).isEmpty();
   }
 
-  @Test
-  void standbyThatLacksTheLastFlushGetsItBeforeTheGuardIsRemoved() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 17})
+  void standbyThatLacksTheLastFlushGetsItBeforeTheGuardIsRemoved(int otherTableCount) {
+    List<String> names = new ArrayList<>(List.of("t"));
+    for (int number = 0; number < otherTableCount; number++) {
+      names.add("other_" + number);
+      cluster.changeSchema(
+          new SchemaChange.CreateTable(
+              new TableSchema(
+                  names.getLast(),
+                  List.of("id"),
+                  List.of(),
+                  List.of(Column.of("id", ColumnType.INT64)))));
+    }
     cluster.commit(insertRow(7));
     runSql(url, "ALTER TABLE t ADD CONSTRAINT blocker CHECK (id < 5)");
-    var reply = cluster.getService().changeSchema(DETACHMENT);
+    var reply =
+        cluster
+            .getService()
+            .changeSchema(otherTableCount == 0 ? DETACHMENT : new SchemaChange.DetachTables(names));
     cluster.world.runFor(2_000);
     runSql(url, "ALTER TABLE t DROP CONSTRAINT blocker");
     String standbyUrl = createStandby();

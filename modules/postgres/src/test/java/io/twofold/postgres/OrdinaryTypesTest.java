@@ -212,9 +212,10 @@ class OrdinaryTypesTest extends TestServer {
     cluster.commit(new Operation.RowPut("t", KEY, Map.of()));
 
     assertThat(readRow()).containsEntry("revision", Value.of(14));
-    assertRejected(ErrorCode.TYPE_MISMATCH, "read-only", createAction("write"));
-    assertRejected(ErrorCode.TYPE_MISMATCH, "reads table", createAction("read"));
-    assertRejected(ErrorCode.TYPE_MISMATCH, "reads table other.log", createAction("peek"));
+    assertRejected(ErrorCode.TYPE_MISMATCH, "writes table other.log", createAction("write"));
+    assertRejected(ErrorCode.TYPE_MISMATCH, "reads or writes table t", createAction("read"));
+    assertRejected(
+        ErrorCode.TYPE_MISMATCH, "reads or writes table other.log", createAction("peek"));
     assertRejected(ErrorCode.TYPE_MISMATCH, "changes the key", createAction("move"));
     assertRejected(ErrorCode.BOUND_VIOLATED, "no such action", createAction("raise"));
     assertRejected(ErrorCode.BOUND_VIOLATED, "skips", createAction("skip"));

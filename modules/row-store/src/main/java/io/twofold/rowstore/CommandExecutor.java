@@ -177,6 +177,9 @@ final class CommandExecutor {
       return null;
     }
     TransactionError outage = restrictions.findTableOutage(tableId, command.isWrite());
+    if (outage == null && command.isWrite()) {
+      outage = restrictions.findWriteRefusal(command.getKey(), replacesRow());
+    }
     if (outage != null) {
       branch.refuse(outage);
       return null;
@@ -221,6 +224,12 @@ final class CommandExecutor {
       }
     }
     return result;
+  }
+
+  private boolean replacesRow() {
+    return command.getType() == RowCommand.Type.DELETE
+        || (command.getType() == RowCommand.Type.WRITE
+            && command.getWriteKind() == RowCommand.WriteKind.PUT);
   }
 
   /** Locks the command's key. A write first takes the intention locks that scans conflict with. */

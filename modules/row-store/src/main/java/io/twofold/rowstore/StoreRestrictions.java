@@ -2,6 +2,7 @@ package io.twofold.rowstore;
 
 import io.twofold.model.TransactionError;
 import io.twofold.rowstore.format.TableLayout;
+import io.twofold.runtime.ByteSlice;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -31,6 +32,14 @@ public interface StoreRestrictions {
 
   /** Returns the error for a read or a write that a table cannot serve, or null. */
   default @Nullable TransactionError findTableOutage(int tableId, boolean isWrite) {
+    return null;
+  }
+
+  /**
+   * Returns the error for a write of {@code key} while the database rejects a committed row of its
+   * table, or null. A put or a delete, which {@code replacesRow}, may repair that row.
+   */
+  default @Nullable TransactionError findWriteRefusal(ByteSlice key, boolean replacesRow) {
     return null;
   }
 

@@ -2,6 +2,8 @@ package io.twofold.rowstore.external;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.rowstore.format.RowKeys;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A call of a {@link RowDatabase} failed, and may succeed if it is repeated. */
@@ -12,11 +14,14 @@ public final class DatabaseException extends Exception {
     CHANGED_TABLE,
     LOST_BATCHES,
     CONNECTION_LIMIT,
-    REJECTION
+    REJECTION,
+    REJECTED_ROWS,
+    UNREADABLE_ROWS
   }
 
   private final Kind kind;
   private final @Nullable Long fence;
+  private final transient List<byte[]> keys;
 
   public DatabaseException(String message, @Nullable Throwable cause) {
     this(message, cause, Kind.TRANSIENT, null);
@@ -24,9 +29,41 @@ public final class DatabaseException extends Exception {
 
   private DatabaseException(
       String message, @Nullable Throwable cause, Kind kind, @Nullable Long fence) {
+    this(message, cause, kind, fence, List.of());
+  }
+
+  private DatabaseException(
+      String message,
+      @Nullable Throwable cause,
+      Kind kind,
+      @Nullable Long fence,
+      List<byte[]> keys) {
     super(message, cause);
     this.kind = kind;
     this.fence = fence;
+    this.keys = keys;
+  }
+
+  /** A batch has failed because of the rows with {@code keys}, which belong to one table. */
+  public static DatabaseException ofRejectedRows(
+      String message, Throwable cause, List<byte[]> keys) {
+    return new DatabaseException(message, cause, Kind.REJECTED_ROWS, null, keys);
+  }
+
+  /** A read has failed because of a stored value of table {@code tableId}. */
+  public static DatabaseException ofUnreadableRows(String message, Throwable cause, int tableId) {
+    return new DatabaseException(
+        message, cause, Kind.UNREADABLE_ROWS, null, List.of(RowKeys.encodeTablePrefix(tableId)));
+  }
+
+  /** Returns the keys of {@link #ofRejectedRows}, or none for any other failure. */
+  List<byte[]> listRejectedKeys() {
+    return kind == Kind.REJECTED_ROWS ? keys : List.of();
+  }
+
+  /** Returns the table of {@link #ofUnreadableRows}, or null for any other failure. */
+  @Nullable Integer findUnreadableTableId() {
+    return kind == Kind.UNREADABLE_ROWS ? RowKeys.decodeTableId(keys.getFirst()) : null;
   }
 
   public static DatabaseException ofRejection(String message, Throwable cause) {
@@ -93,7 +130,7 @@ public final class DatabaseException extends Exception {
 
   /** Returns whether the server will reject the same call until an administrator acts. */
   public boolean isRejection() {
-    return kind == Kind.REJECTION;
+    return kind == Kind.REJECTION || kind == Kind.REJECTED_ROWS;
   }
 
   @Override

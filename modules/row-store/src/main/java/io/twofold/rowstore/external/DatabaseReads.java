@@ -338,6 +338,12 @@ final class DatabaseReads {
       loop.schedule(RETRY_DELAY_MS, retry);
       return;
     }
+    Integer unreadableTableId = failure.findUnreadableTableId();
+    if (unreadableTableId != null && failureHandler != null) {
+      refusePendingReads(unreadableTableId, failure.getMessage());
+      scheduleBatch();
+      return;
+    }
     Long fence = failure.findFence();
     if (fence == null || failure.hasLostBatches()) {
       failReads(failure.hasLostBatches() ? replayer.requestReplay(failure) : failure.getMessage());

@@ -17,10 +17,12 @@ import io.twofold.rowstore.StoreRestrictions;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.EventLoop;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -240,6 +242,15 @@ final class ExternalRowStore extends ForwardingStore
   }
 
   @Override
+  public @Nullable TransactionError findWriteRefusal(ByteSlice key, boolean replacesRow) {
+    RejectedRows rejectedRows = flusher.getRejectedRows();
+    String problem = rejectedRows.findProblem(RowKeys.decodeTableId(key));
+    return problem == null || (replacesRow && rejectedRows.containsKey(key.toByteArray()))
+        ? null
+        : link.createError(problem);
+  }
+
+  @Override
   public boolean mayAcceptForeignRows() {
     return true;
   }
@@ -304,6 +315,7 @@ final class ExternalRowStore extends ForwardingStore
   private void writeRow(byte[] key, byte[] value) {
     flusher.logCatalogVersion();
     dirtySet.put(key, value);
+    flusher.getRejectedRows().removeKey(key);
     writeBehind.recordWrite(dirtySet.hasFullBatch() && !flusher.isBusy());
     if (dirtySet.isShortOfMemory()) {
       writeBehind.requestPromptFlush();
@@ -362,7 +374,8 @@ final class ExternalRowStore extends ForwardingStore
         .map(RowDatabase.TableProblem::message)
         .findFirst()
         .or(pendingTables::findProblem)
-        .orElse(flusher.getProblem());
+        .or(() -> Optional.ofNullable(flusher.getProblem()))
+        .orElse(flusher.getRejectedRows().findAnyProblem());
   }
 
   @Override

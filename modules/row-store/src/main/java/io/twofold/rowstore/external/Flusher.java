@@ -18,6 +18,7 @@ final class Flusher implements FenceRange.Format {
   private final RetainedBatches retainedBatches;
   private final PendingTables pendingTables;
   private final FenceRange fence;
+  private final RejectedRows rejectedRows = new RejectedRows();
   private long loggedCatalogVersion;
 
   /** Whether the next flush is due even without rows. */
@@ -32,6 +33,12 @@ final class Flusher implements FenceRange.Format {
   private RowDatabase.@Nullable Batch unsentBatch;
   private @Nullable String problem;
   private boolean isRejected;
+
+  /**
+   * Whether the last batch retried rejected rows. The next one does not, so that they starve no
+   * other row.
+   */
+  private boolean wasRetry;
 
   /** The tables whose rows stay dirty, so that they do not fail the flushes of the others. */
   private Set<Integer> blockedTableIds = Set.of();
@@ -119,6 +126,10 @@ final class Flusher implements FenceRange.Format {
     return isRejected ? problem : null;
   }
 
+  RejectedRows getRejectedRows() {
+    return rejectedRows;
+  }
+
   void setBlockedTableIds(Set<Integer> tableIds) {
     blockedTableIds = tableIds;
   }
@@ -147,7 +158,7 @@ final class Flusher implements FenceRange.Format {
     if (isFlushing) {
       return;
     }
-    List<Entry> rows = dirtySet.takeBatch(this::isFlushable);
+    List<Entry> rows = takeBatch();
     if (rows.isEmpty() && !isFenceAdvanceDue && isLastBatchConfirmed()) {
       return;
     }
@@ -160,8 +171,20 @@ final class Flusher implements FenceRange.Format {
         });
   }
 
-  private boolean isFlushable(byte[] key) {
-    int tableId = RowKeys.decodeTableId(key);
+  private List<Entry> takeBatch() {
+    Integer retriedId =
+        wasRetry ? null : rejectedRows.findDueTableId(link.loop().nowMs(), this::isFlushable);
+    wasRetry = retriedId != null;
+    return dirtySet.takeBatch(
+        key -> {
+          int tableId = RowKeys.decodeTableId(key);
+          return retriedId == null
+              ? isFlushable(tableId) && !rejectedRows.containsKey(key)
+              : tableId == retriedId && rejectedRows.containsKey(key);
+        });
+  }
+
+  private boolean isFlushable(int tableId) {
     return !pendingTables.isPending(tableId)
         && (blockedTableIds.isEmpty() || !blockedTableIds.contains(tableId));
   }
@@ -180,25 +203,34 @@ final class Flusher implements FenceRange.Format {
           link.getDatabase().write(caller, batch);
           return batch;
         },
-        _ -> onFlushed(batch.number()),
-        this::onFailure);
+        _ -> onFlushed(batch),
+        failure -> onFailure(batch, failure));
   }
 
-  private void onFlushed(long batchNumber) {
+  private void onFlushed(RowDatabase.Batch batch) {
     isFlushing = false;
     sendTimeMs = Long.MAX_VALUE;
     problem = null;
-    retainedBatches.addBatch(batchNumber, dirtySet.clearBatch());
-    fence.advanceMin(batchNumber, () -> {});
+    batch.rows().forEach(row -> rejectedRows.removeKey(row.key()));
+    retainedBatches.addBatch(batch.number(), dirtySet.clearBatch());
+    fence.advanceMin(batch.number(), () -> {});
     if (dirtySet.hasFullBatch()) {
       startFlush();
     }
   }
 
-  private void onFailure(DatabaseException failure) {
+  private void onFailure(RowDatabase.Batch batch, DatabaseException failure) {
     isFlushing = false;
     sendTimeMs = Long.MAX_VALUE;
-    problem = failure.isCatalogStale() ? null : "a flush failed: " + failure.getMessage();
+    List<byte[]> rejectedKeys = failure.listRejectedKeys();
+    if (!rejectedKeys.isEmpty()) {
+      rejectedRows.addRejection(
+          batch.rows(), rejectedKeys, failure.getMessage(), link.loop().nowMs());
+    }
+    problem =
+        failure.isCatalogStale() || !rejectedKeys.isEmpty()
+            ? null
+            : "a flush failed: " + failure.getMessage();
     isFenceAdvanceDue = true;
     isRejected = failure.isRejection();
     dirtySet.requeueBatch();

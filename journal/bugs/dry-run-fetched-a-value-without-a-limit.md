@@ -1,0 +1,13 @@
+# A dry run fetched a value without a limit
+
+`postgres6-7`, found by a tester of the PostgreSQL connector.
+
+**Symptom.** Three puts of 4 KB of `jsonb`, with numbers such as `1e131071`, ended a row node with `OutOfMemoryError`.
+
+**Cause.** The dry run returned PostgreSQL's text of 52 MB, and the size was checked afterwards.
+
+**Fix.** The statement returns the size, and the values only if that is within 1 MiB. A node runs three dry runs at a time for each server.
+
+**Tests.** `UserCodeTest.valueThatPostgresPrintsPastTheRowLimitIsNotFetched`.
+
+**Remaining limit.** The driver has no limit for an error's text, so a trigger can still quote such a value in a `RAISE`.

@@ -1,0 +1,195 @@
+package io.twofold.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.Status;
+import io.twofold.model.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * No write commits that a flush would fail on, and one that does holds back only its table (R9).
+ */
+class RejectedFlushTest extends AttachedCluster {
+  private static final String REVISION_TRIGGER =
+      """
+      CREATE FUNCTION revise() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.revision = OLD.revision + 1; RETURN NEW; END';
+      CREATE TRIGGER revise BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION revise();
+      """;
+  private static final String ORDERS =
+      """
+      CREATE TABLE t (id int PRIMARY KEY, state text CHECK (state <> ''), revision int NOT NULL DEFAULT 0);
+      CREATE TABLE other (id int PRIMARY KEY);
+      """;
+  private static final String PAGES =
+      """
+      CREATE TABLE t (id int PRIMARY KEY, title text, url text, revision int NOT NULL DEFAULT 0);
+      CREATE INDEX ON t (title, url);
+      """;
+  private static final String TITLE = "Quarterly report. ".repeat(25);
+
+  @Test
+  void rejectedRowHoldsBackOnlyItsTableUntilItIsDeleted() {
+    attachTables(ORDERS);
+    commitRejectedRow();
+
+    for (int id = 0; id < 16; id++) {
+      cluster.commit(createPut("other", id));
+    }
+    cluster.world.runFor(2_000);
+    assertThat(runSql(url, "TABLE other")).hasSize(16);
+    assertThat(runSql(url, "TABLE t")).hasSize(39);
+    assertThat(readRow("t", 7)).containsEntry("state", Value.of("void"));
+    assertThat(cluster.listDatabases())
+        .anyMatch(state -> String.valueOf(state.problem()).contains("row (id=7) of table t"));
+    assertFails(
+        new Operation.RowAdd("t", createKey(7), Map.of("revision", Value.of(1))),
+        ErrorCode.UNAVAILABLE,
+        "row (id=7) of table t",
+        "check constraint");
+
+    cluster.commit(new Operation.RowDelete("t", createKey(7)));
+    cluster.waitUntilFlushed();
+    cluster.commit(createPut("t", 7, "state", "new"));
+    assertThat(cluster.listDatabases()).allMatch(state -> state.problem() == null);
+  }
+
+  @Test
+  void putReplacesARejectedRowAfterARestartAndDespiteATrigger() {
+    attachTables(ORDERS + REVISION_TRIGGER);
+    commitRejectedRow();
+    cluster.restartNodes(() -> {});
+    cluster.world.runFor(10_000);
+
+    assertFails(createPut("t", 7, "state", "void"), ErrorCode.BOUND_VIOLATED, "check constraint");
+    cluster.commit(createPut("t", 7, "state", "paid"));
+    cluster.waitUntilFlushed();
+    assertThat(runSql(url, "SELECT state || revision FROM t WHERE id = 7"))
+        .containsExactly("paid1");
+  }
+
+  @Test
+  void rejectedRowIsFlushedOnceItsCauseIsRemoved() {
+    attachTables(ORDERS);
+    commitRejectedRow();
+    runSql(url, "ALTER TABLE t DROP CONSTRAINT late");
+    cluster.waitUntilFlushed();
+
+    assertThat(runSql(url, "SELECT state FROM t WHERE id = 7")).containsExactly("void");
+    cluster.commit(createPut("t", 7, "state", "new"));
+  }
+
+  @Test
+  void updateIsTriedAsItsFlushWritesIt() {
+    attachTables(PAGES + REVISION_TRIGGER);
+    cluster.commit(
+        new Operation.RowInsert(
+            "t",
+            createKey(1),
+            Map.of("title", Value.of(TITLE), "url", Value.of(createRandomText(1_800)))));
+
+    assertFails(
+        new Operation.RowUpdate(
+            "t", createKey(1), Map.of("url", Value.of(createRandomText(2_400)))),
+        ErrorCode.TOO_LARGE,
+        "index row size");
+  }
+
+  @Test
+  void rowWhoseIndexEntryFitsOnlyWithItsOldCompressionIsNotAttached() {
+    assertAttachmentRefused(
+        PAGES
+            + "INSERT INTO t VALUES (1, '%s', '%s'); UPDATE t SET url = '%s'"
+                .formatted(TITLE, createRandomText(1_800), createRandomText(2_400)),
+        "would not fit an index");
+    runSql(url, "UPDATE t SET url = repeat('x', 5000)");
+    attachAll();
+  }
+
+  @Test
+  void partitionWithOtherStorageForAnIndexedColumnIsNotAttached() {
+    assertAttachmentRefused(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, title text, url text) PARTITION BY RANGE (id);
+        CREATE TABLE rest PARTITION OF t DEFAULT; CREATE INDEX ON t (title, url);
+        ALTER TABLE rest ALTER url SET STORAGE EXTERNAL
+        """,
+        "partition rest has another COMPRESSION or STORAGE");
+  }
+
+  @Test
+  void newIndexOfOnePartitionStopsTheWrites() {
+    attachTables(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, url text CHECK (url <> '')) PARTITION BY RANGE (id);
+        CREATE TABLE rest PARTITION OF t DEFAULT
+        """);
+    runSql(url, "CREATE INDEX late ON rest (url)");
+    cluster.world.runFor(2_000);
+
+    assertFails(
+        createPut("t", 1, "url", createRandomText(3_200)), ErrorCode.UNAVAILABLE, "index late");
+  }
+
+  @Test
+  void stricterBaseDomainStopsTheWrites() {
+    attachTables(
+        "CREATE DOMAIN base AS int; CREATE DOMAIN amount AS base; CREATE TABLE t (id int PRIMARY KEY, total amount)");
+    cluster.world.runFor(2_000);
+    runSql(url, "ALTER DOMAIN base SET NOT NULL");
+    cluster.world.runFor(2_000);
+
+    assertFails(createPut("t", 1), ErrorCode.UNAVAILABLE, "domain public.base");
+  }
+
+  @Test
+  void rowWhoseVirtualColumnFailsIsNotAttached() {
+    assumeServerVersion(18);
+    assertAttachmentRefused(
+        "CREATE TABLE t (id int PRIMARY KEY, speed int GENERATED ALWAYS AS (100 / id)); INSERT INTO t VALUES (0)",
+        "column speed",
+        "division by zero");
+  }
+
+  @Test
+  void unreadableRowFailsNoReadOfAnotherTable() {
+    attachTables(
+        "CREATE TABLE t (id int PRIMARY KEY, level float8); CREATE TABLE other (id int PRIMARY KEY)");
+    runSql(
+        url,
+        "SELECT set_config('twofold.founding_id', founding_id || '/' || pg_current_xact_id(), true) FROM twofold_internal.clusters; INSERT INTO t SELECT generate_series(0, 15), 'NaN'");
+    List<CompletableFuture<Reply>> replies = new ArrayList<>();
+    for (int id = 0; id < 16; id++) {
+      replies.add(
+          cluster.submitAsync(new Request.OneShot("t" + id, List.of(createGet("t", id)), 5_000)));
+      replies.add(
+          cluster.submitAsync(
+              new Request.OneShot("other" + id, List.of(createGet("other", id)), 5_000)));
+    }
+    cluster.world.runFor(1_000);
+
+    for (int index = 0; index < replies.size(); index++) {
+      assertThat(replies.get(index).resultNow().status())
+          .isEqualTo(index % 2 == 0 ? Status.RETRY : Status.COMMITTED);
+    }
+  }
+
+  /** Commits 40 rows, and adds a check that rejects row 7 before their flush. */
+  private void commitRejectedRow() {
+    cluster.waitUntilFlushed();
+    cluster.commit(
+        IntStream.range(0, 40)
+            .mapToObj(id -> createPut("t", id, "state", id == 7 ? "void" : "new"))
+            .toArray(Operation[]::new));
+    runSql(url, "ALTER TABLE t ADD CONSTRAINT late CHECK (state <> 'void')");
+    cluster.world.runFor(3_000);
+  }
+}

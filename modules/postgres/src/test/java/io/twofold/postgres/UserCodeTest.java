@@ -1,0 +1,175 @@
+package io.twofold.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Value;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The triggers and defaults that dry runs execute (R170). */
+class UserCodeTest extends AttachedCluster {
+  private static final String TABLE =
+      "CREATE TABLE t (id int PRIMARY KEY, action text, total int);";
+
+  @Test
+  void writeThatAnExceptionHandlerGuardsAbortsTheTransaction() {
+    attachTables(
+        TABLE
+            + """
+            CREATE TABLE managed (id int PRIMARY KEY); CREATE SCHEMA other; CREATE TABLE other.log (id int UNIQUE);
+            INSERT INTO other.log VALUES (2); CREATE SEQUENCE other.numbers;
+            CREATE FUNCTION "run safely"(statement text) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 0; END';
+            CREATE TABLE defaulted (id int PRIMARY KEY, audited int DEFAULT "run safely"('INSERT INTO other.log VALUES (1)'));
+            """
+            + formatTrigger("PERFORM \"run safely\"(NEW.action)"));
+    runSql(
+        url,
+        """
+        CREATE OR REPLACE FUNCTION "run safely"(statement text) RETURNS int LANGUAGE plpgsql AS
+          'BEGIN EXECUTE statement; RETURN 1; EXCEPTION WHEN OTHERS THEN RETURN 0; END'
+        """);
+
+    for (String statement :
+        List.of(
+            "INSERT INTO other.log VALUES (1)",
+            "INSERT INTO other.log VALUES (2)",
+            "INSERT INTO managed VALUES (1)",
+            "TRUNCATE other.log",
+            "DROP TABLE other.log",
+            "SELECT nextval('other.numbers')",
+            "SELECT lo_create(0)")) {
+      assertFails(createPut("t", 1, "action", statement), ErrorCode.TYPE_MISMATCH, "writes table");
+    }
+    assertFails(createPut("defaulted", 1), ErrorCode.TYPE_MISMATCH, "writes table other.log");
+    cluster.commit(createPut("t", 1, "action", "SELECT 1 / 0"));
+    assertThat(runSql(url, "TABLE other.log UNION ALL TABLE managed")).containsExactly("2");
+  }
+
+  @Test
+  void writeThatWaitsForALockIsNotDiscarded() throws SQLException {
+    attachTables(
+        """
+        CREATE SCHEMA other; CREATE TABLE other.log (id int);
+        CREATE FUNCTION audit() RETURNS int LANGUAGE plpgsql AS
+          'BEGIN INSERT INTO other.log VALUES (1); RETURN 1; EXCEPTION WHEN OTHERS OR query_canceled THEN RETURN 0; END';
+        CREATE TABLE t (id int PRIMARY KEY, audited int DEFAULT audit())
+        """);
+    try (SqlSession blocker = SqlSession.open(new PostgresUrl(url))) {
+      blocker.begin();
+      blocker.execute("SET LOCAL idle_in_transaction_session_timeout = 0; LOCK other.log");
+
+      assertFails(createPut("t", 1), ErrorCode.UNAVAILABLE, "a dry run failed");
+    }
+  }
+
+  @Test
+  void errorAfterAReadOfAnotherTableIsNoVerdict() {
+    attachTables(
+        TABLE
+            + "CREATE TABLE items (id int PRIMARY KEY);"
+            + formatTrigger("IF NOT EXISTS (SELECT FROM items) THEN RAISE 'no item'; END IF"));
+
+    assertFails(createPut("t", 1), ErrorCode.TYPE_MISMATCH, "table items");
+  }
+
+  @Test
+  void readThatAPlanHasCachedAbortsEveryWrite() {
+    attachTables(
+        TABLE
+            + """
+            CREATE TABLE tariffs (id int PRIMARY KEY); INSERT INTO tariffs VALUES (25);
+            CREATE FUNCTION get_tariff() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT id FROM tariffs';
+            """
+            + formatTrigger("NEW.total = get_tariff(); IF NEW.id = 0 THEN RAISE 'zero'; END IF"));
+
+    for (int id = 0; id < 3; id++) {
+      assertFails(createPut("t", id), ErrorCode.TYPE_MISMATCH, "table tariffs");
+    }
+  }
+
+  @Test
+  void raiseIsAVerdictWhateverItsCode() {
+    attachTables(TABLE + formatTrigger("RAISE 'closed' USING ERRCODE = NEW.action"));
+
+    for (String code : List.of("42501", "55000", "55006", "40001", "08006", "22012", "54000")) {
+      assertFails(createPut("t", 1, "action", code), ErrorCode.BOUND_VIOLATED, "closed");
+    }
+  }
+
+  @Test
+  void missingObjectOfTheUsersCodeIsAVerdict() {
+    attachTables(
+        TABLE
+            + "CREATE TABLE notes (id int PRIMARY KEY, author text DEFAULT current_setting('app.user_name'));"
+            + formatTrigger("PERFORM missing_function()"));
+
+    assertFails(createPut("t", 1), ErrorCode.TYPE_MISMATCH, "missing_function");
+    assertFails(createPut("notes", 1), ErrorCode.TYPE_MISMATCH, "app.user_name");
+  }
+
+  @Test
+  void triggerThatPassesItsRowToAFunctionIsNotAttached() {
+    assertAttachmentRefused(
+        TABLE
+            + "CREATE FUNCTION compute_total(item t) RETURNS int LANGUAGE sql AS 'SELECT item.id';"
+            + formatTrigger("NEW.total = compute_total(NEW)"),
+        "calls public.compute_total(public.t)");
+  }
+
+  @Test
+  void valueThatPostgresPrintsPastTheRowLimitIsNotFetched() {
+    attachTables("CREATE TABLE t (id int PRIMARY KEY, payload jsonb)");
+
+    assertFails(
+        createPut("t", 1, "payload", "[" + "1e131071,".repeat(9) + "0]"),
+        ErrorCode.TOO_LARGE,
+        "as PostgreSQL prints them");
+  }
+
+  @Test
+  void fullCopyKeepsItsTriggers() {
+    attachTables(
+        TABLE
+            + formatTrigger(
+                "NEW.total = hashtext(to_regclass('pg_temp.twofold_copy_1')::oid::text)"));
+    Set<Value> copyIds = new HashSet<>();
+    for (int id = 0; id < 12; id++) {
+      cluster.commit(createPut("t", id, "action", createRandomText(400_000)));
+      copyIds.add(readRow("t", id).get("total"));
+    }
+
+    assertThat(copyIds).hasSize(1);
+  }
+
+  @Test
+  void poolersSessionEndsAfterSomeCopiesWithTriggers(@TempDir Path directory) throws IOException {
+    url = createDatabase();
+    runSql(url, TABLE + formatTrigger("NEW.total = pg_backend_pid()"));
+    try (TransactionPooler pooler = TransactionPooler.start(directory, url)) {
+      cluster = RowCluster.createOnPostgres(1, pooler.url());
+      attachAll();
+      String rowsOfEndedSessions =
+          "SELECT 1 FROM t WHERE total NOT IN (SELECT pid FROM pg_stat_activity)";
+      for (int id = 0; id < 1_000 && runSql(url, rowsOfEndedSessions).isEmpty(); id++) {
+        cluster.commit(createPut("t", id));
+      }
+
+      assertThat(runSql(url, rowsOfEndedSessions)).isNotEmpty();
+    }
+  }
+
+  private static String formatTrigger(String statements) {
+    return """
+        CREATE FUNCTION run_rules() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN NEW; END $$;
+        CREATE TRIGGER rules BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION run_rules()
+        """
+        .formatted(statements);
+  }
+}

@@ -42,7 +42,8 @@ public final class Transaction implements AutoCloseable {
   /**
    * Runs one step and returns a result for each operation.
    *
-   * @throws TwofoldException if the step failed, which ends the transaction unless it was INVALID
+   * @throws TwofoldException if the step failed, which ends the transaction unless it was INVALID.
+   *     A step whose results do not fit a reply is INVALID, and ends it too.
    */
   public List<Result> execute(Operation... operations) {
     if (lastReply != null) {
@@ -54,11 +55,14 @@ public final class Transaction implements AutoCloseable {
     }
     stepCount++;
     if (reply.resultsOmitted()) {
-      String message = "step " + stepCount + " ran, but its results do not fit a reply";
-      failure =
+      // INVALID promises that nothing has changed, and only the attempt's end undoes the step.
+      abandonAttempt();
+      String message =
+          "the results of step " + stepCount + " do not fit a reply, so the transaction has ended without a write";
+      lastReply =
           Reply.ofError(
               reply.id(), Status.INVALID, new TransactionError(ErrorCode.TOO_LARGE, message));
-      throw toException(failure);
+      throw toException(lastReply);
     }
     return reply.results();
   }
@@ -103,6 +107,10 @@ public final class Transaction implements AutoCloseable {
   @Override
   public void close() {
     isAbandoned |= lastReply == null;
+    abandonAttempt();
+  }
+
+  private void abandonAttempt() {
     Request abandon = new Request.Abandon(handle);
     Reply reply = send(() -> abandon);
     ErrorCode code = reply.status() == Status.RETRY ? requireNonNull(reply.error()).code() : null;

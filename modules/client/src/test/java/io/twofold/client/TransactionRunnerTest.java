@@ -1,5 +1,6 @@
 package io.twofold.client;
 
+import java.util.concurrent.CompletableFuture;
 import static io.twofold.client.FakeNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -49,6 +50,28 @@ class TransactionRunnerTest {
     assertThat(client.runInTransaction("id", transaction -> transaction.execute(VALID)).status())
         .isEqualTo(Status.COMMITTED);
     assertThat(node.listReceivedKinds()).containsExactly("Begin", "Execute", "Commit");
+  }
+
+  @Test
+  void stepThatRanWithoutItsResultsCannotCommit() {
+    node.script =
+        request ->
+            request instanceof Request.Execute
+                ? CompletableFuture.completedFuture(
+                    new Reply("id", Status.ACTIVE, List.of(), null, false, true, null, null))
+                : FakeNode.succeed(request);
+
+    Reply reply =
+        client.runInTransaction(
+            "id",
+            transaction -> {
+              assertThatThrownBy(() -> transaction.execute(VALID))
+                  .isInstanceOf(TwofoldException.class);
+              transaction.commit(VALID);
+            });
+
+    assertThat(reply.status()).isEqualTo(Status.INVALID);
+    assertThat(node.listReceivedKinds()).containsExactly("Begin", "Execute", "Abandon");
   }
 
   @Test

@@ -164,6 +164,14 @@ final class UnaryCaller {
     return TwofoldException.unavailable("the client is closed");
   }
 
+  /** A node makes these checks before it looks at the change token. */
+  private static boolean isCallerRefused(TwofoldException failure) {
+    ErrorCode code = failure.getError().code();
+    return code == ErrorCode.UNAUTHENTICATED
+        || code == ErrorCode.PERMISSION_DENIED
+        || code == ErrorCode.HISTORY_CHANGED;
+  }
+
   private static boolean isUnknownName(TwofoldException failure) {
     ErrorCode code = failure.getError().code();
     return code == ErrorCode.UNKNOWN_COLUMN || code == ErrorCode.UNKNOWN_TABLE;
@@ -243,14 +251,14 @@ final class UnaryCaller {
     }
 
     /**
-     * A change is RETRY, or INVALID for an unknown name, only if none of its sends can have
-     * applied. The name may have been changed after an earlier send.
+     * A change is RETRY, or INVALID for an unknown name or a refused caller, only if none of its
+     * sends can have applied. Those may have changed after an earlier send.
      */
     void fail(TwofoldException cause) {
       boolean isInDoubt = CHANGE_METHODS.contains(method) && inDoubtCount.get() > 0;
       boolean refusesOneSend =
           cause.getStatus() == Status.RETRY
-              || (cause.getStatus() == Status.INVALID && isUnknownName(cause));
+              || (cause.getStatus() == Status.INVALID && (isUnknownName(cause) || isCallerRefused(cause)));
       result.completeExceptionally(
           isInDoubt && refusesOneSend
               ? new TwofoldException(Status.UNKNOWN, cause.getError().toInDoubtError())

@@ -1,5 +1,6 @@
 package io.twofold.client;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static io.twofold.client.FakeNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -84,6 +85,16 @@ class ChangeCallTest {
     assertThat(node.changeTokens)
         .map(token -> ChangeToken.parse(token).requestId())
         .doesNotContain(1L);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"UNAUTHENTICATED", "PERMISSION_DENIED", "HISTORY_CHANGED"})
+  void resendThatIsRefusedBeforeItsTokenIsCheckedDoesNotDenyAnEarlierSend(ErrorCode code) {
+    node.changeFailures.add(io.grpc.Status.UNAVAILABLE.asRuntimeException());
+    addFailures(1, code);
+
+    assertThat(awaitFailure(client.changeSchema(DROP)).getStatus()).isEqualTo(Status.UNKNOWN);
+    assertThat(awaitFailure(client.changeSchema(DROP)).getStatus()).isEqualTo(Status.INVALID);
   }
 
   @Test

@@ -272,6 +272,12 @@ class HttpApiTest {
     assertInvalid(changeSetting("{}"), "MALFORMED", "expected one field");
   }
 
+  @Test
+  void indexesOfAnUnknownStoreAreInvalid() throws Exception {
+    assertInvalid(cluster.get("/v1/tables/absent/indexes"), "UNKNOWN_TABLE", "absent");
+    assertInvalid(cluster.get("/v1/collections/absent/indexes"), "UNKNOWN_COLLECTION", "absent");
+  }
+
   private static HttpReply changeSetting(String body) throws Exception {
     String token = cluster.post("/v1/change-tokens", "").json().get("change_token").asText();
     return cluster.send(

@@ -155,12 +155,14 @@ public final class SchemaJson {
 
   public static JsonOutput encodeIndexes(Catalog catalog, StoreName store) {
     String partsField = store.isTable() ? "columns" : "paths";
+    // The output is written later, when a failure can no longer become a response.
+    TableIndexes indexes = store.getIndexes(catalog);
     return JsonOutput.ofObject(
         json ->
             JsonOutput.writeArrayField(
                 json,
                 "indexes",
-                store.getIndexes(catalog).definitions(),
+                indexes.definitions(),
                 index -> encodeIndex(index, partsField)));
   }
 

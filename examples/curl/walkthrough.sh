@@ -3,10 +3,14 @@
 set -euo pipefail
 url=${1:-http://127.0.0.1:7402}
 
+# With this header, a cluster that is restored meanwhile refuses the requests.
+history_header=$(curl --silent --show-error --head "$url/health" | tr -d '\r' | grep -i '^twofold-history-id:')
+
 # Posts a body, prints the reply, and stops unless the HTTP status is the expected one.
 post() {
   local expected_status=$1 path=$2 body=$3
-  reply=$(curl --silent --show-error --write-out '%{http_code}' "$url$path" --data "$body")
+  reply=$(curl --silent --show-error --write-out '%{http_code}' --header "$history_header" \
+    "$url$path" --data "$body")
   echo "POST $path -> ${reply: -3} ${reply%????}"
   [[ ${reply: -3} == "$expected_status" ]] || { echo "expected $expected_status" >&2 && exit 1; }
 }

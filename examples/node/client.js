@@ -11,7 +11,27 @@ import protoLoader from "@grpc/proto-loader";
 const protoPath = fileURLToPath(new URL("twofold.proto", import.meta.url));
 const definition = protoLoader.loadSync(protoPath, { longs: String, enums: String });
 const { Twofold } = grpc.loadPackageDefinition(definition).twofold.v1;
-const client = new Twofold(process.argv[2] ?? "127.0.0.1:7401", grpc.credentials.createInsecure());
+
+// Each call repeats the first history id, so that a cluster that is restored meanwhile refuses it.
+const HISTORY_HEADER = "twofold-history-id";
+let historyId;
+const pinHistory = (options, nextCall) =>
+  new grpc.InterceptingCall(nextCall(options), {
+    start(requestHeaders, _listener, next) {
+      if (historyId) {
+        requestHeaders.set(HISTORY_HEADER, historyId);
+      }
+      next(requestHeaders, {
+        onReceiveMetadata(responseHeaders, nextMetadata) {
+          historyId ??= responseHeaders.get(HISTORY_HEADER)[0];
+          nextMetadata(responseHeaders);
+        },
+      });
+    },
+  });
+const client = new Twofold(process.argv[2] ?? "127.0.0.1:7401", grpc.credentials.createInsecure(), {
+  interceptors: [pinHistory],
+});
 
 const call = (method, request) => promisify(client[method]).call(client, request, { deadline: Date.now() + 10_000 });
 const createField = (name, value) => ({ name, value: { int64Value: String(value) } });

@@ -14,6 +14,8 @@ record CheckInConsumer(TwofoldClient client) {
   enum Disposition {
     ACKNOWLEDGE,
     REDELIVER,
+    /** The event is valid, but this client can apply none. Redeliver it to a new client. */
+    REDELIVER_AND_STOP,
     DEAD_LETTER
   }
 
@@ -40,7 +42,12 @@ record CheckInConsumer(TwofoldClient client) {
       case RETRY, UNKNOWN -> Disposition.REDELIVER;
       default -> {
         System.err.println(reply.id() + " is " + reply.status() + ": " + reply.error().message());
-        yield Disposition.DEAD_LETTER;
+        yield switch (reply.error().code()) {
+          // After a restore, also replay the queue from before the restored time.
+          case HISTORY_CHANGED, UNAUTHENTICATED, PERMISSION_DENIED ->
+              Disposition.REDELIVER_AND_STOP;
+          default -> Disposition.DEAD_LETTER;
+        };
       }
     };
   }

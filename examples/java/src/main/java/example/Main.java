@@ -76,6 +76,8 @@ public final class Main {
       System.out.println(checkIn.getTransactionId() + ": " + disposition);
       if (disposition == CheckInConsumer.Disposition.REDELIVER) {
         queue.add(checkIn);
+      } else if (disposition == CheckInConsumer.Disposition.REDELIVER_AND_STOP) {
+        throw new IllegalStateException("the cluster refuses this client");
       }
     }
   }

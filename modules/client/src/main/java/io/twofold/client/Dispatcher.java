@@ -191,7 +191,7 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
     } else if (lastFailure.getStatus() == Status.INVALID) {
       call.recordUnsent(lastFailure.getError());
       complete(
-          call, call.toFinalReply(Reply.ofError(null, Status.INVALID, lastFailure.getError())));
+          call, call.toFinalReply(Reply.ofError(call.id, Status.INVALID, lastFailure.getError())));
     } else {
       unroutedCalls.add(call);
     }

@@ -58,7 +58,9 @@ public final class Transaction implements AutoCloseable {
       // INVALID promises that nothing has changed, and only the attempt's end undoes the step.
       abandonAttempt();
       String message =
-          "the results of step " + stepCount + " do not fit a reply, so the transaction has ended without a write";
+          "the results of step "
+              + stepCount
+              + " do not fit a reply, so the transaction has ended without a write";
       lastReply =
           Reply.ofError(
               reply.id(), Status.INVALID, new TransactionError(ErrorCode.TOO_LARGE, message));

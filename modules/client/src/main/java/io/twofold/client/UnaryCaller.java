@@ -258,7 +258,8 @@ final class UnaryCaller {
       boolean isInDoubt = CHANGE_METHODS.contains(method) && inDoubtCount.get() > 0;
       boolean refusesOneSend =
           cause.getStatus() == Status.RETRY
-              || (cause.getStatus() == Status.INVALID && (isUnknownName(cause) || isCallerRefused(cause)));
+              || (cause.getStatus() == Status.INVALID
+                  && (isUnknownName(cause) || isCallerRefused(cause)));
       result.completeExceptionally(
           isInDoubt && refusesOneSend
               ? new TwofoldException(Status.UNKNOWN, cause.getError().toInDoubtError())

@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
  * @param restoredHistoryId the history whose backup or archive this one started from, or null
  * @param membershipVersion rises with each recovery and each added node. A node with a lower one
  *     than a client has seen may be part of a stale copy of the cluster.
+ * @param isRestored also true for a backup of 0.4.0 or earlier, which names no history
  */
 public record ServedHistory(
     String clusterId,
     @Nullable String historyId,
     @Nullable String restoredHistoryId,
-    long membershipVersion) {}
+    long membershipVersion,
+    boolean isRestored) {}

@@ -51,6 +51,16 @@ public record IdentityCheck(Supplier<ServedHistory> history) {
     if (historyId != null && !historyId.equals(served.historyId())) {
       throw TwofoldException.invalid(ErrorCode.HISTORY_CHANGED, HISTORY_CHANGED_MESSAGE);
     }
+    // A later client names no history only until a node has sent one, and so before any outcome.
+    if (served.isRestored()
+        && clusterId != null
+        && historyId == null
+        && headers.apply(IdentityHeaders.CLIENT_VERSION) == null) {
+      throw TwofoldException.invalid(
+          ErrorCode.HISTORY_CHANGED,
+          "the cluster was restored, and a client that sends %s without %s may have seen outcomes that are lost; upgrade the client to 0.5.0 or later, or send both headers"
+              .formatted(IdentityHeaders.CLUSTER_ID, IdentityHeaders.HISTORY_ID));
+    }
     String membershipVersion = headers.apply(IdentityHeaders.MEMBERSHIP_VERSION);
     if (membershipVersion != null) {
       requireMembership(membershipVersion, served);

@@ -160,10 +160,7 @@ public final class SchemaJson {
     return JsonOutput.ofObject(
         json ->
             JsonOutput.writeArrayField(
-                json,
-                "indexes",
-                indexes.definitions(),
-                index -> encodeIndex(index, partsField)));
+                json, "indexes", indexes.definitions(), index -> encodeIndex(index, partsField)));
   }
 
   private static JsonOutput encodeIndex(TableIndexes.Index index, String partsField) {

@@ -39,7 +39,7 @@ final class HeaderMemoryTest {
           HttpServer.createHandlers(
               new Routes(
                   new OriginGuard("localhost", true),
-                  new IdentityCheck(() -> new ServedHistory("cluster", "history", null, 1)),
+                  new IdentityCheck(() -> new ServedHistory("cluster", "history", null, 1, false)),
                   new GuardedServices(
                       Authenticator.TRUST_ALL, null, null, null, budgets, null, null),
                   meters),

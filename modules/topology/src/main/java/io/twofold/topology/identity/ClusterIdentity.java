@@ -146,7 +146,8 @@ public record ClusterIdentity(
         clusterId,
         hasFoundingId() ? foundingId : null,
         RestoreSource.parseHistoryId(backupId),
-        (epoch.number() << Integer.SIZE) + nodeCount);
+        (epoch.number() << Integer.SIZE) + nodeCount,
+        isRestored());
   }
 
   public boolean hasUpgradeId() {

@@ -2,8 +2,10 @@ package io.twofold.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
+import io.twofold.runtime.Feature;
 import io.twofold.runtime.Setting;
 import io.twofold.runtime.Settings;
 import io.twofold.topology.metadata.ClusterMetadata;
@@ -71,11 +73,25 @@ public record ArchiveConfig(ArchiveTarget target, String retention, Mode mode) {
   }
 
   /** Gives the running archive, if there is one, another mode. */
-  public static ClusterMetadata endArchive(ClusterMetadata metadata, Mode mode) {
+  static ClusterMetadata endArchive(ClusterMetadata metadata, Mode mode) {
     ArchiveConfig config = find(metadata);
     return config == null || config.mode != Mode.RUNNING
         ? metadata
         : new ArchiveConfig(config.target, config.retention, mode).applyTo(metadata);
+  }
+
+  /** Ends the running archive. With {@code mayBeOutdated} the cluster stops serving too (B10). */
+  public static ClusterMetadata recordDivergence(ClusterMetadata metadata, boolean mayBeOutdated) {
+    ClusterMetadata ended = endArchive(metadata, Mode.DIVERGED);
+    return mayBeOutdated && Feature.ARCHIVE_POINT_RUNS.isEnabledAt(ended.state().clusterVersion())
+        ? ended.withState(ended.state().withSetting(ClusterStatus.LOSS_KEY, "true"))
+        : ended;
+  }
+
+  static ClusterMetadata acceptLoss(ClusterMetadata metadata) {
+    return metadata.state().settings().overrides().containsKey(ClusterStatus.LOSS_KEY)
+        ? metadata.withState(metadata.state().withSetting(ClusterStatus.LOSS_KEY, "false"))
+        : metadata;
   }
 
   static String getDefaultRetention() {

@@ -107,7 +107,8 @@ final class ArchiveLeader implements LeaderService {
   private void startDivergedLag(ArchiveConfig config, long minLagMs) {
     divergedSinceMs = loop.nowMs() - minLagMs;
     var _ =
-        BlockingTask.submit(context.worker(), loop, () -> inspectStore(config))
+        context
+            .submitTask(config.target().url(), () -> inspectStore(config))
             .thenAccept(
                 status -> {
                   Instant time = status.latestTime();
@@ -147,7 +148,9 @@ final class ArchiveLeader implements LeaderService {
     if (config.mode() != ArchiveConfig.Mode.RUNNING) {
       return storeInspection
           .pollResult(
-              config, () -> BlockingTask.submit(context.worker(), loop, () -> inspectStore(config)))
+              config.target().url(),
+              config,
+              () -> context.submitTask(config.target().url(), () -> inspectStore(config)))
           .thenApply(
               status ->
                   status.orElseGet(

@@ -70,7 +70,7 @@ public final class ClusterArchive implements ArchiveService, AutoCloseable {
             client,
             cuts::requestLogCut,
             new ArchiveConnection(stores),
-            runtime.createWorker("archive-driver", 3),
+            new LocationWorkers(() -> runtime.createWorker("archive-driver", 3)),
             runtime.meters());
     leader =
         new ArchiveLeader(
@@ -85,20 +85,22 @@ public final class ClusterArchive implements ArchiveService, AutoCloseable {
   }
 
   /**
-   * Reads each shard's position at the latest point of the running archive, if there is one (R40).
+   * Reads each shard's position at the latest point of the last archive, unless that has diverged
+   * (R40). Old disks may know it as stopped, or not know the point's epoch.
    */
   public CompletableFuture<Dependencies> readLatestPositions() {
-    ArchiveTarget target = ArchiveConfig.findRunningTarget(topology.getMetadata());
-    return BlockingTask.submit(
-        context.worker(),
-        context.loop(),
+    ArchiveConfig config = ArchiveConfig.find(topology.getMetadata());
+    ArchiveTarget target =
+        config == null || config.mode() == ArchiveConfig.Mode.DIVERGED ? null : config.target();
+    return context.submitTask(
+        target == null ? "" : target.url(),
         () -> {
           RestorePoint point =
               target == null
                   ? null
                   : new PointSearch(context.connection().reopenArchive(target)).findLatestPoint();
           Dependencies positions = new Dependencies();
-          if (point != null && point.epochId() == topology.getEpoch().id()) {
+          if (point != null) {
             point
                 .shards()
                 .forEach(
@@ -130,7 +132,10 @@ public final class ClusterArchive implements ArchiveService, AutoCloseable {
     return topology
         .getAdministration()
         .receive(token, "stop", SUBJECT)
-        .applyOnce(metadata -> ArchiveConfig.endArchive(metadata, ArchiveConfig.Mode.STOPPED))
+        .applyOnce(
+            metadata ->
+                ArchiveConfig.acceptLoss(
+                    ArchiveConfig.endArchive(metadata, ArchiveConfig.Mode.STOPPED)))
         .thenCompose(_ -> getArchiveStatus());
   }
 
@@ -194,14 +199,20 @@ public final class ClusterArchive implements ArchiveService, AutoCloseable {
     if (historyId == null) {
       throw TwofoldException.unavailable("this node has not heard from its cluster");
     }
+    ArchiveConfig current = ArchiveConfig.find(topology.getMetadata());
+    boolean isKnownUrl = current != null && current.target().url().equals(url.toString());
     int randomNumber = context.loop().random().nextInt();
-    return BlockingTask.submit(
-        context.worker(),
-        context.loop(),
+    return context.submitTask(
+        url.toString(),
         () -> {
           ArchiveHeader header;
           boolean hasPoints;
           try (ObjectStore store = stores.openStore(url)) {
+            if (isKnownUrl && ArchiveHeader.find(store) == null) {
+              throw createRefusal(
+                  url
+                      + " lacks the cluster's archive, as when its file system is not mounted; give a new archive another location");
+            }
             header = ArchiveHeader.createIfAbsent(store, historyId, randomNumber);
             hasPoints = Archive.open(store, url).findLastPointNumber().isPresent();
           } catch (IOException e) {
@@ -241,19 +252,22 @@ public final class ClusterArchive implements ArchiveService, AutoCloseable {
           "the cluster has no record of the retention of %s, so resuming it needs a retention and a change_token"
               .formatted(target.url()));
     }
-    String previousRetention = ArchiveConfig.getDefaultRetention();
-    if (known != null) {
-      previousRetention = known.retention();
-    } else if (current != null && current.target().url().equals(target.url())) {
-      previousRetention = current.retention();
+    if (current != null
+        && current.mode() == ArchiveConfig.Mode.RUNNING
+        && !current.target().equals(target)) {
+      throw TwofoldException.invalid(
+          ErrorCode.ALREADY_EXISTS,
+          target.url() + " holds another archive than the running one; stop that first");
     }
+    String previousRetention =
+        known == null ? ArchiveConfig.getDefaultRetention() : known.retention();
     ArchiveConfig changed =
         new ArchiveConfig(
             target, requireNonNullElse(retention, previousRetention), ArchiveConfig.Mode.RUNNING);
     if (known != null && changed.getRetentionMs() < known.getRetentionMs() && !hasToken) {
       throw createRefusal("a shorter retention deletes restore points, so it needs a change_token");
     }
-    return changed.applyTo(metadata);
+    return ArchiveConfig.acceptLoss(changed.applyTo(metadata));
   }
 
   private static void requireNoOtherArchive(ClusterMetadata metadata, String url) {

@@ -19,6 +19,7 @@ public final class PolledJob<T> {
 
   private final EventLoop loop;
   private final List<CompletableFuture<Optional<T>>> polls = new ArrayList<>();
+  private String jobUrl = "";
   private @Nullable Object jobKey;
 
   /** Null once the result has been passed to a poll. */
@@ -29,11 +30,17 @@ public final class PolledJob<T> {
   }
 
   /**
-   * Starts the job with {@code key} unless one is running. Completes with its result, or empty if
-   * that takes longer than {@link #POLL_TIMEOUT_MS}.
+   * Starts the job with {@code key} unless one is running at {@code url}. One at another location
+   * may hang, and is abandoned. Completes with its result, or empty if that takes longer than
+   * {@link #POLL_TIMEOUT_MS}.
    */
   public CompletableFuture<Optional<T>> pollResult(
-      Object key, Supplier<CompletableFuture<T>> starter) {
+      String url, Object key, Supplier<CompletableFuture<T>> starter) {
+    if (!url.equals(jobUrl)) {
+      jobUrl = url;
+      job = null;
+      polls.clear();
+    }
     if (job == null || (job.isDone() && !key.equals(jobKey))) {
       deliverResult();
       jobKey = key;

@@ -40,7 +40,7 @@ final class VerificationRunner {
 
   private final EventLoop loop;
   private final ArchiveConnection connection;
-  private final Executor worker;
+  private final LocationWorkers workers;
   private final StateDigester digester;
   private final PolledJob<ArchiveVerification> polledJob;
   private final Map<Job, ArchiveVerifier> runningVerifiers = new HashMap<>();
@@ -49,9 +49,11 @@ final class VerificationRunner {
       NodeRuntime runtime, MemoryPlan memory, ArchiveConnection connection, StorageEngine engine) {
     this.loop = runtime.loops().getFirst();
     this.connection = connection;
-    this.worker =
-        runtime.createWorker(
-            "archive-verifier", Math.min(MAX_THREAD_COUNT, memory.getTransferCount()));
+    this.workers =
+        new LocationWorkers(
+            () ->
+                runtime.createWorker(
+                    "archive-verifier", Math.min(MAX_THREAD_COUNT, memory.getTransferCount())));
     this.digester = new StateDigester(engine, memory, runtime.disk()::getUsableBytes);
     this.polledJob = new PolledJob<>(loop);
   }
@@ -62,7 +64,7 @@ final class VerificationRunner {
           new ArchiveVerification(true, 0, 0, List.of("the cluster has no archive")));
     }
     return polledJob
-        .pollResult(job, () -> verifyArchive(config.target(), job))
+        .pollResult(config.target().url(), job, () -> verifyArchive(config.target(), job))
         .thenApply(
             result -> {
               ArchiveVerifier verifier = runningVerifiers.get(job);
@@ -72,6 +74,7 @@ final class VerificationRunner {
   }
 
   private CompletableFuture<ArchiveVerification> verifyArchive(ArchiveTarget target, Job job) {
+    Executor worker = workers.getWorker(target.url());
     return BlockingTask.submit(
             worker,
             loop,

@@ -36,8 +36,10 @@ import io.twofold.transaction.TransactionSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The leader of one coordinator shard during one term. It routes requests to transactions. */
@@ -116,7 +118,7 @@ public final class Coordinator {
   private int lookupCount;
 
   private boolean isClosed;
-  private @Nullable TransactionError clientRefusal;
+  private Supplier<Optional<TransactionError>> clientRefusals = Optional::empty;
   private long wallClockMs;
   private long wallClockReadAtMs = Long.MIN_VALUE;
 
@@ -199,10 +201,11 @@ public final class Coordinator {
   }
 
   /**
-   * Refuses every transaction and outcome lookup from now on, because outcomes may be lost (R40).
+   * Refuses every transaction and outcome lookup while {@code errors} has one, because outcomes may
+   * be lost (R40).
    */
-  public void refuseClients(TransactionError error) {
-    clientRefusal = error;
+  public void refuseClients(Supplier<Optional<TransactionError>> errors) {
+    clientRefusals = errors;
   }
 
   /** Returns whether {@code work} is bound to a catalog under which it may commit. */
@@ -236,6 +239,7 @@ public final class Coordinator {
       return;
     }
     preloader.preloadCalls(calls);
+    TransactionError clientRefusal = clientRefusals.get().orElse(null);
     // Other calls may hold locks, and so go ahead of the one-shot transactions of their batch.
     List<Call> oneShots = new ArrayList<>(calls.size());
     for (Call call : calls) {

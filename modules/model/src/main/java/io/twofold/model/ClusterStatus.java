@@ -30,6 +30,13 @@ public record ClusterStatus(
   public static final String SALVAGE_WARNING =
       "the cluster has lost data and was salvaged, so it serves only `twofold backup`. Restore that backup with --accept-loss";
 
+  /** The entry of {@link #settings} that is {@code true} while {@link #LOSS_WARNING} applies. */
+  public static final String LOSS_KEY = "archive_shows_loss";
+
+  /** What a cluster answers to every transaction while its diverged archive shows a loss. */
+  public static final String LOSS_WARNING =
+      "the cluster lacks commits that its archive has, as on old disks, so it serves no transaction. Restore the archive, or accept the loss with `twofold archive stop` or by starting an archive at another location";
+
   /** The metadata shard's warning in the view of a removed node that hears no leader of it. */
   public static final String REMOVED_NODE_WARNING =
       "this status is outdated, because it comes from a removed node: connect to a member";
@@ -309,6 +316,13 @@ public record ClusterStatus(
 
   /** Returns whether every shard serves and accepts new data. */
   public boolean isHealthy() {
-    return isServing() && listFullShards().isEmpty() && !recovery.isSalvaged();
+    return isServing()
+        && listFullShards().isEmpty()
+        && !recovery.isSalvaged()
+        && !hasUnacceptedLoss();
+  }
+
+  public boolean hasUnacceptedLoss() {
+    return Boolean.parseBoolean(settings.get(LOSS_KEY));
   }
 }

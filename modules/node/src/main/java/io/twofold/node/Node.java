@@ -448,7 +448,7 @@ public final class Node implements AutoCloseable {
                 loop,
                 new ClusterRetentionPolicy(topology, CoordinatorSettings.OUTCOME_RETENTION),
                 new ClusterRetentionPolicy(topology, CoordinatorSettings.FEED_RETENTION),
-                coordinator -> topology.findSalvageError().ifPresent(coordinator::refuseClients)));
+                coordinator -> coordinator.refuseClients(topology::findLossError)));
         services.add(documentServices.forCoordinatorShard());
       }
     }
@@ -491,7 +491,7 @@ public final class Node implements AutoCloseable {
   }
 
   private CompletableFuture<Reply> serveSnapshotOrFeed(Request request, byte[] encodedRequest) {
-    Optional<TransactionError> refusal = topology.findSalvageError();
+    Optional<TransactionError> refusal = topology.findLossError();
     if (refusal.isPresent()) {
       return CompletableFuture.completedFuture(Reply.ofError(null, Status.RETRY, refusal.get()));
     }

@@ -89,6 +89,9 @@ public interface RaftGroup {
 
   RaftStatus getStatus();
 
+  /** Returns the highest known incarnation of a node's replica (R22), or 0. */
+  long getIncarnation(int nodeId);
+
   /** Stops the replica. No callback follows, other than the loss of leadership. */
   void close();
 }

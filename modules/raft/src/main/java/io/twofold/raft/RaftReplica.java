@@ -252,6 +252,11 @@ public final class RaftReplica implements RaftGroup {
   }
 
   @Override
+  public long getIncarnation(int nodeId) {
+    return state.getIncarnations().get(nodeId);
+  }
+
+  @Override
   public RaftStatus getStatus() {
     return new RaftStatus(
         state.getTerm(),

@@ -106,6 +106,11 @@ final class LeaderStore implements ReplicatedStore {
   }
 
   @Override
+  public long getIncarnation(int nodeId) {
+    return raft.getIncarnation(nodeId);
+  }
+
+  @Override
   public long getAppliedIndex() {
     return raft.getStatus().appliedIndex();
   }

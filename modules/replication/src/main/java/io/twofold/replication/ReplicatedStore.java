@@ -33,6 +33,14 @@ public interface ReplicatedStore {
   long getAppliedIndex();
 
   /**
+   * Returns the incarnation of a node's replica, or 0 if it is unknown. It changes with each start
+   * at which no sync marker proves the disk to be current (R22).
+   */
+  default long getIncarnation(int nodeId) {
+    return 0;
+  }
+
+  /**
    * Returns what this shard's later writes rest on, and under its own code the position that it has
    * committed. What the caller records there is durable no later than any following write (R39).
    */

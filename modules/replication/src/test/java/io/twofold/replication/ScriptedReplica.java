@@ -331,6 +331,11 @@ final class ScriptedReplica implements RaftGroup {
   public void updatePlacement(KnownPlacement placement) {}
 
   @Override
+  public long getIncarnation(int nodeId) {
+    throw new AssertionError("the state machine does not ask for an incarnation");
+  }
+
+  @Override
   public RaftStatus getStatus() {
     throw new AssertionError("the state machine does not ask for the status");
   }

@@ -3,6 +3,7 @@ package io.twofold.s3;
 import com.google.common.io.ByteStreams;
 import io.twofold.archive.store.ArchiveUrl;
 import io.twofold.archive.store.ObjectStore;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -29,9 +30,11 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** An object store under a prefix of an S3 bucket. */
 public final class S3ObjectStore implements ObjectStore {
@@ -61,20 +64,9 @@ public final class S3ObjectStore implements ObjectStore {
     RequestBody body =
         RequestBody.fromContentProvider(
             () -> openContent(content, byteCount, streams), byteCount, "application/octet-stream");
-    Duration timeout = SOCKET_TIMEOUT.plusSeconds(byteCount / MIN_UPLOAD_BYTES_PER_SECOND);
+    PutObjectRequest request = createPutRequest(name, byteCount, content).build();
     try {
-      callService(
-          "write",
-          name,
-          client ->
-              client.putObject(
-                  request ->
-                      request
-                          .bucket(url.bucket())
-                          .key(url.prefix() + name)
-                          .overrideConfiguration(
-                              override -> override.apiCallAttemptTimeout(timeout)),
-                  body));
+      callService("write", name, client -> client.putObject(request, body));
     } finally {
       for (InputStream stream : streams) {
         stream.close();
@@ -84,14 +76,16 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public boolean putObjectIfAbsent(String name, byte[] bytes) throws IOException {
+    PutObjectRequest request =
+        createPutRequest(name, bytes.length, () -> new ByteArrayInputStream(bytes))
+            .ifNoneMatch("*")
+            .build();
     return callService(
         "write",
         name,
         client -> {
           try {
-            client.putObject(
-                request -> request.bucket(url.bucket()).key(url.prefix() + name).ifNoneMatch("*"),
-                RequestBody.fromBytes(bytes));
+            client.putObject(request, RequestBody.fromBytes(bytes));
             return true;
           } catch (S3Exception e) {
             if (e.statusCode() == PRECONDITION_FAILED) {
@@ -104,11 +98,19 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public InputStream openObject(String name) throws IOException {
-    return callService(
-        "read",
-        name,
-        client ->
-            client.getObject(request -> request.bucket(url.bucket()).key(url.prefix() + name)));
+    return new ResumingDownload(
+        url + "/" + name,
+        offset ->
+            callService(
+                "read",
+                name,
+                client ->
+                    client.getObject(
+                        request ->
+                            request
+                                .bucket(url.bucket())
+                                .key(url.prefix() + name)
+                                .range(offset == 0 ? null : "bytes=" + offset + "-"))));
   }
 
   @Override
@@ -164,6 +166,21 @@ public final class S3ObjectStore implements ObjectStore {
   @Override
   public synchronized void close() {
     connection.client.close();
+  }
+
+  /** A bucket with an Object Lock retention refuses an upload without {@code Content-MD5}. */
+  private PutObjectRequest.Builder createPutRequest(
+      String name, long byteCount, ObjectStore.Content content) throws IOException {
+    String digest;
+    try (InputStream input = content.openStream()) {
+      digest = Md5Utils.md5AsBase64(ByteStreams.limit(input, byteCount));
+    }
+    Duration timeout = SOCKET_TIMEOUT.plusSeconds(byteCount / MIN_UPLOAD_BYTES_PER_SECOND);
+    return PutObjectRequest.builder()
+        .bucket(url.bucket())
+        .key(url.prefix() + name)
+        .contentMD5(digest)
+        .overrideConfiguration(override -> override.apiCallAttemptTimeout(timeout));
   }
 
   /** Reports only the code of a service's error, since its message may quote the request's keys. */

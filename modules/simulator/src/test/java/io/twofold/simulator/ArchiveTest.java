@@ -16,6 +16,7 @@ import io.twofold.model.ArchiveStatus;
 import io.twofold.model.ArchiveStatus.State;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
+import io.twofold.model.ClusterStatus;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
@@ -24,13 +25,16 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
+import io.twofold.model.Status;
 import io.twofold.model.Value;
+import io.twofold.raft.LogPosition;
 import io.twofold.replication.Endpoint;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Interceptor;
+import io.twofold.simulation.SimulatedNode;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.simulator.SimulatedObjectStore.Condition;
 import io.twofold.snapshot.cut.ShardRequest;
@@ -40,6 +44,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -417,6 +423,122 @@ class ArchiveTest {
         .hasMessageContaining("another location");
   }
 
+  /** B10. */
+  @Test
+  void rebootedClusterWithADivergedArchiveServesNothingUntilTheLossIsAccepted() {
+    rollBackArchivedCluster();
+    store.setCondition(Condition.HEALTHY);
+    world.runFor(5_000);
+    cluster.hosts().getFirst().machine().restart(CrashMode.PROCESS_KILL);
+    world.runFor(3_000);
+
+    assertThat(readRow().error().message()).isEqualTo(ClusterStatus.LOSS_WARNING);
+    assertThat(submit(new Request.OpenSnapshot(1_000)).status()).isEqualTo(Status.RETRY);
+    assertThat(
+            cluster
+                .waitFor("the status", cluster.callGateway(ClusterService::getStatus))
+                .isHealthy())
+        .isFalse();
+    stopArchive();
+    assertThat(readRow().isCommitted()).isTrue();
+    assertThat(getStatus().state()).isEqualTo(State.DIVERGED);
+  }
+
+  /** B10. The last point is replaced by one that a copy of the cluster could have written. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void clusterThatWasNotRebootedServesAfterItsArchiveHasDiverged(int count) {
+    nodeCount = count;
+    startArchive("14d");
+    RestorePoint last = trial.awaitNextPoint();
+    RestorePoint.ShardState state = last.shards().getFirst();
+    ChainEnd end = new ChainEnd(state.end().chainId(), new LogPosition(1, 1_000_000), 0, 0);
+    trial.readArchive(
+        archive ->
+            archive.putPoint(
+                new RestorePoint(
+                    last.number() + 1,
+                    last.timeMs() + 1,
+                    last.epochId(),
+                    last.catalogName(),
+                    last.foundingCounts(),
+                    List.of(state.withEnd(end)),
+                    last.runStartNumber())));
+    cluster.hosts().forEach(host -> host.machine().restart(CrashMode.PROCESS_KILL));
+    world.runFor(5_000);
+
+    assertThat(getStatus().state()).isEqualTo(State.DIVERGED);
+    commitDocuments("later", 1);
+  }
+
+  /** B6. */
+  @Test
+  void backlogIsDroppedBeforeTheDiskIsFull() {
+    nodeCount = 1;
+    startArchive("14d", "log_retention_size", "64KiB", "disk_reserve", "512KiB");
+    trial.awaitNextPoint();
+    finishWorkload();
+    store.setCondition(Condition.UNREACHABLE);
+    cluster.hosts().getFirst().machine().disk().setCapacityBytes(3 << 20);
+    commitDocuments("backlog", 6_000);
+
+    assertThat(world.getCounter("twofold.storage.disk.full")).isZero();
+  }
+
+  /** B4. With {@code lostMs} 0 the store keeps the latest point, and loses only later segments. */
+  @ParameterizedTest
+  @CsvSource({"3000,false", "0,true"})
+  void storeThatHasLostItsLatestWritesGetsThemAgain(int lostMs, boolean refusesPoints) {
+    startArchive("14d", "archive_base_interval", "1h");
+    trial.awaitNextPoint();
+    trial.awaitNextPoint();
+    Map<String, byte[]> standby = Map.copyOf(store.getObjects());
+    store.failWrites(name -> refusesPoints && name.contains("/points/"));
+    world.runFor(lostMs + 1_000);
+    store.getObjects().keySet().retainAll(standby.keySet());
+    store.failWrites(_ -> false);
+
+    trial.checkArchive();
+  }
+
+  /** R40. The images predate either a recovery, or the resumption of their stopped archive. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveryOfOldImagesIsRefusedByTheArchive(boolean isStopped) {
+    startArchive("14d");
+    trial.awaitNextPoint();
+    finishWorkload();
+    if (isStopped) {
+      stopArchive();
+    }
+    List<Host> survivors = cluster.hosts().subList(0, 2);
+    Host lost = cluster.hosts().getLast();
+    ClusterChange recovery = new ClusterChange.Recover(List.of(lost.toString()), false);
+    Supplier<CompletableFuture<?>> recover =
+        () -> survivors.getFirst().node().cluster().changeCluster(recovery);
+    cluster.hosts().forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
+    List<Host.Image> images = survivors.stream().map(Host::takeImage).toList();
+    (isStopped ? cluster.hosts() : survivors).forEach(host -> host.machine().start());
+    world.runFor(5_000);
+    if (isStopped) {
+      callStart(ArchiveTrial.URL, null);
+    } else {
+      cluster.waitFor("the first recovery", recover.get());
+    }
+    world.runFor(5_000);
+    trial.awaitNextPoint();
+    cluster.hosts().stream()
+        .map(Host::machine)
+        .filter(SimulatedNode::isRunning)
+        .forEach(machine -> machine.crash(CrashMode.POWER_LOSS));
+    survivors.forEach(host -> host.restoreImage(images.get(host.id())));
+    survivors.forEach(host -> host.machine().start());
+    world.runFor(5_000);
+
+    assertThatThrownBy(() -> cluster.waitFor("the recovery", recover.get()))
+        .hasMessageContaining("the archive has recorded");
+  }
+
   /** B7. */
   @Test
   void fullStoreIsPruned() {
@@ -650,14 +772,22 @@ class ArchiveTest {
   }
 
   @Test
-  void emptiedLocationGetsNoPointUntilTheNextStart() {
+  void unmountedLocationGetsNoPointAndNoNewArchive() {
     startArchive("14d");
     trial.awaitNextPoint();
+    Map<String, byte[]> objects = Map.copyOf(store.getObjects());
     store.getObjects().clear();
     world.runFor(6_000);
 
     assertThat(getStatus().state()).isEqualTo(State.BEHIND);
     assertThat(getStatus().problem()).contains("holds no archive");
+    assertThatThrownBy(() -> callStart(ArchiveTrial.URL, "14d"))
+        .hasMessageContaining("not mounted");
+    stopArchive();
+    assertThatThrownBy(() -> callStart(ArchiveTrial.URL, "14d"))
+        .hasMessageContaining("not mounted");
+    assertThat(store.getObjects()).isEmpty();
+    store.getObjects().putAll(objects);
     trial.callArchive(archive -> archive.startArchive(ArchiveTrial.URL, null, null));
     trial.checkArchive();
   }
@@ -770,6 +900,17 @@ class ArchiveTest {
 
   private void setWallClockOffsetMs(long offsetMs) {
     cluster.hosts().forEach(host -> host.machine().setWallClockOffsetMs(offsetMs));
+  }
+
+  private Reply readRow() {
+    return submit(
+        new Request.OneShot(
+            null, List.of(new Operation.RowGet("transfers", Map.of("id", Value.of(-1)), false))));
+  }
+
+  private Reply submit(Request request) {
+    return cluster.waitFor(
+        "a reply", cluster.hosts().getFirst().node().transactions().submit(request));
   }
 
   private void callStart(String url, String retention) {

@@ -224,6 +224,11 @@ public final class StatusBuilder {
         && leaders.getLiveLeaderNodeId(shard) == ShardRouter.NO_LEADER) {
       warnings.addFirst(ClusterStatus.REMOVED_NODE_WARNING);
     }
+    if (shard.equals(ShardId.METADATA)
+        && Boolean.parseBoolean(
+            metadata.state().settings().overrides().get(ClusterStatus.LOSS_KEY))) {
+      warnings.addFirst(ClusterStatus.LOSS_WARNING);
+    }
     boolean isStalled = leaders.isStalled(shard);
     if (isStalled) {
       warnings.addFirst(

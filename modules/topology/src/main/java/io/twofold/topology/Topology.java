@@ -195,6 +195,16 @@ public final class Topology {
   }
 
   /**
+   * Returns why the cluster answers no transaction, if it is known to lack commits. Thread-safe.
+   */
+  public Optional<TransactionError> findLossError() {
+    String value = getMetadata().state().settings().overrides().get(ClusterStatus.LOSS_KEY);
+    return Boolean.parseBoolean(value)
+        ? Optional.of(new TransactionError(ErrorCode.UNAVAILABLE, ClusterStatus.LOSS_WARNING))
+        : findSalvageError();
+  }
+
+  /**
    * Returns whether {@link #getMetadata} is no older than any version from before the node's start.
    */
   public boolean isMetadataCurrent() {

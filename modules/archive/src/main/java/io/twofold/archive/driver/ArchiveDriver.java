@@ -16,7 +16,9 @@ import io.twofold.model.TwofoldException;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
+import io.twofold.topology.Topology;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -205,6 +207,9 @@ public final class ArchiveDriver {
             .whenComplete(
                 (point, failure) -> {
                   pointProblem = failure == null ? null : BlockingTask.describeFailure(failure);
+                  if (writer != null && failure != null) {
+                    writer.onRoundFailed();
+                  }
                   if (writer != null && writer.hasDiverged()) {
                     recordDivergence();
                   }
@@ -223,14 +228,21 @@ public final class ArchiveDriver {
   /** The metadata remembers it, since the shards will discard the entries that show it. */
   private void recordDivergence() {
     LOG.error("The archive at {} has ended: {}", target.url(), DIVERGENCE_PROBLEM);
+    Topology topology = context.topology();
+    List<Integer> nodeIds =
+        topology.getMetadata().getReplicas(ShardId.METADATA).stream()
+            .filter(topology.getHealth()::isReachable)
+            .toList();
     var _ =
-        context
-            .topology()
-            .updateMetadata(
-                metadata ->
-                    target.equals(ArchiveConfig.findRunningTarget(metadata))
-                        ? ArchiveConfig.endArchive(metadata, ArchiveConfig.Mode.DIVERGED)
-                        : metadata);
+        ledger
+            .hasCurrentReplica(target, nodeIds)
+            .thenCompose(
+                isCurrent ->
+                    topology.updateMetadata(
+                        metadata ->
+                            target.equals(ArchiveConfig.findRunningTarget(metadata))
+                                ? ArchiveConfig.recordDivergence(metadata, !isCurrent)
+                                : metadata));
   }
 
   /** Reads the header in every round, so that an emptied or unmounted location gets no point. */
@@ -243,12 +255,13 @@ public final class ArchiveDriver {
     PointWriter current = writer;
     if (current != null && current.isActive()) {
       return context
-          .submitTask(() -> context.connection().reopenArchive(target))
+          .submitTask(target.url(), () -> context.connection().reopenArchive(target))
           .thenApply(_ -> current);
     }
     Set<ShardId> shards = context.topology().getMetadata().placement().keySet();
     return context
         .submitTask(
+            target.url(),
             () -> PointWriter.StoredState.read(context.connection().reopenArchive(target), shards))
         .thenCompose(
             stored ->
@@ -299,6 +312,7 @@ public final class ArchiveDriver {
     var _ =
         context
             .submitTask(
+                target.url(),
                 () -> {
                   Archive archive = context.connection().getArchive(target);
                   try {

@@ -3,6 +3,7 @@ package io.twofold.archive.driver;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.archive.ArchiveConnection;
 import io.twofold.archive.BlockingTask;
+import io.twofold.archive.LocationWorkers;
 import io.twofold.archive.PolledJob;
 import io.twofold.archive.upload.UploadRequest;
 import io.twofold.model.TwofoldException;
@@ -14,7 +15,6 @@ import io.twofold.snapshot.cut.ViewClient;
 import io.twofold.topology.NodeConfig;
 import io.twofold.topology.Topology;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -22,7 +22,7 @@ import java.util.function.Supplier;
  * What a node gives to its {@link ArchiveDriver}s.
  *
  * @param cutTaker takes a cut without views
- * @param worker has a thread for the points and one for retention
+ * @param workers each has a thread for the points and one for retention
  */
 public record DriverContext(
     EventLoop loop,
@@ -31,14 +31,14 @@ public record DriverContext(
     ViewClient client,
     Supplier<CompletableFuture<LogCut>> cutTaker,
     ArchiveConnection connection,
-    Executor worker,
+    LocationWorkers workers,
     MeterRegistry meters) {
 
   /** Exceeds {@link PolledJob#POLL_TIMEOUT_MS} by a slow round trip. */
   private static final int RESEND_DELAY_MS = PolledJob.POLL_TIMEOUT_MS + 200;
 
-  <T> CompletableFuture<T> submitTask(BlockingTask<T> task) {
-    return BlockingTask.submit(worker, loop, task);
+  public <T> CompletableFuture<T> submitTask(String url, BlockingTask<T> task) {
+    return BlockingTask.submit(workers.getWorker(url), loop, task);
   }
 
   /** Polls a node for the result of an upload while {@code continues}. A failure names the node. */

@@ -7,7 +7,10 @@ import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Records each point in the metadata shard before it is published, so that a cluster can tell an
@@ -23,16 +26,21 @@ public record PointLedger(ReplicatedStore store, EventLoop loop) {
    *
    * @param lastNumber this cluster has published no point with a higher number
    * @param publishedTimeMs the time of the point before that one, or 0
+   * @param incarnations those of the metadata shard's replicas, which had confirmed the archive
    */
-  record Entry(long lastNumber, long publishedTimeMs) {
-    static final Entry NONE = new Entry(0, 0);
+  record Entry(long lastNumber, long publishedTimeMs, List<Long> incarnations) {
+    static final Entry NONE = new Entry(0, 0, List.of());
 
     static Entry decode(ByteReader reader) {
-      return new Entry(reader.readVarint(), reader.readVarint());
+      return new Entry(
+          reader.readVarint(), reader.readVarint(), reader.readList(ByteReader::readLong));
     }
 
     void encode(ByteWriter writer) {
-      writer.writeVarint(lastNumber).writeVarint(publishedTimeMs);
+      writer
+          .writeVarint(lastNumber)
+          .writeVarint(publishedTimeMs)
+          .writeList(incarnations, (number, output) -> output.writeLong(number));
     }
   }
 
@@ -53,18 +61,35 @@ public record PointLedger(ReplicatedStore store, EventLoop loop) {
     return result;
   }
 
-  CompletableFuture<?> writeEntry(ArchiveTarget target, Entry entry) {
+  CompletableFuture<?> writeEntry(
+      ArchiveTarget target, long number, long publishedTimeMs, List<Integer> replicaNodeIds) {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
-    ByteWriter value = new ByteWriter();
-    entry.encode(value);
     store
         .loop()
         .execute(
             () -> {
+              ByteWriter value = new ByteWriter();
+              new Entry(number, publishedTimeMs, listIncarnations(replicaNodeIds)).encode(value);
               store.put(encodeKey(target), value.toByteArray());
               store.whenDurable(() -> loop.execute(() -> result.complete(true)));
             });
     return result;
+  }
+
+  /**
+   * Returns whether one of {@code replicaNodeIds} has provably kept its disk since the last
+   * recorded point. Then the cluster has lost nothing, and a divergence comes from a copy (B10).
+   */
+  CompletableFuture<Boolean> hasCurrentReplica(ArchiveTarget target, List<Integer> replicaNodeIds) {
+    return readEntry(target)
+        .thenApplyAsync(
+            entry -> !Collections.disjoint(entry.incarnations, listIncarnations(replicaNodeIds)),
+            store.loop())
+        .thenApplyAsync(Function.identity(), loop);
+  }
+
+  private List<Long> listIncarnations(List<Integer> nodeIds) {
+    return nodeIds.stream().map(store::getIncarnation).filter(number -> number != 0).toList();
   }
 
   private static byte[] encodeKey(ArchiveTarget target) {

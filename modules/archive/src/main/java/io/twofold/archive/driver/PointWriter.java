@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes consecutive points, from what it has read in the store until another writer takes a
- * number. A deposed leader may run one too, so it overwrites nothing.
+ * number, or the store loses objects. A deposed leader may run one too, so it overwrites nothing.
  */
 final class PointWriter {
   /** Leaves a chain's id the digits for a random number, which tells concurrent writers apart. */
@@ -95,6 +95,11 @@ final class PointWriter {
 
   private long maxChainId;
   private boolean isConfirmed;
+  private long failedRoundCount;
+
+  /** {@link #countFailures} before the last check of the segments. */
+  private long checkedFailureCount;
+
   private @Nullable RestorePoint published;
   private boolean isActive = true;
 
@@ -140,6 +145,10 @@ final class PointWriter {
 
   long getCutAtMs() {
     return cutAtMs;
+  }
+
+  void onRoundFailed() {
+    failedRoundCount++;
   }
 
   void close() {
@@ -274,16 +283,26 @@ final class PointWriter {
     long runStartNumber = chooseRunStart(latest, isStepBack ? number : 1);
     long timeMs = isStepBack && runStartNumber == 0 ? latestTimeMs + 1 : cutTimeMs;
     RestorePoint previous = published;
+    long failureCount = countFailures();
+    boolean checksSegments = failureCount != checkedFailureCount;
     CompletableFuture<?> recorded =
         runStartNumber == 0
             ? CompletableFuture.allOf()
-            : ledger.writeEntry(target, new PointLedger.Entry(number, latestTimeMs));
+            : ledger.writeEntry(
+                target,
+                number,
+                latestTimeMs,
+                context.topology().getMetadata().getReplicas(ShardId.METADATA));
     return recorded
         .thenCompose(
             _ ->
                 context.submitTask(
+                    target.url(),
                     () -> {
                       Archive archive = context.connection().getArchive(target);
+                      if (!new PointCheck(archive, latest).hasObjects(states, checksSegments)) {
+                        return Optional.<RestorePoint>empty();
+                      }
                       RestorePoint point =
                           new RestorePoint(
                               number,
@@ -300,10 +319,16 @@ final class PointWriter {
         .thenApply(
             point -> {
               lastNumber = number;
+              checkedFailureCount = failureCount;
               published = point.orElse(null);
               isActive &= point.isPresent();
               return point;
             });
+  }
+
+  private long countFailures() {
+    return failedRoundCount
+        + shards.values().stream().mapToLong(shard -> shard.chain.getFailureCount()).sum();
   }
 
   /** Returns the {@link RestorePoint#runStartNumber} of the point after {@code latest}. */
@@ -374,8 +399,7 @@ final class PointWriter {
     return base != null && end != null && base.chainId() == end.chainId();
   }
 
-  private static Optional<RestorePoint.ShardState> findState(
-      @Nullable RestorePoint point, ShardId shard) {
+  static Optional<RestorePoint.ShardState> findState(@Nullable RestorePoint point, ShardId shard) {
     return point == null
         ? Optional.empty()
         : point.shards().stream().filter(state -> state.shard().equals(shard)).findAny();

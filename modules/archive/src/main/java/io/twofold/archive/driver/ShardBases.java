@@ -107,6 +107,7 @@ final class ShardBases {
             .thenCompose(
                 _ ->
                     context.submitTask(
+                        target.url(),
                         () ->
                             Newest.read(
                                 context.connection().getArchive(target).getShard(shard), number)))

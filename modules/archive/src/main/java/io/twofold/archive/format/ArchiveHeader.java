@@ -31,7 +31,7 @@ public record ArchiveHeader(String historyId, String archiveId) implements Messa
     return ObjectCodec.readObject(store, OBJECT_NAME, ArchiveHeader::decode);
   }
 
-  static @Nullable ArchiveHeader find(ObjectStore store) throws IOException {
+  public static @Nullable ArchiveHeader find(ObjectStore store) throws IOException {
     try {
       return ObjectCodec.decodeObject(
           OBJECT_NAME, store.openObject(OBJECT_NAME), ArchiveHeader::decode);

@@ -8,10 +8,13 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * One pass over a range of a chain. See {@link ShardArchive#readLog}.
@@ -69,7 +72,7 @@ final class LogReader {
   }
 
   /** Reads segments only where several have the same last index. */
-  private Deque<NumberedObjects.Item> chooseSegments() throws IOException {
+  Deque<NumberedObjects.Item> chooseSegments() throws IOException {
     NavigableMap<Long, List<NumberedObjects.Item>> itemsByLastIndex = new TreeMap<>();
     if (position.index() < end.getIndex()) {
       chain.visitFrom(
@@ -81,6 +84,7 @@ final class LogReader {
             return item.number() <= end.getIndex();
           });
     }
+    removeDeadEnds(itemsByLastIndex);
     Deque<NumberedObjects.Item> chosen = new ArrayDeque<>();
     for (long index = end.getIndex();
         index > position.index();
@@ -100,6 +104,21 @@ final class LogReader {
                       : readSegment(chosen.getFirst()).previousDigest()));
     }
     return chosen;
+  }
+
+  /** Drops each segment that follows a gap, if another one with its last index does not. */
+  private void removeDeadEnds(NavigableMap<Long, List<NumberedObjects.Item>> itemsByLastIndex) {
+    Set<Long> reachedIndexes = new HashSet<>();
+    Predicate<NumberedObjects.Item> isReached =
+        item ->
+            item.secondNumber() <= position.index() || reachedIndexes.contains(item.secondNumber());
+    itemsByLastIndex.forEach(
+        (index, items) -> {
+          if (items.stream().anyMatch(isReached)) {
+            items.removeIf(isReached.negate());
+            reachedIndexes.add(index);
+          }
+        });
   }
 
   private NumberedObjects.Item chooseByDigest(List<NumberedObjects.Item> items, long expectedDigest)

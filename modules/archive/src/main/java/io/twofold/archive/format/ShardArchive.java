@@ -131,6 +131,11 @@ public final class ShardArchive {
     new LogReader(store, getChain(end.chainId()), start, end, handler).readCommands();
   }
 
+  /** Throws if a segment after {@code start} up to {@code end} is missing. It mostly only lists. */
+  public void requireSegments(LogPosition start, ChainEnd end) throws IOException {
+    new LogReader(store, getChain(end.chainId()), start, end, (_, _) -> {}).chooseSegments();
+  }
+
   /** Deletes what no point with {@code first} or a later state needs, the parts last (B7). */
   public void deleteObjectsBefore(RestorePoint.ShardState first) throws IOException {
     Base base = readBase(first.baseNumber());

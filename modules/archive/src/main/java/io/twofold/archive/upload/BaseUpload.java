@@ -138,7 +138,13 @@ final class BaseUpload {
       throw new IOException("it is short of disk space");
     }
     if (isComplete) {
-      archive.putBase(new Base(summary, List.copyOf(storedFiles.values())));
+      Base base = new Base(summary, List.copyOf(storedFiles.values()));
+      Set<String> keys = Set.copyOf(archive.listPartKeys(summary.number()));
+      if (base.listParts().stream()
+          .anyMatch(part -> part.baseNumber() == summary.number() && !keys.contains(part.key()))) {
+        throw new IOException("the store has lost a part of base " + summary.number());
+      }
+      archive.putBase(base);
     }
   }
 

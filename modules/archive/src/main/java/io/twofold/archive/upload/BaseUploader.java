@@ -11,6 +11,7 @@ import io.twofold.storage.Database;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 
 /** Uploads checkpoints of one replica as bases, one at a time. It needs no leadership. */
@@ -37,20 +38,28 @@ final class BaseUploader {
   }
 
   CompletableFuture<Optional<Message>> pollUpload(UploadRequest.ForBase request) {
-    return job.pollResult(List.of(request.target(), request.number()), () -> startUpload(request));
+    return job.pollResult(
+        request.target().url(),
+        List.of(request.target(), request.number()),
+        () -> startUpload(request));
   }
 
   private CompletableFuture<Message> startUpload(UploadRequest.ForBase request) {
     CompletableFuture<Database> checkpointed = new CompletableFuture<>();
-    node.basePermits.acquirePermit(
+    BasePermits permits = node.getBasePermits(request.target());
+    Executor worker = node.baseWorkers.getWorker(request.target().url());
+    permits.acquirePermit(
         loop,
         () ->
             pollCheckpoint(
                 request.minIndex(), loop.nowMs() + CHECKPOINT_TIMEOUT_MS, false, checkpointed));
     return checkpointed
-        .thenCompose(database -> submitTask(() -> BaseUpload.open(node, request, loop, database)))
-        .thenCompose(this::transferFiles)
-        .whenComplete((_, _) -> node.basePermits.releasePermit());
+        .thenCompose(
+            database ->
+                BlockingTask.submit(
+                    worker, loop, () -> BaseUpload.open(node, request, loop, database)))
+        .thenCompose(upload -> transferFiles(upload, worker))
+        .whenComplete((_, _) -> permits.releasePermit());
   }
 
   private void pollCheckpoint(
@@ -71,11 +80,11 @@ final class BaseUploader {
     }
   }
 
-  private CompletableFuture<Message> transferFiles(BaseUpload upload) {
+  private CompletableFuture<Message> transferFiles(BaseUpload upload, Executor worker) {
     Cancellable spaceWatch = watchSpace(upload);
     CompletableFuture<?> transfers =
         CompletableFuture.allOf(
-            Stream.generate(() -> submitTask(upload::putRemainingFiles))
+            Stream.generate(() -> BlockingTask.submit(worker, loop, upload::putRemainingFiles))
                 .limit(NodeUploader.BASE_THREAD_COUNT)
                 .toArray(CompletableFuture<?>[]::new));
     return transfers
@@ -83,7 +92,9 @@ final class BaseUploader {
         .handle((_, failure) -> failure == null)
         .thenCompose(
             isComplete ->
-                submitTask(
+                BlockingTask.submit(
+                    worker,
+                    loop,
                     () -> {
                       upload.finish(isComplete);
                       return NO_BYTES;
@@ -104,9 +115,5 @@ final class BaseUploader {
             var _ = BlockingTask.submit(node.cleanupWorker, loop, upload::abandonFiles);
           }
         });
-  }
-
-  private <T> CompletableFuture<T> submitTask(BlockingTask<T> task) {
-    return BlockingTask.submit(node.baseWorker, loop, task);
   }
 }

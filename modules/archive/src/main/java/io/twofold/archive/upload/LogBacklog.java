@@ -21,10 +21,21 @@ final class LogBacklog {
   /** The heap of a retained entry in the log's index, whose arrays may be half empty. */
   private static final int HEAP_BYTES_PER_ENTRY = 24;
 
+  /** A current archive releases entries within this time. */
+  private static final int MAX_CURRENT_DELAY_MS = 5_000;
+
+  /** The archived index at which a replica's log has been held back since {@code sinceMs}. */
+  private record Stall(long archivedIndex, long sinceMs) {}
+
   private final Supplier<ClusterMetadata> metadata;
   private final LongSupplier logBytes;
   private final long maxLogBytes;
   private final long maxEntryCount;
+
+  /** The headroom at which a node shrinks its log, one {@code disk_reserve} before it is full. */
+  private final long minHeadroomBytes;
+
+  private final Map<ShardId, Stall> stallsByShard = new ConcurrentHashMap<>();
   private final Map<ShardId, Long> entryCountsByShard = new ConcurrentHashMap<>();
   private volatile ArchivedIndexes archivedIndexes = new ArchivedIndexes(Map.of());
 
@@ -37,6 +48,7 @@ final class LogBacklog {
     this.logBytes = logBytes;
     this.maxLogBytes =
         settings.get(LogSettings.RETENTION_SIZE) + settings.get(ArchiveSettings.BACKLOG_LIMIT);
+    this.minHeadroomBytes = settings.get(LogSettings.DISK_RESERVE) * 3 / 2;
     this.maxEntryCount = heapBytes / HEAP_BYTES_PER_ENTRY;
   }
 
@@ -62,9 +74,25 @@ final class LogBacklog {
             ? Math.max(0, replica.getCheckpointIndex() - archivedIndex)
             : 0;
     entryCountsByShard.put(replica.getShard(), entryCount);
-    return continuesChain && (entryCount == 0 || (isWithinLimits() && log.tryExtendRetention()))
+    return continuesChain
+            && (entryCount == 0
+                || (isWithinLimits()
+                    && hasDiskSpace(replica, archivedIndex)
+                    && log.tryExtendRetention()))
         ? archivedIndex
         : Long.MAX_VALUE;
+  }
+
+  /** A node that is short of space keeps the log only for an archive that is making progress. */
+  private boolean hasDiskSpace(LocalReplica replica, long archivedIndex) {
+    long nowMs = replica.getLoop().nowMs();
+    Stall stall =
+        stallsByShard.merge(
+            replica.getShard(),
+            new Stall(archivedIndex, nowMs),
+            (known, added) -> known.archivedIndex == added.archivedIndex ? known : added);
+    return replica.getLog().getHeadroomBytes() >= minHeadroomBytes
+        || nowMs - stall.sinceMs <= MAX_CURRENT_DELAY_MS;
   }
 
   private boolean isWithinLimits() {

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.twofold.archive.ArchiveConfig;
 import io.twofold.archive.ArchiveConnection;
 import io.twofold.archive.ArchiveTarget;
+import io.twofold.archive.LocationWorkers;
 import io.twofold.model.ShardId;
 import io.twofold.model.TwofoldException;
 import io.twofold.raft.log.LogSettings;
@@ -36,8 +37,8 @@ public final class NodeUploader {
   static final int BASE_THREAD_COUNT = 4;
 
   final ArchiveConnection connection;
-  final Executor segmentWorker;
-  final Executor baseWorker;
+  final LocationWorkers segmentWorkers;
+  final LocationWorkers baseWorkers;
 
   /** Never calls the store, so it cannot hang. */
   final Executor cleanupWorker;
@@ -49,7 +50,8 @@ public final class NodeUploader {
 
   final int maxSegmentBytes;
 
-  final BasePermits basePermits = new BasePermits();
+  /** By location, since the uploads to one that hangs keep their permits. */
+  private final Map<String, BasePermits> basePermitsByUrl = new ConcurrentHashMap<>();
 
   final Counter segmentByteCounter;
   final Counter baseByteCounter;
@@ -82,10 +84,12 @@ public final class NodeUploader {
     this.loop = runtime.loops().getFirst();
     this.metadata = metadata;
     this.connection = connection;
-    segmentWorker = runtime.createWorker("archive-segments", SEGMENT_THREAD_COUNT);
+    segmentWorkers =
+        new LocationWorkers(() -> runtime.createWorker("archive-segments", SEGMENT_THREAD_COUNT));
     cleanupWorker = runtime.createWorker("archive-cleanup", 1);
     diskReserveBytes = settings.get(LogSettings.DISK_RESERVE);
-    baseWorker = runtime.createWorker("archive-bases", BASE_THREAD_COUNT);
+    baseWorkers =
+        new LocationWorkers(() -> runtime.createWorker("archive-bases", BASE_THREAD_COUNT));
 
     segmentWindow = memory.getWindow(MemoryPool.ARCHIVE_SEGMENTS);
     maxSegmentBytes =
@@ -121,6 +125,11 @@ public final class NodeUploader {
   /** Thread-safe. */
   boolean isRunning(ArchiveTarget target) {
     return target.equals(ArchiveConfig.findRunningTarget(metadata.get()));
+  }
+
+  /** Thread-safe. */
+  BasePermits getBasePermits(ArchiveTarget target) {
+    return basePermitsByUrl.computeIfAbsent(target.url(), _ -> new BasePermits());
   }
 
   private void onRequest(ByteReader reader, Consumer<Message> responder) {

@@ -33,7 +33,15 @@ final class SegmentUploader {
   private final NodeUploader node;
   private final LocalReplica replica;
   private final GroupLog log;
-  private final ByteWindow.Share memory;
+
+  /**
+   * The reservations for {@link #memoryUrl}. An upload that hangs at a former location loses its
+   * own.
+   */
+  private ByteWindow.Share memory;
+
+  private String memoryUrl = "";
+  private boolean isStopped;
   private final PolledJob<Message> job;
   private Cancellable unpinTimer = () -> {};
 
@@ -43,13 +51,24 @@ final class SegmentUploader {
     this.log = replica.getLog();
     this.memory = node.segmentWindow.openShare(replica.getLoop(), Long.MAX_VALUE);
     this.job = new PolledJob<>(replica.getLoop());
-    replica.onStop(memory::close);
+    replica.onStop(
+        () -> {
+          isStopped = true;
+          memory.close();
+        });
     replica.onStop(() -> unpinTimer.cancel());
   }
 
   /** The key omits {@code maxIndex}, so that a slow upload still counts after the next cut. */
   CompletableFuture<Optional<Message>> pollUpload(UploadRequest.ForSegment request) {
-    return job.pollResult(List.of(request.target(), request.end()), () -> startUpload(request));
+    String url = request.target().url();
+    if (!url.equals(memoryUrl) && !isStopped) {
+      memoryUrl = url;
+      memory.close();
+      memory = node.segmentWindow.openShare(replica.getLoop(), Long.MAX_VALUE);
+    }
+    return job.pollResult(
+        url, List.of(request.target(), request.end()), () -> startUpload(request));
   }
 
   private CompletableFuture<Message> startUpload(UploadRequest.ForSegment request) {
@@ -73,17 +92,18 @@ final class SegmentUploader {
     }
     int byteCount = measureEntries(firstIndex, end.getIndex() + 1, maxIndex);
     CompletableFuture<List<LogEntry>> entries = new CompletableFuture<>();
-    memory.reserveBytes(byteCount, () -> log.read(firstIndex, byteCount, entries::complete));
+    ByteWindow.Share share = memory;
+    share.reserveBytes(byteCount, () -> log.read(firstIndex, byteCount, entries::complete));
     return entries
         .thenCompose(
             read ->
                 BlockingTask.submit(
-                    node.segmentWorker,
+                    node.segmentWorkers.getWorker(request.target().url()),
                     replica.getLoop(),
                     () -> putSegment(request, read, maxIndex)))
         .whenComplete(
             (result, _) -> {
-              memory.releaseBytes(byteCount);
+              share.releaseBytes(byteCount);
               if (result != null) {
                 pinUnarchivedEntries(result.end().getIndex());
               }

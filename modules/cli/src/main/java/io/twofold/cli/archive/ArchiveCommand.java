@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -56,16 +57,20 @@ public final class ArchiveCommand {
     ArchiveUrl url = ArchiveStores.parseLocation(location);
     try (TwofoldClient client = cluster.connect()) {
       Optional<LocalCluster> local = cluster.findLocalCluster();
-      if (url instanceof ArchiveUrl.S3 && local.isPresent() && !isRunningElsewhere(client, url)) {
-        ArchiveStores.copyEnvironmentBeside(local.get().getConfigFile());
-      }
+      Supplier<ArchiveStatus> start =
+          () -> client.await(client.getArchive().startArchive(url.toString(), retention, null));
       output.print(
           ArchiveJson.listFields(
-              client.await(client.getArchive().startArchive(url.toString(), retention, null))));
+              url instanceof ArchiveUrl.S3 && local.isPresent() && !isRunningElsewhere(client, url)
+                  ? ArchiveStores.startWithKeys(local.get().getConfigFile(), System.getenv(), start)
+                  : start.get()));
     }
   }
 
-  @Command(name = "stop", description = "Stop the archive. Its restore points remain.")
+  @Command(
+      name = "stop",
+      description =
+          "Stop the archive, or accept the loss that a diverged one shows. Its restore points remain.")
   void stopArchive(@Mixin ClusterOption cluster, @Mixin OutputOption output) {
     try (TwofoldClient client = cluster.connect()) {
       output.print(ArchiveJson.listFields(client.await(client.getArchive().stopArchive(null))));
@@ -128,7 +133,9 @@ public final class ArchiveCommand {
   /** The start would be refused, and must not replace the keys of the archive that runs. */
   private static boolean isRunningElsewhere(TwofoldClient client, ArchiveUrl url) {
     ArchiveStatus status = client.await(client.getArchive().getArchiveStatus());
-    return status.state() != ArchiveStatus.State.STOPPED && !url.toString().equals(status.url());
+    return status.state() != ArchiveStatus.State.STOPPED
+        && status.state() != ArchiveStatus.State.DIVERGED
+        && !url.toString().equals(status.url());
   }
 
   private static ArchiveVerification verifyWithoutCluster(ArchiveUrl url, boolean isDeep)

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -48,18 +49,35 @@ public record ArchiveStores(@Nullable Path configFile) implements ObjectStore.Fa
     };
   }
 
-  /** Gives the nodes of a local cluster the keys in this process's environment, if it has any. */
-  public static void copyEnvironmentBeside(Path localConfigFile) throws IOException {
-    Map<String, String> variables = new TreeMap<>(System.getenv());
+  /**
+   * Gives the nodes of a local cluster the keys among {@code environment}, if it has any, and calls
+   * {@code start}. If that throws, the nodes get their former keys back.
+   */
+  public static <T> T startWithKeys(
+      Path localConfigFile, Map<String, String> environment, Supplier<T> start) throws IOException {
+    Map<String, String> variables = new TreeMap<>(environment);
     variables.keySet().retainAll(S3Access.VARIABLE_NAMES);
-    if (variables.containsKey(S3Access.ACCESS_KEY_ID)) {
-      S3Access.parse(variables, "the environment");
-      SecretFiles.write(
-          localConfigFile.resolveSibling(FILE_NAME),
-          variables.entrySet().stream()
-              .map(variable -> variable + "\n")
-              .collect(Collectors.joining()),
-          SecretFiles.OWNER_ONLY);
+    if (!variables.containsKey(S3Access.ACCESS_KEY_ID)) {
+      return start.get();
+    }
+    S3Access.parse(variables, "the environment");
+    Path file = localConfigFile.resolveSibling(FILE_NAME);
+    String formerText = Files.exists(file) ? Files.readString(file) : null;
+    SecretFiles.write(
+        file,
+        variables.entrySet().stream()
+            .map(variable -> variable + "\n")
+            .collect(Collectors.joining()),
+        SecretFiles.OWNER_ONLY);
+    try {
+      return start.get();
+    } catch (RuntimeException e) {
+      if (formerText == null) {
+        Files.delete(file);
+      } else {
+        SecretFiles.write(file, formerText, SecretFiles.OWNER_ONLY);
+      }
+      throw e;
     }
   }
 

@@ -460,6 +460,7 @@ final class Routes {
                   isMember
                       && !status.isFromRemovedNode()
                       && !status.recovery().isSalvaged()
+                      && !status.hasUnacceptedLoss()
                       && status.shards().stream().anyMatch(shard -> shard.leader() != null);
               return Response.ofJson(
                   isReady ? 200 : 503, RecordJson.encode(Map.of("ready", isReady)));

@@ -16,8 +16,6 @@ public interface RecoverableReplicas {
   /** Reads a shard's fence from its external database, or is 0 for a built-in store. */
   CompletableFuture<Long> readDatabaseFence(ShardId shard);
 
-  /**
-   * Reads the positions of the archive's latest point, which are none without a running archive.
-   */
+  /** Reads the positions of the archive's latest point, which are none without an archive. */
   CompletableFuture<Dependencies> readArchivedPositions();
 }

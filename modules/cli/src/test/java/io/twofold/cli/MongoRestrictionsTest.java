@@ -330,6 +330,45 @@ final class MongoRestrictionsTest {
         .isEqualTo(mode.equals("typed"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"distinct", "duplicate", "deep"})
+  void restoreChecksTheSpellingThatMongoDbStores(String kind) throws IOException {
+    String uuid = "{\"$uuid\":\"00112233-4455-6677-8899-aabbccddeeff\"}";
+    String second =
+        switch (kind) {
+          case "distinct" -> uuid.replace("ff", "00");
+          case "duplicate" -> uuid.replace("ff", "FF");
+          default -> "[".repeat(98) + uuid + "]".repeat(98);
+        };
+    Path backup = directory.resolve("backup");
+    try (EmbeddedCluster source = ImportFixtures.startCluster(directory.resolve("source"))) {
+      ImportFixtures.changeSchema(source, new SchemaChange.CreateCollection("c"));
+      ImportFixtures.changeSchema(
+          source, new SchemaChange.AddCollectionIndex("c", "i", List.of("/v"), true));
+      source.commit(
+          "put",
+          Operations.putDocument("c", "a", "{\"v\":" + uuid + "}"),
+          Operations.putDocument("c", "b", "{\"v\":" + second + "}"));
+      CommandRun.run("backup", "--connect", source.getGrpcAddress(), "--output", backup)
+          .assertSuccess();
+    }
+
+    CommandRun restore =
+        CommandRun.run(
+            "restore",
+            "--backup",
+            backup,
+            "--config",
+            writeConfig(database.getName()),
+            "--name",
+            EmbeddedCluster.NODE_NAME);
+    switch (kind) {
+      case "distinct" -> restore.assertSuccess();
+      case "duplicate" -> restore.assertFailure("unique index i");
+      default -> restore.assertFailure("document 'b'", "100 levels");
+    }
+  }
+
   private static void setFormatsOfRelease030(Path manifest) throws IOException {
     byte[] bytes = Files.readAllBytes(manifest);
     int catalogFormatOffset = 11;

@@ -143,7 +143,10 @@ final class AttachmentCheck {
       String base =
           index.getName().replaceAll("[^A-Za-z0-9_-]", "_").replaceFirst("^(?![A-Za-z_])", "_");
       base = base.substring(0, Math.min(base.length(), MAX_INDEX_NAME_LENGTH));
-      String indexName = usedNames.contains(base) ? base + "_" + usedNames.size() : base;
+      String indexName = base;
+      for (int number = usedNames.size(); usedNames.contains(indexName); number++) {
+        indexName = base + "_" + number;
+      }
       usedNames.add(indexName);
       converted.add(
           new SchemaChange.AddCollectionIndex(name, indexName, index.listPointers(), true));

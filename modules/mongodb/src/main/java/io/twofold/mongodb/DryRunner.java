@@ -10,6 +10,7 @@ import io.twofold.document.json.EditException;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.Registration.ManagedCollection;
+import io.twofold.runtime.ByteKey;
 import java.util.List;
 import java.util.Set;
 import org.bson.BsonDocument;
@@ -17,9 +18,9 @@ import org.bson.BsonObjectId;
 import org.bson.BsonValue;
 
 /**
- * Inserts bodies into their collection under new ids, in a transaction that never commits (R193).
- * So its present indexes check them. The command ends with an invalid update, at which the server
- * aborts the transaction, so a node that crashes leaves none open.
+ * Inserts bodies into their collection, in a transaction that never commits (R193). So its present
+ * indexes check them. The command ends with an invalid update, at which the server aborts the
+ * transaction, so a node that crashes leaves none open.
  */
 record DryRunner(MongoConnection connection, ManagedCollection collection) {
   private static final BsonDocument INVALID_UPDATE = BsonDocument.parse("{$inc: {abort: ''}}");
@@ -32,24 +33,30 @@ record DryRunner(MongoConnection connection, ManagedCollection collection) {
   /** The server's message quotes the document between the error and its reason. */
   private static final int MESSAGE_END_CHARS = 160;
 
-  DryRunResult runBodies(List<MongoPatch.Replacement> bodies) {
+  /** Without {@code keys}, the bodies get new ids, so that they conflict with no flush. */
+  DryRunResult runBodies(List<ByteKey> keys, List<MongoPatch.Replacement> bodies) {
     BulkWrite bulk = new BulkWrite(connection.database().getName());
-    for (MongoPatch.Replacement body : bodies) {
+    keys.forEach(key -> bulk.addDelete(collection, DocumentIds.toId(collection.keyType(), key)));
+    for (int position = 0; position < bodies.size(); position++) {
+      MongoPatch.Replacement body = bodies.get(position);
       // A delete computes keys too, and makes the server report which insert has failed.
-      BsonValue id = new BsonObjectId();
+      BsonValue id =
+          keys.isEmpty()
+              ? new BsonObjectId()
+              : DocumentIds.toId(collection.keyType(), keys.get(position));
       bulk.addInsert(collection, id, new BsonDocument(), body);
       bulk.addDelete(collection, id);
     }
     bulk.addUpdate(
         collection.name(), new BsonDocument(RecordFormat.ID, new BsonObjectId()), INVALID_UPDATE);
     BsonDocument failure = runUntilFailure(bulk);
-    int index = failure.getNumber("idx").intValue() / 2;
+    int index = Math.floorDiv(failure.getNumber("idx").intValue() - keys.size(), 2);
     int code = failure.getNumber("code").intValue();
     String message = failure.getString("errmsg").getValue();
     if (index == bodies.size() || (code == TOO_LARGE_FOR_CACHE && index > 0)) {
       return new DryRunResult(index, null);
     }
-    if (TRANSIENT_ERROR_CODES.contains(code)) {
+    if (index < 0 || TRANSIENT_ERROR_CODES.contains(code)) {
       throw TwofoldException.unavailable("a dry run failed: " + shortenMessage(message));
     }
     ErrorCode errorCode =

@@ -117,6 +117,10 @@ record IndexDefinition(BsonDocument description) {
     return streamFilterPaths(description.getDocument(FILTER, new BsonDocument())).toList();
   }
 
+  boolean hasDryRunFilterOnId() {
+    return needsDryRuns() && listFilterPaths().contains(RecordFormat.ID);
+  }
+
   /** Returns the name with which an object at any depth chooses its language, or null. */
   @Nullable String findLanguageField() {
     return description.get("language_override") instanceof BsonString name ? name.getValue() : null;
@@ -136,9 +140,7 @@ record IndexDefinition(BsonDocument description) {
       return "has the option %s, which may reject a committed document: run %s, and create it again without that"
           .formatted(unknownOption, removal);
     }
-    if (needsDryRuns() && listFilterPaths().contains(RecordFormat.ID)) {
-      return "has a filter on _id, which a dry run cannot evaluate: run " + removal;
-    }
+
     String problem = isUnique() ? findUniquenessProblem() : null;
     return problem == null
         ? null

@@ -25,7 +25,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.bson.BsonBinary;
@@ -81,6 +83,10 @@ final class ManagedDatabase {
   private final AtomicBoolean isRepairDue = new AtomicBoolean(true);
 
   private volatile CompletableFuture<?> lastRepair = CompletableFuture.allOf();
+
+  /** A check holds batches of 16 MiB, outside every memory pool, so one runs at a time (R31). */
+  private final Lock attachmentCheckLock = new ReentrantLock(true);
+
   private volatile long indexesCatalogVersion;
   private volatile @Nullable NodeLease lease;
   private volatile @Nullable Registration verified;
@@ -249,6 +255,16 @@ final class ManagedDatabase {
 
   /** Checks a collection, and lets the next creation of {@code name} keep its documents. */
   CollectionAttachment prepareAttachment(String name, @Nullable KeyType keyType, boolean mayAlter) {
+    attachmentCheckLock.lock();
+    try {
+      return checkAndMarkAttachment(name, keyType, mayAlter);
+    } finally {
+      attachmentCheckLock.unlock();
+    }
+  }
+
+  private CollectionAttachment checkAndMarkAttachment(
+      String name, @Nullable KeyType keyType, boolean mayAlter) {
     if (readRegistration(Catalog.EMPTY).collections().stream()
         .anyMatch(managed -> managed.name().equals(name))) {
       throw TwofoldException.unavailable("a schema change of collection " + name + " is pending");

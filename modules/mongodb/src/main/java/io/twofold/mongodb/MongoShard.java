@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.mongodb.MongoException;
 import io.twofold.document.external.DocumentDatabase;
+import io.twofold.document.external.DocumentDatabase.EncodedPatch;
 import io.twofold.document.external.DocumentDatabase.WriteResult;
 import io.twofold.document.external.StoredDocument;
 import io.twofold.document.json.Edit;
@@ -92,7 +93,8 @@ record MongoShard(
 
   @Override
   public CompletableFuture<DryRunResult> dryRun(
-      Catalog catalog, int collectionId, List<EncodedPatch> bodies) {
+      Catalog catalog, List<ByteKey> keys, List<EncodedPatch> bodies) {
+    int collectionId = DocumentKeys.getCollectionId(keys.getFirst());
     return call(
         () -> {
           ManagedCollection collection = getCollections(catalog, LATEST).get(collectionId);
@@ -100,7 +102,11 @@ record MongoShard(
             throw TwofoldException.unavailable("it lacks the collection with id " + collectionId);
           }
           return new DryRunner(database.getConnection(), collection)
-              .runBodies(bodies.stream().map(MongoPatch.Replacement.class::cast).toList());
+              .runBodies(
+                  database.getIndexRestrictions(collectionId).structure().dependsOnId()
+                      ? keys
+                      : List.of(),
+                  bodies.stream().map(MongoPatch.Replacement.class::cast).toList());
         });
   }
 

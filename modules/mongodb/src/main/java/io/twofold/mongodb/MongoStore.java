@@ -8,6 +8,7 @@ import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.DocumentDatabases;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
+import io.twofold.document.json.JsonValidator;
 import io.twofold.document.json.ValueMapping;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
@@ -20,8 +21,10 @@ import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.bson.BsonMapping;
 import io.twofold.replication.external.NodeLease;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.MemoryPlan;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -128,7 +131,16 @@ public final class MongoStore implements DocumentDatabases {
 
   /** Throws {@link EditException} unless MongoDB can store the compact text {@code json}. */
   public static void checkDocument(String json) {
-    MongoPatch.encode(List.of(new Edit.Replace(json.getBytes(UTF_8))), 0, null);
+    byte[] text = json.getBytes(UTF_8);
+    byte[] stored = BsonMapping.INSTANCE.normalize(text);
+    if (!Arrays.equals(stored, text)) {
+      try {
+        JsonValidator.validate(stored, 0, stored.length, 0, new ByteWriter(0));
+      } catch (TwofoldException e) {
+        throw new EditException(ErrorCode.TOO_LARGE, "in MongoDB's spelling, " + e.getMessage());
+      }
+    }
+    MongoPatch.encode(List.of(new Edit.Replace(stored)), 0, null);
   }
 
   /** Makes every later use of a database require a lease, which joins {@code leases}. */

@@ -26,10 +26,12 @@ final class StructureRules {
   private final List<IndexDefinition> uniqueIndexes;
   private final List<IndexCoverage> coverages = new ArrayList<>();
   private final Set<String> languageFields = new HashSet<>();
+  private final boolean dependsOnId;
 
   /** {@code uniqueIndexes} are those that a detachment makes unique again. */
   StructureRules(List<IndexDefinition> indexes, List<IndexDefinition> uniqueIndexes) {
     this.uniqueIndexes = uniqueIndexes;
+    this.dependsOnId = indexes.stream().anyMatch(IndexDefinition::hasDryRunFilterOnId);
     for (IndexDefinition index : indexes) {
       if (index.needsDryRuns()) {
         dryRunIndexes.add(new DryRunIndex(index.listDataPaths(), index.getSafeArrayCount()));
@@ -40,6 +42,11 @@ final class StructureRules {
             .forEach(path -> coverages.add(new IndexCoverage(path, new BsonDocument())));
       }
     }
+  }
+
+  /** Returns whether a dry run under another _id could have another result. */
+  boolean dependsOnId() {
+    return dependsOnId;
   }
 
   /** Returns whether an append leaves a valid document valid, whatever else that holds. */

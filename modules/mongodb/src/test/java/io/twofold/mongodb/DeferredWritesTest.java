@@ -1253,6 +1253,21 @@ final class DeferredWritesTest extends MongoStoreContract {
     assertThat(validate(append("/legs/0/stops", "{\"at\":[-122.4,37.8]}"))).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "2"})
+  void partialIndexWithAFilterOnTheIdRejectsOnlyItsDocuments(String minId) {
+    writeAndFlushArray();
+    runCommand(
+        "{createIndexes: 'trips', indexes: [{name: 'i', key: {at: '2dsphere'}, partialFilterExpression: {_id: {$gte: '%s'}}}]}"
+            .formatted(minId));
+    world.runFor(3_000);
+
+    assertThat(validate(replace("{\"at\":[37.8,-122.4]}")).isPresent())
+        .isEqualTo(minId.equals("1"));
+    assertThat(validate(replace("{\"at\":[-122.4,37.8]}"))).isEmpty();
+    assertThat(findBodies()).containsExactly(parseBody("a: [1]"));
+  }
+
   @Test
   void decimalIsRejectedBeforeTheVoteUnderAnIndexOfVersion1() {
     writeAndFlushArray();

@@ -25,6 +25,7 @@ import io.twofold.runtime.Settings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.bson.BsonBinary;
@@ -70,7 +71,9 @@ final class DetachmentTest {
 
   @BeforeAll
   static void startServer(@TempDir Path directory) {
-    server = MongoReplicaSet.start(directory, 1, "--journalCommitInterval=2");
+    server =
+        MongoReplicaSet.start(
+            directory, 1, "--journalCommitInterval=2", "--setParameter=enableTestCommands=1");
     client = MongoClients.create(server.getUrl());
   }
 
@@ -189,6 +192,38 @@ final class DetachmentTest {
 
     assertThatThrownBy(store.attachCollection("c", null, true)::join)
         .hasMessageContaining("dropIndex(\"other\")");
+  }
+
+  @Test
+  void attachmentsReadOneCollectionAtATime() {
+    runCommand("{insert: 'd', documents: [{_id: 'k'}]}");
+    raiseFence();
+    MongoDatabase admin = client.getDatabase("admin");
+    admin.runCommand(
+        BsonDocument.parse(
+            "{configureFailPoint: 'failCommand', mode: {times: 1}, data: {failCommands: ['find'], namespace: '%s.c', blockConnection: true, blockTimeMS: 1000}}"
+                .formatted(database.getName())));
+    CompletableFuture<?> first = store.attachCollection("c", null, true);
+    admin.runCommand(
+        BsonDocument.parse("{waitForFailPoint: 'failCommand', timesEntered: 1, maxTimeMS: 60000}"));
+
+    store.attachCollection("d", null, true).join();
+    assertThat(new AttachmentMarkers(() -> Registration.getCollection(connection)).mapUuids())
+        .containsOnlyKeys("c", "d");
+    first.join();
+  }
+
+  @Test
+  void uniqueIndexesWhoseNamesCollideGetDistinctNames() {
+    for (String name : List.of("x.1", "x_1_3", "x 1")) {
+      runCommand(
+          "{createIndexes: 'c', indexes: [{name: '%s', key: {'f%d': 1}, unique: true}]}"
+              .formatted(name, name.hashCode()));
+    }
+
+    assertThat(store.attachCollection("c", null, true).join().uniqueIndexes())
+        .map(SchemaChange.AddCollectionIndex::name)
+        .doesNotHaveDuplicates();
   }
 
   private void assertHandedBack() {

@@ -96,7 +96,6 @@ final class MongoStoreTest {
           {createIndexes: 'c', indexes: [{name: 'i', key: {a: 1}, unique: true}]} | index i is unique
           {createIndexes: 'c', indexes: [{name: 'i', key: {a: 1}, expireAfterSeconds: 9}]} | index i is a TTL
           {createIndexes: 'c', indexes: [{name: 'i', key: {a: 1}, unique: true, partialFilterExpression: {b: 1}}]} | dropIndex("i")
-          {createIndexes: 'c', indexes: [{name: 'i', key: {a: '2dsphere'}, partialFilterExpression: {_id: 1}}]} | has a filter on _id
           {createIndexes: 'c', indexes: [{name: 'i', key: {a: 1}, prepareUnique: true}]} | index i is unique
           {createIndexes: 'c', indexes: [{name: 'i', key: {'a.0': 1}, unique: true}]} | index i is unique and has the key
           {insert: 'c', documents: [{_id: 7}, {_id: '7'}]} | document "7" (STRING) has an _id outside key_type integer

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.external.CollectionAttachment;
 import io.twofold.document.external.DocumentDatabase;
+import io.twofold.document.external.DocumentDatabase.EncodedPatch;
 import io.twofold.document.external.DocumentDatabases;
 import io.twofold.document.external.StoredDocument;
 import io.twofold.document.json.Edit;
@@ -341,7 +342,7 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
 
     @Override
     public CompletableFuture<DryRunResult> dryRun(
-        Catalog catalog, int collectionId, List<EncodedPatch> bodies) {
+        Catalog catalog, List<ByteKey> keys, List<EncodedPatch> bodies) {
       return call(
           () -> {
             int count = 0;

@@ -41,7 +41,13 @@ final class RestoreCheck {
       }
     }
     if (!urls.documentStores().isEmpty()) {
-      backup.readDocuments(RestoreCheck::checkDocument);
+      UniqueValueCheck uniqueValues = new UniqueValueCheck(backup.getManifest().catalog());
+      backup.readDocuments(
+          (collection, key, json) -> {
+            checkDocument(collection, key, json);
+            uniqueValues.addDocument(collection, json);
+          });
+      uniqueValues.requireDistinct(backup);
     }
   }
 

@@ -124,6 +124,7 @@ final class Confirmation {
             range.toKey(),
             examinedEntries.size() + branch.writtenDocumentCount + 1,
             range.version(),
+            branch::isActive,
             listing -> {
               if (!listing.isComplete()
                   || participant.store().findOutage(collectionKey) != null
@@ -153,6 +154,7 @@ final class Confirmation {
             range.toKey(),
             holdsByKey.size() + 1,
             range.version(),
+            branch::isActive,
             listing -> {
               if (!listing.isComplete()
                   || !listing.keys().stream().allMatch(key -> isChecked(key, range))) {

@@ -6,7 +6,10 @@ import io.twofold.document.json.JsonScanner;
 import io.twofold.document.json.ValueMapping;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
-import io.twofold.document.store.index.IndexDirectory;
+import io.twofold.document.store.index.CollectionIndexes;
+import io.twofold.document.store.index.DocumentIndex;
+import io.twofold.document.store.index.EntryKeys;
+import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Status;
@@ -30,12 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class DocumentSnapshotReads {
   private DocumentSnapshotReads() {}
 
-  /** Decodes a command that only reads. {@code collectionNames} gives the name for an id. */
-  public static SnapshotRead decode(
-      byte[] command,
-      IntFunction<String> collectionNames,
-      IndexDirectory indexes,
-      ValueMapping mapping) {
+  /** Decodes a command that only reads, and that was bound to {@code catalog}. */
+  public static SnapshotRead decode(byte[] command, Catalog catalog, ValueMapping mapping) {
+    IntFunction<String> collectionNames = id -> getCollection(catalog, id).name();
     return switch (DocumentCommand.decode(ByteSlice.of(command))) {
       case DocumentCommand.Read read ->
           SnapshotRead.ofKey(
@@ -48,8 +48,7 @@ public final class DocumentSnapshotReads {
       case RuleWrite _, DocumentCommand.ListProbes _, DocumentCommand.ValueProbe _ ->
           throw new DecodingException("a snapshot cannot be written");
       case DocumentCommand.Lookup(DocumentCommand.Scan scan, _) ->
-          new SnapshotLookup(scan, requireNonNull(indexes.findIndex(scan.key().bytes())), mapping)
-              .readState();
+          new SnapshotLookup(scan, getIndex(catalog, scan.key().bytes()), mapping).readState();
       case DocumentCommand.Scan scan ->
           new SnapshotRead(
               // One more document tells whether the page is the last.
@@ -61,6 +60,20 @@ public final class DocumentSnapshotReads {
                   scan.maxBytes()),
               (documents, resumeKey) -> createPage(scan, documents, resumeKey, mapping).toBytes());
     };
+  }
+
+  private static Catalog.DocumentCollection getCollection(Catalog catalog, int id) {
+    return catalog.collections().values().stream()
+        .filter(each -> each.id() == id)
+        .findAny()
+        .orElseThrow();
+  }
+
+  private static DocumentIndex getIndex(Catalog catalog, byte[] entryKey) {
+    Catalog.DocumentCollection collection =
+        getCollection(catalog, EntryKeys.decodeCollectionId(entryKey));
+    return requireNonNull(
+        new CollectionIndexes(collection.id(), collection.indexes()).findIndex(entryKey));
   }
 
   private static byte[] evaluateRead(

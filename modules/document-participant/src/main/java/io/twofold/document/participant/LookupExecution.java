@@ -58,6 +58,7 @@ final class LookupExecution extends ScanExecution {
             toKey,
             limit,
             RangeLister.NO_VERSION,
+            branch::isActive,
             listing -> {
               if (listing.isComplete()) {
                 onListed.accept(listing);

@@ -91,7 +91,7 @@ sealed class ScanExecution permits LookupExecution {
   /** Lists stored keys from the scan's first on, possibly stale. */
   void listStoredKeys(ByteKey toKey, int limit, Consumer<RangeLister.Listing> onListed) {
     ((RangeLister) participant.store())
-        .listRange(scan.key(), toKey, limit, RangeLister.NO_VERSION, onListed);
+        .listRange(scan.key(), toKey, limit, RangeLister.NO_VERSION, branch::isActive, onListed);
   }
 
   /** Returns the keys from the scan's first up to {@code toKey} that the attempt may have added. */

@@ -167,9 +167,12 @@ public interface DocumentDatabase {
     return false;
   }
 
-  /** Asks whether a collection's indexes accept whole bodies, and changes nothing. */
+  /**
+   * Asks whether one collection's indexes accept whole bodies under {@code keys}, and changes
+   * nothing.
+   */
   CompletableFuture<DryRunResult> dryRun(
-      Catalog catalog, int collectionId, List<EncodedPatch> bodies);
+      Catalog catalog, List<ByteKey> keys, List<EncodedPatch> bodies);
 
   /** Returns this shard for reads that may take {@code timeoutMs}, and delay no transaction. */
   default DocumentDatabase withMinReadTimeout(long timeoutMs) {

@@ -3,6 +3,8 @@ package io.twofold.document.external;
 import io.twofold.document.external.DocumentDatabase.DryRunResult;
 import io.twofold.document.external.DocumentDatabase.EncodedPatch;
 import io.twofold.document.json.EditException;
+import io.twofold.document.store.DocumentKeys;
+import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,7 +23,7 @@ final class DryRunQueue {
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
   private record DryRun(
-      int collectionId,
+      ByteKey key,
       EncodedPatch body,
       BooleanSupplier isNeeded,
       Consumer<@Nullable EditException> callback) {}
@@ -40,12 +42,12 @@ final class DryRunQueue {
 
   /** Passes why the database rejects {@code body}, or null, unless that is no longer needed. */
   void submitBody(
-      int collectionId,
+      ByteKey key,
       EncodedPatch body,
       BooleanSupplier isNeeded,
       Consumer<@Nullable EditException> callback) {
     session.retainBody(body.requestSize());
-    queue.add(new DryRun(collectionId, body, isNeeded, callback));
+    queue.add(new DryRun(key, body, isNeeded, callback));
     if (!isCalling) {
       isCalling = true;
       loop.runAtIterationEnd(this::sendBatch);
@@ -62,7 +64,7 @@ final class DryRunQueue {
         loop,
         database.dryRun(
             session.getAppliedCatalog(),
-            batch.getFirst().collectionId,
+            batch.stream().map(DryRun::key).toList(),
             batch.stream().map(DryRun::body).toList()),
         result -> completeBatch(batch, result),
         _ -> {
@@ -83,7 +85,9 @@ final class DryRunQueue {
       }
       byteCount += next.body.requestSize();
       if (!batch.isEmpty()
-          && (byteCount > MAX_BATCH_BYTES || next.collectionId != batch.getFirst().collectionId)) {
+          && (byteCount > MAX_BATCH_BYTES
+              || DocumentKeys.getCollectionId(next.key)
+                  != DocumentKeys.getCollectionId(batch.getFirst().key))) {
         break;
       }
       batch.add(queue.remove());

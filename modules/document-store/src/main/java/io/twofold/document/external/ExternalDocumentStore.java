@@ -405,8 +405,9 @@ public final class ExternalDocumentStore
       ByteKey toKey,
       int limit,
       long sinceVersion,
+      BooleanSupplier isNeeded,
       Consumer<RangeLister.Listing> callback) {
-    entries.listEntries(fromKey, toKey, limit, sinceVersion, callback);
+    entries.listEntries(fromKey, toKey, limit, sinceVersion, isNeeded, callback);
   }
 
   @Override

@@ -67,7 +67,7 @@ final class PatchPlanner {
           } else if (plan instanceof PatchPlan.Ready ready
               && database.needsDryRun(collectionId, ready.patch())) {
             dryRuns.submitBody(
-                collectionId,
+                key,
                 ready.patch(),
                 isNeeded,
                 cause -> callback.accept(cause == null ? null : new Violation(cause, lastIndex)));

@@ -148,11 +148,21 @@ public final class DocumentStoreServer implements MessageHandler {
       case StoreRequest.ListEntries(StoreRequest.ListRange range) ->
           ((IndexedStore) store)
               .listEntries(
-                  range.key(), range.toKey(), range.limit(), range.sinceVersion(), response::send);
+                  range.key(),
+                  range.toKey(),
+                  range.limit(),
+                  range.sinceVersion(),
+                  response::isPending,
+                  response::send);
       case StoreRequest.ListRange range ->
           ((RangeLister) store)
               .listRange(
-                  range.key(), range.toKey(), range.limit(), range.sinceVersion(), response::send);
+                  range.key(),
+                  range.toKey(),
+                  range.limit(),
+                  range.sinceVersion(),
+                  response::isPending,
+                  response::send);
       case StoreRequest.ScanKeys scan ->
           store.scanKeys(
               scan.key(),

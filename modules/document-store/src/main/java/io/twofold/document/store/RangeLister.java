@@ -5,6 +5,7 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** The key scan of a {@link DocumentStore} that can also show that a range has gained no key. */
@@ -38,7 +39,13 @@ public interface RangeLister {
    *
    * @param sinceVersion {@link #NO_VERSION} for a possibly stale listing. With the version of an
    *     earlier listing the result is linearizable, and also has the keys that were deleted since.
+   * @param isNeeded once it returns false, the listing may end without a callback
    */
   void listRange(
-      ByteKey fromKey, ByteKey toKey, int limit, long sinceVersion, Consumer<Listing> callback);
+      ByteKey fromKey,
+      ByteKey toKey,
+      int limit,
+      long sinceVersion,
+      BooleanSupplier isNeeded,
+      Consumer<Listing> callback);
 }

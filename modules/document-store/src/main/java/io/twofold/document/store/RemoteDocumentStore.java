@@ -249,19 +249,45 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister, In
 
   @Override
   public void listRange(
-      ByteKey fromKey, ByteKey toKey, int limit, long sinceVersion, Consumer<Listing> callback) {
-    startCall(
-        new StoreRequest.ListRange(fromKey, toKey, limit, sinceVersion),
-        result -> callback.accept(Listing.decode(result)));
+      ByteKey fromKey,
+      ByteKey toKey,
+      int limit,
+      long sinceVersion,
+      BooleanSupplier isNeeded,
+      Consumer<Listing> callback) {
+    startListing(
+        new StoreRequest.ListRange(fromKey, toKey, limit, sinceVersion), isNeeded, callback);
   }
 
   @Override
   public void listEntries(
-      ByteKey fromKey, ByteKey toKey, int limit, long sinceVersion, Consumer<Listing> callback) {
-    startCall(
+      ByteKey fromKey,
+      ByteKey toKey,
+      int limit,
+      long sinceVersion,
+      BooleanSupplier isNeeded,
+      Consumer<Listing> callback) {
+    startListing(
         new StoreRequest.ListEntries(
             new StoreRequest.ListRange(fromKey, toKey, limit, sinceVersion)),
-        result -> callback.accept(Listing.decode(result)));
+        isNeeded,
+        callback);
+  }
+
+  private void startListing(
+      StoreRequest request, BooleanSupplier isNeeded, Consumer<Listing> onListed) {
+    startCall(
+        new Call(request, onListed) {
+          @Override
+          boolean isNeeded() {
+            return isNeeded.getAsBoolean();
+          }
+
+          @Override
+          void complete(ByteReader result) {
+            onListed.accept(Listing.decode(result));
+          }
+        });
   }
 
   @Override

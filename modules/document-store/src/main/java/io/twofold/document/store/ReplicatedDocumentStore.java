@@ -16,6 +16,7 @@ import io.twofold.model.Catalog;
 import io.twofold.model.ShardId;
 import io.twofold.replication.LargeWriteQueue;
 import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.ShardView;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
@@ -130,7 +131,11 @@ public final class ReplicatedDocumentStore
     this.durableVersions = new DurableVersions(records);
     this.firstVersion = Versions.getFirstVersion(epoch);
     this.absentVersions = new AbsentVersions(records.loop(), firstVersion);
-    this.deletions = new RecentDeletions(records.loop(), firstVersion);
+    this.deletions =
+        new RecentDeletions(
+            records.loop(),
+            firstVersion,
+            key -> DocumentKeys.encode(DocumentKeys.getCollectionId(key), ""));
     this.entries =
         new ShardEntries(records, this, new BodyScanner(records), worker, catalog, firstVersion);
   }
@@ -465,17 +470,26 @@ public final class ReplicatedDocumentStore
   /** A key that the scan misses although it had a body at the call is among the deletions. */
   @Override
   public void listRange(
-      ByteKey fromKey, ByteKey toKey, int limit, long sinceVersion, Consumer<Listing> callback) {
+      ByteKey fromKey,
+      ByteKey toKey,
+      int limit,
+      long sinceVersion,
+      BooleanSupplier isNeeded,
+      Consumer<Listing> callback) {
     long version = deletions.getVersion();
-    NavigableSet<ByteKey> keys = new TreeSet<>(attachments.listKeys(fromKey, limit));
-    records.scan(
-        toRecordKey(HEAD_KEYSPACE, fromKey),
-        toRecordKey(HEAD_KEYSPACE, toKey),
-        limit,
-        Integer.MAX_VALUE,
+    List<ByteKey> attachedKeys = List.copyOf(attachments.listKeys(fromKey, limit));
+    records.scanIfNeeded(
+        new ShardView.Query(
+            toRecordKey(HEAD_KEYSPACE, fromKey),
+            toRecordKey(HEAD_KEYSPACE, toKey),
+            false,
+            limit,
+            Integer.MAX_VALUE),
+        isNeeded,
         heads -> {
+          NavigableSet<ByteKey> keys = new TreeSet<>(attachedKeys);
           heads.forEach(head -> keys.add(DocumentFormat.toDocumentKey(head.key())));
-          List<ByteKey> deletedKeys = deletions.listKeysSince(sinceVersion);
+          List<ByteKey> deletedKeys = deletions.listKeysSince(fromKey, toKey, sinceVersion);
           if (deletedKeys != null) {
             keys.addAll(deletedKeys);
           }
@@ -494,8 +508,13 @@ public final class ReplicatedDocumentStore
 
   @Override
   public void listEntries(
-      ByteKey fromKey, ByteKey toKey, int limit, long sinceVersion, Consumer<Listing> callback) {
-    entries.listEntries(fromKey, toKey, limit, sinceVersion, callback);
+      ByteKey fromKey,
+      ByteKey toKey,
+      int limit,
+      long sinceVersion,
+      BooleanSupplier isNeeded,
+      Consumer<Listing> callback) {
+    entries.listEntries(fromKey, toKey, limit, sinceVersion, isNeeded, callback);
   }
 
   @Override

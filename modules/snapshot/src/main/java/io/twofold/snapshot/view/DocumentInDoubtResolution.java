@@ -1,7 +1,5 @@
 package io.twofold.snapshot.view;
 
-import static java.util.Objects.requireNonNull;
-
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.JsonTree;
 import io.twofold.document.json.ValueMapping;
@@ -13,7 +11,6 @@ import io.twofold.document.store.BackupDocument;
 import io.twofold.document.store.Document;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
-import io.twofold.document.store.index.IndexDirectory;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Status;
@@ -35,15 +32,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Settles a document shard. Each document's JSON text is under its body's key. */
 final class DocumentInDoubtResolution implements ShardInDoubtResolution {
-  private final Map<Integer, String> collectionNames = new HashMap<>();
+  /** Is shared with the node's other views, so nothing is derived from it in advance (R31). */
+  private final Catalog catalog;
+
   private final NavigableMap<ByteKey, List<Edit>> patches = new TreeMap<>();
-  private final IndexDirectory indexes;
+
   private final ValueMapping mapping;
+
+  /** The result of the last search, since the records of a page are ordered by collection. */
+  private volatile CollectionName lastName = new CollectionName(-1, null);
+
+  private record CollectionName(int id, @Nullable String name) {}
 
   DocumentInDoubtResolution(Catalog catalog, ValueMapping mapping) {
     this.mapping = mapping;
-    this.indexes = new IndexDirectory(catalog);
-    catalog.collections().forEach((name, collection) -> collectionNames.put(collection.id(), name));
+    this.catalog = catalog;
   }
 
   @Override
@@ -83,7 +86,7 @@ final class DocumentInDoubtResolution implements ShardInDoubtResolution {
       return storedValue;
     }
     ByteKey documentKey = DocumentFormat.toDocumentKey(key);
-    String collectionName = collectionNames.get(DocumentKeys.getCollectionId(documentKey));
+    String collectionName = findCollectionName(DocumentKeys.getCollectionId(documentKey));
     if (collectionName == null) {
       return null;
     }
@@ -117,7 +120,22 @@ final class DocumentInDoubtResolution implements ShardInDoubtResolution {
 
   @Override
   public SnapshotRead decodeRead(byte[] command) {
-    return DocumentSnapshotReads.decode(
-        command, id -> requireNonNull(collectionNames.get(id)), indexes, mapping);
+    return DocumentSnapshotReads.decode(command, catalog, mapping);
+  }
+
+  private @Nullable String findCollectionName(int id) {
+    CollectionName found = lastName;
+    if (found.id != id) {
+      found =
+          new CollectionName(
+              id,
+              catalog.collections().values().stream()
+                  .filter(collection -> collection.id() == id)
+                  .map(Catalog.DocumentCollection::name)
+                  .findAny()
+                  .orElse(null));
+      lastName = found;
+    }
+    return found.name;
   }
 }

@@ -19,7 +19,7 @@ public final class CollectionIndexes {
   private final int nextId;
   private final IndexUpdate emptyUpdate;
 
-  CollectionIndexes(int collectionId, TableIndexes definitions) {
+  public CollectionIndexes(int collectionId, TableIndexes definitions) {
     indexes =
         definitions.definitions().stream()
             .map(definition -> new DocumentIndex(collectionId, definition))

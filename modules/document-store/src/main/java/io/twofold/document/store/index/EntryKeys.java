@@ -82,6 +82,13 @@ public final class EntryKeys {
     return key.writeByte(VALUES_END).writeBoolean(ScalarCodec.containsNull(values)).toByteArray();
   }
 
+  /** Returns whether a range has exactly the entries of one value key. */
+  static boolean isValueRange(byte[] fromKey, byte[] toKey) {
+    return Arrays.equals(toKey, getPrefixEnd(fromKey))
+        && fromKey.length > toPrefix(fromKey).length + 2
+        && fromKey[fromKey.length - 2] == VALUES_END;
+  }
+
   public static boolean hasNullValue(byte[] valueKey) {
     return valueKey[valueKey.length - 1] != 0;
   }

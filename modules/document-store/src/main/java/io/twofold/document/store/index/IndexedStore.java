@@ -4,6 +4,7 @@ import io.twofold.document.json.Patch;
 import io.twofold.document.store.RangeLister;
 import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteKey;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -25,12 +26,14 @@ public interface IndexedStore {
 
   /**
    * Is {@link RangeLister#listRange} for the entries of one index. The listing is incomplete while
-   * that index is not built, and after it was dropped.
+   * that index is not built, and after it was dropped. For the entries of one value, removals of
+   * other values do not make a later listing incomplete while {@code isNeeded} holds.
    */
   void listEntries(
       ByteKey fromKey,
       ByteKey toKey,
       int limit,
       long sinceVersion,
+      BooleanSupplier isNeeded,
       Consumer<RangeLister.Listing> callback);
 }

@@ -9,6 +9,7 @@ import io.twofold.document.store.RangeLister;
 import io.twofold.document.store.RecentDeletions;
 import io.twofold.model.Catalog;
 import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.ShardView;
 import io.twofold.replication.index.DroppedIndexCleaner;
 import io.twofold.replication.index.IndexBuilder;
 import io.twofold.replication.index.IndexStates;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 /** The index entries of one document shard, for one term. It follows the catalog of its node. */
 public final class ShardEntries {
   private static final int POLL_INTERVAL_MS = 50;
+
+  private static final int POLLS_PER_WATCH_CLEANUP = 10;
 
   private final ReplicatedStore records;
   private final DocumentStore documents;
@@ -37,6 +41,7 @@ public final class ShardEntries {
   private final IndexBuilder builder;
   private final RecentDeletions removals;
   private IndexDirectory directory = IndexDirectory.EMPTY;
+  private long pollCount;
 
   /**
    * {@code bodyScanner} is null for an external database. {@code firstVersion} is above every
@@ -58,7 +63,9 @@ public final class ShardEntries {
         new WrittenCatalogVersion(records, DocumentFormat.CATALOG_VERSION_KEYSPACE, catalog);
     this.states = new IndexStates(records, EntryKeys.KEYSPACES);
     this.builder = new IndexBuilder(records, states);
-    this.removals = new RecentDeletions(records.loop(), firstVersion);
+    this.removals =
+        new RecentDeletions(
+            records.loop(), firstVersion, key -> new ByteKey(EntryKeys.toPrefix(key.bytes())));
   }
 
   /** Runs {@code onRecovered} once the node's catalog is as new as any earlier leader's (R113). */
@@ -84,6 +91,9 @@ public final class ShardEntries {
             () -> {
               followCatalog();
               builder.startPage();
+              if (++pollCount % POLLS_PER_WATCH_CLEANUP == 0) {
+                removals.removeInactiveWatches();
+              }
             });
   }
 
@@ -114,23 +124,26 @@ public final class ShardEntries {
       ByteKey toKey,
       int limit,
       long sinceVersion,
+      BooleanSupplier isNeeded,
       Consumer<RangeLister.Listing> callback) {
     followCatalog();
     long version = removals.getVersion();
     byte[] prefix = EntryKeys.toPrefix(fromKey.bytes());
     boolean wasBuilt = states.isBuilt(prefix);
-    records.scan(
-        fromKey.bytes(),
-        toKey.bytes(),
-        limit,
-        Integer.MAX_VALUE,
+    if (sinceVersion == RangeLister.NO_VERSION
+        && EntryKeys.isValueRange(fromKey.bytes(), toKey.bytes())) {
+      removals.watchRange(fromKey, toKey, isNeeded);
+    }
+    records.scanIfNeeded(
+        new ShardView.Query(fromKey.bytes(), toKey.bytes(), false, limit, Integer.MAX_VALUE),
+        isNeeded,
         entries -> {
           NavigableSet<ByteKey> keys = new TreeSet<>();
           entries.forEach(entry -> keys.add(new ByteKey(entry.key())));
           List<ByteKey> removedKeys =
               sinceVersion == RangeLister.NO_VERSION
                   ? List.of()
-                  : removals.listKeysSince(sinceVersion);
+                  : removals.listKeysSince(fromKey, toKey, sinceVersion);
           if (removedKeys != null) {
             keys.addAll(removedKeys);
           }

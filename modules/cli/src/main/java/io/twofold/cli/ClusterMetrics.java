@@ -6,11 +6,11 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
-import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.ClusterStatus.NodeStatus;
 import io.twofold.model.ClusterStatus.ShardStatus;
 import io.twofold.model.UpgradeStatus;
+import io.twofold.node.Node;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.Executors;
@@ -32,7 +32,7 @@ final class ClusterMetrics implements AutoCloseable {
           Thread.ofPlatform().name("cluster-metrics").daemon().factory());
   private volatile @Nullable ClusterStatus status;
 
-  ClusterMetrics(MeterRegistry meters, ClusterService cluster, String nodeName, Path directory) {
+  ClusterMetrics(MeterRegistry meters, Node node, String nodeName, Path directory) {
     this.meters = meters;
     this.nodeName = nodeName;
     this.shardSizes = MultiGauge.builder("twofold.shard.size.bytes").register(meters);
@@ -44,13 +44,13 @@ final class ClusterMetrics implements AutoCloseable {
     countShards("twofold.shards.split.advised", shard -> shard.load().isSplitAdvised());
     registerGauge("twofold.shards.full", latest -> latest.listFullShards().size());
     registerGauge("twofold.replicas.unreachable", ClusterMetrics::countUnreachableReplicas);
-    registerGauge("twofold.tolerated.failures", ClusterMetrics::countToleratedFailures);
+    registerGauge("twofold.tolerated.failures", _ -> node.countToleratedFailures());
     registerGauge(
         "twofold.upgrade.unfinished", latest -> UpgradeStatus.findUpgrade(latest).stream().count());
     var _ =
         poller.scheduleWithFixedDelay(
             () -> {
-              var _ = cluster.getStatus().thenAcceptAsync(this::updateStatus, poller);
+              var _ = node.cluster().getStatus().thenAcceptAsync(this::updateStatus, poller);
             },
             0,
             POLL_INTERVAL_MS,
@@ -90,18 +90,6 @@ final class ClusterMetrics implements AutoCloseable {
         .flatMap(shard -> shard.replicas().stream())
         .filter(name -> !reachableNames.contains(name))
         .count();
-  }
-
-  /** Is negative while a shard lacks a quorum. */
-  private static long countToleratedFailures(ClusterStatus status) {
-    Set<String> reachableNames = listReachableNames(status);
-    return status.shards().stream()
-        .mapToLong(
-            shard ->
-                shard.replicas().stream().filter(reachableNames::contains).count()
-                    - (shard.replicas().size() / 2 + 1))
-        .min()
-        .orElse(0);
   }
 
   private static Set<String> listReachableNames(ClusterStatus status) {

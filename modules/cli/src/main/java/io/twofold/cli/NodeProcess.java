@@ -14,8 +14,10 @@ import io.twofold.node.Node;
 import io.twofold.node.NodeLeases;
 import io.twofold.postgres.PostgresDatabase;
 import io.twofold.raft.log.SharedLog;
+import io.twofold.replication.external.LeaseHolder;
 import io.twofold.rowstore.external.RowDatabase;
 import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.NoSpaceRetry;
 import io.twofold.runtime.system.JvmMemory;
 import io.twofold.runtime.system.SystemRuntime;
 import io.twofold.server.ApiServer;
@@ -147,7 +149,7 @@ record NodeProcess(
         engine,
         node,
         server,
-        new ClusterMetrics(meters, node.cluster(), self.name(), dataDirectory),
+        new ClusterMetrics(meters, node, self.name(), dataDirectory),
         security.credentials(),
         tracer);
   }

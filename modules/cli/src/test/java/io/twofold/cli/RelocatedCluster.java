@@ -14,6 +14,7 @@ import io.twofold.node.ExternalDatabases;
 import io.twofold.node.MachineLoad;
 import io.twofold.node.Node;
 import io.twofold.node.NodeLeases;
+import io.twofold.replication.external.NodeLease;
 import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.Settings;
@@ -68,6 +69,7 @@ final class RelocatedCluster implements AutoCloseable {
     }
     for (int index = 0; index < runtimes.size(); index++) {
       NodeRuntime runtime = redirectPeerPorts(runtimes.get(index));
+      runtime.disk().open(NodeLease.ACCEPT_MOVE_FILE_NAME).close();
       NodeLeases leases = new NodeLeases(runtime, "relocated node " + index, System::nanoTime);
       ExternalDatabases databases =
           NodeProcess.createDatabases(

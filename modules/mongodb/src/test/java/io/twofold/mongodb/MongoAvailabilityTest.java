@@ -200,7 +200,7 @@ final class MongoAvailabilityTest {
               new NodeLease(
                   name,
                   records,
-                  new NodeLease.Claimant(0, "copy", (_, _) -> false, _ -> false, _ -> {}),
+                  new NodeLease.Claimant(0, "copy", List::of, _ -> false, _ -> {}),
                   () -> 0);
       MongoNodeLeaseStore store = new MongoNodeLeaseStore(connection);
       assertThat(store.compareAndSet("founding", 0, null, first)).isTrue();

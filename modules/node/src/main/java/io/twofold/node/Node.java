@@ -291,7 +291,7 @@ public final class Node implements AutoCloseable {
             documentBinder);
     documentServices = new DocumentServices(context, runtime.createWorker("document-parser", 2));
     replicaHost = ReplicaHost.open(runtime, engine, config.settings(), this::getRedundancy);
-    splitter = new ShardSplitter(topology, context, fencesByRole);
+    splitter = new ShardSplitter(topology, context, fencesByRole, replicaHost::measureSharedBytes);
     NodeUploader uploader =
         new NodeUploader(
             runtime,
@@ -340,6 +340,11 @@ public final class Node implements AutoCloseable {
 
   Topology getTopology() {
     return topology;
+  }
+
+  /** See {@link Topology#countToleratedFailures}. Thread-safe. */
+  public long countToleratedFailures() {
+    return topology.countToleratedFailures();
   }
 
   public MemoryPlan budgets() {

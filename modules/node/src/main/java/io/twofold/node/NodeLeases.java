@@ -9,6 +9,8 @@ import io.twofold.runtime.NodeRuntime;
 import io.twofold.topology.ChecksummedFile;
 import io.twofold.topology.identity.ClusterIdentityException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,7 +68,7 @@ public final class NodeLeases implements NodeLease.Registry {
             new NodeLease.Claimant(
                 runtime.nodeId(),
                 holder,
-                this::isPeer,
+                this::listPeerHolders,
                 nodeId -> formerMemberCheck.test(nodeId),
                 this::haltAsCopy),
             nanoClock);
@@ -97,13 +99,11 @@ public final class NodeLeases implements NodeLease.Registry {
         });
   }
 
-  /** Asks the node for its holder if the result is false. */
-  private boolean isPeer(int nodeId, String peerHolder) {
-    boolean isKnown = peerHolder.equals(peerHolders.get(nodeId));
-    if (!isKnown && nodeId != runtime.nodeId()) {
-      loop.execute(() -> requestHolder(nodeId));
-    }
-    return isKnown;
+  /** Also asks all peers again, since one may have rebooted. */
+  private Collection<String> listPeerHolders() {
+    loop.execute(
+        () -> runtime.getPeerIdentities().keySet().stream().sorted().forEach(this::requestHolder));
+    return List.copyOf(peerHolders.values());
   }
 
   private void requestHolder(int nodeId) {
@@ -122,21 +122,39 @@ public final class NodeLeases implements NodeLease.Registry {
 
   private void pollRepeatedly(
       Executor worker, NodeLease lease, Supplier<Optional<String>> foundingId) {
-    if (!lease.isHeld()) {
-      // Lets the first call to the database succeed, although a peer has just written its record.
-      runtime.getPeerIdentities().keySet().stream()
-          .filter(nodeId -> !peerHolders.containsKey(nodeId))
-          .sorted()
-          .forEach(this::requestHolder);
-    }
+    // Lets the first call to the database succeed, although a peer has just written its record.
+    runtime.getPeerIdentities().keySet().stream()
+        .filter(nodeId -> !peerHolders.containsKey(nodeId))
+        .sorted()
+        .forEach(this::requestHolder);
     worker.execute(
         () -> {
-          foundingId.get().ifPresent(lease::pollStore);
+          foundingId.get().ifPresent(id -> pollLease(lease, id));
           long delayMs =
               lease.isHeld() ? DatabaseLease.RENEWAL_INTERVAL.toMillis() : ACQUISITION_INTERVAL_MS;
           loop.execute(
               () -> loop.schedule(delayMs, () -> pollRepeatedly(worker, lease, foundingId)));
         });
+  }
+
+  /** An acceptance is used up once all leases are held, so that no later copy inherits it. */
+  private void pollLease(NodeLease lease, String foundingId) {
+    try {
+      if (!runtime.disk().list("").contains(NodeLease.ACCEPT_MOVE_FILE_NAME)) {
+        lease.pollStore(foundingId);
+      } else if (lease.tryAcceptMove(foundingId) && leases.stream().allMatch(NodeLease::isHeld)) {
+        deleteAcceptance();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read or delete " + NodeLease.ACCEPT_MOVE_FILE_NAME, e);
+    }
+  }
+
+  private synchronized void deleteAcceptance() throws IOException {
+    if (runtime.disk().list("").contains(NodeLease.ACCEPT_MOVE_FILE_NAME)) {
+      runtime.disk().delete(NodeLease.ACCEPT_MOVE_FILE_NAME);
+      runtime.disk().syncDirectory("");
+    }
   }
 
   private static ClusterIdentityException createCopyError(String reason) {

@@ -48,7 +48,7 @@ class SqlNodeLeaseStoreTest extends TestServer {
               new NodeLease(
                   name,
                   records,
-                  new NodeLease.Claimant(0, "copy", (_, _) -> false, _ -> false, _ -> {}),
+                  new NodeLease.Claimant(0, "copy", List::of, _ -> false, _ -> {}),
                   () -> 0);
       SqlNodeLeaseStore store = new SqlNodeLeaseStore(database);
       RowDatabase.Caller caller = new RowDatabase.Caller("founding", 0, Catalog.EMPTY);

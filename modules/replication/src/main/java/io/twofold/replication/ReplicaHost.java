@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -38,6 +39,7 @@ public final class ReplicaHost implements AutoCloseable {
   private final StorageEngine engine;
   private final Settings settings;
   private final List<String> initialDatabaseNames;
+  private final Executor spaceWorker;
   private final LogRepair logRepair;
   private final SharedLog log;
   private final StorageResources resources;
@@ -59,6 +61,7 @@ public final class ReplicaHost implements AutoCloseable {
     StorageResources storage = new StorageResources(runtime, settings);
     this.resources = storage;
     this.initialDatabaseNames = engine.listDatabases();
+    this.spaceWorker = runtime.createWorker("shared-files", 1);
     this.logRepair = new LogRepair(runtime);
     this.log =
         logRepair.openLog(
@@ -181,9 +184,26 @@ public final class ReplicaHost implements AutoCloseable {
     return initialDatabaseNames.contains(shard.toString());
   }
 
-  /** Returns whether the disk is {@link DiskLevel#FULL}. Thread-safe. */
+  /** Measures {@link StorageEngine#measureSharedBytes} on a worker. Thread-safe. */
+  public CompletableFuture<Long> measureSharedBytes() {
+    CompletableFuture<Long> result = new CompletableFuture<>();
+    spaceWorker.execute(
+        () -> {
+          try {
+            result.complete(engine.measureSharedBytes());
+          } catch (IOException e) {
+            result.completeExceptionally(e);
+          }
+        });
+    return result;
+  }
+
+  /**
+   * Returns whether the disk is {@link DiskLevel#FULL}, or refuses a checkpoint for lack of inodes
+   * or quota. Thread-safe.
+   */
   public boolean isShortOfSpace() {
-    return log.hasReached(DiskLevel.FULL);
+    return log.hasReached(DiskLevel.FULL) || resources.isAwaitingSpace();
   }
 
   /** Closes the log. The loops must have stopped. Closing the engine closes the databases. */

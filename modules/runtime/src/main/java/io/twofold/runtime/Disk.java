@@ -38,4 +38,9 @@ public interface Disk {
   void syncDirectory(String directory) throws IOException;
 
   long getUsableBytes() throws IOException;
+
+  /** Runs a step of the node's start. A real disk repeats it while it fails for lack of space. */
+  default <T> T runStartStep(NoSpaceRetry.Step<T> step) throws IOException {
+    return step.run();
+  }
 }

@@ -9,6 +9,7 @@ import io.twofold.node.MachineLoad;
 import io.twofold.node.Node;
 import io.twofold.node.NodeLeases;
 import io.twofold.raft.log.SharedLog;
+import io.twofold.replication.external.LeaseHolder;
 import io.twofold.runtime.DiskFile;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.simulation.SimulatedDisk;
@@ -47,6 +48,7 @@ public final class Host implements MachineLoad {
   private MemoryStorageEngine engine = new MemoryStorageEngine();
   private ClusterConfig clusterConfig;
   private @Nullable Node node;
+  private String directoryPath = "/data";
   private boolean corrupted;
 
   /** Whether the only flipped bit is one of {@link #corruptLogEntry} that the node has repaired. */
@@ -111,6 +113,11 @@ public final class Host implements MachineLoad {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Sets the path that the node names in its leases from its next start on. */
+  public void setDirectoryPath(String path) {
+    directoryPath = path;
   }
 
   /** Replaces the databases that the node connects to at its next start. */
@@ -242,7 +249,11 @@ public final class Host implements MachineLoad {
     logRepairCounters.add(runtime.meters().counter("twofold.log.repairs"));
     try {
       NodeLeases leases =
-          new NodeLeases(runtime, world.getNode(id()).getBootId(), () -> 1_000 * world.nowUs());
+          new NodeLeases(
+              runtime,
+              LeaseHolder.formatHolder(
+                  config.name(), directoryPath, "(dev=1,ino=2)", world.getNode(id()).getBootId()),
+              () -> 1_000 * world.nowUs());
       ExternalDatabases leased =
           new LeasedDatabases(
                   leases, () -> machine.isRunning() && machine.runtime().equals(runtime))

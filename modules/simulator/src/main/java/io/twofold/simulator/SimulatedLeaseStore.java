@@ -55,8 +55,9 @@ final class SimulatedLeaseStore {
       if (!Objects.equals(states.get(nodeId), expected)) {
         return false;
       }
-      states.put(nodeId, next);
-      failedConnections.clear();
+      if (!next.equals(states.put(nodeId, next))) {
+        failedConnections.clear();
+      }
       failAtRandom();
       return true;
     }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ final class RocksDatabase implements Database {
   private final RocksOptions options;
 
   private final ReplacementSpace replacementSpace;
+  private final LongSupplier quarantineWorkspaceBytes;
   private final ReceivedFiles receivedFiles;
 
   /** Includes replaced generations for as long as a checkpoint reads them. */
@@ -44,8 +46,19 @@ final class RocksDatabase implements Database {
   private long lastMirrorId;
   private boolean closed;
 
-  RocksDatabase(Path directory, RocksOptions options, ReplacementSpace replacementSpace)
+  /**
+   * Opens or creates the database.
+   *
+   * @param quarantineWorkspaceBytes the compaction workspace while a quarantined predecessor holds
+   *     the space that a replacement will free, and otherwise 0
+   */
+  RocksDatabase(
+      Path directory,
+      RocksOptions options,
+      ReplacementSpace replacementSpace,
+      LongSupplier quarantineWorkspaceBytes)
       throws IOException {
+    this.quarantineWorkspaceBytes = quarantineWorkspaceBytes;
     this.replacementSpace = replacementSpace;
     this.directory = directory;
     this.options = options;
@@ -150,7 +163,7 @@ final class RocksDatabase implements Database {
 
   @Override
   public CheckpointWriter beginReplacement(long maxGrowthBytes) throws IOException {
-    Reservation reservation = replacementSpace.beginReservation(getSizeBytes(), maxGrowthBytes);
+    Reservation reservation = replacementSpace.beginReservation(getReplacedBytes(), maxGrowthBytes);
     lastReservation = reservation;
     try {
       return createReplacementWriter(reservation);
@@ -185,7 +198,7 @@ final class RocksDatabase implements Database {
   @Override
   public @Nullable FileReplacement tryBeginFileReplacement(
       List<DatabaseExport.ExportedFile> files, long maxGrowthBytes) throws IOException {
-    return receivedFiles.tryBeginReplacement(files, getSizeBytes(), maxGrowthBytes);
+    return receivedFiles.tryBeginReplacement(files, getReplacedBytes(), maxGrowthBytes);
   }
 
   @Override
@@ -288,6 +301,14 @@ final class RocksDatabase implements Database {
   public synchronized @Nullable Mirror findMirror(long id) throws IOException {
     checkOpen();
     return id == lastMirrorId ? mirror : null;
+  }
+
+  private long getReplacedBytes() {
+    return Math.max(getSizeBytes(), quarantineWorkspaceBytes.getAsLong());
+  }
+
+  Path getCurrentDirectory() {
+    return current.getDirectory();
   }
 
   /** Does not block. */

@@ -5,10 +5,14 @@ import io.twofold.runtime.Settings;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
@@ -66,7 +70,11 @@ public final class RocksStorageEngine implements StorageEngine {
   public Database openDatabase(String name) throws IOException {
     try {
       RocksDatabase database =
-          new RocksDatabase(directory.resolve(name), options, replacementSpace);
+          new RocksDatabase(
+              directory.resolve(name),
+              options,
+              replacementSpace,
+              () -> Files.exists(getQuarantineDirectory(name)) ? getCompactionWorkspaceBytes() : 0);
       databases.put(name, database);
       return database;
     } catch (FileSystemException e) {
@@ -117,6 +125,23 @@ public final class RocksStorageEngine implements StorageEngine {
   @Override
   public long getCompactionWorkspaceBytes() {
     return databases.values().stream().mapToLong(RocksDatabase::getSizeBytes).max().orElse(0);
+  }
+
+  @Override
+  public long measureSharedBytes() throws IOException {
+    Set<Object> fileKeys = new HashSet<>();
+    long sharedBytes = 0;
+    for (RocksDatabase database : databases.values()) {
+      for (Path file : Directories.list(database.getCurrentDirectory())) {
+        try {
+          BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+          sharedBytes += fileKeys.add(attributes.fileKey()) ? 0 : attributes.size();
+        } catch (NoSuchFileException _) {
+          // A compaction has just replaced the file.
+        }
+      }
+    }
+    return sharedBytes;
   }
 
   @Override

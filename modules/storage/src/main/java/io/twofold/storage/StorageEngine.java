@@ -32,6 +32,12 @@ public interface StorageEngine extends AutoCloseable {
   /** Returns the temporary disk space that compacting any one database needs. Does not block. */
   long getCompactionWorkspaceBytes();
 
+  /**
+   * Returns the space that the databases will need once each has rewritten the files that it shares
+   * with another, as after a split. Blocks.
+   */
+  long measureSharedBytes() throws IOException;
+
   /** Closes the engine and every database that is still open. */
   @Override
   void close();

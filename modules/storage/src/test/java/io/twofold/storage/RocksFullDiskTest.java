@@ -54,7 +54,8 @@ class RocksFullDiskTest {
                 instanceOptions.setSstFileManager(fileManager);
               }
             }) {
-      try (RocksDatabase database = new RocksDatabase(directory, options, new ReplacementSpace())) {
+      try (RocksDatabase database =
+          new RocksDatabase(directory, options, new ReplacementSpace(), () -> 0)) {
         try (CheckpointWriter writer = database.beginUpdate(List.of(), false)) {
           writer.put(DELETED_KEY, value);
           writer.put(RETAINED_KEY, value);
@@ -193,7 +194,7 @@ class RocksFullDiskTest {
   }
 
   private Database openDatabase(String name, RocksOptions options) throws IOException {
-    return new RocksDatabase(directory.resolve(name), options, new ReplacementSpace());
+    return new RocksDatabase(directory.resolve(name), options, new ReplacementSpace(), () -> 0);
   }
 
   private static boolean tryDeleteRange(Database database) throws IOException {

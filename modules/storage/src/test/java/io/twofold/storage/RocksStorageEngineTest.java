@@ -269,6 +269,35 @@ class RocksStorageEngineTest {
   }
 
   @Test
+  void replacementOfAQuarantinedDatabaseUsesTheCompactionWorkspace() throws IOException {
+    putRandomValue(1 << 20);
+    engine.openDatabase("row-1").close();
+    engine.quarantineDatabase("row-1");
+    byte[] value = new byte[600 << 10];
+    new SplittableRandom(1).nextBytes(value);
+
+    try (CheckpointWriter writer = engine.openDatabase("row-1").beginReplacement(100 << 10)) {
+      writer.put(KEY, value);
+      writer.commit();
+    }
+
+    assertThat(directory.resolve("row-1.damaged")).exists();
+  }
+
+  @Test
+  void filesOfAPromotedMirrorCountAsSharedUntilTheyAreRewritten() throws IOException {
+    putRandomValue(100_000);
+    Database child = engine.openDatabase("row-1");
+    assertThat(engine.measureSharedBytes()).isZero();
+
+    child.createMirror(1, database).promote();
+    assertThat(engine.measureSharedBytes()).isBetween(100_000L, 120_000L);
+
+    appendAndCommit(child.beginReplacement(Long.MAX_VALUE), "a");
+    assertThat(engine.measureSharedBytes()).isZero();
+  }
+
+  @Test
   void concurrentReplacementsShareTheHeadroom() throws IOException {
     byte[] value = new byte[400 << 10];
     new SplittableRandom(1).nextBytes(value);

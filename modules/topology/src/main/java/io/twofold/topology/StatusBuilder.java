@@ -31,9 +31,11 @@ import io.twofold.topology.split.SplitQueue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
@@ -59,6 +61,7 @@ public final class StatusBuilder {
   private final NodeIdentity identity;
   private final Map<Integer, String> namesById = new HashMap<>();
   private final Map<ShardId, List<String>> warningsByShard = new HashMap<>();
+  private final Map<ShardId, Set<Integer>> impairedIdsByShard = new HashMap<>();
   private final Map<ShardId, ClusterStatus.DatabaseState> databasesByShard = new HashMap<>();
 
   StatusBuilder(
@@ -183,6 +186,21 @@ public final class StatusBuilder {
     return states;
   }
 
+  long countToleratedFailures() {
+    return metadata.placement().keySet().stream()
+        .mapToLong(
+            shard -> {
+              Set<Integer> impairedIds = impairedIdsByShard.getOrDefault(shard, Set.of());
+              List<Integer> replicas = metadata.getReplicas(shard);
+              return replicas.stream()
+                      .filter(nodeId -> peers.isReachable(nodeId) && !impairedIds.contains(nodeId))
+                      .count()
+                  - (replicas.size() / 2 + 1);
+            })
+        .min()
+        .orElse(0);
+  }
+
   List<ClusterStatus.NodeStatus> describeNodes() {
     return metadata.members().stream()
         .filter(member -> member.state() != NodeState.REMOVED)
@@ -293,6 +311,16 @@ public final class StatusBuilder {
   private void addWarning(Member reporter, Heartbeat.Warning warning) {
     // A leader reports on its followers, and any other replica on itself.
     boolean isLeader = leaders.getLiveLeaderNodeId(warning.shard()) == reporter.id();
+    List<Integer> namedIds =
+        NODE_IDS
+            .matcher(warning.text())
+            .results()
+            .flatMap(match -> Stream.of(match.group(1).split(", ")))
+            .map(Integer::valueOf)
+            .toList();
+    impairedIdsByShard
+        .computeIfAbsent(warning.shard(), _ -> new HashSet<>())
+        .addAll(isLeader && !namedIds.isEmpty() ? namedIds : List.of(reporter.id()));
     warningsByShard
         .computeIfAbsent(warning.shard(), _ -> new ArrayList<>())
         .add((isLeader ? "" : reporter.node().name() + ": ") + replaceNodeIds(warning.text()));

@@ -275,6 +275,13 @@ public final class Topology {
     return createStatusBuilder().describeShard(shard);
   }
 
+  /**
+   * Returns how many more nodes the weakest shard can lose. Is negative while one lacks a quorum.
+   */
+  public long countToleratedFailures() {
+    return createStatusBuilder().countToleratedFailures();
+  }
+
   private StatusBuilder createStatusBuilder() {
     return new StatusBuilder(getMetadata(), peers, directory, identity);
   }
@@ -282,6 +289,7 @@ public final class Topology {
   private Heartbeat createHeartbeat(long incarnation) {
     List<String> warnings = new ArrayList<>();
     recoveryMember.findWarning().ifPresent(warnings::add);
+    addressCheck.findIgnoredEntry(getMetadata()).ifPresent(warnings::add);
     if (getMetadata().state().hasFoundingId()) {
       warnings.addAll(sharedSettings.listContradictions(config.settings(), getMetadata().state()));
     }

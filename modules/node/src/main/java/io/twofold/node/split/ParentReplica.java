@@ -28,11 +28,16 @@ final class ParentReplica {
   private final LocalReplica replica;
   private final Topology topology;
   private final Function<ShardId, @Nullable ChildReplica> children;
+  private final SplitSpace space;
   private @Nullable MirrorWriter mirror;
   private long mirrorAttemptId;
 
   ParentReplica(
-      LocalReplica replica, Topology topology, Function<ShardId, @Nullable ChildReplica> children) {
+      LocalReplica replica,
+      Topology topology,
+      Function<ShardId, @Nullable ChildReplica> children,
+      SplitSpace space) {
+    this.space = space;
     this.replica = replica;
     this.topology = topology;
     this.children = children;
@@ -67,14 +72,11 @@ final class ParentReplica {
     if (child == null || !child.isCreated()) {
       return ForkReport.PREPARING;
     }
-    // Compactions replace the shared files before the foreign keys are deleted (R28).
-    long sizeBytes = replica.getDatabase().getUsage().sizeBytes();
-    if (sizeBytes > child.getHeadroomBytes()) {
-      return new ForkReport(
-          ForkReport.State.REFUSED,
-          LogPosition.ORIGIN,
-          "the disk can spare %d bytes, and the shard has %d"
-              .formatted(child.getHeadroomBytes(), sizeBytes));
+    ForkReport obstacle =
+        space.findObstacle(
+            attempt.id(), replica.getDatabase().getUsage().sizeBytes(), child.getHeadroomBytes());
+    if (obstacle != null) {
+      return obstacle;
     }
     MirrorWriter started = replica.getForks().tryStartMirror(attempt.toSeal(), child.getDatabase());
     if (started != null) {

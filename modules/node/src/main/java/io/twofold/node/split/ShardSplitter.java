@@ -6,6 +6,7 @@ import io.twofold.coordinator.CoordinatorInheritance;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.raft.RaftStatus;
+import io.twofold.raft.log.LogSettings;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.LeaderService;
 import io.twofold.replication.LocalReplica;
@@ -22,6 +23,7 @@ import io.twofold.transaction.ParticipantStamp;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,11 +38,16 @@ public final class ShardSplitter {
   private final Topology topology;
   private final ClusterContext context;
   private final Map<Role, FenceAccess> fencesByRole;
+  private final Supplier<CompletableFuture<Long>> sharedBytesReader;
   private final Map<ShardId, LocalReplica> replicas = new ConcurrentHashMap<>();
   private final Map<ShardId, ChildReplica> children = new ConcurrentHashMap<>();
 
   public ShardSplitter(
-      Topology topology, ClusterContext context, Map<Role, FenceAccess> fencesByRole) {
+      Topology topology,
+      ClusterContext context,
+      Map<Role, FenceAccess> fencesByRole,
+      Supplier<CompletableFuture<Long>> sharedBytesReader) {
+    this.sharedBytesReader = sharedBytesReader;
     this.fencesByRole = fencesByRole;
     this.topology = topology;
     this.context = context;
@@ -53,7 +60,12 @@ public final class ShardSplitter {
     replica.onStop(() -> replicas.remove(shard, replica));
     KeyOwnership ownership = new KeyOwnership(shard, context);
     replica.getForks().setKeyFilters(ownership::createFilter);
-    new ParentReplica(replica, topology, children::get).start();
+    new ParentReplica(
+            replica,
+            topology,
+            children::get,
+            new SplitSpace(sharedBytesReader, context.settings().get(LogSettings.DISK_RESERVE)))
+        .start();
     if (context.foundingMap().isChild(shard)) {
       ChildReplica child = new ChildReplica(replica, topology);
       children.put(shard, child);

@@ -46,7 +46,11 @@ public final class LogRepair {
    */
   public SharedLog openLog(Redundancy redundancy, LogOpener opener) throws IOException {
     if (listPaths().contains(RENAMING_MARKER)) {
-      renameDamagedFiles();
+      disk.runStartStep(
+          () -> {
+            renameDamagedFiles();
+            return true;
+          });
     }
     isInProgress = listPaths().contains(RECOVERING_MARKER);
     try {
@@ -56,7 +60,7 @@ public final class LogRepair {
         throw e;
       }
       reportDamage("all replicas", e);
-      disk.open(RENAMING_MARKER).close();
+      disk.runStartStep(() -> disk.open(RENAMING_MARKER)).close();
       return openLog(redundancy, opener);
     }
   }

@@ -79,7 +79,10 @@ public final class SharedLog implements AutoCloseable {
       throws IOException {
     EventLoop loop = runtime.loops().getFirst();
     LogRecovery.Result recovered =
-        LogRecovery.recover(runtime, loop.random().nextLong(), redundancy.get());
+        runtime
+            .disk()
+            .runStartStep(
+                () -> LogRecovery.recover(runtime, loop.random().nextLong(), redundancy.get()));
     SharedLog log =
         new SharedLog(
             runtime, settings, recovered, loop.random().nextLong(), redundancy, workspaceBytes);

@@ -2,12 +2,16 @@ package io.twofold.replication.external;
 
 import io.twofold.model.TwofoldException;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The processes that share a <em>generation</em> of the lease each renew a record. A process
  * joins that generation only if one of those records is its own or a peer's. It starts the next
- * generation only once no record has changed for a timeout.
+ * generation only once no record has changed for a timeout, and only if one was written from its
+ * own or a peer's data directory, or an operator has accepted a move.
  */
 public final class NodeLease {
   /** For how long all records must stay unchanged before a new generation. */
@@ -28,10 +33,23 @@ public final class NodeLease {
   /** The node id of the record whose compare-and-set starts a generation. */
   public static final int GENERATION_RECORD_ID = -1;
 
+  /** The file that an operator creates in a data directory after a move of the whole cluster. */
+  public static final String ACCEPT_MOVE_FILE_NAME = "accept-move";
+
+  /** A longer stall of writes could hide every renewal within {@link #TIMEOUT}. */
+  private static final Duration MAX_PROBE_DURATION = Duration.ofSeconds(1);
+
   /** One may be an ended process's delayed write, and one the return of a newer database state. */
   private static final int MAX_FOREIGN_RENEWAL_COUNT = 2;
 
   private static final long NO_GENERATION = 0;
+
+  /** On whose behalf a poll may start a generation. */
+  private enum Authority {
+    NONE,
+    QUORUM,
+    OPERATOR
+  }
 
   /** A stored record. Two processes with an equal {@code holder} never run at the same time. */
   public record State(String holder, long generation, long renewalCount) {}
@@ -57,14 +75,14 @@ public final class NodeLease {
   /**
    * The process that needs the lease.
    *
-   * @param peerCheck whether the node with an id has answered this process as a holder
+   * @param peerHolders those with which nodes have answered this process; a call asks them again
    * @param formerMemberCheck whether the cluster has expelled or removed the node with an id
    * @param copyHandler receives the reason, once another process is known to run as this node
    */
   public record Claimant(
       int nodeId,
       String holder,
-      BiPredicate<Integer, String> peerCheck,
+      Supplier<Collection<String>> peerHolders,
       IntPredicate formerMemberCheck,
       Consumer<String> copyHandler) {}
 
@@ -74,6 +92,12 @@ public final class NodeLease {
   private final LongSupplier nanoClock;
 
   private volatile long heldGeneration = NO_GENERATION;
+
+  /**
+   * Whether the last write may have stored nothing, so that another process may hold the lease too.
+   */
+  private volatile boolean isProvisional;
+
   private volatile long pollCount;
   private int foreignRenewalCount;
   private @Nullable State newestForeignState;
@@ -99,14 +123,14 @@ public final class NodeLease {
    * nodes lacks.
    */
   public void requireHeld(String foundingId) {
-    if (isHeld()) {
+    if (isHeld() && !isProvisional) {
       return;
     }
     long previousPollCount = pollCount;
     synchronized (this) {
       // Concurrent callers share one poll, which lasts a whole timeout during an outage.
-      if (!isHeld() && pollCount == previousPollCount) {
-        pollStore(foundingId, true);
+      if ((!isHeld() || isProvisional) && pollCount == previousPollCount) {
+        pollStore(foundingId, Authority.QUORUM);
       }
       if (!isHeld()) {
         throw problem;
@@ -116,29 +140,40 @@ public final class NodeLease {
 
   /** Renews this node's record, or tries to join the current generation. */
   public void pollStore(String foundingId) {
-    pollStore(foundingId, false);
+    pollStore(foundingId, Authority.NONE);
   }
 
-  private synchronized void pollStore(String foundingId, boolean mayTakeOver) {
+  /**
+   * Like {@link #pollStore}, but an operator has declared the directories of the holders obsolete.
+   * Returns whether no other holder is left.
+   */
+  public synchronized boolean tryAcceptMove(String foundingId) {
+    pollStore(foundingId, Authority.OPERATOR);
+    return isHeld();
+  }
+
+  private synchronized void pollStore(String foundingId, Authority authority) {
     if (isCopy()) {
       return;
     }
     try {
+      probeWrites(foundingId, authority);
       long startNanos = nanoClock.getAsLong();
       Map<Integer, State> states = store.readStates(foundingId);
-      long generation =
-          states.values().stream().mapToLong(State::generation).max().orElse(NO_GENERATION);
-      if (heldGeneration >= generation) {
-        // The database may have no record yet, or have lost the latest ones in a failover.
-        if (isHeld() || mayTakeOver) {
+      long generation = findGeneration(states);
+      if (states.isEmpty()) {
+        // The database may not record the cluster yet, or have lost the records in a failover.
+        if (isHeld() || authority != Authority.NONE) {
           writeRecords(foundingId, states, Math.max(heldGeneration, 1));
         }
-      } else if (hasOwnOrPeerRecord(states, generation)) {
-        writeRecords(foundingId, states, generation);
+      } else if (hasOwnOrPeerRecord(states, String::equals)) {
+        writeRecords(foundingId, states, Math.max(heldGeneration, generation));
       } else if (observedStates == null
           || !omitFormerMembers(states).equals(omitFormerMembers(observedStates))) {
         observeForeignHolders(states, generation);
-      } else if (mayTakeOver && startNanos - observedNanos >= timeout.toNanos()) {
+      } else if (!mayTakeOver(states, authority)) {
+        problem = describeForeignHolders(states, generation);
+      } else if (authority != Authority.NONE && startNanos - observedNanos >= timeout.toNanos()) {
         writeRecords(foundingId, states, generation + 1);
       }
     } catch (TwofoldException e) {
@@ -150,6 +185,32 @@ public final class NodeLease {
     }
   }
 
+  /**
+   * Rewrites the generation's record unchanged. If that is slow, the holders' renewals may be
+   * waiting too, and their silence proves nothing.
+   */
+  private void probeWrites(String foundingId, Authority authority) {
+    Map<Integer, State> observed = observedStates;
+    State state = observed == null ? null : observed.get(GENERATION_RECORD_ID);
+    if (observed != null && state != null && mayTakeOver(observed, authority)) {
+      long startNanos = nanoClock.getAsLong();
+      store.compareAndSet(foundingId, GENERATION_RECORD_ID, state, state);
+      if (nanoClock.getAsLong() - startNanos > MAX_PROBE_DURATION.toNanos()) {
+        observedStates = null;
+      }
+    }
+  }
+
+  /** A copy of the directories may lack commits that no database shows, so it never takes over. */
+  private boolean mayTakeOver(Map<Integer, State> states, Authority authority) {
+    return authority == Authority.OPERATOR
+        || hasOwnOrPeerRecord(states, LeaseHolder::haveSameDirectory);
+  }
+
+  private static long findGeneration(Map<Integer, State> states) {
+    return states.values().stream().mapToLong(State::generation).max().orElse(NO_GENERATION);
+  }
+
   /** A node that was expelled while it was unreachable may renew its record for ever. */
   private Map<Integer, State> omitFormerMembers(Map<Integer, State> states) {
     Map<Integer, State> remaining = new TreeMap<>(states);
@@ -157,26 +218,38 @@ public final class NodeLease {
     return remaining;
   }
 
-  private boolean hasOwnOrPeerRecord(Map<Integer, State> states, long generation) {
-    return states.entrySet().stream()
-        .filter(entry -> entry.getValue().generation() == generation)
-        .anyMatch(
-            entry ->
-                entry.getValue().holder().equals(claimant.holder())
-                    || (entry.getKey() != GENERATION_RECORD_ID
-                        && claimant.peerCheck().test(entry.getKey(), entry.getValue().holder())));
+  /** Returns whether a holder of the latest generation matches this process or a peer. */
+  private boolean hasOwnOrPeerRecord(
+      Map<Integer, State> states, BiPredicate<String, String> matcher) {
+    long generation = findGeneration(states);
+    List<String> holders =
+        states.values().stream()
+            .filter(state -> state.generation() == generation)
+            .map(State::holder)
+            .toList();
+    Predicate<String> isRecorded =
+        known -> holders.stream().anyMatch(holder -> matcher.test(holder, known));
+    return isRecorded.test(claimant.holder())
+        || claimant.peerHolders().get().stream().anyMatch(isRecorded);
   }
 
   private void writeRecords(String foundingId, Map<Integer, State> states, long generation) {
     State latest = states.get(GENERATION_RECORD_ID);
     boolean isStarted = latest != null && latest.generation() == generation;
-    if (isStarted || tryWriteRecord(foundingId, GENERATION_RECORD_ID, states, generation)) {
-      if (tryWriteRecord(foundingId, claimant.nodeId(), states, generation)) {
-        heldGeneration = generation;
-        observedStates = null;
-        foreignRenewalCount = 0;
-        timeout = TIMEOUT;
+    if (!isStarted && !tryWriteRecord(foundingId, GENERATION_RECORD_ID, states, generation)) {
+      // Another process has started a generation at the same moment.
+      Map<Integer, State> later = store.readStates(foundingId);
+      if (findGeneration(later) >= generation && hasOwnOrPeerRecord(later, String::equals)) {
+        writeRecords(foundingId, later, findGeneration(later));
+      } else {
+        heldGeneration = NO_GENERATION;
       }
+    } else if (tryWriteRecord(foundingId, claimant.nodeId(), states, generation)) {
+      isProvisional = states.isEmpty();
+      heldGeneration = generation;
+      observedStates = null;
+      foreignRenewalCount = 0;
+      timeout = TIMEOUT;
     }
   }
 
@@ -192,19 +265,26 @@ public final class NodeLease {
     heldGeneration = NO_GENERATION;
     observedStates = new TreeMap<>(states);
     observedNanos = nanoClock.getAsLong();
+    problem = describeForeignHolders(states, generation);
+    State state = states.get(claimant.nodeId());
+    if (state != null && !state.holder().equals(claimant.holder())) {
+      countForeignRenewal(state);
+    }
+  }
+
+  private TwofoldException describeForeignHolders(Map<Integer, State> states, long generation) {
     State example =
         states.values().stream()
             .filter(state -> state.generation() == generation)
             .findFirst()
             .orElseThrow();
-    problem =
-        TwofoldException.unavailable(
-            "node %d reaches no holder of the cluster's lease and awaits its expiry; it was acquired on %s"
-                .formatted(claimant.nodeId(), example.holder()));
-    State state = states.get(claimant.nodeId());
-    if (state != null && !state.holder().equals(claimant.holder())) {
-      countForeignRenewal(state);
-    }
+    String prefix = "node %d reaches no holder of the cluster's lease".formatted(claimant.nodeId());
+    return TwofoldException.unavailable(
+        mayTakeOver(states, Authority.NONE)
+            ? prefix + " and awaits its expiry; it was acquired on " + example.holder()
+            : ("%s, which other data directories have: it was acquired on %s. If the whole cluster has moved, and"
+                    + " those will never start again, create the file %s in one node's data directory")
+                .formatted(prefix, example.holder(), ACCEPT_MOVE_FILE_NAME));
   }
 
   /** Other nodes' renewals prove no copy, since a partition may separate this node from them. */

@@ -5,11 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.external.NodeLease.State;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class NodeLeaseTest {
   private static final String FOUNDING_ID = "founding";
@@ -23,6 +29,8 @@ class NodeLeaseTest {
   private static final class FakeStore implements NodeLease.Store {
     final Map<Integer, State> states = new TreeMap<>();
     boolean isDown;
+    boolean isRegistered = true;
+    Runnable onProbe = () -> {};
     Runnable beforeWrite = () -> {};
 
     @Override
@@ -35,6 +43,13 @@ class NodeLeaseTest {
 
     @Override
     public boolean compareAndSet(String foundingId, int nodeId, State expected, State next) {
+      if (!isRegistered) {
+        return true;
+      }
+      if (next.equals(expected)) {
+        onProbe.run();
+        return next.equals(states.get(nodeId));
+      }
       Runnable task = beforeWrite;
       beforeWrite = () -> {};
       task.run();
@@ -54,19 +69,20 @@ class NodeLeaseTest {
     }
     assertRefused(other);
     assertThat(haltCauses).hasSize(1);
-    assertThat(haltCauses.getFirst()).contains("node 7 already uses db from original");
-    assertThat(store.states.get(7)).isEqualTo(new State("original", 1, 6));
+    assertThat(haltCauses.getFirst())
+        .contains("node 7 already uses db from " + formatHolder("original"));
+    assertThat(store.states.get(7)).isEqualTo(new State(formatHolder("original"), 1, 6));
   }
 
   @Test
   void restartAcquiresImmediately() {
     original.requireHeld(FOUNDING_ID);
     createLease("original").requireHeld(FOUNDING_ID);
-    assertThat(store.states.get(7)).isEqualTo(new State("original", 1, 2));
+    assertThat(store.states.get(7)).isEqualTo(new State(formatHolder("original"), 1, 2));
   }
 
   @Test
-  void movedNodeAcquiresAtTheTimeoutAfterADelayedRenewal() {
+  void rebootedNodeAcquiresAtTheTimeoutAfterADelayedRenewal() {
     original.requireHeld(FOUNDING_ID);
     assertRefused(other);
     original.pollStore(FOUNDING_ID);
@@ -165,8 +181,98 @@ class NodeLeaseTest {
     store.isDown = false;
     store.states.put(7, new State("former host", 1, 9));
     original.pollStore(FOUNDING_ID);
-    assertThat(store.states.get(7)).isEqualTo(new State("original", 1, 10));
+    assertThat(store.states.get(7)).isEqualTo(new State(formatHolder("original"), 1, 10));
     assertThat(haltCauses).isEmpty();
+  }
+
+  @Test
+  void copyTakesOverOnlyAfterAnOperatorAcceptsTheMove() {
+    original.requireHeld(FOUNDING_ID);
+    NodeLease copy = createLease("copy");
+    assertRefused(copy);
+    nowNanos += NodeLease.TIMEOUT_AFTER_FAILURE.toNanos();
+
+    assertThatThrownBy(() -> copy.requireHeld(FOUNDING_ID)).hasMessageContaining("accept-move");
+    assertThat(copy.tryAcceptMove(FOUNDING_ID)).isTrue();
+  }
+
+  @Test
+  void nodeOnANewDiskTakesOverWithARebootedPeer() {
+    original.requireHeld(FOUNDING_ID);
+    NodeLease replaced = createLease(8, "copy", "rebooted");
+    assertRefused(replaced);
+    nowNanos += NodeLease.TIMEOUT.toNanos();
+
+    replaced.requireHeld(FOUNDING_ID);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a, /data, 9, 2, later, true",
+    "b, /mount, 1, 2, first, true",
+    "b, /data, 1, 2, later, false",
+    "a, /copy, 1, 2, later, false",
+    "a, /data, 1, 3, first, false"
+  })
+  void directoryOutlastsARebootOrANewContainer(
+      String host, String path, int device, int inode, String bootId, boolean expected) {
+    String stored = LeaseHolder.formatHolder("a", "/data", "(dev=1,ino=2)", "first");
+    String holder =
+        LeaseHolder.formatHolder(host, path, "(dev=%d,ino=%d)".formatted(device, inode), bootId);
+
+    assertThat(LeaseHolder.haveSameDirectory(stored, holder)).isEqualTo(expected);
+  }
+
+  @Test
+  void holderInARealDirectoryOutlastsAReboot(@TempDir Path directory) throws IOException {
+    String holder = LeaseHolder.describeHolder(directory);
+
+    assertThat(LeaseHolder.haveSameDirectory(holder, holder + "-rebooted")).isTrue();
+  }
+
+  @Test
+  void silenceDuringAStallOfWritesIsNoExpiry() {
+    original.requireHeld(FOUNDING_ID);
+    assertRefused(other);
+    nowNanos += NodeLease.TIMEOUT.toNanos();
+    store.onProbe = () -> nowNanos += NodeLease.TIMEOUT.toNanos();
+
+    assertRefused(other);
+    store.onProbe = () -> {};
+    assertRefused(other);
+  }
+
+  @Test
+  void laterGenerationFromAnotherServerDisplacesNoHolder() {
+    original.requireHeld(FOUNDING_ID);
+    Map<Integer, State> productionStates = new TreeMap<>(store.states);
+    assertRefused(other);
+    nowNanos += NodeLease.TIMEOUT.toNanos();
+    other.requireHeld(FOUNDING_ID);
+
+    store.states.putAll(productionStates);
+    other.pollStore(FOUNDING_ID);
+
+    assertThat(store.states).isEqualTo(productionStates);
+    assertRefused(other);
+  }
+
+  @Test
+  void onlyOneOfTwoProcessesKeepsALeaseThatTheDatabaseDidNotStore() {
+    store.isRegistered = false;
+    original.requireHeld(FOUNDING_ID);
+    other.requireHeld(FOUNDING_ID);
+
+    store.isRegistered = true;
+    original.requireHeld(FOUNDING_ID);
+
+    assertRefused(other);
+  }
+
+  /** The holder "copy" has its own directory. All others are boots of one host. */
+  private static String formatHolder(String name) {
+    return LeaseHolder.formatHolder(
+        "host", name.equals("copy") ? "/copy" : "/data", "(dev=1,ino=2)", name);
   }
 
   private NodeLease createLease(String holder) {
@@ -177,8 +283,8 @@ class NodeLeaseTest {
     NodeLease.Claimant claimant =
         new NodeLease.Claimant(
             nodeId,
-            holder,
-            (_, peerHolder) -> List.of(peerHolders).contains(peerHolder),
+            formatHolder(holder),
+            () -> Stream.of(peerHolders).map(NodeLeaseTest::formatHolder).toList(),
             _ -> false,
             haltCauses::add);
     return new NodeLease("db", store, claimant, () -> nowNanos);

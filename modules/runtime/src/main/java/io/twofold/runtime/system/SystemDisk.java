@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.runtime.Disk;
 import io.twofold.runtime.DiskFile;
+import io.twofold.runtime.NoSpaceRetry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -109,6 +110,11 @@ public final class SystemDisk implements Disk, AutoCloseable {
     try (FileChannel channel = FileChannel.open(directory, READ)) {
       channel.force(true);
     }
+  }
+
+  @Override
+  public <T> T runStartStep(NoSpaceRetry.Step<T> step) throws IOException {
+    return NoSpaceRetry.runStep(step);
   }
 
   @Override

@@ -2,6 +2,9 @@ package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.model.ClusterChange;
+import io.twofold.model.ClusterService;
+import io.twofold.model.ClusterStatus;
 import io.twofold.model.Status;
 import io.twofold.simulation.CrashMode;
 import io.twofold.topology.ClusterConfig;
@@ -55,6 +58,43 @@ class ChangedAddressTest extends ScriptedCluster {
   @Test
   void httpPortMayChange() {
     startNode(changeAddress(NODE_ID, "host-3", 1, 9));
+
+    assertThat(haltMessages).isEmpty();
+  }
+
+  @Test
+  void changedPortIsReportedUntilItIsApplied() {
+    ClusterConfig changed = changeAddress(NODE_ID, "host-3", 1, 9);
+    ClusterService service = getGateway().node().cluster();
+    startNode(changed);
+    assertThat(waitFor(service.getStatus()).nodes().get(NODE_ID).warnings().toString())
+        .contains("http_port 9", "cluster add node-3");
+
+    waitFor(
+        service.changeCluster(
+            new ClusterChange.AddNodes(List.of(changed.nodes().get(NODE_ID).toNewNode()))));
+    world.runFor(1_000);
+
+    ClusterStatus.NodeStatus node = waitFor(service.getStatus()).nodes().get(NODE_ID);
+    assertThat(node.httpPort()).isEqualTo(9);
+    assertThat(node.warnings()).isEmpty();
+  }
+
+  @Test
+  void nodeStartsAfterAPeerHasLeftItsAddressToANewNode() {
+    NodeConfig old = cluster.config().nodes().getLast();
+    NodeConfig successor =
+        new NodeConfig(
+            9,
+            "node-9",
+            old.roles(),
+            old.zone(),
+            old.host(),
+            old.peerPort(),
+            old.grpcPort(),
+            old.httpPort());
+
+    startNode(changeAddress(old.id(), old.host(), 7, 8).withAddedNodes(List.of(successor)));
 
     assertThat(haltMessages).isEmpty();
   }

@@ -47,6 +47,26 @@ final class FullDiskTest extends ScriptedCluster {
     assertThat(readCounts(first)).containsExactly(1L);
   }
 
+  /** As without free inodes: the log overwrites its files, and the free bytes are ample. */
+  @Test
+  void leaderThatCannotWriteCheckpointsIsFullAndHandsOver() {
+    startCluster(StoreKind.ROWS);
+    Host leader = getLeader(first.shard());
+
+    leader.engine().setDiskFull(true);
+    for (int count = 0;
+        count < 3_000 && world.getCounter("twofold.storage.disk.full") == 0;
+        count++) {
+      waitFor(submit(createId(), first.increment()));
+    }
+    world.runFor(2 * REACTION_MS);
+
+    assertThat(waitFor(getGateway().node().cluster().getStatus()).nodes().get(leader.id()).full())
+        .isTrue();
+    assertThat(getLeader(first.shard())).isNotEqualTo(leader);
+    commit(first.increment());
+  }
+
   @ParameterizedTest
   @CsvSource({"ROWS,ROW", "DOCUMENTS,DOCUMENT", "ROWS,COORDINATOR"})
   void shardWithAFullQuorumIsReportedAndAcceptsOnlyDeletions(StoreKind kind, Role fullRole) {

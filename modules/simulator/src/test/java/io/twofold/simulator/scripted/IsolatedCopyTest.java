@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.Role;
 import io.twofold.node.ExternalDatabases;
+import io.twofold.replication.external.NodeLease;
 import io.twofold.simulation.CrashMode;
+import io.twofold.simulation.SimulatedDisk;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.simulator.Host;
 import io.twofold.simulator.SimulatedCluster;
+import java.io.IOException;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -41,6 +44,7 @@ final class IsolatedCopyTest extends ScriptedCluster {
                 List.copyOf(cluster.listRowDatabases()), _ -> cluster.getDocumentDatabase()));
     for (Host host : copy.hosts()) {
       host.machine().crash(CrashMode.POWER_LOSS);
+      host.setDirectoryPath("/copy");
       host.restoreImage(cluster.hosts().get(host.id()).takeImage());
     }
     copyWorld.setHaltHandler(
@@ -88,6 +92,35 @@ final class IsolatedCopyTest extends ScriptedCluster {
     runBothFor(10_000);
     assertThat(haltedCopyIds).containsExactly(0, 3, 6);
     assertOriginalIsIntact();
+  }
+
+  @Test
+  void copyThatStartsWhileAllOriginalsAreDownChangesNothing() {
+    crashHosts(cluster.hosts(), CrashMode.POWER_LOSS);
+    startHosts(copy.hosts());
+    runBothFor(20_000);
+    startHosts(cluster.hosts());
+    runBothFor(10_000);
+
+    assertThat(haltedCopyIds).hasSize(9);
+    assertOriginalIsIntact();
+  }
+
+  @Test
+  void movedClusterServesOnceAnOperatorAcceptsTheMoveOnOneNode() throws IOException {
+    crashHosts(cluster.hosts(), CrashMode.POWER_LOSS);
+    cluster.hosts().forEach(host -> host.setDirectoryPath("/moved"));
+    startHosts(cluster.hosts());
+    world.runFor(20_000);
+    assertThat(call(createOneShot(createId(), 1_000, first.increment())).error().message())
+        .contains("create the file accept-move");
+
+    SimulatedDisk disk = getGateway().machine().disk();
+    disk.open(NodeLease.ACCEPT_MOVE_FILE_NAME).close();
+    world.runFor(8_000);
+
+    assertOriginalIsIntact();
+    assertThat(disk.list("")).doesNotContain(NodeLease.ACCEPT_MOVE_FILE_NAME);
   }
 
   @Test

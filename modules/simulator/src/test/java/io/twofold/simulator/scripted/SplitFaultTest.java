@@ -217,6 +217,39 @@ final class SplitFaultTest extends SplittableCluster {
     assertThat(getStatus(getGateway()).splits().failure()).isNull();
   }
 
+  @Test
+  void splitsAreDroppedBeforeTheirSharedFilesExceedTheDisk() {
+    startWithCounts();
+    Host leader = getLeader(parent);
+    leader.machine().disk().setCapacityBytes(1L << 30);
+    leader.engine().setReportedSizeBytes(400L << 20);
+
+    changeCluster(new ClusterChange.SplitRole(Role.ROW, 8));
+    cluster.waitUntilSettled();
+
+    assertThat(countSplits()).isEqualTo(1);
+    assertThat(getStatus(getGateway()).splits().failure()).contains("earlier splits");
+  }
+
+  @Test
+  void voterThatFailsWhileItLeavesDelaysNeitherTheSplitsNorTheRepair() {
+    startWithCounts();
+    Host leaving = listFollowers(parent).getFirst();
+    Host spare = cluster.startJoiningHost(List.of(Role.ROW));
+    // The moves must not start before the split has committed.
+    spare.machine().pause();
+    changeCluster(new ClusterChange.AddNodes(List.of(spare.config().toNewNode())));
+    changeCluster(new ClusterChange.RemoveNodes(List.of(leaving.toString())));
+    changeCluster(new ClusterChange.SplitRole(Role.ROW, 6));
+    world.runUntil("a split has committed", 10_000, () -> countSplits() == 1);
+    leaving.machine().crash(CrashMode.POWER_LOSS);
+    spare.machine().resume();
+
+    awaitSplits(4);
+
+    assertThat(readCounts(kept, moved)).containsOnly(1L);
+  }
+
   private List<String> listChildReplicas() {
     return waitFor(getGateway().node().cluster().locate(Tally.toTarget(Role.ROW, moved.key())))
         .replicas();

@@ -120,13 +120,18 @@ final class DiskTasks {
     write(
         task,
         result -> {
-          diskFull = false;
+          setDiskFull(false);
           callback.accept(result);
         },
         () -> {
-          diskFull = true;
+          setDiskFull(true);
           retryLater(() -> writeWithRetry(task, callback));
         });
+  }
+
+  private void setDiskFull(boolean isFull) {
+    diskFull = isFull;
+    resources.setAwaitingSpace(this, isFull);
   }
 
   /** Runs a task that writes a part of an incoming snapshot. */
@@ -221,6 +226,7 @@ final class DiskTasks {
   /** Drops all later results and failures. May be called from any thread. */
   void close() {
     closed = true;
+    resources.setAwaitingSpace(this, false);
   }
 
   <T> void submit(

@@ -11,6 +11,8 @@ import io.twofold.storage.memory.ReadCache;
 import io.twofold.storage.memory.SlabPool;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -53,6 +55,7 @@ public final class StorageResources {
   private final Executor transferWorkers;
   private final Executor verifiers;
   private final MeterRegistry meters;
+  private final Set<DiskTasks> tasksAwaitingSpace = ConcurrentHashMap.newKeySet();
   private final SlabPool pool;
   private final long memtableBudget;
   private final long cacheBudget;
@@ -207,5 +210,20 @@ public final class StorageResources {
   /** Returns whether a store is above its share while the node is above a part of its budget. */
   boolean isOverBudget(long storeBytes, double budgetFraction) {
     return memtableBytes.get() > memtableBudget * budgetFraction && storeBytes > getMemtableShare();
+  }
+
+  /**
+   * Returns whether a checkpoint waits for space, which the free bytes may not show. Thread-safe.
+   */
+  public boolean isAwaitingSpace() {
+    return !tasksAwaitingSpace.isEmpty();
+  }
+
+  void setAwaitingSpace(DiskTasks tasks, boolean isAwaiting) {
+    if (isAwaiting) {
+      tasksAwaitingSpace.add(tasks);
+    } else {
+      tasksAwaitingSpace.remove(tasks);
+    }
   }
 }

@@ -1,12 +1,14 @@
 package io.twofold.topology.identity;
 
 import io.twofold.model.NodeState;
+import io.twofold.model.Role;
 import io.twofold.runtime.EventLoop;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.metadata.Member;
 import java.io.UncheckedIOException;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +22,55 @@ public record AddressCheck(ClusterConfig config, int nodeId) {
       throws ClusterIdentityException {
     if (storedMetadata != null) {
       for (NodeConfig node : config.nodes()) {
-        requireSameAddress(node, storedMetadata);
+        if (node.id() == nodeId || !hasSuccessor(node.id(), storedMetadata)) {
+          requireSameAddress(node, storedMetadata);
+        }
       }
     }
+  }
+
+  /**
+   * Returns whether the configuration gives a member's address to a node that {@code metadata}
+   * lacks. The member was then removed while this node was stopped.
+   */
+  private boolean hasSuccessor(int memberId, ClusterMetadata metadata) {
+    return metadata.listNodes().stream()
+        .filter(member -> member.id() == memberId)
+        .anyMatch(
+            member ->
+                config.nodes().stream()
+                    .anyMatch(
+                        node ->
+                            node.hasSamePeerAddress(member)
+                                && !metadata.listNodes().stream()
+                                    .map(NodeConfig::id)
+                                    .toList()
+                                    .contains(node.id())));
+  }
+
+  /** Describes how this node's entry in the configuration differs from its member's (R23). */
+  public Optional<String> findIgnoredEntry(ClusterMetadata metadata) {
+    NodeConfig configured =
+        config.nodes().stream().filter(node -> node.id() == nodeId).findAny().orElseThrow();
+    return metadata.listNodes().stream()
+        .filter(
+            member ->
+                member.id() == nodeId && !describeEntry(member).equals(describeEntry(configured)))
+        .findAny()
+        .map(
+            member ->
+                ("its entry has %s in its configuration, but the cluster uses %s. `cluster add %s` applies"
+                        + " a zone or port; for other roles, add a new node and remove this one")
+                    .formatted(describeEntry(configured), describeEntry(member), member.name()));
+  }
+
+  private static String describeEntry(NodeConfig node) {
+    return "zone %s, grpc_port %d, http_port %d and roles %s"
+        .formatted(
+            node.zone(),
+            node.grpcPort(),
+            node.httpPort(),
+            node.roles().stream().sorted().map(Role::getLabel).toList());
   }
 
   /**

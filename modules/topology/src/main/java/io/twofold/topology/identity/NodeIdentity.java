@@ -198,9 +198,12 @@ public final class NodeIdentity {
   }
 
   private boolean isRemovedBy(PeerIdentity peer) {
+    return listsAsRemoved(peer, runtime.nodeId());
+  }
+
+  private static boolean listsAsRemoved(PeerIdentity peer, int nodeId) {
     String listedIds = peer.attributes().get(REMOVED_NODES_KEY);
-    return listedIds != null
-        && List.of(listedIds.split(",")).contains(Integer.toString(runtime.nodeId()));
+    return listedIds != null && List.of(listedIds.split(",")).contains(Integer.toString(nodeId));
   }
 
   private void presentAttribute(String key, String value) {
@@ -413,8 +416,8 @@ public final class NodeIdentity {
 
   /**
    * Chooses the cluster identity of most peers. One peer may run on a foreign directory, so an
-   * empty directory follows a single peer only once it has heard every founder that is not
-   * expelled.
+   * empty directory follows a single peer only once it has heard every founder that is not expelled
+   * or removed.
    */
   private Optional<ClusterIdentity> chooseClusterIdentity(List<ClusterIdentity> offers) {
     boolean hasHeardAll =
@@ -424,7 +427,10 @@ public final class NodeIdentity {
                 nodeId ->
                     findIdentity(nodeId).isPresent()
                         || offers.stream()
-                            .allMatch(offer -> offer.epoch().expelledIds().contains(nodeId)));
+                            .allMatch(offer -> offer.epoch().expelledIds().contains(nodeId))
+                        || runtime.getPeerIdentities().values().stream()
+                            .filter(peer -> clusterIdentity.findAdoptable(peer).isPresent())
+                            .allMatch(peer -> listsAsRemoved(peer, nodeId)));
     boolean trustsOnePeer = hasHeardAll || clusterIdentity.isFounded();
     int minCount =
         Math.max(

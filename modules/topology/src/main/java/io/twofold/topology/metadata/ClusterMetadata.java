@@ -115,7 +115,8 @@ public record ClusterMetadata(
     NavigableMap<ShardId, ShardPlacement> extended =
         Placement.createInitial(listNodes(), getReplicaCount(), shardMap);
     extended.putAll(placement);
-    return withCatalog(restored).withPlacement(extended);
+    // Each of the two plans is balanced only by itself.
+    return withCatalog(restored).withPlacement(extended).withPlannedPlacement();
   }
 
   private ClusterMetadata withPlacement(NavigableMap<ShardId, ShardPlacement> newPlacement) {

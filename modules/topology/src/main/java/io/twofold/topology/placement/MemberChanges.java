@@ -16,7 +16,7 @@ import java.util.Set;
 public final class MemberChanges {
   private MemberChanges() {}
 
-  /** Adds nodes, and returns to service those that are members with the same configuration. */
+  /** Adds nodes. Those that are members return to service, with the given zone and client ports. */
   public static ClusterMetadata addNodes(ClusterMetadata metadata, List<NodeConfig> nodes) {
     List<Member> members = new ArrayList<>(metadata.members());
     for (NodeConfig node : nodes) {
@@ -29,7 +29,7 @@ public final class MemberChanges {
           members.stream().filter(member -> conflicts(member, node)).findFirst().orElse(null);
       if (existing == null) {
         members.add(new Member(node, NodeState.ACTIVE));
-      } else if (existing.state() == NodeState.REMOVED || !existing.node().equals(node)) {
+      } else if (existing.state() == NodeState.REMOVED || !isSameNode(existing.node(), node)) {
         boolean isRemovedNode =
             existing.state() == NodeState.REMOVED && existing.node().name().equals(node.name());
         throw TwofoldException.invalid(
@@ -40,8 +40,11 @@ public final class MemberChanges {
                     existing.state().getLabel(),
                     existing.node().name(),
                     existing.id()));
-      } else if (existing.state() != NodeState.DEAD) {
-        members.set(members.indexOf(existing), existing.withState(NodeState.ACTIVE));
+      } else {
+        members.set(
+            members.indexOf(existing),
+            new Member(
+                node, existing.state() == NodeState.DEAD ? NodeState.DEAD : NodeState.ACTIVE));
       }
     }
     return metadata.withMembers(members);
@@ -101,6 +104,13 @@ public final class MemberChanges {
         .filter(member -> member.node().name().equals(name))
         .findFirst()
         .orElseThrow(() -> createError("no member of the cluster is named '" + name + "'"));
+  }
+
+  private static boolean isSameNode(NodeConfig member, NodeConfig node) {
+    return member.id() == node.id()
+        && member.name().equals(node.name())
+        && member.roles().equals(node.roles())
+        && member.hasSamePeerAddress(node);
   }
 
   private static boolean conflicts(Member member, NodeConfig node) {

@@ -79,6 +79,7 @@ public final class Placement {
   public static ZoneLimit getZoneLimit(List<Member> members, Role role, int replicaCount) {
     return new ZoneLimit(
         listNodes(members, role, NodeState.ACTIVE, NodeState.DEAD, NodeState.DRAINED),
+        listNodes(members, role, NodeState.values()),
         replicaCount);
   }
 

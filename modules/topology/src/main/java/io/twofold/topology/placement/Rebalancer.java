@@ -40,7 +40,35 @@ public final class Rebalancer {
         metadata.members().stream()
             .map(member -> member.withState(findNextState(member, metadata)))
             .toList();
-    return startMoves(metadata.withMembers(members));
+    return startMoves(planDuringSplits(metadata.withMembers(members)));
+  }
+
+  /**
+   * A child starts on its parent's voters, and the placement is planned again only after the last
+   * split. That would wait for ever for a voter that has failed while it was leaving.
+   */
+  private static ClusterMetadata planDuringSplits(ClusterMetadata metadata) {
+    if (metadata.state().splits().parents().isEmpty() || countMisplacedReplicas(metadata) == 0) {
+      return metadata;
+    }
+    ClusterMetadata planned = metadata.withPlannedPlacement();
+    return countMisplacedReplicas(planned) < countMisplacedReplicas(metadata) ? planned : metadata;
+  }
+
+  /** Counts the desired replicas on inactive nodes, and those above or below the replica count. */
+  private static long countMisplacedReplicas(ClusterMetadata metadata) {
+    List<Integer> inactiveIds =
+        metadata.members().stream()
+            .filter(member -> member.state() != NodeState.ACTIVE)
+            .map(Member::id)
+            .toList();
+    return metadata.placement().values().stream()
+        .map(ShardPlacement::desired)
+        .mapToLong(
+            nodeIds ->
+                nodeIds.stream().filter(inactiveIds::contains).count()
+                    + Math.abs(nodeIds.size() - metadata.getReplicaCount()))
+        .sum();
   }
 
   private NodeState findNextState(Member member, ClusterMetadata metadata) {

@@ -165,18 +165,24 @@ final class RolePlanner {
     inactive.removeAll(zonesByNodeId.keySet());
     replicas.removeAll(inactive);
     Map<Integer, Integer> loads = countReplicas();
-    while (replicas.size() > replicaCount) {
-      replicas.remove(
-          /* element */ Collections.max(
-              replicas.reversed(), compareByZoneAndLoad(replicas, loads)));
+    List<Integer> surplus = new ArrayList<>();
+    while (replicas.size() > replicaCount
+        || (!inactive.isEmpty() && zoneLimit.isExceededBy(replicas))) {
+      Integer removed = Collections.max(replicas.reversed(), compareByZoneAndLoad(replicas, loads));
+      replicas.remove(/* element */ removed);
+      surplus.addFirst(removed);
     }
     for (int size = replicas.size(); size < replicaCount; size++) {
       findBestAddition(replicas, loads).ifPresent(replicas::add);
     }
-    // Without a substitute, an inactive node keeps its replica.
-    while (replicas.size() < replicaCount && !inactive.isEmpty()) {
-      inactive.sort(Comparator.comparingInt(nodeId -> zoneLimit.countInZoneOf(nodeId, replicas)));
-      replicas.add(inactive.removeFirst());
+    // Without a substitute, a present holder keeps its replica: an inactive one if its zone is
+    // emptier.
+    List<Integer> holders = new ArrayList<>(surplus);
+    holders.addAll(inactive);
+    holders.removeAll(replicas);
+    while (replicas.size() < replicaCount && !holders.isEmpty()) {
+      holders.sort(Comparator.comparingInt(nodeId -> zoneLimit.countInZoneOf(nodeId, replicas)));
+      replicas.add(holders.removeFirst());
     }
   }
 

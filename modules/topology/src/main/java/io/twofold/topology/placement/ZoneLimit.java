@@ -17,13 +17,23 @@ public final class ZoneLimit {
   private static final int MIN_ZONE_COUNT = 3;
 
   private final Map<Integer, String> zonesByNodeId;
+  private final boolean hasEnoughZones;
   private final int replicaCount;
   private final int maxReplicasPerZone;
 
   public ZoneLimit(List<NodeConfig> nodes, int replicaCount) {
-    this.zonesByNodeId = nodes.stream().collect(Collectors.toMap(NodeConfig::id, NodeConfig::zone));
+    this(nodes, nodes, replicaCount);
+  }
+
+  /**
+   * {@code allNodes} adds those that are leaving or removed, whose replicas count in their zones.
+   */
+  ZoneLimit(List<NodeConfig> nodes, List<NodeConfig> allNodes, int replicaCount) {
+    this.hasEnoughZones = nodes.stream().map(NodeConfig::zone).distinct().count() >= MIN_ZONE_COUNT;
+    this.zonesByNodeId =
+        allNodes.stream().collect(Collectors.toMap(NodeConfig::id, NodeConfig::zone));
     this.replicaCount = replicaCount;
-    int limit = hasEnoughZones() ? getMinoritySize() : replicaCount;
+    int limit = hasEnoughZones ? getMinoritySize() : replicaCount;
     while (limit < replicaCount && computeCapacity(nodes, limit) < replicaCount) {
       limit++;
     }
@@ -32,7 +42,7 @@ public final class ZoneLimit {
 
   /** Returns whether there are enough zones, but too few nodes outside the largest one. */
   public boolean isUnbalanced() {
-    return hasEnoughZones() && maxReplicasPerZone > getMinoritySize();
+    return hasEnoughZones && maxReplicasPerZone > getMinoritySize();
   }
 
   /** Describes the consequence of too few nodes outside one zone, and the remedy. */
@@ -50,6 +60,11 @@ public final class ZoneLimit {
     return countInZoneOf(nodeId, replicas) < maxReplicasPerZone;
   }
 
+  boolean isExceededBy(Collection<Integer> replicas) {
+    return replicas.stream()
+        .anyMatch(nodeId -> countInZoneOf(nodeId, replicas) > maxReplicasPerZone);
+  }
+
   /** Returns how many of {@code replicas} are in the zone of {@code nodeId}. */
   int countInZoneOf(int nodeId, Collection<Integer> replicas) {
     String zone = zonesByNodeId.get(nodeId);
@@ -63,10 +78,6 @@ public final class ZoneLimit {
   /** Returns the sum of the squared replica counts of all zones, which an even spread minimizes. */
   int computeSkew(Collection<Integer> replicas) {
     return replicas.stream().mapToInt(nodeId -> countInZoneOf(nodeId, replicas)).sum();
-  }
-
-  private boolean hasEnoughZones() {
-    return zonesByNodeId.values().stream().distinct().count() >= MIN_ZONE_COUNT;
   }
 
   private int getMinoritySize() {

@@ -117,8 +117,18 @@ public final class RecoveryMember {
     return requests.isEmpty()
         ? requests
         : requests.stream()
-            .filter(request -> request.epochId() == identity.getEpoch().id())
+            .filter(
+                request ->
+                    request.epochId() == identity.getEpoch().id() && !hasRemovedDriver(request))
             .toList();
+  }
+
+  /**
+   * Such a request cannot commit: the first member to learn of the removal did so before it stopped
+   * its replicas, and never reported.
+   */
+  private boolean hasRemovedDriver(RecoveryRequest request) {
+    return metadata.get().listRemovedNodeIds().contains(request.driverNodeId());
   }
 
   private Optional<Epoch> findNextEpoch() {
@@ -151,6 +161,9 @@ public final class RecoveryMember {
   private String acceptOrDescribeRefusal(RecoveryRequest request, List<RecoveryRequest> undecided) {
     if (request.epochId() != identity.getEpoch().id() || identity.isRemoved()) {
       return "it was removed, or is in another epoch";
+    }
+    if (hasRemovedDriver(request)) {
+      return "the command runs on a node that was removed";
     }
     List<Integer> reachableIds = request.expelledIds().stream().filter(peers::isReachable).toList();
     if (!reachableIds.isEmpty()) {

@@ -10,6 +10,7 @@ import io.twofold.model.NodeState;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
+import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
@@ -84,6 +85,80 @@ class PlacementTest {
         .hasMessageContaining("one zone would hold a majority of the 3 replicas");
     assertThat(MemberChanges.evacuateNodes(metadata, names, NodeState.LEAVING).placement().values())
         .allSatisfy(placement -> assertThat(placement.desired()).hasSize(3).isSubsetOf(0, 1, 2, 3));
+  }
+
+  @Test
+  void lowerCountLeavesADeadZoneItsReplica() {
+    ClusterMetadata metadata = ReplicaCount.applyChange(createZonedMetadata("aabbc", 5), "3");
+
+    assertThat(withState(metadata, 4, NodeState.DEAD).placement().values())
+        .allSatisfy(
+            placement ->
+                assertThat(listZones("aabbc", placement)).containsExactlyInAnyOrder('a', 'b', 'c'));
+  }
+
+  @Test
+  void removalWhileAZoneIsDeadReplacesTheLeavingNode() {
+    ClusterMetadata metadata = withState(createZonedMetadata("abcab", 3), 2, NodeState.DEAD);
+
+    assertThat(
+            MemberChanges.evacuateNodes(metadata, List.of("node-0"), NodeState.LEAVING)
+                .placement()
+                .values())
+        .allSatisfy(
+            placement ->
+                assertThat(placement.desired()).hasSize(3).contains(2, 3).doesNotContain(0));
+  }
+
+  @Test
+  void restoredSplitShardsHaveBalancedLeaders() {
+    ClusterMetadata metadata = createZonedMetadata("abc", 3);
+    ShardMap shardMap = ShardMap.createFounding(new ShardCounts(4, 4, 4));
+    for (int index = 0; index < 4; index++) {
+      shardMap = shardMap.withSplit(ShardId.of(Role.ROW, index), index + 1);
+    }
+
+    ClusterMetadata restored = metadata.withRestoredCatalog(Catalog.EMPTY.withShardMap(shardMap));
+
+    assertThat(
+            shardMap.listShards(Role.ROW).stream()
+                .collect(
+                    Collectors.groupingBy(
+                        shard -> restored.getReplicas(shard).getFirst(), Collectors.counting()))
+                .values())
+        .containsExactlyInAnyOrder(3L, 3L, 2L);
+  }
+
+  private static List<Character> listZones(String zones, ShardPlacement placement) {
+    return placement.desired().stream().map(zones::charAt).toList();
+  }
+
+  private static ClusterMetadata withState(ClusterMetadata metadata, int nodeId, NodeState state) {
+    return metadata.withMembers(
+        metadata.members().stream()
+            .map(member -> member.id() == nodeId ? member.withState(state) : member)
+            .toList());
+  }
+
+  /** Each character of {@code zones} is the zone of one node. */
+  private static ClusterMetadata createZonedMetadata(String zones, int replicaCount) {
+    List<NodeConfig> nodes =
+        IntStream.range(0, zones.length())
+            .mapToObj(
+                id ->
+                    new NodeConfig(
+                        id,
+                        "node-" + id,
+                        ALL_ROLES,
+                        zones.substring(id, id + 1),
+                        "h" + id,
+                        1,
+                        2,
+                        3))
+            .toList();
+    return ClusterMetadata.createInitial(
+        new ClusterConfig(
+            "test", new ShardCounts(4, 4, 4), replicaCount, nodes, Settings.DEFAULTS));
   }
 
   @Test

@@ -50,6 +50,10 @@ public final class MemoryStorageEngine implements StorageEngine {
 
   private final Set<String> damagedNames = new HashSet<>();
   private final Set<String> quarantinedNames = new TreeSet<>();
+
+  /** The databases that share their files since a promotion. */
+  private final Set<String> forkedNames = new HashSet<>();
+
   private boolean diskFull;
   private boolean openingLacksSpace;
   private boolean isQuotaExceeded;
@@ -145,6 +149,7 @@ public final class MemoryStorageEngine implements StorageEngine {
   @Override
   public void deleteDatabase(String name) {
     states.remove(name);
+    forkedNames.remove(name);
     damagedNames.remove(name);
     receivedFiles.remove(name);
     deleteMirror(name);
@@ -178,6 +183,11 @@ public final class MemoryStorageEngine implements StorageEngine {
   @Override
   public long getCompactionWorkspaceBytes() {
     return 0;
+  }
+
+  @Override
+  public long measureSharedBytes() {
+    return reportedSizeBytes * forkedNames.size();
   }
 
   @Override
@@ -263,6 +273,7 @@ public final class MemoryStorageEngine implements StorageEngine {
 
     @Override
     public boolean compactDeletions() {
+      forkedNames.remove(name);
       return true;
     }
 
@@ -331,6 +342,7 @@ public final class MemoryStorageEngine implements StorageEngine {
     @Override
     public void promote() throws IOException {
       copyDatabase(getDatabase().name, owner.name);
+      forkedNames.add(owner.name);
       discard();
     }
 

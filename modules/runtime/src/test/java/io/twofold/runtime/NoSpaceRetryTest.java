@@ -1,4 +1,4 @@
-package io.twofold.cli;
+package io.twofold.runtime;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

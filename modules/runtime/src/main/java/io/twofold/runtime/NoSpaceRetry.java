@@ -1,6 +1,5 @@
-package io.twofold.cli;
+package io.twofold.runtime;
 
-import io.twofold.runtime.Disk;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -8,17 +7,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Repeats a step of a node's start for as long as it fails for lack of disk space. */
-final class NoSpaceRetry {
+public final class NoSpaceRetry {
   private static final Logger LOG = LoggerFactory.getLogger(NoSpaceRetry.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
-  interface Step<T> {
+  public interface Step<T> {
     T run() throws IOException;
   }
 
   private NoSpaceRetry() {}
 
-  static <T> T runStep(Step<T> step) throws IOException {
+  public static <T> T runStep(Step<T> step) throws IOException {
     for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
       try {
         return step.run();

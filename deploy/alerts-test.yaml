@@ -24,6 +24,18 @@ tests:
             exp_annotations: {summary: "A shard has no leader, cannot commit, or lacks its database.", runbook: "docs/operations/alerts.md#twofoldshardnotserving"}
   - interval: 5m
     input_series:
+      - {series: 'up{job="twofold",instance="a"}', values: 1+0x100 0+0x500}
+      - {series: 'up{job="twofold",instance="b"}', values: 1+0x300 0+0x300}
+      - {series: 'twofold_shards_not_serving{job="twofold",instance="b"}', values: 0+0x300 stale}
+    alert_rule_test:
+      - {alertname: TwofoldShardNotServing, eval_time: 25h}
+      - alertname: TwofoldShardNotServing
+        eval_time: 50h
+        exp_alerts:
+          - exp_labels: {severity: critical, job: twofold}
+            exp_annotations: {summary: "A shard has no leader, cannot commit, or lacks its database.", runbook: "docs/operations/alerts.md#twofoldshardnotserving"}
+  - interval: 5m
+    input_series:
       - {series: 'twofold_replicas_unreachable{job="twofold",instance="a"}', values: 0+0x300 3+0x300}
     alert_rule_test:
       - {alertname: TwofoldReplicaLost, eval_time: 25h}

@@ -1,4 +1,4 @@
-# Prometheus alert rules. Scrape each cluster as one job. TwofoldNodeDown expects the job name twofold.
+# Prometheus alert rules. Scrape each cluster as one job. The rules that use `up` expect the job name twofold.
 groups:
   - name: twofold
     rules:
@@ -10,7 +10,7 @@ groups:
           summary: "{{ $labels.instance }} does not answer scrapes."
           runbook: docs/operations/alerts.md#twofoldnodedown
       - alert: TwofoldShardNotServing
-        expr: min by (job) (twofold_shards_not_serving) > 0
+        expr: min by (job) (twofold_shards_not_serving) > 0 or max by (job) (up{job="twofold"}) == 0
         for: 15s
         labels: {severity: critical}
         annotations:

@@ -217,6 +217,30 @@ class SecurityTest {
   }
 
   @Test
+  void renewedCertificateKeepsItsAliasesUntilTheyAreRemoved() throws Exception {
+    CredentialDirectory credentials = initialize("aliases");
+
+    assertThat(renewCertificate(credentials, "--alias=first.example"))
+        .containsExactly(HOST, "first.example");
+    assertThat(renewCertificate(credentials, "--alias=second.example"))
+        .containsExactly(HOST, "first.example", "second.example");
+    assertThat(renewCertificate(credentials, "--remove-alias=first.example"))
+        .containsExactly(HOST, "second.example");
+  }
+
+  private static List<String> renewCertificate(CredentialDirectory credentials, String option)
+      throws Exception {
+    Path configFile = getConfigFile(credentials);
+    assertThat(run("issue", "certificate", "--config", configFile, "--name", HOST, option).exitStatus)
+        .isZero();
+    return NodeCertificate.readCertificate(credentials.directory().resolve("nodes/" + HOST + ".pem"))
+        .getSubjectAlternativeNames()
+        .stream()
+        .map(name -> name.get(1).toString())
+        .toList();
+  }
+
+  @Test
   void removedNodesCertificateIsRefusedUnderAnyNodeId() throws Exception {
     ClusterConfig config = ConfigFile.read(getConfigFile(own));
     NodeConfig retired =

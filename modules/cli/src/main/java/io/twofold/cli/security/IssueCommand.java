@@ -1,5 +1,8 @@
 package io.twofold.cli.security;
 
+import static java.util.Objects.requireNonNullElse;
+import java.util.SequencedSet;
+import java.util.LinkedHashSet;
 import io.twofold.cli.ConfigOption;
 import io.twofold.configuration.CommandException;
 import io.twofold.configuration.ConfigFile;
@@ -43,13 +46,22 @@ public final class IssueCommand {
               names = "--alias",
               paramLabel = "HOST",
               description = "Another name that clients may use for it.")
-          @Nullable List<String> aliases)
+          @Nullable List<String> aliases,
+      @Option(
+              names = "--remove-alias",
+              paramLabel = "HOST",
+              description = "A name of the present certificate that the new one omits.")
+          @Nullable List<String> removedAliases)
       throws IOException, GeneralSecurityException {
-    List<String> hosts = new ArrayList<>(aliases == null ? List.of() : aliases);
+    CredentialDirectory credentials = CredentialDirectory.locateBeside(config.getFile());
+    SequencedSet<String> hosts = new LinkedHashSet<>(credentials.listNodeHosts(name));
+    hosts.addAll(requireNonNullElse(aliases, List.of()));
+    hosts.removeAll(requireNonNullElse(removedAliases, List.of()));
     hosts.addFirst(ConfigFile.getNode(config.readConfig(), name).host());
-    Path file =
-        CredentialDirectory.locateBeside(config.getFile()).issueNodeCertificate(name, hosts);
-    report("Wrote " + file + ". Copy it to the node, which loads it without a restart.");
+    Path file = credentials.issueNodeCertificate(name, List.copyOf(hosts));
+    report(
+        "Wrote %s for %s. Copy it to the node, which loads it without a restart."
+            .formatted(file, String.join(", ", hosts)));
   }
 
   @Command(name = "token", description = "Create a token.")

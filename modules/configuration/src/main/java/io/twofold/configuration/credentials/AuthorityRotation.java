@@ -41,7 +41,7 @@ public record AuthorityRotation(CredentialDirectory credentials) {
       X509Certificate old = NodeCertificate.readCertificate(file);
       credentials.issueNodeCertificate(
           NodeCertificate.getNodeName(old.getSubjectX500Principal()),
-          old.getSubjectAlternativeNames().stream().map(name -> name.get(1).toString()).toList());
+          CredentialDirectory.listHosts(old));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.twofold.configuration.credentials;
 
+import java.security.cert.X509Certificate;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.configuration.CommandException;
@@ -94,6 +95,18 @@ public record CredentialDirectory(Path directory) {
     Path file = getNodeFile(nodeName);
     SecretFiles.write(file, authority.issueNodePem(nodeName, hosts), SecretFiles.OWNER_ONLY);
     return file;
+  }
+
+  /** Returns the names in a node's certificate, or none if it has no file here. */
+  public List<String> listNodeHosts(String nodeName) throws IOException, GeneralSecurityException {
+    Path file = getNodeFile(nodeName);
+    return Files.exists(file) ? listHosts(NodeCertificate.readCertificate(file)) : List.of();
+  }
+
+  static List<String> listHosts(X509Certificate certificate) throws GeneralSecurityException {
+    return certificate.getSubjectAlternativeNames().stream()
+        .map(name -> name.get(1).toString())
+        .toList();
   }
 
   CertificateAuthority loadAuthority() throws IOException, GeneralSecurityException {

@@ -1,5 +1,8 @@
 package io.twofold.server.trace;
 
+import java.util.Objects;
+import io.opentelemetry.sdk.resources.Resource;
+import io.opentelemetry.api.common.AttributeKey;
 import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.api.trace.SpanContext;
 import io.opentelemetry.api.trace.SpanKind;
@@ -49,13 +52,16 @@ public final class OtlpTracer implements Tracer, AutoCloseable {
       return new OtlpTracer(
           AutoConfiguredOpenTelemetrySdk.builder()
               .addPropertiesSupplier(
-                  () ->
-                      Map.of(
-                          "otel.service.name", "twofold",
-                          "otel.exporter.otlp.protocol", "http/protobuf"))
+                  () -> Map.of("otel.exporter.otlp.protocol", ExporterSettings.PROTOCOL))
               .addPropertiesCustomizer(
-                  _ -> Map.of("otel.metrics.exporter", "none", "otel.logs.exporter", "none"))
+                  _ -> Map.of("otel.metrics.exporter", "none", "otel.logs.exporter", "none", "otel.propagators", "none"))
               .addPropertiesCustomizer(_ -> overrides)
+              .addPropertiesCustomizer(
+                  properties -> {
+                    ExporterSettings.requireValid(properties);
+                    return Map.of();
+                  })
+              .addResourceCustomizer((resource, _) -> addDefaultServiceName(resource))
               .addResourceCustomizer(
                   (resource, _) -> resource.toBuilder().put("twofold.node", nodeName).build())
               .disableShutdownHook()
@@ -64,6 +70,13 @@ public final class OtlpTracer implements Tracer, AutoCloseable {
     } catch (ConfigurationException e) {
       throw new IllegalArgumentException("an OTEL_ variable is invalid: " + e.getMessage(), e);
     }
+  }
+
+  private static Resource addDefaultServiceName(Resource resource) {
+    AttributeKey<String> key = AttributeKey.stringKey("service.name");
+    return Objects.equals(resource.getAttribute(key), Resource.getDefault().getAttribute(key))
+        ? resource.toBuilder().put(key, "twofold").build()
+        : resource;
   }
 
   @Override

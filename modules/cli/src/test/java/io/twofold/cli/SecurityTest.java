@@ -231,9 +231,11 @@ class SecurityTest {
   private static List<String> renewCertificate(CredentialDirectory credentials, String option)
       throws Exception {
     Path configFile = getConfigFile(credentials);
-    assertThat(run("issue", "certificate", "--config", configFile, "--name", HOST, option).exitStatus)
+    assertThat(
+            run("issue", "certificate", "--config", configFile, "--name", HOST, option).exitStatus)
         .isZero();
-    return NodeCertificate.readCertificate(credentials.directory().resolve("nodes/" + HOST + ".pem"))
+    return NodeCertificate.readCertificate(
+            credentials.directory().resolve("nodes/" + HOST + ".pem"))
         .getSubjectAlternativeNames()
         .stream()
         .map(name -> name.get(1).toString())

@@ -87,6 +87,12 @@ final class PostgresUrl {
         .splitAsStream(Objects.requireNonNullElse(parts.group("options"), ""))
         .filter(option -> !option.isEmpty())
         .forEach(this::addOption);
+    if ("system".equals(PGProperty.SSL_ROOT_CERT.getOrDefault(properties))) {
+      // Any certificate of a public authority would pass a weaker mode.
+      properties.remove(PGProperty.SSL_ROOT_CERT.getName());
+      PGProperty.SSL_MODE.set(properties, "verify-full");
+      PGProperty.SSL_FACTORY.set(properties, DefaultJavaSSLFactory.class.getName());
+    }
     PGProperty.TARGET_SERVER_TYPE.set(properties, "primary");
   }
 

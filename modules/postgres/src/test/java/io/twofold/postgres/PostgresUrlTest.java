@@ -37,6 +37,8 @@ class PostgresUrlTest {
     "'', true",
     "?sslmode=verify-full, true",
     "?ssl=true, true",
+    "?sslmode=verify-full&sslrootcert=system, true",
+    "?sslrootcert=system&sslmode=require, true",
     "?sslmode=verify-ca, false",
     "?sslmode=require, false",
     "?sslmode=verify-full&sslrootcert=ca.pem, false"

@@ -1,8 +1,7 @@
 package io.twofold.cli.security;
 
 import static java.util.Objects.requireNonNullElse;
-import java.util.SequencedSet;
-import java.util.LinkedHashSet;
+
 import io.twofold.cli.ConfigOption;
 import io.twofold.configuration.CommandException;
 import io.twofold.configuration.ConfigFile;
@@ -14,7 +13,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

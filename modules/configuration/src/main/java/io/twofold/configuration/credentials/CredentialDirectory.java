@@ -1,6 +1,5 @@
 package io.twofold.configuration.credentials;
 
-import java.security.cert.X509Certificate;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.configuration.CommandException;
@@ -21,6 +20,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;

@@ -31,7 +31,9 @@ final class ExporterSettings {
     }
     String tracesName = "otel.exporter.otlp.traces.protocol";
     String name =
-        getString(properties, tracesName, "").isEmpty() ? "otel.exporter.otlp.protocol" : tracesName;
+        getString(properties, tracesName, "").isEmpty()
+            ? "otel.exporter.otlp.protocol"
+            : tracesName;
     if (!getString(properties, name, PROTOCOL).equals(PROTOCOL)) {
       throw createError(name, PROTOCOL);
     }

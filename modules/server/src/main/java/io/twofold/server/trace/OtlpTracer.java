@@ -1,7 +1,5 @@
 package io.twofold.server.trace;
 
-import java.util.Objects;
-import io.opentelemetry.sdk.resources.Resource;
 import io.opentelemetry.api.common.AttributeKey;
 import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.api.trace.SpanContext;
@@ -13,6 +11,7 @@ import io.opentelemetry.context.Context;
 import io.opentelemetry.sdk.OpenTelemetrySdk;
 import io.opentelemetry.sdk.autoconfigure.AutoConfiguredOpenTelemetrySdk;
 import io.opentelemetry.sdk.autoconfigure.spi.ConfigurationException;
+import io.opentelemetry.sdk.resources.Resource;
 import io.twofold.api.wire.RequestView;
 import io.twofold.coordinator.trace.Tracer;
 import io.twofold.model.ErrorCode;
@@ -22,6 +21,7 @@ import io.twofold.model.Status;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +54,14 @@ public final class OtlpTracer implements Tracer, AutoCloseable {
               .addPropertiesSupplier(
                   () -> Map.of("otel.exporter.otlp.protocol", ExporterSettings.PROTOCOL))
               .addPropertiesCustomizer(
-                  _ -> Map.of("otel.metrics.exporter", "none", "otel.logs.exporter", "none", "otel.propagators", "none"))
+                  _ ->
+                      Map.of(
+                          "otel.metrics.exporter",
+                          "none",
+                          "otel.logs.exporter",
+                          "none",
+                          "otel.propagators",
+                          "none"))
               .addPropertiesCustomizer(_ -> overrides)
               .addPropertiesCustomizer(
                   properties -> {

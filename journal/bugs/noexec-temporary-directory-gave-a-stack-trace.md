@@ -1,0 +1,15 @@
+# A node did not say why it cannot start with a `noexec` temporary directory
+
+Entry: `reports5-10`. Found by a tester of users' reports.
+
+**Symptom.** The node exited with the stack trace of an `UnsatisfiedLinkError`.
+
+**Cause.** RocksDB's library is extracted to the temporary directory, and mapped from there.
+
+**Fix.** The error names the directory, `noexec` and `-Djava.io.tmpdir`.
+
+**Tests.** `bin/test-release` starts a node on such a mount, if it may mount.
+
+**Rejected.** The data directory is no better place: hardened hosts mount that `noexec` too.
+
+**Cost.** None.

@@ -119,7 +119,18 @@ public final class Main {
                 .formatted(index + 1, System.getProperty("native.encoding")));
       }
     }
-    return new CommandLine.RunLast().execute(parsed);
+    try {
+      return new CommandLine.RunLast().execute(parsed);
+    } catch (UnsatisfiedLinkError e) {
+      return report(createLibraryError(e), parsed.commandSpec().commandLine());
+    }
+  }
+
+  /** RocksDB and Netty's TLS extract their native libraries to the temporary directory. */
+  private static CommandException createLibraryError(UnsatisfiedLinkError cause) {
+    return new CommandException(
+        "cannot load a native library from the temporary directory %s: %s. If that is mounted noexec, name another with -Djava.io.tmpdir=DIR in TWOFOLD_JAVA_OPTIONS"
+            .formatted(System.getProperty("java.io.tmpdir"), cause.getMessage()));
   }
 
   /** A usage error quotes the offending arguments, and a database's URL may hold a password. */

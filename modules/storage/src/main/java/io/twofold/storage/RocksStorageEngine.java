@@ -61,11 +61,6 @@ public final class RocksStorageEngine implements StorageEngine {
     try {
       NativeLibraryLoader.getInstance().loadLibrary(temporaryDirectory.toString());
       RocksDB.loadLibrary();
-    } catch (UnsatisfiedLinkError e) {
-      throw new IOException(
-          "cannot load RocksDB from the temporary directory %s: %s. If that is mounted noexec, name another with -Djava.io.tmpdir=DIR in TWOFOLD_JAVA_OPTIONS"
-              .formatted(temporaryDirectory.getParent(), e.getMessage()),
-          e);
     } finally {
       Directories.deleteRecursively(temporaryDirectory);
     }

@@ -6,8 +6,10 @@
 
 **Cause.** A copy may use the compaction workspace up to the size that it replaces, which is 0 after a quarantine.
 
-**Fix.** While a quarantined directory exists, the copy may use the whole workspace. That directory stays until the replica has recovered.
+**Fix.** While a quarantined directory exists, the copy may use the whole workspace. That directory stays until the replica has recovered, and the required space omits the copy meanwhile.
+
+**Rejected.** The first half alone: the copy made the node full, so its leader sent it none of the last two entries, and the directory stayed.
 
 **Tests.** `RocksStorageEngineTest.replacementOfAQuarantinedDatabaseUsesTheCompactionWorkspace`.
 
-**Cost.** The node may be full between the copy and that deletion.
+**Cost.** The node may be full during the copy.

@@ -20,6 +20,7 @@ import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Status;
 import io.twofold.model.Value;
+import io.twofold.replication.external.NodeLease;
 import io.twofold.runtime.Feature;
 import io.twofold.storage.Directories;
 import io.twofold.topology.ProductVersions;
@@ -376,7 +377,10 @@ class CrashCompatibilityTest {
 
   private static Reply submitWithRetry(RelocatedCluster cluster, Request request, Status expected) {
     Reply reply = cluster.submit(request);
-    for (int retryCount = 0; reply.status() != expected && retryCount < 100; retryCount++) {
+    // A failed call of a database extends the wait for its lease.
+    long deadlineNanos =
+        System.nanoTime() + NodeLease.TIMEOUT_AFTER_FAILURE.multipliedBy(2).toNanos();
+    while (reply.status() != expected && System.nanoTime() - deadlineNanos < 0) {
       LockSupport.parkNanos(50_000_000);
       reply = cluster.submit(request);
     }

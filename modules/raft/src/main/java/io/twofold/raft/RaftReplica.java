@@ -556,6 +556,8 @@ public final class RaftReplica implements RaftGroup {
     state.counters.electionsWon().increment();
     state.logInfo("elected leader of " + state.getConfiguration());
     changeRole(new Leader(state, stateMachine, applier, this::becomeFollower));
+    // Otherwise a term that resumes the group would serve nobody until the next tick.
+    historyCheck.onTick();
     transferLeadership(successorNodeId);
   }
 

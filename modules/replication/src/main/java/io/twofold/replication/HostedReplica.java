@@ -62,6 +62,10 @@ final class HostedReplica {
   private boolean isAwaitingSpace;
   private boolean hasRepairedOnRequest;
   private boolean isRepairingLog;
+
+  /** The last damaged entry that is still in the log, or 0. */
+  private long damagedIndex;
+
   private volatile boolean hasRecovered;
 
   HostedReplica(
@@ -154,26 +158,28 @@ final class HostedReplica {
     }
   }
 
-  /**
-   * Restarts the replica without the entry at {@code index}, and returns false if it is not running
-   * (R41).
-   */
-  boolean tryRepairLog(LogDamagedException cause, long index) {
-    if (running == null) {
-      return false;
-    }
-    if (isSuspended || !hasPeers.getAsBoolean() || (isRepairingLog && isStalled())) {
+  /** Restarts the replica without the entry at {@code index}, once it is not suspended (R41). */
+  void repairLog(LogDamagedException cause, long index) {
+    boolean isActive = running != null && !isSuspended;
+    if (isActive && (!hasPeers.getAsBoolean() || (isRepairingLog && isStalled()))) {
       throw new UncheckedIOException(cause);
     }
-    running
+    damagedIndex = Math.max(damagedIndex, index);
+    if (isActive) {
+      startLogRepair();
+    }
+  }
+
+  private void startLogRepair() {
+    requireNonNull(running)
         .raft()
         .repairLog(
-            index,
+            damagedIndex,
             () -> {
+              damagedIndex = 0;
               isRepairingLog = true;
               restart();
             });
-    return true;
   }
 
   private void restart() {
@@ -204,6 +210,8 @@ final class HostedReplica {
       running = groupFactory.startGroup(store);
       if (isSuspended) {
         running.raft().close();
+      } else if (damagedIndex > 0 && hasPeers.getAsBoolean()) {
+        startLogRepair();
       }
       pendingReads.forEach(this::startRead);
       recoveryTimer = loop.scheduleRepeating(RECOVERY_POLL_INTERVAL_MS, this::pollRecovery);

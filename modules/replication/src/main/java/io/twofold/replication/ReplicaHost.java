@@ -249,7 +249,8 @@ public final class ReplicaHost implements AutoCloseable {
   /** The log of a replica that is being deleted needs no repair. */
   private void repairGroupLog(ShardId shard, LogDamagedException cause, long index) {
     HostedReplica replica = replicas.get(shard);
-    if (replica != null && replica.tryRepairLog(cause, index)) {
+    if (replica != null) {
+      replica.repairLog(cause, index);
       logRepair.reportDamage(shard.toString(), cause);
     }
   }

@@ -26,6 +26,10 @@ public final class RocksStorageEngine implements StorageEngine {
   private final Path directory;
   private final RocksOptions options;
   private final Map<String, RocksDatabase> databases = new ConcurrentHashMap<>();
+
+  /** The opened databases that have a quarantined predecessor. */
+  private final Set<String> quarantinedNames = ConcurrentHashMap.newKeySet();
+
   private final ReplacementSpace replacementSpace = new ReplacementSpace();
 
   private RocksStorageEngine(Path directory, RocksOptions options) {
@@ -74,7 +78,10 @@ public final class RocksStorageEngine implements StorageEngine {
               directory.resolve(name),
               options,
               replacementSpace,
-              () -> Files.exists(getQuarantineDirectory(name)) ? getCompactionWorkspaceBytes() : 0);
+              () -> quarantinedNames.contains(name) ? findLargestSizeBytes() : 0);
+      if (Files.exists(getQuarantineDirectory(name))) {
+        quarantinedNames.add(name);
+      }
       databases.put(name, database);
       return database;
     } catch (FileSystemException e) {
@@ -116,6 +123,7 @@ public final class RocksStorageEngine implements StorageEngine {
   @Override
   public void deleteQuarantinedDatabase(String name) throws IOException {
     Directories.deleteRecursively(getQuarantineDirectory(name));
+    quarantinedNames.remove(name);
   }
 
   private Path getQuarantineDirectory(String name) {
@@ -124,6 +132,16 @@ public final class RocksStorageEngine implements StorageEngine {
 
   @Override
   public long getCompactionWorkspaceBytes() {
+    // A copy occupies the workspace until it has caught up, which it could not do on a full node.
+    long copiedBytes =
+        databases.entrySet().stream()
+            .filter(entry -> quarantinedNames.contains(entry.getKey()))
+            .mapToLong(entry -> entry.getValue().getSizeBytes())
+            .sum();
+    return Math.max(0, findLargestSizeBytes() - copiedBytes);
+  }
+
+  private long findLargestSizeBytes() {
     return databases.values().stream().mapToLong(RocksDatabase::getSizeBytes).max().orElse(0);
   }
 

@@ -282,6 +282,9 @@ class RocksStorageEngineTest {
     }
 
     assertThat(directory.resolve("row-1.damaged")).exists();
+    long reducedBytes = engine.getCompactionWorkspaceBytes();
+    engine.deleteQuarantinedDatabase("row-1");
+    assertThat(engine.getCompactionWorkspaceBytes() - reducedBytes).isGreaterThan(value.length);
   }
 
   @Test

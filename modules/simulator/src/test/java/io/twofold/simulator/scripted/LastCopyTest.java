@@ -92,6 +92,25 @@ final class LastCopyTest extends RecoverableCluster {
     assertThat(tryReadCounts(first, second)).containsExactly(5L, 5L);
   }
 
+  @Test
+  void damageThatARecoveryReadsIsRepairedWithoutAHalt() throws IOException {
+    nodeRoles = Collections.nCopies(3, ALL_ROLES);
+    startCluster(StoreKind.ROWS);
+    commitIncrements(5);
+    getHost(2).machine().crash(CrashMode.POWER_LOSS);
+    getHost(1).machine().crash(CrashMode.POWER_LOSS);
+    getHost(0).machine().restart(CrashMode.PROCESS_KILL);
+    world.runFor(3_000);
+    damageAllRecords(getHost(0));
+
+    var recovery = requestRecovery(getHost(0), true, getHost(1), getHost(2));
+    cluster.waitUntil("the recovery ends", 60_000, recovery::isDone);
+    world.runFor(3_000);
+
+    assertThat(world.getCounter("twofold.log.repairs")).isPositive();
+    assertThat(salvageWithout(getHost(1), getHost(2))).isNotEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void shardWithADamagedAndAnEmptyReplicaStops(boolean areOtherShardsDown) {
@@ -100,7 +119,10 @@ final class LastCopyTest extends RecoverableCluster {
     getHost(5).machine().crash(CrashMode.PROCESS_KILL);
     world.runFor(3_000);
     commitIncrements(1);
-    stopAllNodes();
+    // The witness of the lagging replica spares it the probe.
+    cluster.hosts().stream()
+        .filter(host -> host.id() != 5)
+        .forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
     getHost(3).engine().damageDatabases();
     getHost(4).eraseDisk();
     if (areOtherShardsDown) {
@@ -110,6 +132,8 @@ final class LastCopyTest extends RecoverableCluster {
     startAllNodes();
     world.runFor(10_000);
 
+    assertThat(getWarnings(getGateway(), first.shard()))
+        .contains("node-3: catching up from index 0");
     assertThat(tryReadCounts(first)).isEmpty();
     assertThat(getHost(3).engine().listQuarantinedDatabases()).contains(first.shard().toString());
   }

@@ -49,6 +49,40 @@ class RestoreTest extends RestorableCluster {
     assertThat(status.toString()).contains("the shard is lost");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void nodeThatMissedARepeatedRestoreIsNamedAndNotFollowed(int nodeId) throws IOException {
+    restoreWholeCluster();
+    commit(first.increment());
+    Host missed = cluster.hosts().get(nodeId);
+    Host.Image earlier = missed.takeImage();
+    restoreDisks(List.of());
+    Host.Image restored = missed.takeImage();
+    missed.restoreImage(earlier);
+    startAllNodes();
+    world.runFor(5_000);
+
+    assertThat(
+            cluster
+                .hosts()
+                .get(1)
+                .node()
+                .cluster()
+                .getStatus()
+                .join()
+                .nodes()
+                .get(1)
+                .warnings()
+                .toString())
+        .contains("only the data directory of " + missed + " has served");
+
+    missed.machine().crash(CrashMode.POWER_LOSS);
+    missed.restoreImage(restored);
+    missed.machine().start();
+    cluster.waitUntilSettled();
+    assertThat(readCounts(first)).containsExactly(1L);
+  }
+
   @Test
   void oneReplicaWithoutItsRestoredCheckpointCopiesTheShard() throws IOException {
     restoreDisks(listReplicaNodeIds(first.shard()).subList(0, 1));

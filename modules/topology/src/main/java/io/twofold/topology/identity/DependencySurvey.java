@@ -13,6 +13,7 @@ import io.twofold.topology.health.Heartbeat;
 import io.twofold.topology.health.PeerDirectory;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.placement.ShardPlacement;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,7 +46,13 @@ final class DependencySurvey {
   private final Map<Integer, Long> waitedMsByNodeId = new TreeMap<>();
 
   private final Set<Integer> neededIds = new TreeSet<>();
+
+  /** Valid for one heartbeat interval. Every replica asks at each tick while a member is down. */
+  private final Map<List<Integer>, Coverage> coveragesByMissingIds = new HashMap<>();
+
   private long uptimeMs;
+
+  private record Coverage(Set<Integer> nodeIds, boolean hasAllShards) {}
 
   private record Answer(long requestTimeMs, RecordedPositions positions) {}
 
@@ -75,6 +82,7 @@ final class DependencySurvey {
   synchronized void onHeartbeatInterval() {
     uptimeMs += Heartbeat.INTERVAL_MS;
     long requestTimeMs = uptimeMs;
+    coveragesByMissingIds.clear();
     waitedMsByNodeId.keySet().removeIf(nodeId -> !peers.isReachable(nodeId));
     neededIds.removeIf(nodeId -> !peers.isReachable(nodeId));
     for (int nodeId : neededIds) {
@@ -114,6 +122,19 @@ final class DependencySurvey {
   synchronized Evidence collectEvidence(
       ShardId shard, long sinceMs, ClusterMetadata metadata, boolean isMetadataCurrent) {
     List<Integer> missingIds = requestMissingAnswers(sinceMs, metadata);
+    Coverage coverage =
+        coveragesByMissingIds.computeIfAbsent(
+            missingIds, _ -> computeCoverage(missingIds, metadata));
+    // Metadata that is not current may lack members and moves.
+    boolean coversAllNodes = coverage.hasAllShards && isMetadataCurrent;
+    return new Evidence(
+        listPositions(shard),
+        nodeId -> coversAllNodes || coverage.nodeIds.contains(nodeId),
+        coverage.hasAllShards,
+        missingIds.isEmpty());
+  }
+
+  private Coverage computeCoverage(List<Integer> missingIds, ClusterMetadata metadata) {
     Set<Integer> answeredIds = new TreeSet<>(metadata.listCurrentMemberIds());
     answeredIds.removeIf(nodeId -> missingIds.contains(nodeId) && !hasTimedOut(nodeId));
     Set<Integer> coveredIds = new TreeSet<>(answeredIds);
@@ -129,13 +150,7 @@ final class DependencySurvey {
         }
       }
     }
-    // Metadata that is not current may lack members and moves.
-    boolean coversAllNodes = coversAllShards && isMetadataCurrent;
-    return new Evidence(
-        listPositions(shard),
-        nodeId -> coversAllNodes || coveredIds.contains(nodeId),
-        coversAllShards,
-        missingIds.isEmpty());
+    return new Coverage(coveredIds, coversAllShards);
   }
 
   private static boolean hasMajority(Set<Integer> nodeIds, List<Integer> voters) {

@@ -400,6 +400,16 @@ public final class NodeIdentity {
           + VersionRefusals.describeRefusal(
               unsupportedVersion.get(), ProductVersions.RELEASE, getVersionRange());
     }
+    if (isEarlierRestore(listOffers())) {
+      List<Integer> peerIds =
+          runtime.getPeerIdentities().entrySet().stream()
+              .filter(peer -> clusterIdentity.findAdoptable(peer.getValue()).isPresent())
+              .map(Map.Entry::getKey)
+              .toList();
+      return ("waiting, because only the data directory of nodes %s has served since a restore of this backup."
+              + " If it is left from an earlier restore, restore that node again; otherwise start the other nodes")
+          .formatted(peerIds);
+    }
     return hasBootstrapRequest
         ? "waiting for nodes %s to found the cluster".formatted(listMissingFounderIds())
         : ("waiting to hear from the cluster, because the data directory belongs to none. If it should hold data,"
@@ -431,7 +441,8 @@ public final class NodeIdentity {
                         || runtime.getPeerIdentities().values().stream()
                             .filter(peer -> clusterIdentity.findAdoptable(peer).isPresent())
                             .allMatch(peer -> listsAsRemoved(peer, nodeId)));
-    boolean trustsOnePeer = hasHeardAll || clusterIdentity.isFounded();
+    boolean trustsOnePeer =
+        (hasHeardAll && !isEarlierRestore(offers)) || clusterIdentity.isFounded();
     int minCount =
         Math.max(
             offers.size() / 2 + 1, trustsOnePeer ? 1 : Math.min(2, config.replicationFactor()));
@@ -446,6 +457,17 @@ public final class NodeIdentity {
             Comparator.comparingLong((ClusterIdentity offer) -> offer.epoch().number())
                 .thenComparingInt(ClusterIdentity::clusterVersion)
                 .thenComparingInt(ClusterIdentity::requiredVersion));
+  }
+
+  /**
+   * Returns whether a single peer offers this restored directory a cluster that has served, which
+   * takes a second node. That peer has missed a repetition of the restore.
+   */
+  private boolean isEarlierRestore(List<ClusterIdentity> offers) {
+    return clusterIdentity.isRestored()
+        && config.replicationFactor() > 1
+        && offers.size() == 1
+        && offers.getFirst().clusterVersion() != ProductVersions.NO_CLUSTER;
   }
 
   private void foundIfRequested() {

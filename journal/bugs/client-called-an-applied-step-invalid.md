@@ -6,7 +6,7 @@ Entry: `clients7-8`. Found by a tester of the clients.
 
 **Cause.** The node runs such a step and omits its results. `Transaction.execute` reported that as INVALID, which promises that nothing has changed, and left the transaction open.
 
-**Fix.** The client abandons the attempt before it throws, and keeps that reply as the transaction's last.
+**Fix.** The client abandons the attempt before it throws, and keeps that reply as the transaction's last. A further step throws it again; in a first version that was an `IllegalStateException`, which the script's body did not expect.
 
 **Tests.** `TransactionRunnerTest.stepThatRanWithoutItsResultsCannotCommit`.
 

@@ -46,6 +46,10 @@ public final class Transaction implements AutoCloseable {
    *     A step whose results do not fit a reply is INVALID, and ends it too.
    */
   public List<Result> execute(Operation... operations) {
+    if (lastReply != null && lastReply.status() == Status.INVALID) {
+      // The caller expects that it may correct an INVALID step.
+      throw toException(lastReply);
+    }
     if (lastReply != null) {
       throw new IllegalStateException("the transaction has ended with " + lastReply.status());
     }

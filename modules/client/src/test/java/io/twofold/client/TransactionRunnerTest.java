@@ -67,6 +67,9 @@ class TransactionRunnerTest {
             transaction -> {
               assertThatThrownBy(() -> transaction.execute(VALID))
                   .isInstanceOf(TwofoldException.class);
+              assertThatThrownBy(() -> transaction.execute(VALID))
+                  .hasMessageContaining("has ended without a write")
+                  .isInstanceOf(TwofoldException.class);
               transaction.commit(VALID);
             });
 

@@ -14,7 +14,6 @@ import io.twofold.node.Node;
 import io.twofold.node.NodeLeases;
 import io.twofold.postgres.PostgresDatabase;
 import io.twofold.raft.log.SharedLog;
-import io.twofold.replication.external.LeaseHolder;
 import io.twofold.rowstore.external.RowDatabase;
 import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.NoSpaceRetry;
@@ -92,7 +91,7 @@ record NodeProcess(
             .get(TopologySettings.EMULATED_ROUND_TRIPS)
             .computePeerRoundTripsMs(self, config.nodes()));
     NodeLeases leases =
-        new NodeLeases(runtime, LeaseHolder.describeHolder(dataDirectory), System::nanoTime);
+        new NodeLeases(runtime, LocalLeaseHolder.describeHolder(dataDirectory), System::nanoTime);
     MachineLoad load = MachineLoadSampler.start(options.isLoopback(), runtime::setCpuPercent);
     CompletableFuture<?> prefetch = prefetchFiles(dataDirectory.resolve(SharedLog.DIRECTORY));
     new DataDirectory(dataDirectory, config, self).activateBootstrapRequest(runtime.disk());

@@ -1,10 +1,5 @@
 package io.twofold.replication.external;
 
-import java.io.IOException;
-import java.net.InetAddress;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -12,8 +7,6 @@ import java.util.stream.Stream;
 
 /** Names a node's process in its lease records. The name outlasts a restart, but not a reboot. */
 public final class LeaseHolder {
-  private static final Path HOST_NAME_FILE = Path.of("/proc/sys/kernel/hostname");
-  private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
 
   private static final Pattern HOLDER =
       Pattern.compile(
@@ -21,19 +14,6 @@ public final class LeaseHolder {
           Pattern.DOTALL);
 
   private LeaseHolder() {}
-
-  /**
-   * The caller must have locked {@code dataDirectory}. Containers can share a boot id, host name
-   * and path, but not a directory's device and inode.
-   */
-  public static String describeHolder(Path dataDirectory) throws IOException {
-    boolean isLinux = Files.exists(BOOT_ID_FILE);
-    return formatHolder(
-        isLinux ? readLine(HOST_NAME_FILE) : InetAddress.getLocalHost().getHostName(),
-        dataDirectory.toRealPath().toString(),
-        String.valueOf(Files.readAttributes(dataDirectory, BasicFileAttributes.class).fileKey()),
-        isLinux ? readLine(BOOT_ID_FILE) : "unknown");
-  }
 
   /** {@code fileKey} has the form {@code (dev=801,ino=2)}. */
   public static String formatHolder(String host, String path, String fileKey, String bootId) {
@@ -44,7 +24,7 @@ public final class LeaseHolder {
    * Returns whether two holders name one data directory, as opposed to copies. A reboot may change
    * its device number, and a new container its host name and path.
    */
-  static boolean haveSameDirectory(String first, String second) {
+  public static boolean haveSameDirectory(String first, String second) {
     Matcher firstFields = HOLDER.matcher(first);
     Matcher secondFields = HOLDER.matcher(second);
     if (!firstFields.matches() || !secondFields.matches()) {
@@ -53,9 +33,5 @@ public final class LeaseHolder {
     Predicate<String> isEqual = name -> firstFields.group(name).equals(secondFields.group(name));
     return Stream.of("host", "path", "inode").allMatch(isEqual)
         || Stream.of("boot", "device", "inode").allMatch(isEqual);
-  }
-
-  private static String readLine(Path file) throws IOException {
-    return String.join("", Files.readAllLines(file));
   }
 }

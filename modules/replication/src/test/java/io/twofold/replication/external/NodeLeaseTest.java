@@ -5,15 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.external.NodeLease.State;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -221,13 +218,6 @@ class NodeLeaseTest {
         LeaseHolder.formatHolder(host, path, "(dev=%d,ino=%d)".formatted(device, inode), bootId);
 
     assertThat(LeaseHolder.haveSameDirectory(stored, holder)).isEqualTo(expected);
-  }
-
-  @Test
-  void holderInARealDirectoryOutlastsAReboot(@TempDir Path directory) throws IOException {
-    String holder = LeaseHolder.describeHolder(directory);
-
-    assertThat(LeaseHolder.haveSameDirectory(holder, holder + "-rebooted")).isTrue();
   }
 
   @Test

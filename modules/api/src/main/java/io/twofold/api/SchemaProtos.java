@@ -135,8 +135,13 @@ public final class SchemaProtos {
               .setId(collection.id())
               .setName(collection.name())
               .setAlteredVersion(collection.alteredVersion())
+              .setHasLongIds(collection.keyType() == KeyType.LONG)
               .setKeyType(
-                  collection.keyType() == KeyType.STRING ? "" : collection.keyType().getLabel());
+                  switch (collection.keyType()) {
+                    case STRING -> "";
+                    case LONG -> KeyType.INTEGER.getLabel();
+                    case OBJECT_ID, INTEGER -> collection.keyType().getLabel();
+                  });
       IndexProtos.encodeIndexes(collection.indexes(), builder::getSecondaryIndexesBuilder);
     }
     return proto.build();
@@ -277,7 +282,7 @@ public final class SchemaProtos {
               collection.getName(),
               IndexProtos.fromProto(collection.getSecondaryIndexes()),
               collection.getAlteredVersion(),
-              decodeKeyType(collection.getKeyType())));
+              collection.getHasLongIds() ? KeyType.LONG : decodeKeyType(collection.getKeyType())));
     }
     return new Catalog(
         proto.getVersion(),

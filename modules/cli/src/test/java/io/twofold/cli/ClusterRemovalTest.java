@@ -8,13 +8,19 @@ import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.runtime.Settings;
 import io.twofold.runtime.process.Ports;
+import io.twofold.runtime.process.Waiting;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,7 +30,28 @@ class ClusterRemovalTest {
   private static final String HOST = "127.0.0.1";
 
   @Test
-  void removalThroughTheRemovedNodeReturnsUnderTls(@TempDir Path directory) throws Exception {
+  void removedNodeIsNotReadyWithoutTls(@TempDir Path directory) throws Exception {
+    ClusterConfig config = createConfig(Settings.DEFAULTS);
+    Path configFile = directory.resolve("cluster.yaml");
+    ConfigFile.write(configFile, config);
+    try (EmbeddedCluster cluster = new EmbeddedCluster(configFile, true);
+        HttpClient http = HttpClient.newHttpClient()) {
+      CommandRun.run("cluster", "remove", "--wait", "db0", "--connect=" + cluster.getGrpcAddress())
+          .assertSuccess();
+
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create(cluster.getHttpUrl() + "/ready")).build();
+      Supplier<HttpResponse<String>> probe =
+          () -> http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+      assertThat(
+              Waiting.waitUntil(
+                  Duration.ofSeconds(20), () -> probe.get().body().contains("\"removed\":true")))
+          .isTrue();
+      assertThat(probe.get().statusCode()).isEqualTo(503);
+    }
+  }
+
+  private static ClusterConfig createConfig(Settings settings) {
     int basePort = Ports.findRandomFreeRange();
     List<Role> roles = List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT);
     List<NodeConfig> nodes = new ArrayList<>();
@@ -32,11 +59,18 @@ class ClusterRemovalTest {
       int port = basePort + 3 * id;
       nodes.add(new NodeConfig(id, "db" + id, roles, "zone", HOST, port, port + 1, port + 2));
     }
-    Settings settings =
-        Settings.DEFAULTS.with("security", "tls").with("log_retention_size", "256KiB");
-    ClusterConfig config =
-        new ClusterConfig(
-            UUID.randomUUID().toString(), new ShardCounts(1, 1, 1), 1, nodes, settings);
+
+    return new ClusterConfig(
+        UUID.randomUUID().toString(),
+        new ShardCounts(1, 1, 1),
+        1,
+        nodes,
+        settings.with("log_retention_size", "256KiB"));
+  }
+
+  @Test
+  void removalThroughTheRemovedNodeReturnsUnderTls(@TempDir Path directory) throws Exception {
+    ClusterConfig config = createConfig(Settings.DEFAULTS.with("security", "tls"));
     Path configFile = directory.resolve("cluster.yaml");
     CredentialDirectory.locateBeside(configFile).create(config);
     ConfigFile.write(configFile, config);
@@ -73,7 +107,7 @@ class ClusterRemovalTest {
               "cluster",
               "recover",
               "--expel=db0",
-              "--connect=" + HOST + ":" + nodes.get(1).grpcPort(),
+              "--connect=" + HOST + ":" + config.nodes().get(1).grpcPort(),
               "--ca-file=" + directory.resolve("ca.pem"),
               "--token-file=" + directory.resolve("secrets/admin.token"))
           .assertFailure("db0 has been removed");

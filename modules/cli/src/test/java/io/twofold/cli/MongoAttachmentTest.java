@@ -222,10 +222,21 @@ final class MongoAttachmentTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a key has no BSON type", withExceptions = AssertionError.class)
   void exportKeepsTheTypeOfASmallLongId(@TempDir Path directory) {
-    BsonDocument document = BsonDocument.parse("{_id: {$numberLong: '7'}}");
-    documents.insertOne(document);
+    assertExportKeepsDocuments(directory, BsonDocument.parse("{_id: {$numberLong: '7'}}"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "transfer6-13: only a collection has a key type",
+      withExceptions = AssertionError.class)
+  void exportKeepsTheTypeOfASmallLongIdBesideAnInt(@TempDir Path directory) {
+    assertExportKeepsDocuments(
+        directory, BsonDocument.parse("{_id: 6}"), BsonDocument.parse("{_id: {$numberLong: '7'}}"));
+  }
+
+  private void assertExportKeepsDocuments(Path directory, BsonDocument... expected) {
+    documents.insertMany(List.of(expected));
     Path backup = directory.resolve("backup");
     Path export = directory.resolve("export");
     runCollectionCommand("attach", "c").assertSuccess();
@@ -236,7 +247,7 @@ final class MongoAttachmentTest {
     CommandRun.run("import", export, "--connect", cluster.getGrpcAddress()).assertSuccess();
     runCollectionCommand("detach", "c").assertSuccess();
 
-    assertThat(documents.find()).containsExactly(document);
+    assertThat(documents.find()).containsExactlyInAnyOrder(expected);
   }
 
   /** Sends one write to the cluster and to an unmanaged collection. Returns whether it commits. */

@@ -34,7 +34,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The commands of an operator whose rows are in PostgreSQL, on real processes. */
 @Timeout(600)
@@ -109,7 +108,7 @@ class PostgresCommandsTest {
                 .collect(
                     Collectors.joining("", "id,time\n", "1000,2026-01-01T00:00:00.1234567Z\n")));
     try (PostgresServer server = PostgresServer.start(directory.resolve("server"))) {
-      try (EmbeddedCluster cluster = startEmbeddedCluster(server)) {
+      try (EmbeddedCluster cluster = startEmbeddedCluster(server, directory)) {
         List<Column> columns =
             List.of(Column.of("id", ColumnType.INT64), Column.of("time", ColumnType.TIMESTAMP));
         cluster
@@ -128,28 +127,8 @@ class PostgresCommandsTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(value = "an export has generated values", withExceptions = AssertionError.class)
-  void exportIsImportedIntoATableWithAGeneratedColumn() throws IOException, SQLException {
-    try (PostgresServer server = PostgresServer.start(directory.resolve("server"));
-        Connection connection = connect(URI.create(server.getUrl()));
-        Statement sql = connection.createStatement();
-        EmbeddedCluster cluster = startEmbeddedCluster(server)) {
-      sql.execute(
-          "CREATE TABLE t (id int8 PRIMARY KEY, next int8 GENERATED ALWAYS AS (id + 1) STORED); INSERT INTO t VALUES (1)");
-      String address = cluster.getGrpcAddress();
-      Path backup = directory.resolve("backup");
-      Path export = directory.resolve("export");
-      CommandRun.run("table", "attach", "t", "--connect", address).assertSuccess();
-      CommandRun.run("backup", "--output", backup, "--connect", address).assertSuccess();
-      CommandRun.run("export", "--backup", backup, "--output", export).assertSuccess();
-      cluster.commit("delete", new Operation.RowDelete("t", Map.of("id", Value.of(1))));
-
-      CommandRun.run("import", export, "--connect", address).assertSuccess();
-    }
-  }
-
-  private EmbeddedCluster startEmbeddedCluster(PostgresServer server) throws IOException {
+  static EmbeddedCluster startEmbeddedCluster(PostgresServer server, Path directory)
+      throws IOException {
     DatabaseUrls urls = new DatabaseUrls(List.of(server.getUrl()), List.of());
     Path configFile =
         EmbeddedCluster.writeConfig(

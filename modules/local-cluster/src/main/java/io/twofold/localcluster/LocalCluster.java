@@ -35,6 +35,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * A cluster whose nodes are processes on this machine. All its state is in one directory: {@code
@@ -400,16 +401,21 @@ public final class LocalCluster implements NodeProcesses {
     }
   }
 
-  /** A full cluster is unhealthy, but must start so that its data can be deleted. */
+  /** A removed node still sees the shards serve, and waits for {@link LocalMembership}. */
+  // A removed node sees the shards serve too, and waits for LocalMembership.
   private static boolean isServing(HttpClient http, NodeConfig node) {
+    return hasResponse(http, node, "/health", body -> body.contains("\"serving\":true"))
+        && hasResponse(http, node, "/ready", body -> !body.contains("\"removed\":true"));
+  }
+
+  private static boolean hasResponse(
+      HttpClient http, NodeConfig node, String path, Predicate<String> bodyCheck) {
     HttpRequest request =
-        HttpRequest.newBuilder(
-                URI.create("http://" + node.host() + ":" + node.httpPort() + "/health"))
+        HttpRequest.newBuilder(URI.create("http://" + node.host() + ":" + node.httpPort() + path))
             .timeout(Duration.ofSeconds(2))
             .build();
     return http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
-        .handle(
-            (response, failure) -> failure == null && response.body().contains("\"serving\":true"))
+        .handle((response, failure) -> failure == null && bodyCheck.test(response.body()))
         .join();
   }
 }

@@ -11,7 +11,9 @@ import java.util.regex.Pattern;
 public enum KeyType {
   STRING("a string"),
   OBJECT_ID("24 hexadecimal digits in lower case"),
-  INTEGER("a decimal integer of 64 bits, without a plus sign or leading zeros");
+  INTEGER("a decimal integer of 64 bits, without a plus sign or leading zeros"),
+  /** Like {@link #INTEGER}, but a small value is a BSON long too. */
+  LONG(INTEGER.description);
 
   private static final Pattern HEX_DIGITS = Pattern.compile("[0-9a-f]{24}");
 
@@ -30,7 +32,8 @@ public enum KeyType {
             () ->
                 TwofoldException.invalid(
                     ErrorCode.MALFORMED,
-                    "key_type is '%.64s', expected string, object_id or integer".formatted(label)));
+                    "key_type is '%.64s', expected string, object_id, integer or long"
+                        .formatted(label)));
   }
 
   public String getLabel() {

@@ -115,12 +115,16 @@ final class AttachmentCheck {
   private KeyType checkIds(@Nullable KeyType expected) {
     BsonValue firstId = collections.findId(name, new BsonDocument());
     KeyType found = firstId == null ? null : DocumentIds.findKeyType(firstId);
+    if (expected == null && found == KeyType.INTEGER && hasOnlyLongIds()) {
+      found = KeyType.LONG;
+    }
     KeyType keyType = expected != null ? expected : found != null ? found : KeyType.STRING;
     String typeNames =
         switch (keyType) {
           case STRING -> "['string']";
           case OBJECT_ID -> "['objectId']";
           case INTEGER -> "['int', 'long']";
+          case LONG -> "['long']";
         };
     String filter = "{_id: {$not: {$type: " + typeNames + "}}}";
     addDocumentViolation(
@@ -133,6 +137,13 @@ final class AttachmentCheck {
           "has an _id that is empty or exceeds " + Limits.MAX_KEY_BYTES + " bytes");
     }
     return keyType;
+  }
+
+  /** Returns whether no id is an int, although some would fit one. */
+  private boolean hasOnlyLongIds() {
+    String smallIds = "{_id: {$gte: %d, $lte: %d}}".formatted(Integer.MIN_VALUE, Integer.MAX_VALUE);
+    return collections.findId(name, BsonDocument.parse(smallIds)) != null
+        && collections.findId(name, BsonDocument.parse("{_id: {$type: 'int'}}")) == null;
   }
 
   /** MongoDB allows any character in an index's name. */

@@ -34,7 +34,7 @@ final class BulkWrite {
    * compares the version, since a filter on more than the _id would double the server's work.
    */
   void addWrite(ManagedCollection managed, Write write) {
-    BsonValue id = DocumentIds.toId(managed.keyType(), write.key());
+    BsonValue id = DocumentIds.toStoredId(managed.keyType(), write.key());
     BsonDocument metadata = RecordFormat.encodeMetadata(write.version(), write.writeTimeMs());
     if (write.expectedVersion() == NO_RECORD) {
       addInsert(managed, id, metadata, (MongoPatch.Replacement) write.patch());

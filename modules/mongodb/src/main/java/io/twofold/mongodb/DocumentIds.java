@@ -21,8 +21,14 @@ final class DocumentIds {
     return switch (type) {
       case STRING -> new BsonString(name);
       case OBJECT_ID -> new BsonObjectId(new ObjectId(name));
-      case INTEGER -> normalizeId(new BsonInt64(Long.parseLong(name)));
+      case INTEGER, LONG -> normalizeId(new BsonInt64(Long.parseLong(name)));
     };
+  }
+
+  /** Returns the {@code _id} of a new document. */
+  static BsonValue toStoredId(KeyType type, ByteKey key) {
+    BsonValue id = toId(type, key);
+    return type == KeyType.LONG ? new BsonInt64(id.asNumber().longValue()) : id;
   }
 
   /** {@code id} must have a key type. */

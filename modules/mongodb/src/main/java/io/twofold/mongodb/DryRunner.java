@@ -43,7 +43,7 @@ record DryRunner(MongoConnection connection, ManagedCollection collection) {
       BsonValue id =
           keys.isEmpty()
               ? new BsonObjectId()
-              : DocumentIds.toId(collection.keyType(), keys.get(position));
+              : DocumentIds.toStoredId(collection.keyType(), keys.get(position));
       bulk.addInsert(collection, id, new BsonDocument(), body);
       bulk.addDelete(collection, id);
     }

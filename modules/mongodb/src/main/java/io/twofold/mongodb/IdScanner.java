@@ -33,7 +33,7 @@ record IdScanner(KeyType keyType, Finder finder) {
       case STRING ->
           finder.findKeys(new BsonDocument("$gte", new BsonString(fromName)), false, limit);
       case OBJECT_ID -> listObjectIds(fromName, limit);
-      case INTEGER -> listIntegers(fromName, limit);
+      case INTEGER, LONG -> listIntegers(fromName, limit);
     };
   }
 

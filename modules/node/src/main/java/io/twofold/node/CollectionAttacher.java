@@ -41,10 +41,15 @@ record CollectionAttacher(SchemaChanger changer, Administration.Change request) 
             .toArray(SchemaChange[]::new));
   }
 
+  /** Returns the gate of a key type other than {@link KeyType#STRING}. */
+  static Feature getFeature(KeyType keyType) {
+    return keyType == KeyType.LONG ? Feature.LONG_KEYS : Feature.DOCUMENT_KEY_TYPES;
+  }
+
   private static List<Feature> listFeatures(CollectionAttachment attachment) {
     List<Feature> features = new ArrayList<>();
     if (attachment.keyType() != KeyType.STRING) {
-      features.add(Feature.DOCUMENT_KEY_TYPES);
+      features.add(getFeature(attachment.keyType()));
     }
     if (attachment.needsDryRuns()) {
       features.add(Feature.DOCUMENT_DRY_RUNS);

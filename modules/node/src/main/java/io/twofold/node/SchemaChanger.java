@@ -63,7 +63,7 @@ record SchemaChanger(
       case SchemaChange.AttachCollectionWithOptions attach ->
           new Attacher(this, request, Role.DOCUMENT, attach.name(), attach).attach();
       case SchemaChange.CreateCollection create when create.keyType() != KeyType.STRING ->
-          requireFeatures(List.of(Feature.DOCUMENT_KEY_TYPES))
+          requireFeatures(List.of(CollectionAttacher.getFeature(create.keyType())))
               .thenCompose(_ -> recordChange(request, create));
       case SchemaChange.DetachCollection(String name) ->
           new Detacher(this).detach(request, change, Role.DOCUMENT, name);

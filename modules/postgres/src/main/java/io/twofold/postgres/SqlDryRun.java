@@ -58,7 +58,10 @@ final class SqlDryRun {
   }
 
   private RowDryRun.Outcome runOnCopy() throws SQLException {
-    boolean hasTriggers = copy.beginTransaction();
+    boolean hasTriggers = copy.beginTransaction() && !dryRun.skipsTriggers();
+    if (dryRun.skipsTriggers()) {
+      copy.deleteRowsAndSkipTriggers();
+    }
     runsUserCode = hasTriggers || !dryRun.omittedIndexes().isEmpty();
     endsSession =
         hasTriggers

@@ -40,7 +40,12 @@ class DryRunSessionAgeTest extends TestServer {
               database.tryWrite(
                   new RowDatabase.Caller("founding", 0, catalog),
                   new RowDryRun(
-                      new ByteKey(key.toByteArray()), null, row, new BitSet(), new BitSet())))
+                      new ByteKey(key.toByteArray()),
+                      null,
+                      row,
+                      new BitSet(),
+                      new BitSet(),
+                      false)))
           .isEqualTo(new RowDryRun.Accepted(row));
       assertThat(
               Waiting.waitUntil(

@@ -119,12 +119,14 @@ final class ColumnBinder {
 
   /** Like {@link #bindValues}, for the values of an insert, put or update. */
   static LongArrayList bindWrittenValues(
-      TableLayout layout, RowOperationView write, BoundOperation bound) {
+      TableLayout layout, RowOperationView write, boolean allowsGenerated, BoundOperation bound) {
     LongArrayList entries = bindValues(layout, "values", write.values(), write.key(), bound);
     for (int index = 0; index < entries.size(); index++) {
       long entry = entries.getLong(index);
       requireWritable(getColumn(layout, entry), getField(write.values(), entry));
-      requireNotGenerated(layout, getColumn(layout, entry));
+      if (!allowsGenerated) {
+        requireNotGenerated(layout, getColumn(layout, entry));
+      }
     }
     return entries;
   }

@@ -24,6 +24,7 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.transaction.BoundOperation;
 import io.twofold.transaction.BoundOperation.RowAccess;
+import io.twofold.transaction.InternalArgument;
 import io.twofold.transaction.OperationBinder;
 import io.twofold.transaction.ScanPage;
 import io.twofold.transaction.StaleCatalogException;
@@ -72,6 +73,22 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
 
   @Override
   public void bind(RowOperationView operation, Catalog catalog, BoundOperation bound) {
+    bindOperation(operation, false, catalog, bound);
+  }
+
+  @Override
+  public void bind(
+      RowOperationView operation,
+      InternalArgument argument,
+      Catalog catalog,
+      BoundOperation bound) {
+    boolean isWholeRow = operation.kind() == Kind.INSERT || operation.kind() == Kind.PUT;
+    bindOperation(
+        operation, isWholeRow && argument instanceof InternalArgument.ExportedRow, catalog, bound);
+  }
+
+  private void bindOperation(
+      RowOperationView operation, boolean isExported, Catalog catalog, BoundOperation bound) {
     TableLayout layout = getLayout(operation, catalog);
     if (operation.kind() == Kind.SCAN) {
       scanBinder.bind(operation, layout, catalog.getShardMap(foundingMap), bound);
@@ -102,10 +119,12 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
               .writeBytes(key)
               .writeBoolean(operation.forUpdate());
       case INSERT ->
-          fitsRow = bindWrite(operation, RowCommand.WriteKind.INSERT, layout, key, bound);
-      case PUT -> fitsRow = bindWrite(operation, RowCommand.WriteKind.PUT, layout, key, bound);
+          fitsRow =
+              bindWrite(operation, RowCommand.WriteKind.INSERT, isExported, layout, key, bound);
+      case PUT ->
+          fitsRow = bindWrite(operation, RowCommand.WriteKind.PUT, isExported, layout, key, bound);
       case UPDATE ->
-          fitsRow = bindWrite(operation, RowCommand.WriteKind.UPDATE, layout, key, bound);
+          fitsRow = bindWrite(operation, RowCommand.WriteKind.UPDATE, false, layout, key, bound);
       case ADD -> {
         command.writeEnum(RowCommand.Type.ADD).writeBytes(key);
         if (ColumnBinder.encodeDeltas(layout, operation.values(), bound)
@@ -132,6 +151,8 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
     if (operation.kind() == Kind.GET) {
       command.writeVarint(layout.getColumnCount());
       bound.fingerprintInputWriter().writeVarint(0);
+    } else if (isExported && !layout.getDryRunColumns().isEmpty()) {
+      command.writeByte(RowCommand.EXPORTED_FLAG);
     } else if (!layout.getDryRunColumns().isEmpty()) {
       requestReport(layout, catalog.hasFeed(), bound);
     }
@@ -260,11 +281,12 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
   private static boolean bindWrite(
       RowOperationView write,
       RowCommand.WriteKind kind,
+      boolean isExported,
       TableLayout layout,
       ByteWriter key,
       BoundOperation bound) {
     ColumnsView values = write.values();
-    LongArrayList entries = ColumnBinder.bindWrittenValues(layout, write, bound);
+    LongArrayList entries = ColumnBinder.bindWrittenValues(layout, write, isExported, bound);
     if (kind != RowCommand.WriteKind.UPDATE) {
       ColumnBinder.requireWholeRow(layout, values);
       for (Column column : layout.getKeyColumns()) {

@@ -185,6 +185,9 @@ final class RowCommand {
     }
   }
 
+  /** Marks the row of an export, which fires no trigger and which the feed omits. */
+  static final int EXPORTED_FLAG = 2;
+
   private static final Type[] TYPES = Type.values();
   private static final WriteKind[] WRITE_KINDS = WriteKind.values();
 
@@ -275,7 +278,12 @@ final class RowCommand {
    * report its effect for the feed. Each such command ends with that flag.
    */
   boolean reportsWrite() {
-    return key.array()[endOffset - 1] != 0;
+    return key.array()[endOffset - 1] == 1;
+  }
+
+  /** Returns whether such a write has {@link #EXPORTED_FLAG} in place of that flag. */
+  boolean isExported() {
+    return key.array()[endOffset - 1] == EXPORTED_FLAG;
   }
 
   WriteKind getWriteKind() {

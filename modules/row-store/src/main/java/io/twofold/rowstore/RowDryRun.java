@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param oldRow null for an insertion
  * @param writtenIndexes the value indexes that the write sets; a column trigger depends on them
  * @param omittedIndexes the value indexes that take their computed default
+ * @param skipsTriggers whether the row comes from an export
  */
 public record RowDryRun(
     ByteKey key,
     @Nullable ByteKey oldRow,
     ByteKey newRow,
     BitSet writtenIndexes,
-    BitSet omittedIndexes) {
+    BitSet omittedIndexes,
+    boolean skipsTriggers) {
   public sealed interface Outcome {}
 
   /** The database can store {@code row}, which has the computed values. */

@@ -79,7 +79,7 @@ record RuleBinder(RowOperationView operation, TableLayout layout, BoundOperation
 
   /** Writes the values, the optional condition, and each expression after its value index. */
   private void encodeUpdate(ByteWriter command) {
-    LongArrayList entries = ColumnBinder.bindWrittenValues(layout, operation, bound);
+    LongArrayList entries = ColumnBinder.bindWrittenValues(layout, operation, false, bound);
     ColumnBinder.encodeValues(layout, operation.values(), entries, command);
     Map<String, Value> parameters = operation.expressions().parameters();
     command.writeOptional(

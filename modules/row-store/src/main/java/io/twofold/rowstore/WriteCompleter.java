@@ -68,7 +68,8 @@ final class WriteCompleter {
                   oldRow == null ? null : new ByteKey(oldRow),
                   new ByteKey(row),
                   writtenIndexes,
-                  omittedIndexes));
+                  omittedIndexes,
+                  command.isExported()));
       if (row == null) {
         return null;
       }
@@ -97,6 +98,9 @@ final class WriteCompleter {
     return switch (verdict.outcome()) {
       case RowDryRun.Accepted(ByteKey row) -> {
         requireAllowedChanges(layout, command, dryRun.newRow().bytes(), row.bytes());
+        if (command.isExported()) {
+          requireExportedValues(layout, command, dryRun.newRow().bytes(), row.bytes());
+        }
         yield row.bytes();
       }
       case RowDryRun.Rejected(ErrorCode code, String message) ->
@@ -133,6 +137,22 @@ final class WriteCompleter {
           values[index]);
     }
     RowEvaluator.requireRowSize(layout, command, row);
+  }
+
+  private static void requireExportedValues(
+      TableLayout layout, RowCommand command, byte[] exportedRow, byte[] row) throws Rejection {
+    BitSet changedIndexes = new BitSet();
+    addChangedIndexes(layout, exportedRow, row, changedIndexes);
+    changedIndexes.and(DryRunColumns.listIndexes(command.getValues()));
+    for (int index : changedIndexes.stream().toArray()) {
+      Column column = layout.getValueColumns().get(index);
+      if (column.traits().isGenerated()) {
+        throw new Rejection(
+            ErrorCode.TYPE_MISMATCH,
+            "PostgreSQL generates another value than the exported one for column %s of %s"
+                .formatted(column.name(), RowEvaluator.describeRow(layout, command)));
+      }
+    }
   }
 
   private static byte[] roundReals(TableLayout layout, byte[] row, BitSet writtenIndexes)

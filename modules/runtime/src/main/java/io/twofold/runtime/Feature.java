@@ -42,6 +42,12 @@ public enum Feature {
   /** An import adds its indexes and constraints before it publishes its data. */
   IMPORT_INDEXES(7),
 
+  /** An export's rows fire no trigger, and may have the values of generated columns. */
+  EXPORTED_ROWS(7),
+
+  /** MongoDB collections whose ids are all of the type long. */
+  LONG_KEYS(7),
+
   /** An operator lowers a watermark of ids that wrong clocks have put into the future. */
   UNUSED_ID_TIMES(7),
 

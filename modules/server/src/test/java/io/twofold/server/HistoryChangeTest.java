@@ -68,9 +68,9 @@ class HistoryChangeTest {
     Map<String, String> pinned = Map.of(IdentityHeaders.HISTORY_ID, historyId);
     assertThat(resolveOverHttp(pinned).statusCode()).isEqualTo(200);
 
-    cluster.history = new ServedHistory(original.clusterId(), null, null, 1, false);
+    cluster.history = new ServedHistory(original.clusterId(), null, null, 1, false, false);
     assertThat(resolveOverHttp(pinned).statusCode()).isEqualTo(503);
-    cluster.history = new ServedHistory(original.clusterId(), "restored", null, 1, false);
+    cluster.history = new ServedHistory(original.clusterId(), "restored", null, 1, false, false);
     assertThat(resolveOverHttp(pinned).statusCode()).isEqualTo(412);
     assertThat(resolveOverHttp(pinned).body()).contains("HISTORY_CHANGED");
     assertThat(cluster.received).hasSize(2);
@@ -82,7 +82,8 @@ class HistoryChangeTest {
   @Test
   void javaClientSendsNothingToANodeUntilThatKnowsTheMembersThatTheClientHasSeen()
       throws IOException {
-    cluster.history = new ServedHistory(original.clusterId(), original.historyId(), null, 6, false);
+    cluster.history =
+        new ServedHistory(original.clusterId(), original.historyId(), null, 6, false, false);
     try (StubCluster stale = new StubCluster(1);
         TwofoldClient client = connectToBoth(stale, original.clusterId())) {
       stale.history = original;
@@ -115,7 +116,7 @@ class HistoryChangeTest {
     Map<String, String> oldHeaders = Map.of(IdentityHeaders.CLUSTER_ID, original.clusterId());
     assertThat(resolveOverHttp(oldHeaders).statusCode()).isEqualTo(200);
 
-    cluster.history = new ServedHistory(original.clusterId(), "restored", null, 1, true);
+    cluster.history = new ServedHistory(original.clusterId(), "restored", null, 1, true, false);
 
     assertThat(resolveOverHttp(oldHeaders).statusCode()).isEqualTo(412);
     Map<String, String> joiningHeaders =
@@ -131,7 +132,7 @@ class HistoryChangeTest {
   @Test
   void nodeWithoutAHistoryOpensNoStream() {
     IdentityCheck check =
-        new IdentityCheck(() -> new ServedHistory("cluster", null, null, 1, false));
+        new IdentityCheck(() -> new ServedHistory("cluster", null, null, 1, false, false));
 
     check.checkRequest(_ -> null, false);
     assertThatThrownBy(() -> check.checkRequest(_ -> null, true))
@@ -140,7 +141,8 @@ class HistoryChangeTest {
 
   /** The restored cluster has taken one of the two addresses of the original. */
   private TwofoldClient connectToBoth(StubCluster restored, String clusterId) {
-    restored.history = new ServedHistory(clusterId, "restored", original.historyId(), 1, true);
+    restored.history =
+        new ServedHistory(clusterId, "restored", original.historyId(), 1, true, false);
     return TwofoldClient.connect(
         Stream.of(cluster, restored)
             .map(stub -> "127.0.0.1:" + stub.servers.getFirst().getGrpcPort())

@@ -64,6 +64,17 @@ class HttpProtocolTest {
   }
 
   @Test
+  void targetInAbsoluteFormIsRoutedAndItsAuthorityIsGuarded() throws IOException {
+    assertThat(
+            exchange(
+                "GET http://127.0.0.1:7402/health?a=/b HTTP/1.1\r\nHost: example.invalid\r\n\r\n"
+                    + "GET HTTP://localhost HTTP/1.1\r\n\r\n"
+                    + "GET http://example.invalid/health HTTP/1.1\r\nHost: localhost\r\n\r\n"
+                    + LAST_REQUEST))
+        .containsExactly(200, 200, 403, 200);
+  }
+
+  @Test
   void eachStatusHasItsHttpCode() throws IOException {
     cluster.replyInTurn(
         Status.COMMITTED,

@@ -64,7 +64,8 @@ final class StubCluster implements ClusterService, AutoCloseable {
   private Catalog catalog = Catalog.EMPTY;
 
   volatile ServedHistory history =
-      new ServedHistory(UUID.randomUUID().toString(), UUID.randomUUID().toString(), null, 1, false);
+      new ServedHistory(
+          UUID.randomUUID().toString(), UUID.randomUUID().toString(), null, 1, false, false);
 
   StubCluster(int nodeCount) throws IOException {
     for (int i = 0; i < nodeCount; i++) {

@@ -227,9 +227,12 @@ public final class Topology {
   }
 
   public ServedHistory getServedHistory() {
+    ClusterMetadata metadata = getMetadata();
+    boolean isRemoved =
+        identity.isRemoved() || metadata.listRemovedNodeIds().contains(runtime.nodeId());
     return identity
         .getClusterIdentity()
-        .toServedHistory(config.clusterId(), getMetadata().members().size());
+        .toServedHistory(config.clusterId(), metadata.members().size(), isRemoved);
   }
 
   /** Returns metadata that has every change completed before this call. */

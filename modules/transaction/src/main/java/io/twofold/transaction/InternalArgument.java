@@ -7,4 +7,7 @@ public sealed interface InternalArgument {
 
   /** Makes a document put or insert store this Unix time as its write time. */
   record WriteTime(long timeMs) implements InternalArgument {}
+
+  /** Makes a row put or insert store its values unchanged by triggers, which have already run. */
+  record ExportedRow() implements InternalArgument {}
 }

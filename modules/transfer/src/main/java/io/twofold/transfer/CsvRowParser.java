@@ -130,7 +130,10 @@ final class CsvRowParser implements RecordParser {
     }
     Map<String, Value> values = new LinkedHashMap<>();
     for (int i = 0; i < header.size(); i++) {
-      values.put(header.get(i).name(), parseField(header.get(i), row.get(i)));
+      Value value = parseField(header.get(i), row.get(i));
+      if (value != null) {
+        values.put(header.get(i).name(), value);
+      }
     }
     if (dialect.columns() == null) {
       ImportTarget.Table.requireNotHeader(header, values);
@@ -138,7 +141,7 @@ final class CsvRowParser implements RecordParser {
     return values;
   }
 
-  private Value parseField(Column column, @Nullable String field) {
+  private @Nullable Value parseField(Column column, @Nullable String field) {
     hasEmptyFieldForNull |= field == null && column.nullable();
     if (dialect.nullText() == null && PostgresTextParser.NULL_MARK.equals(field)) {
       noteNullMark(column);

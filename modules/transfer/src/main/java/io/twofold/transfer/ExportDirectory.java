@@ -44,7 +44,7 @@ public record ExportDirectory(Path path) {
     }
     if (!Files.exists(path.resolve(OUTCOMES))) {
       System.err.println(
-          "The export has no outcomes, so its transaction ids can apply again, and its indexes and constraints are not added. To keep them, export the backup with this release.");
+          "The export has no outcomes, so its transaction ids can apply again, its indexes and constraints are not added, and new collections get string keys. To keep them, export the backup with this release.");
       return;
     }
     OutcomeFiles outcomes = new OutcomeFiles(path.resolve(OUTCOMES));
@@ -75,7 +75,8 @@ public record ExportDirectory(Path path) {
 
   /**
    * Returns the changes that create what {@code catalog} lacks. Throws {@link CommandException} if
-   * one of its tables differs by more than added columns and bounds.
+   * one of its tables differs by more than added columns and bounds, or a collection by its key
+   * type.
    */
   List<SchemaChange> listCreations(Catalog catalog) throws IOException {
     List<SchemaChange> creations = new ArrayList<>();
@@ -96,8 +97,14 @@ public record ExportDirectory(Path path) {
         findOutcomes().map(files -> files.readSource().catalog()).orElse(Catalog.EMPTY);
     for (String name : listFiles(COLLECTIONS, DATA_SUFFIX).keySet()) {
       Catalog.DocumentCollection exported = source.collections().get(name);
+      Catalog.DocumentCollection existing = catalog.collections().get(name);
+      if (exported != null && existing != null && existing.keyType() != exported.keyType()) {
+        throw new CommandException(
+            "collection %s already exists with key_type %s, but the export has key_type %s. Drop it, and the import creates it"
+                .formatted(name, existing.keyType().getLabel(), exported.keyType().getLabel()));
+      }
       creations.add(
-          exported == null || catalog.collections().containsKey(name)
+          exported == null || existing != null
               ? new SchemaChange.CreateCollection(name)
               : new SchemaChange.CreateCollection(name, exported.keyType()));
     }

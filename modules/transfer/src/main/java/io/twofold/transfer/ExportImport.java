@@ -10,6 +10,8 @@ import io.twofold.model.ImportStep;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.StoreName;
 import io.twofold.model.TwofoldException;
+import io.twofold.replication.FeatureGate;
+import io.twofold.runtime.Feature;
 import io.twofold.transfer.migration.AbsentKeyWriter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,17 +43,21 @@ public record ExportImport(
     long recordCount =
         files.stream().mapToLong(data -> FileImport.validateRecords(data.file, data.target)).sum();
     String digest = export.computeDigest();
-    IndexImport indexes =
-        new IndexImport(
-            client,
-            findHeader().map(OutcomeFiles.Header::catalog).orElse(Catalog.EMPTY),
-            client.await(client.getStatus()).clusterVersion());
+    Catalog source = findHeader().map(OutcomeFiles.Header::catalog).orElse(Catalog.EMPTY);
+    int clusterVersion = client.await(client.getStatus()).clusterVersion();
+    IndexImport indexes = new IndexImport(client, source, clusterVersion);
     if (plannedCatalog
         .imports()
         .findImportOf(digest)
         .map(ImportRecord::isUnfinished)
         .orElse(true)) {
       indexes.checkIndexes(plannedCatalog);
+      for (DataFile data : files) {
+        if (data.target instanceof ImportTarget.Table table && table.mayChangeValues()) {
+          FeatureGate.requireEnabled(Feature.EXPORTED_ROWS, clusterVersion);
+        }
+      }
+      TraitOmissions.listOmissions(source, plannedCatalog).forEach(System.err::println);
     }
     ImportStep.Response begun = beginImport(digest, files.stream().map(DataFile::store).toList());
     return switch (begun.phase()) {

@@ -3,6 +3,7 @@ package io.twofold.transfer;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.SqlTraits;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import java.time.DateTimeException;
@@ -48,7 +49,8 @@ record FieldParser(@Nullable ZoneId timeZone, boolean isExport) {
   }
 
   /**
-   * Converts the spellings of a time or bytes that the API does not take, and keeps other values.
+   * Converts the spellings of a time, bytes or a {@code char(n)} that the API does not take, and
+   * keeps other values.
    */
   Value normalize(Column column, Value value) {
     if (!(value instanceof Value.Text(String text))) {
@@ -62,6 +64,10 @@ record FieldParser(@Nullable ZoneId timeZone, boolean isExport) {
             text.startsWith("\\x")
                 ? Value.of(HexFormat.of().parseHex(text, 2, text.length()))
                 : value;
+        case STRING ->
+            !isExport && column.traits().type().equals(SqlTraits.CHAR)
+                ? Value.of(removePadding(text))
+                : value;
         default -> value;
       };
     } catch (DateTimeException | IllegalArgumentException _) {
@@ -70,9 +76,21 @@ record FieldParser(@Nullable ZoneId timeZone, boolean isExport) {
     }
   }
 
-  static Value getEmptyFieldValue(Column column) {
+  private static String removePadding(String text) {
+    int length = text.length();
+    while (length > 0 && text.charAt(length - 1) == ' ') {
+      length--;
+    }
+    return text.substring(0, length);
+  }
+
+  /** Returns null if the write must omit the column, so that PostgreSQL computes its value. */
+  static @Nullable Value getEmptyFieldValue(Column column) {
     if (column.nullable()) {
       return Value.NULL;
+    }
+    if (column.traits().isComputed()) {
+      return null;
     }
     if (column.defaultValue() == null && column.type() != ColumnType.STRING) {
       throw createError("column " + column.name() + " is empty, but NOT NULL with no default");

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 
 /**
  * Imports one file: a first pass validates every record, and a second writes them in batches.
@@ -22,6 +23,13 @@ import java.util.concurrent.atomic.LongAdder;
  * import again therefore skips what is done, and overwrites no later change.
  */
 public final class FileImport {
+  static final String REPLACE_ADVICE = "Use --replace to overwrite what exists.";
+  private static final Set<ErrorCode> DATA_ERROR_CODES =
+      Set.of(
+          ErrorCode.ALREADY_EXISTS,
+          ErrorCode.NOT_FOUND,
+          ErrorCode.BOUND_VIOLATED,
+          ErrorCode.TYPE_MISMATCH);
   private static final int MAX_BATCHES_IN_FLIGHT = 16;
   private static final int MAX_CHARACTERS_IN_FLIGHT = 16 << 20;
   private static final int NAME_DIGEST_BYTES = 16;
@@ -75,17 +83,26 @@ public final class FileImport {
    */
   public static Counts writeRecords(
       InputFile file, ImportTarget target, String options, BatchWriter writer) throws IOException {
-    byte[] digest = InputFile.computeDigest(file.path(), target.getId() + "\n" + options + "\n");
     FileImport run = new FileImport(file, target, writer);
-    RecordBatcher batcher =
-        new RecordBatcher(
-            HexFormat.of().formatHex(digest, 0, NAME_DIGEST_BYTES) + "/", run::sendBatch);
-    file.readRecords(batcher::addRecord);
-    batcher.flushBatch();
+    readBatches(file, target, options, run::sendBatch);
     while (!run.sentBatches.isEmpty()) {
       run.awaitOldestBatch();
     }
     return new Counts(run.importedCount, run.skippedCount);
+  }
+
+  /** Passes each batch of a file to {@code consumer}, with its name. */
+  static void readBatches(
+      InputFile file,
+      ImportTarget target,
+      String options,
+      BiConsumer<String, List<InputRecord>> consumer)
+      throws IOException {
+    byte[] digest = InputFile.computeDigest(file.path(), target.getId() + "\n" + options + "\n");
+    RecordBatcher batcher =
+        new RecordBatcher(HexFormat.of().formatHex(digest, 0, NAME_DIGEST_BYTES) + "/", consumer);
+    file.readRecords(batcher::addRecord);
+    batcher.flushBatch();
   }
 
   /** Waits for earlier batches with a key of this one, so that a key's records apply in order. */
@@ -117,7 +134,7 @@ public final class FileImport {
       }
     } catch (CompletionException e) {
       throw e.getCause() instanceof TwofoldException cause
-          ? createBatchError(sent.records(), cause.getError())
+          ? createBatchError(sent.records(), cause)
           : e;
     }
     sent.records().forEach(input -> sentKeys.remove(getKey(input)));
@@ -125,17 +142,28 @@ public final class FileImport {
     progress.report(() -> file.path() + ": " + (importedCount + skippedCount) + " records done");
   }
 
-  private CommandException createBatchError(List<InputRecord> records, TransactionError error) {
-    String advice =
-        error.code() == ErrorCode.ALREADY_EXISTS
-            ? "Use --replace to overwrite what exists."
-            : "Run the same command again to resume.";
+  private CommandException createBatchError(List<InputRecord> records, TwofoldException failure) {
+    TransactionError error = failure.getError();
+    long lineNumber = records.get(Math.max(0, error.operationIndex())).lineNumber();
+    if (error.code() == ErrorCode.STALE_CHANGE) {
+      return file.createError(lineNumber, error.message());
+    }
+    String advice = "Run the same command again to resume.";
+    if (isKeyConflict(error)) {
+      advice = REPLACE_ADVICE;
+    } else if (DATA_ERROR_CODES.contains(error.code())) {
+      advice =
+          "If you correct the line, remove the imported records first, from the file or the cluster. If you correct the cluster, run the same command again.";
+    }
     return file.createError(
-        records.get(Math.max(0, error.operationIndex())).lineNumber(),
-        error.code() == ErrorCode.STALE_CHANGE
-            ? error.message()
-            : "%s. The records before line %d are imported, and some later ones may be. %s"
-                .formatted(error.message(), records.getFirst().lineNumber(), advice));
+        lineNumber,
+        "%s. The records before line %d are imported, and some later ones may be. %s"
+            .formatted(error.message(), records.getFirst().lineNumber(), advice));
+  }
+
+  /** A duplicate in a unique index has the same code. */
+  static boolean isKeyConflict(TransactionError error) {
+    return error.code() == ErrorCode.ALREADY_EXISTS && error.message().endsWith(" already exists");
   }
 
   private static long countCharacters(List<InputRecord> records) {

@@ -2,6 +2,7 @@ package io.twofold.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twofold.api.wire.RowOperationView;
 import io.twofold.document.participant.DocumentBinder;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
@@ -14,6 +15,8 @@ import io.twofold.rowstore.RowBinder;
 import io.twofold.server.json.JsonFields;
 import io.twofold.server.json.JsonInput;
 import io.twofold.server.json.ReplyJson;
+import io.twofold.transaction.BoundOperation;
+import io.twofold.transaction.InternalArgument;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.HashMap;
@@ -60,6 +63,7 @@ public sealed interface ImportTarget {
     private final ExternalLimits limits;
     private final Map<String, Column> columns = new LinkedHashMap<>();
     private final Set<String> keyNames = new HashSet<>();
+    private final Set<String> ignoredColumnNames = new HashSet<>();
     private final RowBinder binder = new RowBinder(ONE_SHARD_EACH);
 
     public Table(
@@ -83,8 +87,26 @@ public sealed interface ImportTarget {
       return table.id();
     }
 
+    /** Returns the columns of a file without a header. Like COPY, it omits generated ones. */
     List<String> listColumnNames() {
-      return List.copyOf(columns.keySet());
+      return columns.keySet().stream().filter(name -> !isGenerated(name)).toList();
+    }
+
+    private boolean isGenerated(String name) {
+      return getColumn(name).traits().isGenerated();
+    }
+
+    /** Returns whether PostgreSQL may reject a row that {@link #validateOperation} accepts. */
+    boolean hasDryRuns() {
+      return columns.values().stream()
+          .map(Column::traits)
+          .anyMatch(traits -> traits.isChecked() || traits.isComputed());
+    }
+
+    /** Returns whether the table may have a trigger, which marks its key, or a generated column. */
+    boolean mayChangeValues() {
+      return keyNames.stream().anyMatch(name -> getColumn(name).traits().isChecked())
+          || columns.keySet().stream().anyMatch(this::isGenerated);
     }
 
     Set<String> getKeyNames() {
@@ -144,6 +166,14 @@ public sealed interface ImportTarget {
       row.forEach(
           (name, given) -> {
             Column column = getColumn(name);
+            if (column.traits().isGenerated() && !fieldParser.isExport()) {
+              if (ignoredColumnNames.add(name)) {
+                System.err.printf(
+                    "Column %s is generated, so PostgreSQL computes it and the file's values are ignored.%n",
+                    name);
+              }
+              return;
+            }
             Value normalized = fieldParser.normalize(column, given);
             Value value = column.convert(normalized);
             if (!column.isWithinBounds(value)) {
@@ -174,7 +204,8 @@ public sealed interface ImportTarget {
 
     @Override
     public void validateOperation(Operation operation) {
-      binder.bind((Operation.RowOperation) operation, catalog);
+      RowOperationView row = RowOperationView.of((Operation.RowOperation) operation);
+      binder.bind(row, new InternalArgument.ExportedRow(), catalog, new BoundOperation());
     }
   }
 

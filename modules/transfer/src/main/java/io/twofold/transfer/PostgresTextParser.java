@@ -165,12 +165,15 @@ final class PostgresTextParser implements RecordParser {
     }
     Map<String, Value> row = new LinkedHashMap<>();
     for (int index = 0; index < columns.size(); index++) {
-      row.put(columns.get(index).name(), parseField(columns.get(index), fields.get(index)));
+      Value value = parseField(columns.get(index), fields.get(index));
+      if (value != null) {
+        row.put(columns.get(index).name(), value);
+      }
     }
     return row;
   }
 
-  private Value parseField(Column column, String field) {
+  private @Nullable Value parseField(Column column, String field) {
     if (field.equals(Objects.requireNonNullElse(dialect.nullText(), NULL_MARK))) {
       return Value.NULL;
     }

@@ -10,12 +10,13 @@ import io.twofold.model.Status;
 import io.twofold.model.TransactionService;
 import io.twofold.model.TwofoldException;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 
 /** Writes the batches of a single file as ordinary transactions. */
 public record TransactionBatchWriter(TransactionService transactions) implements BatchWriter {
-  private static final int TIMEOUT_MS = 60_000;
+  static final int TIMEOUT_MS = 60_000;
   private static final String ID_PREFIX = "import/";
   private static final Pattern BATCH_ID =
       Pattern.compile(ID_PREFIX + ImportRecord.BATCH_NAME + "#[0-9]+");
@@ -36,7 +37,7 @@ public record TransactionBatchWriter(TransactionService transactions) implements
    */
   private CompletableFuture<Boolean> submitBatch(
       String batchName, List<Operation> operations, int abortCount) {
-    String id = ID_PREFIX + batchName + "#" + abortCount;
+    String id = formatId(batchName, abortCount);
     return transactions
         .submit(new Request.GetOutcome(id))
         .thenCompose(
@@ -47,6 +48,26 @@ public record TransactionBatchWriter(TransactionService transactions) implements
                         .submit(new Request.OneShot(id, operations, TIMEOUT_MS))
                         .thenAccept(TransactionBatchWriter::requireCommit)
                         .thenApply(_ -> earlier.isCommitted()));
+  }
+
+  /** Returns whether an earlier run has committed the batch. */
+  boolean isWritten(String batchName) {
+    for (int abortCount = 0; ; abortCount++) {
+      Reply earlier =
+          transactions.submit(new Request.GetOutcome(formatId(batchName, abortCount))).join();
+      if (earlier.status() != Status.ABORTED) {
+        return earlier.isCommitted();
+      }
+    }
+  }
+
+  /** Returns a new id for a transaction that never commits. Its time lets an abort expire. */
+  String createDryRunId() {
+    return "%sdry-run/%s@%013d".formatted(ID_PREFIX, UUID.randomUUID(), System.currentTimeMillis());
+  }
+
+  private String formatId(String batchName, int abortCount) {
+    return ID_PREFIX + batchName + "#" + abortCount;
   }
 
   private static void requireCommit(Reply reply) {

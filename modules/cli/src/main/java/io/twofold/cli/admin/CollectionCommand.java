@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
     description = "List, create, index, attach, detach and drop collections of documents.")
 public final class CollectionCommand {
   private static final String KEY_TYPE_HELP =
-      "The type of its _ids in MongoDB: string, object_id or integer. Default: ";
+      "The type of its _ids in MongoDB: string, object_id, integer or long. Default: ";
   private static final String COLLECTION_HELP = "The collection's name.";
   private static final String INDEX_HELP = "The index's name.";
 

@@ -24,6 +24,7 @@ import io.twofold.transfer.ExportDirectory;
 import io.twofold.transfer.LineCounts;
 import io.twofold.transfer.OutcomeFiles;
 import io.twofold.transfer.ProgressLog;
+import io.twofold.transfer.TraitOmissions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,7 +37,9 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** {@code twofold export}. */
 @Command(
@@ -54,6 +57,7 @@ public final class ExportCommand implements Callable<Integer> {
       description = "The export's directory, which must be absent or empty.")
   private Path directory;
 
+  @Spec private CommandSpec command;
   @Mixin private ExtendedJsonOption extendedJson;
   @Mixin private OutputOption output;
 
@@ -66,6 +70,8 @@ public final class ExportCommand implements Callable<Integer> {
           salvage.describeLosses()
               + "\nAn export would not record that. Restore it with --accept-loss, and export a backup of the new cluster.");
     }
+    TraitOmissions.listOmissions(backup.getManifest().catalog(), Catalog.EMPTY)
+        .forEach(command.commandLine().getErr()::println);
     try (var _ = OutputDirectory.claim(directory)) {
       writeFiles(backup);
     }

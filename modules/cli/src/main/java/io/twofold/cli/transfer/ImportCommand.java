@@ -10,6 +10,7 @@ import io.twofold.model.Catalog;
 import io.twofold.transfer.ExportDirectory;
 import io.twofold.transfer.ExportImport;
 import io.twofold.transfer.ExternalLimits;
+import io.twofold.transfer.FileDryRun;
 import io.twofold.transfer.FileImport;
 import io.twofold.transfer.FormatOptions;
 import io.twofold.transfer.ImportAbort;
@@ -147,7 +148,9 @@ public final class ImportCommand implements Callable<Integer> {
                 catalog, requireNonNull(collection), replaces, false, limits);
     InputFile file = format.openFile(path, target);
     FileImport.validateRecords(file, target);
-    return FileImport.writeRecords(
-        file, target, format.describe(path, replaces, runId), new TransactionBatchWriter(client));
+    String options = format.describe(path, replaces, runId);
+    TransactionBatchWriter writer = new TransactionBatchWriter(client);
+    new FileDryRun(client, writer, file).checkRecords(target, options);
+    return FileImport.writeRecords(file, target, options, writer);
   }
 }

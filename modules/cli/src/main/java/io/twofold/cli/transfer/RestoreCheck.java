@@ -12,6 +12,7 @@ import io.twofold.mongodb.MongoStore;
 import io.twofold.postgres.PostgresDatabase;
 import io.twofold.rowstore.external.DatabaseException;
 import io.twofold.rowstore.external.RowDatabase;
+import io.twofold.transfer.TraitOmissions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,9 +90,11 @@ final class RestoreCheck {
     return new CommandException("cannot restore to " + target + ": " + message);
   }
 
-  /** Returns what the external databases will lack, compared with those that were backed up. */
+  /**
+   * Returns what the restored stores will lack, compared with the databases that were backed up.
+   */
   static List<String> listOmissions(Catalog catalog, DatabaseUrls urls) {
-    List<String> lines = new ArrayList<>();
+    List<String> lines = new ArrayList<>(TraitOmissions.listOmissions(catalog, Catalog.EMPTY));
     if (!urls.rowStores().isEmpty() && !catalog.tables().isEmpty()) {
       lines.add(
           "The PostgreSQL tables %s get their rows, primary keys, NOT NULL and constant defaults. Not restored:"

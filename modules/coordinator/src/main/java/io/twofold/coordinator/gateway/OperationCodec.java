@@ -195,7 +195,13 @@ public final class OperationCodec {
       BoundOperation bound) {
     try {
       switch (operation) {
-        case RowOperationView row -> rowBinder.bind(row, catalog, bound);
+        case RowOperationView row -> {
+          if (argument instanceof InternalArgument.ExportedRow) {
+            rowBinder.bind(row, argument, catalog, bound);
+          } else {
+            rowBinder.bind(row, catalog, bound);
+          }
+        }
         case DocumentOperationView document -> {
           if (argument == null) {
             documentBinder.bind(document, catalog, bound);

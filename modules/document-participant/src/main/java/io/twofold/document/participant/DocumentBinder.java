@@ -116,6 +116,8 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
         UniqueProbes.requestIfAffected(operation, operation.getCollection(catalog), bound);
         bindWrite(operation, key, timeMs, bound);
       }
+      case InternalArgument.ExportedRow _ ->
+          throw new IllegalArgumentException("a document operation does not take " + argument);
       case InternalArgument.ExpectedVersion(long version) -> {
         ByteWriter command = bound.commandWriter().writeByte(DocumentCommand.CHECK_VERSION);
         bound.fingerprintInputWriter().writeRaw(command.writeBytes(key).writeLong(version));

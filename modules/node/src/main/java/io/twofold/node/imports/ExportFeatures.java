@@ -36,6 +36,9 @@ public final class ExportFeatures {
       if (collection.keyType() != KeyType.STRING) {
         features.add(Feature.DOCUMENT_KEY_TYPES);
       }
+      if (collection.keyType() == KeyType.LONG) {
+        features.add(Feature.LONG_KEYS);
+      }
     }
     catalog.importedCatalogs().forEach(imported -> features.addAll(listFeatures(imported)));
     return features;

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -92,9 +93,15 @@ public final class ImportService {
           runWhileLoading(
               batch.token(),
               holder ->
-                  writer
-                      .writeBatch(
-                          holder, batch.batchName(), batch.operations(), batch.writeTimesMs())
+                  hasExportedRows()
+                      .thenCompose(
+                          skipsTriggers ->
+                              writer.writeBatch(
+                                  holder,
+                                  batch.batchName(),
+                                  batch.operations(),
+                                  batch.writeTimesMs(),
+                                  skipsTriggers))
                       .thenApply(isRepeated -> ImportStep.Response.of(holder, isRepeated)));
       case ImportStep.AddIndex add -> addIndex(add.token(), add.addition());
       case ImportStep.Publish publish ->
@@ -106,6 +113,15 @@ public final class ImportService {
               .thenCompose(catalog -> advanceImport(catalog, token))
               .thenApply(record -> ImportStep.Response.of(record, false));
     };
+  }
+
+  /** Asks for newer metadata before it denies the feature, which the command may have seen. */
+  private CompletableFuture<Boolean> hasExportedRows() {
+    Predicate<ClusterMetadata> isEnabled =
+        metadata -> Feature.EXPORTED_ROWS.isEnabledAt(metadata.state().clusterVersion());
+    return isEnabled.test(topology.getMetadata())
+        ? CompletableFuture.completedFuture(true)
+        : topology.fetchMetadata().thenApply(isEnabled::test);
   }
 
   /** The stores are checked before they are locked too, so that a refusal disturbs no writer. */

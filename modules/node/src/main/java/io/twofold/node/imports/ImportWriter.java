@@ -32,9 +32,17 @@ import java.util.stream.IntStream;
 record ImportWriter(Gateway gateway) {
   private static final int BATCH_TIMEOUT_MS = 20_000;
 
-  /** Commits a batch once, and completes with whether an earlier call had done so. */
+  /**
+   * Commits a batch once, and completes with whether an earlier call had done so.
+   *
+   * @param skipsTriggers whether every shard knows {@link InternalArgument.ExportedRow}
+   */
   CompletableFuture<Boolean> writeBatch(
-      ImportRecord holder, String batchName, List<Operation> operations, List<Long> writeTimesMs) {
+      ImportRecord holder,
+      String batchName,
+      List<Operation> operations,
+      List<Long> writeTimesMs,
+      boolean skipsTriggers) {
     if (!ImportRecord.BATCH_NAME.matcher(batchName).matches()) {
       throw TwofoldException.invalid(
           ErrorCode.MALFORMED,
@@ -44,6 +52,11 @@ record ImportWriter(Gateway gateway) {
     writeTimesMs.stream()
         .limit(operations.size())
         .forEach(timeMs -> arguments.put(arguments.size(), new InternalArgument.WriteTime(timeMs)));
+    for (int index = 0; index < operations.size(); index++) {
+      if (skipsTriggers && operations.get(index) instanceof Operation.RowOperation) {
+        arguments.put(index, new InternalArgument.ExportedRow());
+      }
+    }
     return submitBatch(holder, batchName, operations, arguments, 0);
   }
 
@@ -54,7 +67,7 @@ record ImportWriter(Gateway gateway) {
     String digest = UUID.nameUUIDFromBytes(pageId.getBytes(UTF_8)).toString().replace("-", "");
     return deletions.isEmpty()
         ? CompletableFuture.allOf()
-        : writeBatch(holder, digest + "/0", deletions, List.of());
+        : writeBatch(holder, digest + "/0", deletions, List.of(), false);
   }
 
   private static List<Operation> listDeletions(Catalog catalog, StoreName store, Result page) {

@@ -229,8 +229,7 @@ public final class Session {
   }
 
   public CompletableFuture<ChangeToken> issueChangeToken() {
-    requirePermission(Permission.ADMIN);
-    return services.cluster().issueChangeToken();
+    return runAdminCall("issue_change_token", "", services.cluster()::issueChangeToken);
   }
 
   public CompletableFuture<Catalog> changeSchema(SchemaChange change, @Nullable ChangeToken token) {

@@ -132,6 +132,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     long headerBytes = headerMemory.recordMessage(message);
     if (message instanceof HttpRequest request) {
+      Routes.normalizeTarget(request);
       receiving = new Exchange(request, headerBytes, new RequestMemory(budgets), context);
     }
     Exchange exchange = receiving;

@@ -17,6 +17,7 @@ import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.ServedHistory;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.RequestMemory;
@@ -50,6 +51,9 @@ final class Routes {
       Pattern.compile("(/v1/(?:tables|collections)/)([^/]+)(/(?:columns|indexes)/(?=.)|.*)([^/]*)");
 
   private static final Pattern STEP_PATH = Pattern.compile("/v1/transactions/(?!batch|begin)");
+
+  private static final Pattern ABSOLUTE_TARGET =
+      Pattern.compile("(?is)https?://([\\w.:\\[\\]-]++)(?:/|(?=\\?)|$)(.*)");
 
   private interface Handler {
     CompletableFuture<Response> handle(HttpCall call);
@@ -218,10 +222,20 @@ final class Routes {
 
   /** Returns the response to a request that {@link #authenticate} has refused. */
   Response refuseRequest(String address, TwofoldException cause) {
+    ErrorCode code = cause.getError().code();
     return Response.ofFailure(
-        cause.getError().code() == ErrorCode.UNAUTHENTICATED
+        code == ErrorCode.UNAUTHENTICATED || code == ErrorCode.PERMISSION_DENIED
             ? services.auditLog().recordRefusal(new AuditLog.Origin(null, address), cause)
             : cause);
+  }
+
+  /** Rewrites a target in absolute form, whose authority overrides the header (RFC 9112, 3.2.2). */
+  static void normalizeTarget(HttpRequest request) {
+    Matcher absolute = ABSOLUTE_TARGET.matcher(request.uri());
+    if (absolute.matches()) {
+      request.headers().set(HttpHeaderNames.HOST, absolute.group(1));
+      request.setUri("/" + absolute.group(2));
+    }
   }
 
   /** Returns whether a request is a step of an interactive transaction. */
@@ -250,7 +264,11 @@ final class Routes {
 
   private CompletableFuture<Response> dispatch(
       HttpRequest request, String address, byte[] body, RequestMemory memory) {
-    guard.check(request.headers());
+    try {
+      guard.check(request.headers());
+    } catch (TwofoldException e) {
+      return CompletableFuture.completedFuture(refuseRequest(address, e));
+    }
     identityCheck.checkRequest(request.headers()::get, false);
     QueryStringDecoder uri = decodeUri(request.uri());
     Matcher named = NAMED_PATH.matcher(uri.path());
@@ -450,7 +468,8 @@ final class Routes {
 
   /** Unlike {@link #getHealth}, it is not affected by a shard that no node could serve either. */
   private CompletableFuture<Response> getReadiness(HttpCall call) {
-    boolean isMember = identityCheck.history().get().historyId() != null;
+    ServedHistory history = identityCheck.history().get();
+    boolean isMember = history.historyId() != null && !history.isNodeRemoved();
     return call.services()
         .cluster()
         .getStatus()
@@ -463,7 +482,11 @@ final class Routes {
                       && !status.hasUnacceptedLoss()
                       && status.shards().stream().anyMatch(shard -> shard.leader() != null);
               return Response.ofJson(
-                  isReady ? 200 : 503, RecordJson.encode(Map.of("ready", isReady)));
+                  isReady ? 200 : 503,
+                  RecordJson.encode(
+                      history.isNodeRemoved()
+                          ? new TreeMap<>(Map.of("ready", false, "removed", true))
+                          : Map.of("ready", isReady)));
             });
   }
 

@@ -39,7 +39,8 @@ final class HeaderMemoryTest {
           HttpServer.createHandlers(
               new Routes(
                   new OriginGuard("localhost", true),
-                  new IdentityCheck(() -> new ServedHistory("cluster", "history", null, 1, false)),
+                  new IdentityCheck(
+                      () -> new ServedHistory("cluster", "history", null, 1, false, false)),
                   new GuardedServices(
                       Authenticator.TRUST_ALL, null, null, null, budgets, null, null),
                   meters),

@@ -30,7 +30,7 @@ class HttpTimeoutTest {
     Routes routes =
         new Routes(
             new OriginGuard("localhost", true),
-            new IdentityCheck(() -> new ServedHistory("cluster", "history", null, 1, false)),
+            new IdentityCheck(() -> new ServedHistory("cluster", "history", null, 1, false, false)),
             new GuardedServices(Authenticator.TRUST_ALL, null, null, null, budgets, null, null),
             meters);
     EmbeddedChannel channel = new EmbeddedChannel(HttpServer.createHandlers(routes, budgets));

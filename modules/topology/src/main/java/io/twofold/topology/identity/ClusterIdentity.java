@@ -141,13 +141,14 @@ public record ClusterIdentity(
    * Each founding and each restore draws a founding id, so that is the history's id (D3). {@code
    * nodeCount} includes the removed nodes, so within an epoch it never decreases.
    */
-  public ServedHistory toServedHistory(String clusterId, int nodeCount) {
+  public ServedHistory toServedHistory(String clusterId, int nodeCount, boolean isNodeRemoved) {
     return new ServedHistory(
         clusterId,
         hasFoundingId() ? foundingId : null,
         RestoreSource.parseHistoryId(backupId),
         (epoch.number() << Integer.SIZE) + nodeCount,
-        isRestored());
+        isRestored(),
+        isNodeRemoved);
   }
 
   public boolean hasUpgradeId() {

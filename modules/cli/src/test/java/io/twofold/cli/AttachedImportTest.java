@@ -1,0 +1,196 @@
+package io.twofold.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.databases.PostgresServer;
+import io.twofold.model.Catalog;
+import io.twofold.model.Operation;
+import io.twofold.model.Result;
+import io.twofold.model.ShardCounts;
+import io.twofold.model.SqlTraits;
+import io.twofold.model.Value;
+import io.twofold.runtime.Settings;
+import io.twofold.transfer.TraitOmissions;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Imports into attached tables. All tests share one database and one cluster. */
+@Timeout(120)
+@EnabledIf("io.twofold.databases.PostgresServer#isInstalled")
+class AttachedImportTest {
+  @TempDir static Path sharedDirectory;
+  private static PostgresServer server;
+  private static Connection connection;
+  private static EmbeddedCluster cluster;
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void startCluster() throws IOException, SQLException {
+    server = PostgresServer.start(sharedDirectory.resolve("server"));
+    connection = PostgresCommandsTest.connect(URI.create(server.getUrl()));
+    cluster = PostgresCommandsTest.startEmbeddedCluster(server, sharedDirectory);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException, SQLException {
+    cluster.close();
+    connection.close();
+    server.close();
+  }
+
+  @AfterEach
+  void dropTable() throws SQLException {
+    ImportFixtures.runImport(cluster, "--abort").assertSuccess();
+    CommandRun.run("table", "detach", "t", "--connect", cluster.getGrpcAddress()).assertSuccess();
+    runSql("DROP TABLE t");
+  }
+
+  @Test
+  void exportKeepsItsValuesInATableWithATriggerAndAGeneratedColumn() throws SQLException {
+    attachTable(
+        """
+        CREATE TABLE t (id int8 PRIMARY KEY, author text, next int8 GENERATED ALWAYS AS (id + 1) STORED);
+        INSERT INTO t VALUES (1, 'source');
+        CREATE FUNCTION set_author() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.author := 'trigger'; RETURN NEW; END$$;
+        CREATE TRIGGER set_author BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION set_author()
+        """);
+    Path export = ImportFixtures.exportCluster(cluster, directory);
+    cluster.commit("delete-exported", new Operation.RowDelete("t", ImportFixtures.KEY));
+
+    ImportFixtures.runImport(cluster, export).assertSuccess();
+    cluster.commit(
+        "insert-later", new Operation.RowInsert("t", Map.of("id", Value.of(2)), Map.of()));
+
+    assertThat(listValues("author"))
+        .containsExactlyInAnyOrder(Value.of("source"), Value.of("trigger"));
+    assertThat(listValues("next")).containsExactlyInAnyOrder(Value.of(2), Value.of(3));
+  }
+
+  @Test
+  void exportIsNotPublishedIfTheTableGeneratesOtherValues() throws SQLException {
+    attachTable("CREATE TABLE t (id int8 PRIMARY KEY, next int8); INSERT INTO t VALUES (1, 7)");
+    Path export = ImportFixtures.exportCluster(cluster, directory);
+    dropTable();
+    attachTable(
+        "CREATE TABLE t (id int8 PRIMARY KEY, next int8 GENERATED ALWAYS AS (id + 1) STORED)");
+
+    ImportFixtures.runImport(cluster, export)
+        .assertFailure("line 1", "generates another value", "next");
+  }
+
+  @Test
+  void copyOutputOmitsGeneratedColumnsAndPadsCharacters() throws IOException, SQLException {
+    attachTable(
+        "CREATE TABLE t (id int8 PRIMARY KEY, next int8 GENERATED ALWAYS AS (id + 1) STORED, code char(4))");
+
+    importFile("rows.copy", "1\tab  \n").assertSuccess();
+    importFile("rows.csv", "id,next,code\n2,3,c   \n").assertSuccess();
+
+    assertThat(listValues("code")).containsExactlyInAnyOrder(Value.of("ab"), Value.of("c"));
+    assertThat(listValues("next")).containsExactlyInAnyOrder(Value.of(2), Value.of(3));
+  }
+
+  @Test
+  void emptyFieldTakesTheComputedDefault() throws IOException, SQLException {
+    attachTable(
+        "CREATE TABLE t (id int8 PRIMARY KEY, token text NOT NULL DEFAULT gen_random_uuid()::text, time timestamptz NOT NULL DEFAULT now(), tags jsonb NOT NULL DEFAULT '{}')");
+
+    importFile("rows.csv", "id,token,time,tags\n1,,,\n").assertSuccess();
+
+    assertThat(((Value.Text) listValues("token").getFirst()).value()).hasSize(36);
+    assertThat(listValues("tags")).containsExactly(Value.of("{}"));
+  }
+
+  @Test
+  void fileWithOneInvalidValueWritesNothingAndItsCorrectionIsImportedOnce()
+      throws IOException, SQLException {
+    attachTable("CREATE TABLE t (id int8 PRIMARY KEY, tags jsonb)");
+    String validLines =
+        IntStream.range(0, 300)
+            .mapToObj("%d,{}\n"::formatted)
+            .collect(Collectors.joining("", "id,tags\n", ""));
+
+    importFile("rows.csv", validLines + "300,{\n").assertFailure("line 302", "json");
+    assertThat(listValues("id")).isEmpty();
+
+    importFile("rows.csv", validLines + "300,[]\n").assertSuccess();
+    assertThat(importFile("rows.csv", validLines + "300,[]\n").assertSuccess())
+        .containsPattern("skipped\\W+301");
+    assertThat(listValues("id")).hasSize(301);
+  }
+
+  @Test
+  void exportRestoreAndImportNameTheDefinitionsThatTheyOmit() throws IOException, SQLException {
+    attachTable(
+        "CREATE TABLE t (id int8 PRIMARY KEY, total int8, refund int8, time timestamptz DEFAULT now(), CHECK (refund <= total))");
+    String[] omissions = {
+      "table t, column refund: any CHECK constraint", "table t, column time: its computed default"
+    };
+    Path backup = ImportFixtures.exportCluster(cluster, directory).resolveSibling("backup");
+    Path configFile =
+        EmbeddedCluster.writeConfig(
+            directory.resolve("restored"), new ShardCounts(1, 1, 1), Settings.DEFAULTS);
+    Catalog catalog = cluster.getService().getCatalog().join();
+
+    assertThat(
+            CommandRun.run("export", "--backup", backup, "--output", directory.resolve("second"))
+                .errorOutput())
+        .contains(omissions);
+    assertThat(
+            CommandRun.run(
+                    "restore",
+                    "--backup",
+                    backup,
+                    "--config",
+                    configFile,
+                    "--name",
+                    EmbeddedCluster.NODE_NAME)
+                .errorOutput())
+        .contains(omissions);
+    assertThat(
+            String.join(
+                "\n", TraitOmissions.listOmissions(catalog, SqlTraits.removeTraits(catalog))))
+        .contains(omissions);
+    assertThat(TraitOmissions.listOmissions(catalog, catalog)).isEmpty();
+  }
+
+  private CommandRun importFile(String name, String text) throws IOException {
+    return ImportFixtures.runImport(
+        cluster, "--table", "t", Files.writeString(directory.resolve(name), text));
+  }
+
+  private static List<Value> listValues(String columnName) {
+    Operation scan = new Operation.RowScan("t", Map.of(), Map.of(), Map.of(), 1_000, null);
+    return ((Result.Rows) cluster.commit(null, scan).results().getFirst())
+        .rows().stream().map(row -> row.get(columnName)).toList();
+  }
+
+  private static void attachTable(String definition) throws SQLException {
+    runSql(definition);
+    CommandRun.run("table", "attach", "t", "--alter", "--connect", cluster.getGrpcAddress())
+        .assertSuccess();
+  }
+
+  private static void runSql(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.twofold.transfer;
+
+import io.twofold.model.Catalog;
+import io.twofold.model.Column;
+import io.twofold.model.SqlTraits;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Names what PostgreSQL did for the columns of attached tables, and their copies lack. */
+public final class TraitOmissions {
+  private TraitOmissions() {}
+
+  /** Returns lines to print. A table that {@code target} lacks will have no {@link SqlTraits}. */
+  public static List<String> listOmissions(Catalog source, Catalog target) {
+    List<String> lines = new ArrayList<>();
+    source
+        .tables()
+        .forEach(
+            (name, table) -> {
+              List<Column> copies =
+                  target.tables().containsKey(name)
+                      ? target.getTable(name).schema().columns()
+                      : List.of();
+              for (Column column : table.schema().columns()) {
+                SqlTraits keptTraits =
+                    copies.stream()
+                        .filter(each -> each.name().equals(column.name()))
+                        .map(Column::traits)
+                        .findAny()
+                        .orElse(SqlTraits.NONE);
+                List<String> omissions = listOmissions(column.traits(), keptTraits);
+                if (!omissions.isEmpty()) {
+                  lines.add(
+                      "  table %s, column %s: %s"
+                          .formatted(name, column.name(), String.join("; ", omissions)));
+                }
+              }
+            });
+    if (!lines.isEmpty()) {
+      lines.addFirst(
+          "The rows keep their values, but new writes lack these definitions of the source's PostgreSQL tables:");
+    }
+    return lines;
+  }
+
+  private static List<String> listOmissions(SqlTraits source, SqlTraits kept) {
+    List<String> omissions = new ArrayList<>();
+    if (!source.type().isEmpty() && !source.type().equals(kept.type())) {
+      omissions.add("the type " + (source.type().equals(SqlTraits.CHAR) ? "char" : source.type()));
+    }
+    if (source.isGenerated() && !kept.isGenerated()) {
+      omissions.add("its generation");
+    } else if (source.hasComputedDefault() && !kept.isComputed()) {
+      omissions.add("its computed default, or a trigger's value");
+    }
+    if (source.hasUpdateTrigger() && !kept.hasUpdateTrigger()) {
+      omissions.add("the table's triggers");
+    } else if (source.isChecked() && !kept.isChecked()) {
+      omissions.add("any CHECK constraint or trigger on it");
+    }
+    return omissions;
+  }
+}

@@ -19,6 +19,9 @@ When `mongod` lost most of its CPU, commits stopped for tens of seconds. On four
 
 Without the first or the second, `DatabaseOverloadTest` fails. Its twentyfold fall still has about 10 s with few commits: the flushes that were running time out once.
 
+`commitsContinueRightAfterATwentyfoldFall` first asked for any commit from the third to the eighth second. Unrelated changes in 0.7.0 let 5 commits through, in a stall that still lasts 9 s.
+It now asks for half of the capacity, and is still expected to fail.
+
 ## Results on four shared cores
 
 2,500 check-ins a second were offered, and `mongod` ran for 20 ms of each 100, with SIGSTOP between. One run each, on a busy host:

@@ -49,7 +49,7 @@ final class DatabaseOverloadTest extends ScriptedCluster {
     setCapacity(60);
     world.runFor(3_000);
 
-    assertThat(countCommitsFor(5_000)).isPositive();
+    assertThat(countCommitsFor(5_000)).isGreaterThan(5 * 60 / 2);
   }
 
   private void startLoad(int capacity, int requestsPerSecond) {

@@ -7,6 +7,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.transaction.MemberIndex;
 import io.twofold.transaction.MemberRejections;
 import java.util.ArrayList;
@@ -29,6 +30,10 @@ final class GroupExecution {
 
   /** Exceeds the age penalty of a holder with many waiters. A retried victim still wins later. */
   private static final int AGE_BONUS_MS = 2_000;
+
+  /** The members' feed entries and results are one log entry, which no replica can refuse. */
+  private static final InternalLimit MAX_LOGGED_BYTES =
+      new InternalLimit("group_logged_bytes", 4 << 20, 1 << 10);
 
   private final Coordinator coordinator;
   private final List<OneShotTransaction> members;
@@ -85,19 +90,22 @@ final class GroupExecution {
     return isRowGroup() ? (locksSharedRowFirst ? 2 : 1) * AGE_BONUS_MS : 0;
   }
 
-  /** Gives each member its results (R102), and returns false if those of any are too large. */
+  /** Gives each member its results (R102), and returns false if they are too large to log. */
   boolean distributeResults() {
     List<List<ShardResult>> resultsByMember =
         leader.attempt.getResults().isEmpty()
             ? Collections.nCopies(members.size(), List.of())
             : leader.attempt.splitResults(listWorks());
-    for (int index = 0; index < members.size(); index++) {
+    long loggedBytes = 0;
+    long maxLoggedBytes = coordinator.loop.getLimit(MAX_LOGGED_BYTES);
+    for (int index = 0; index < members.size() && loggedBytes <= maxLoggedBytes; index++) {
       List<ShardResult> results = resultsByMember.get(index);
       if (!Outcome.canStore(results) || !members.get(index).acceptResults(results)) {
         return false;
       }
+      loggedBytes += members.get(index).countLoggedBytes();
     }
-    return true;
+    return loggedBytes <= maxLoggedBytes;
   }
 
   /** Starts again, and returns true, if a member was resolved or has expired. */

@@ -282,6 +282,11 @@ final class OneShotTransaction extends Transaction {
     return feedWrites.length <= Limits.MAX_FEED_TRANSACTION_BYTES;
   }
 
+  /** Returns the size of the feed entry and the results that {@link #acceptResults} took. */
+  long countLoggedBytes() {
+    return feedWrites.length + ShardResult.countBytes(results);
+  }
+
   @Override
   void onRefusedBy(ShardId participant, TransactionError error) {
     if (group == null) {

@@ -4,6 +4,8 @@ import static io.twofold.simulator.scripted.Messages.matchRequests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.Catalog;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.FeedTransaction;
 import io.twofold.model.Operation;
@@ -14,6 +16,8 @@ import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
+import io.twofold.model.TableSchema;
+import io.twofold.model.TransactionService;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.replication.Endpoint;
@@ -24,8 +28,11 @@ import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.transaction.ParticipantRequest;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -163,6 +170,36 @@ final class FeedTest extends ScriptedCluster {
 
     assertThat(world.getCounter("twofold.coordinator.grouped.transactions")).isPositive();
     assertThat(commit(first.read()).results()).containsExactly(new Result.Document(replayed));
+  }
+
+  @Test
+  void writeGroupLogsAtMostFourMebibytesOfEntries() {
+    startFeed(StoreKind.ROWS);
+    List<Column> columns = new ArrayList<>(List.of(Column.of("id", ColumnType.INT64)));
+    Map<String, Value> values = new LinkedHashMap<>();
+    for (int index = 0; index < 512; index++) {
+      columns.add(Column.of("c%063d".formatted(index), ColumnType.INT64));
+      values.put(columns.getLast().name(), Value.of(0));
+    }
+    cluster.changeSchema(
+        new SchemaChange.CreateTable(new TableSchema("wide", List.of("id"), List.of(), columns)));
+    Map<String, Value> key = Map.of("id", Value.of(1));
+    commit(new Operation.RowPut("wide", key, values));
+    TransactionService gateway = getLeader(COORDINATOR).node().transactions();
+    List<Operation> update = List.of(new Operation.RowUpdate("wide", key, values));
+
+    List<CompletableFuture<Reply>> replies =
+        IntStream.range(0, 200)
+            .mapToObj(
+                _ -> gateway.submit(new Request.OneShot(createIdOn(COORDINATOR), update, 5_000)))
+            .toList();
+
+    assertThat(replies).map(this::waitFor).allMatch(Reply::isCommitted);
+    Map<Instant, Long> memberCounts =
+        readAll(start, 0, 0).stream()
+            .collect(Collectors.groupingBy(FeedTransaction::commitTime, Collectors.counting()));
+    // The members of a group share their commit time, and each entry has over 32 KiB of names.
+    assertThat(Collections.max(memberCounts.values())).isBetween(2L, 128L);
   }
 
   @Test

@@ -179,4 +179,10 @@ final class FakeCluster implements TransactionService, ClusterService {
   public CompletableFuture<List<Long>> fetchNextValues(String table, String column, int count) {
     throw new UnsupportedOperationException();
   }
+
+  @Override
+  public CompletableFuture<Void> advanceSequence(
+      String table, String column, List<Long> usedValues) {
+    throw new UnsupportedOperationException();
+  }
 }

@@ -127,6 +127,35 @@ class PostgresCommandsTest {
     }
   }
 
+  @Test
+  void importMovesTheSequencesPastItsValues() throws IOException, SQLException {
+    try (PostgresServer server = PostgresServer.start(directory.resolve("server"));
+        Connection connection = connect(URI.create(server.getUrl()));
+        Statement sql = connection.createStatement();
+        EmbeddedCluster cluster = startEmbeddedCluster(server, directory)) {
+      sql.execute(
+          "CREATE TABLE t (id bigserial PRIMARY KEY, ticket serial, plain int); INSERT INTO t VALUES (40, 70, 1)");
+      String address = cluster.getGrpcAddress();
+      Path backup = directory.resolve("backup");
+      Path export = directory.resolve("export");
+      CommandRun.run("table", "attach", "t", "--connect", address).assertSuccess();
+      CommandRun.run("backup", "--output", backup, "--connect", address).assertSuccess();
+      CommandRun.run("export", "--backup", backup, "--output", export).assertSuccess();
+      cluster.commit("delete", new Operation.RowDelete("t", Map.of("id", Value.of(40))));
+
+      CommandRun.run("import", export, "--connect", address).assertSuccess();
+      assertThat(cluster.getService().fetchNextValues("t", "id", 1).join()).containsExactly(41L);
+      assertThat(cluster.getService().fetchNextValues("t", "ticket", 1).join())
+          .containsExactly(71L);
+
+      Path file = Files.writeString(directory.resolve("rows.csv"), "id,ticket\n90,5\n50,6\n");
+      CommandRun.run("import", "--connect", address, "--table", "t", file).assertSuccess();
+      assertThat(cluster.getService().fetchNextValues("t", "id", 1).join()).containsExactly(91L);
+      assertThat(cluster.getService().fetchNextValues("t", "ticket", 1).join())
+          .containsExactly(72L);
+    }
+  }
+
   static EmbeddedCluster startEmbeddedCluster(PostgresServer server, Path directory)
       throws IOException {
     DatabaseUrls urls = new DatabaseUrls(List.of(server.getUrl()), List.of());

@@ -308,6 +308,20 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
   }
 
   @Override
+  public CompletableFuture<Void> advanceSequence(
+      String table, String column, List<Long> usedValues) {
+    return unaryCaller
+        .call(
+            TwofoldGrpc.getAdvanceSequenceMethod(),
+            Proto.AdvanceSequenceRequest.newBuilder()
+                .setTable(table)
+                .setColumn(column)
+                .addAllUsedValues(usedValues)
+                .build())
+        .thenAccept(reply -> {});
+  }
+
+  @Override
   public CompletableFuture<Catalog> getCatalog() {
     return unaryCaller
         .call(TwofoldGrpc.getGetCatalogMethod(), Proto.GetCatalogRequest.getDefaultInstance())

@@ -43,6 +43,12 @@ public interface ClusterService {
    */
   CompletableFuture<List<Long>> fetchNextValues(String table, String column, int count);
 
+  /**
+   * Moves the PostgreSQL sequence of a column, if it has one, past those of {@code usedValues} that
+   * are within its range.
+   */
+  CompletableFuture<Void> advanceSequence(String table, String column, List<Long> usedValues);
+
   CompletableFuture<ClusterStatus> getStatus();
 
   /** Records a change, and completes with the status after it. Replicas move afterwards. */

@@ -11,12 +11,14 @@ import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ImportStep;
 import io.twofold.model.Inspection;
+import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.model.TwofoldException;
 import io.twofold.node.imports.ImportService;
 import io.twofold.rowstore.RowBinder;
+import io.twofold.rowstore.external.SequenceRequest;
 import io.twofold.snapshot.cut.BackupDriver;
 import io.twofold.topology.Topology;
 import io.twofold.topology.metadata.ClusterMetadata;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** A node's {@link ClusterService}. */
 final class NodeClusterService implements ClusterService {
   private static final int MAX_NEXT_VALUE_COUNT = 10_000;
+  private static final int MAX_USED_VALUE_COUNT = 2;
 
   private final ClusterInspector inspector;
   private final ShardMap foundingMap;
@@ -95,7 +98,30 @@ final class NodeClusterService implements ClusterService {
               return schemaChanger
                   .externalStores()
                   .requireRows("draw from a sequence")
-                  .fetchNextValues(table, column, count);
+                  .fetchNextValues(new SequenceRequest(table, column, List.of(), count));
+            });
+  }
+
+  @Override
+  public CompletableFuture<Void> advanceSequence(
+      String table, String column, List<Long> usedValues) {
+    return getCatalog()
+        .thenCompose(
+            catalog -> {
+              catalog.getTable(table).schema().getColumn(column);
+              if (usedValues.size() > MAX_USED_VALUE_COUNT) {
+                throw TwofoldException.invalid(
+                    ErrorCode.MALFORMED,
+                    "used_values has %d values, expected at most %d"
+                        .formatted(usedValues.size(), MAX_USED_VALUE_COUNT));
+              }
+              ExternalStores stores = schemaChanger.externalStores();
+              return stores.installsGuards(Role.ROW)
+                  ? stores
+                      .requireRows("advance a sequence")
+                      .fetchNextValues(new SequenceRequest(table, column, usedValues, 0))
+                      .thenAccept(_ -> {})
+                  : CompletableFuture.allOf();
             });
   }
 

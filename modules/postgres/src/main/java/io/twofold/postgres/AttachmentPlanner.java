@@ -171,7 +171,7 @@ final class AttachmentPlanner {
       plan.refuseSubject(
           tableName,
           trigger.subject(),
-          "calls %s, to which a dry run cannot pass its row, since that has another type"
+          "calls %s, but the row of a dry run has another type, so Twofold cannot attach it"
               .formatted(trigger.rowTypeFunction()),
           "pass the columns instead, or " + disable + " disables it");
     } else if (trigger.isAdoptable()) {

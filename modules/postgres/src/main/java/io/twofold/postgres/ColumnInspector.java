@@ -17,20 +17,28 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the types and defaults of a table's columns. */
 record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinition stored) {
-  /** A domain has its base type. */
+  /**
+   * The {@code id} and {@code modifier} of the type of a row of {@code pg_attribute}, without
+   * domains.
+   */
+  static final String BASE_TYPE =
+      """
+      (WITH RECURSIVE chain(id, modifier, depth) AS (
+        SELECT atttypid, atttypmod, 0
+        UNION ALL SELECT typbasetype, typtypmod, depth + 1 FROM chain JOIN pg_type ON oid = id AND typtype = 'd')
+      SELECT * FROM chain ORDER BY depth DESC LIMIT 1)
+      """;
+
   private static final String COLUMNS =
       """
       SELECT attnum, attname, format_type(base.id, base.modifier), format_type(base.id, -1), NOT attnotnull,
         coalesce(pg_get_expr(adbin, adrelid), (SELECT pg_get_expr(typdefaultbin, 0) FROM pg_type WHERE oid = atttypid)),
         attgenerated <> ''
       FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum),
-        LATERAL (
-          WITH RECURSIVE chain(id, modifier, depth) AS (
-            SELECT atttypid, atttypmod, 0
-            UNION ALL SELECT typbasetype, typtypmod, depth + 1 FROM chain JOIN pg_type ON oid = id AND typtype = 'd')
-          SELECT * FROM chain ORDER BY depth DESC LIMIT 1) base
+        LATERAL %s base
       WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum
-      """;
+      """
+          .formatted(BASE_TYPE);
 
   /** The types directly within {@code id} and its row of {@code pg_type}, with nulls and zeros. */
   static final String INNER_TYPES =

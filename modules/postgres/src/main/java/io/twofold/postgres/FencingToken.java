@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,7 @@ record FencingToken(
   private static final String ADVANCE =
       """
       UPDATE twofold_internal.fences SET batch_number = ?
-      WHERE founding_id = ? AND shard = ? AND batch_number >= ? AND batch_number < ?
+      WHERE founding_id = ? AND shard = ? AND batch_number >= ? AND batch_number < ? AND NOT batch_number <@ ?::int8multirange
       RETURNING set_config('twofold.founding_id', founding_id || '/' || pg_current_xact_id(), true),
         set_config('synchronous_commit', 'on', true)
       """;
@@ -136,8 +137,13 @@ record FencingToken(
           foundingId,
           shard);
     }
+    String gaps =
+        batch.gaps().stream()
+            .map(gap -> "[%d,%d]".formatted(gap.first(), gap.last()))
+            .collect(Collectors.joining(",", "{", "}"));
     if (session
-        .queryStrings(ADVANCE, batch.number(), foundingId, shard, batch.minFence(), batch.number())
+        .queryStrings(
+            ADVANCE, batch.number(), foundingId, shard, batch.minFence(), batch.number(), gaps)
         .isEmpty()) {
       throw new SQLException(
           "the fence is outside the batches %d to %d"

@@ -12,6 +12,7 @@ import io.twofold.replication.external.NodeLease;
 import io.twofold.rowstore.RowDryRun;
 import io.twofold.rowstore.external.DatabaseException;
 import io.twofold.rowstore.external.RowDatabase;
+import io.twofold.rowstore.external.SequenceRequest;
 import io.twofold.rowstore.external.ServerTimeline;
 import java.sql.SQLException;
 import java.util.List;
@@ -111,26 +112,29 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   @Override
-  public List<Long> fetchNextValues(String foundingId, String table, String column, int count)
+  public Draw fetchNextValues(
+      String foundingId, SequenceRequest request, Map<String, Long> lastValues)
       throws DatabaseException {
-    List<Long> values;
+    Draw draw;
     try {
-      values =
+      draw =
           runOnPooledSession(
               session -> {
                 session.selectCluster(foundingId);
                 String schemaName = RecordedCatalog.querySchemaName(session, foundingId);
-                return new TableSequences(session, SqlSession.qualifyName(schemaName, table))
-                    .fetchNextValues(column, count);
+                return new TableSequences(
+                        session, SqlSession.qualifyName(schemaName, request.table()))
+                    .fetchNextValues(request, lastValues);
               });
     } catch (DatabaseException e) {
       throw throwIfPermanent(e);
     }
-    if (values.isEmpty()) {
+    if (draw.values().size() < request.count()) {
       throw TwofoldException.invalid(
-          ErrorCode.MALFORMED, "column %s of table %s has no sequence".formatted(column, table));
+          ErrorCode.MALFORMED,
+          "column %s of table %s has no sequence".formatted(request.column(), request.table()));
     }
-    return values;
+    return draw;
   }
 
   @Override

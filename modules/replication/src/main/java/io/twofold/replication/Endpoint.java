@@ -24,7 +24,9 @@ public enum Endpoint {
   FLUSH_CHECK,
   /** Asks a replica of a shard that is being split about its fork. */
   FORK,
-  FORK_RESPONSES;
+  FORK_RESPONSES,
+  /** Draws from the sequences of an external database. */
+  SEQUENCES;
 
   /** Addresses from this one up belong to the node as a whole. The first 256 are the topology's. */
   public static final int FIRST_NODE_ADDRESS = 1 << 19;
@@ -32,6 +34,7 @@ public enum Endpoint {
   public static final int BACKUP_NODE_ADDRESS = FIRST_NODE_ADDRESS + 256;
   public static final int FIRST_INSPECTION_NODE_ADDRESS = FIRST_NODE_ADDRESS + 512;
   public static final int FLUSH_CHECK_NODE_ADDRESS = FIRST_NODE_ADDRESS + 768;
+  public static final int SEQUENCE_NODE_ADDRESS = FIRST_NODE_ADDRESS + 800;
   public static final int FIRST_GATEWAY_NODE_ADDRESS = FIRST_NODE_ADDRESS + 1_024;
   public static final int FIRST_RELAY_NODE_ADDRESS = FIRST_NODE_ADDRESS + 65_536;
 

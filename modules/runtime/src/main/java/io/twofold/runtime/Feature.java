@@ -34,6 +34,9 @@ public enum Feature {
 
   /** MongoDB collections whose indexes reject some documents. */
   DOCUMENT_DRY_RUNS(6),
+
+  /** A row shard's leader draws from PostgreSQL's sequences, and logs their last values. */
+  LOGGED_SEQUENCES(7),
   /** The answer to a probe names the end of a log that its sender has lost. */
   DISCARDED_LOG_POSITIONS(7),
   /** A shard that resumes while members are silent skips terms, and stores the gap. */

@@ -231,4 +231,10 @@ final class StubCluster implements ClusterService, AutoCloseable {
   public CompletableFuture<List<Long>> fetchNextValues(String table, String column, int count) {
     throw new UnsupportedOperationException();
   }
+
+  @Override
+  public CompletableFuture<Void> advanceSequence(
+      String table, String column, List<Long> usedValues) {
+    throw new UnsupportedOperationException();
+  }
 }

@@ -15,6 +15,7 @@ import io.twofold.rowstore.RowDryRun;
 import io.twofold.rowstore.external.DatabaseException;
 import io.twofold.rowstore.external.RowDatabase;
 import io.twofold.rowstore.external.RowRange;
+import io.twofold.rowstore.external.SequenceRequest;
 import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.RowCodec;
 import io.twofold.rowstore.format.RowKeys;
@@ -340,7 +341,8 @@ public final class SimulatedRowDatabase implements RowDatabase {
   }
 
   @Override
-  public List<Long> fetchNextValues(String foundingId, String table, String column, int count) {
+  public Draw fetchNextValues(
+      String foundingId, SequenceRequest request, Map<String, Long> lastValues) {
     throw TwofoldException.invalid(ErrorCode.MALFORMED, "no simulated column has a sequence");
   }
 
@@ -457,6 +459,7 @@ public final class SimulatedRowDatabase implements RowDatabase {
     long catalogVersion = catalogs.getValue().version();
     if (fence < batch.minFence()
         || fence >= batch.number()
+        || batch.gaps().stream().anyMatch(gap -> gap.contains(fence))
         || catalogVersion > caller.catalog().version()
         || catalogVersion < caller.minCatalogVersion()
         || hasPendingTable(caller, batch)) {

@@ -40,8 +40,11 @@ public record ExportImport(
       plannedCatalog = plannedCatalog.apply(creation);
     }
     List<DataFile> files = openFiles(plannedCatalog, replaces);
+    SequenceImport sequences = new SequenceImport(plannedCatalog);
     long recordCount =
-        files.stream().mapToLong(data -> FileImport.validateRecords(data.file, data.target)).sum();
+        files.stream()
+            .mapToLong(data -> FileImport.validateRecords(data.file, data.target, sequences))
+            .sum();
     String digest = export.computeDigest();
     Catalog source = findHeader().map(OutcomeFiles.Header::catalog).orElse(Catalog.EMPTY);
     int clusterVersion = client.await(client.getStatus()).clusterVersion();
@@ -58,6 +61,7 @@ public record ExportImport(
         }
       }
       TraitOmissions.listOmissions(source, plannedCatalog).forEach(System.err::println);
+      sequences.advanceSequences(client);
     }
     ImportStep.Response begun = beginImport(digest, files.stream().map(DataFile::store).toList());
     return switch (begun.phase()) {

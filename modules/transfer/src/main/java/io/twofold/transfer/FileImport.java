@@ -61,7 +61,8 @@ public final class FileImport {
   }
 
   /** Returns the number of records, or throws {@link CommandException} at the first invalid one. */
-  public static long validateRecords(InputFile file, ImportTarget target) {
+  public static long validateRecords(
+      InputFile file, ImportTarget target, SequenceImport sequences) {
     KeyTypeCheck keyTypeCheck = new KeyTypeCheck();
     ProgressLog progress = new ProgressLog();
     LongAdder recordCount = new LongAdder();
@@ -69,6 +70,7 @@ public final class FileImport {
         input -> {
           target.validateOperation(input.operation());
           keyTypeCheck.countRecord(input);
+          sequences.addOperation(input.operation());
           recordCount.increment();
           progress.report(() -> file.path() + ": checked " + input.lineNumber() + " lines");
         });

@@ -16,6 +16,7 @@ import io.twofold.transfer.FormatOptions;
 import io.twofold.transfer.ImportAbort;
 import io.twofold.transfer.ImportTarget;
 import io.twofold.transfer.InputFile;
+import io.twofold.transfer.SequenceImport;
 import io.twofold.transfer.TransactionBatchWriter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -147,10 +148,12 @@ public final class ImportCommand implements Callable<Integer> {
             : new ImportTarget.DocumentCollection(
                 catalog, requireNonNull(collection), replaces, false, limits);
     InputFile file = format.openFile(path, target);
-    FileImport.validateRecords(file, target);
+    SequenceImport sequences = new SequenceImport(catalog);
+    FileImport.validateRecords(file, target, sequences);
     String options = format.describe(path, replaces, runId);
     TransactionBatchWriter writer = new TransactionBatchWriter(client);
     new FileDryRun(client, writer, file).checkRecords(target, options);
+    sequences.advanceSequences(client);
     return FileImport.writeRecords(file, target, options, writer);
   }
 }

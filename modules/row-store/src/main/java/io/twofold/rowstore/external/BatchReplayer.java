@@ -154,7 +154,11 @@ final class BatchReplayer {
               .write(
                   caller,
                   new RowDatabase.Batch(
-                      batch.number(), batch.minFence(), batch.rows(), detachedTables));
+                      batch.number(),
+                      batch.minFence(),
+                      batch.rows(),
+                      detachedTables,
+                      flusher.getGaps().listGaps(batch.minFence(), batch.number())));
           return batch;
         },
         _ -> {

@@ -97,13 +97,16 @@ final class ExternalRowStore extends ForwardingStore
             loggedTimeline = ServerTimeline.decode(stored);
             link.getDatabase().raiseMinTimeline(loggedTimeline);
           }
-          replayer.start(() -> startFlushing(onReady));
+          flusher.loadGaps(() -> replayer.start(() -> startFlushing(onReady)));
         });
   }
 
   private void startFlushing(Runnable onReady) {
     retainedBatches.startExpiry(flusher::getMinFence, reads::isAvailable);
     writeBehind.start(monitor);
+    if (shard().equals(SequenceServer.SHARD)) {
+      new SequenceServer(delegate, link, reads::findOutage).start();
+    }
     pinnedRows.recover(
         dirtySet,
         () ->

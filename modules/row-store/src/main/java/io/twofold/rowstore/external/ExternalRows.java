@@ -20,6 +20,7 @@ import io.twofold.replication.external.FenceAccess;
 import io.twofold.replication.external.OldestWriteTime;
 import io.twofold.rowstore.RowStore;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Feature;
 import io.twofold.runtime.NodeRuntime;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,6 +50,7 @@ public final class ExternalRows implements ExternalStore {
   private final Executor attachmentWorker;
 
   private final EventLoop timerLoop;
+  private final SequenceClient sequences;
 
   private interface SchemaCall {
     void run(RowDatabase database) throws DatabaseException;
@@ -77,6 +79,7 @@ public final class ExternalRows implements ExternalStore {
     this.schemaWorker = runtime.createWorker("row-database-schema", 1);
     this.attachmentWorker = runtime.createWorker("row-database-attachment", 1);
     this.timerLoop = runtime.loops().getFirst();
+    this.sequences = new SequenceClient(timerLoop, context);
   }
 
   /**
@@ -233,12 +236,15 @@ public final class ExternalRows implements ExternalStore {
     return submit(database, () -> database.planAttachment(foundingId.get(), names));
   }
 
-  public CompletableFuture<List<Long>> fetchNextValues(String table, String column, int count) {
+  public CompletableFuture<List<Long>> fetchNextValues(SequenceRequest request) {
+    if (Feature.LOGGED_SEQUENCES.isEnabledAt(timerLoop.getClusterVersion())) {
+      return sequences.fetchNextValues(request);
+    }
     DatabaseWorkers server = servers.getFirst();
     RowDatabase database = server.database();
     return submit(
         database,
-        () -> database.fetchNextValues(foundingId.get(), table, column, count),
+        () -> database.fetchNextValues(foundingId.get(), request, Map.of()).values(),
         server.dryRunners());
   }
 

@@ -66,7 +66,7 @@ final class ExternalView implements ShardView {
     FenceRange fence = flusher.getFence();
     long minFence = fence.getMin();
     long maxFence = fence.getMax();
-    openSnapshot(pendingTables, found -> fence.findMismatch(found, minFence, maxFence));
+    openSnapshot(pendingTables, found -> flusher.findMismatch(found, minFence, maxFence));
   }
 
   private void resumeFlusher() {

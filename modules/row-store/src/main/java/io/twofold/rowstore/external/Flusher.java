@@ -18,6 +18,11 @@ final class Flusher implements FenceRange.Format {
   private final RetainedBatches retainedBatches;
   private final PendingTables pendingTables;
   private final FenceRange fence;
+  private final FenceGaps gaps;
+
+  /** The numbers that this leadership skips, until its first batch logs them. */
+  private RowDatabase.@Nullable FenceGap unloggedGap;
+
   private final RejectedRows rejectedRows = new RejectedRows();
   private long loggedCatalogVersion;
 
@@ -57,7 +62,20 @@ final class Flusher implements FenceRange.Format {
     this.pendingTables = pendingTables;
     this.loggedCatalogVersion = state.catalogVersion();
     this.fence = new FenceRange(store, this, 0);
-    fence.restoreRange(state.clearedNumber(), state.issuedNumber(), 0);
+    this.gaps = new FenceGaps(store);
+    long lastSkipped =
+        state.issuedNumber() + 1 + store.loop().random().nextLong(FenceGaps.MAX_SKIPPED_COUNT);
+    this.unloggedGap = new RowDatabase.FenceGap(state.issuedNumber() + 1, lastSkipped);
+    fence.restoreRange(state.clearedNumber(), state.issuedNumber(), lastSkipped);
+  }
+
+  /** Must have ended before the first check of a fence. */
+  void loadGaps(Runnable onLoaded) {
+    gaps.loadGaps(onLoaded);
+  }
+
+  FenceGaps getGaps() {
+    return gaps;
   }
 
   @Override
@@ -96,13 +114,21 @@ final class Flusher implements FenceRange.Format {
 
   RowDatabase.FenceCheck createFenceCheck(long minFence) {
     return found -> {
-      String mismatch = fence.findMismatch(found, minFence, fence.getMax());
+      String mismatch = findMismatch(found, minFence, fence.getMax());
       if (mismatch != null) {
-        throw found < minFence
+        throw found < minFence && !gaps.containsFence(found)
             ? DatabaseException.ofLostBatches(mismatch, found)
             : new DatabaseException(mismatch, null);
       }
     };
+  }
+
+  /** Is {@link FenceRange#findMismatch(long, long, long)}, but also refuses a gap. Thread-safe. */
+  @Nullable String findMismatch(long found, long minFence, long maxFence) {
+    return gaps.containsFence(found)
+        ? "it has diverged: its fence is %d, which only a copy of this cluster can have written"
+            .formatted(found)
+        : fence.findMismatch(found, minFence, maxFence);
   }
 
   /** Makes the fence tell the present schema from any earlier state of the database or the log. */
@@ -164,9 +190,15 @@ final class Flusher implements FenceRange.Format {
     }
     isFenceAdvanceDue = false;
     isFlushing = true;
+    if (unloggedGap != null) {
+      gaps.addGap(unloggedGap, retainedBatches.getMinReplayableFence());
+      unloggedGap = null;
+    }
     fence.issueNext(
         number -> {
-          unsentBatch = new RowDatabase.Batch(number, fence.getMin(), rows);
+          unsentBatch =
+              new RowDatabase.Batch(
+                  number, fence.getMin(), rows, List.of(), gaps.listGaps(fence.getMin(), number));
           sendUnlessPaused();
         });
   }

@@ -83,10 +83,20 @@ public interface RowDatabase extends AutoCloseable {
     }
   }
 
+  /** Values of a sequence. {@code lastValues} has its identifier, unless it may repeat values. */
+  record Draw(List<Long> values, Map<String, Long> lastValues) {}
+
   /** Compares a fence with what its shard has logged. Thread-safe. */
   interface FenceCheck {
     /** Throws if a database at {@code fence} is older or newer than the shard. */
     void requireIntact(long fence) throws DatabaseException;
+  }
+
+  /** The numbers from {@code first} to {@code last}, which no leader of a shard has issued. */
+  record FenceGap(long first, long last) {
+    public boolean contains(long fence) {
+      return first <= fence && fence <= last;
+    }
   }
 
   /**
@@ -95,10 +105,16 @@ public interface RowDatabase extends AutoCloseable {
    * @param minFence the number of the last batch that the database must already have
    * @param detachedTables the tables outside the caller's catalog whose rows are written
    *     nevertheless
+   * @param gaps the fences between {@code minFence} and {@code number} that fail the batch
    */
-  record Batch(long number, long minFence, List<Entry> rows, List<Catalog.Table> detachedTables) {
+  record Batch(
+      long number,
+      long minFence,
+      List<Entry> rows,
+      List<Catalog.Table> detachedTables,
+      List<FenceGap> gaps) {
     public Batch(long number, long minFence, List<Entry> rows) {
-      this(number, minFence, rows, List.of());
+      this(number, minFence, rows, List.of(), List.of());
     }
   }
 
@@ -155,8 +171,12 @@ public interface RowDatabase extends AutoCloseable {
   /** Checks a write and computes its values, as a flush would store them. Changes nothing. */
   RowDryRun.Outcome tryWrite(Caller caller, RowDryRun dryRun) throws DatabaseException;
 
-  /** Draws values from the sequence of a column, or throws INVALID if it has none. */
-  List<Long> fetchNextValues(String foundingId, String table, String column, int count)
+  /**
+   * Serves {@code request}, or throws INVALID if it draws from a column without a sequence.
+   *
+   * @param lastValues those of earlier draws, which this one goes past, wherever the sequence is
+   */
+  Draw fetchNextValues(String foundingId, SequenceRequest request, Map<String, Long> lastValues)
       throws DatabaseException;
 
   /** Call only after a fence check. Reads and writes check their own tables regardless. */
@@ -174,7 +194,7 @@ public interface RowDatabase extends AutoCloseable {
 
   /**
    * Atomically and durably writes a batch and makes its number the fence. Fails unless the fence is
-   * at least {@code minFence} and below that number.
+   * at least {@code minFence}, below that number and in none of the gaps.
    */
   void write(Caller caller, Batch batch) throws DatabaseException;
 

@@ -252,6 +252,13 @@ public final class Session {
     return services.cluster().fetchNextValues(table, column, count);
   }
 
+  public CompletableFuture<Void> advanceSequence(
+      String table, String column, List<Long> usedValues) {
+    requirePermission(Permission.WRITE);
+    requireScope(new ClusterService.Target.Row(table, Map.of()));
+    return services.cluster().advanceSequence(table, column, usedValues);
+  }
+
   public CompletableFuture<byte[]> exchangeBackupMessage(byte[] message) {
     admitRepeatedAdminCall("backup");
     return services.cluster().exchangeBackupMessage(message);

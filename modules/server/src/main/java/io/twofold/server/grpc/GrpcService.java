@@ -159,6 +159,17 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
   }
 
   @Override
+  public void advanceSequence(
+      Proto.AdvanceSequenceRequest request, StreamObserver<Proto.AdvanceSequenceReply> observer) {
+    respond(
+        observer,
+        session ->
+            session.advanceSequence(
+                request.getTable(), request.getColumn(), request.getUsedValuesList()),
+        _ -> Proto.AdvanceSequenceReply.getDefaultInstance());
+  }
+
+  @Override
   public void getCatalog(Proto.GetCatalogRequest request, StreamObserver<Proto.Catalog> observer) {
     respond(observer, Session::getCatalog, SchemaProtos::toProto);
   }

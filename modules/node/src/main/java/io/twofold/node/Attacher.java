@@ -8,6 +8,7 @@ import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
+import io.twofold.replication.external.FlushCheck;
 import io.twofold.topology.Administration;
 import java.util.List;
 import java.util.Objects;
@@ -131,8 +132,8 @@ record Attacher(
               }
               return findEntry(catalog) == null
                   ? stores.attach(role, name).thenCompose(this::recordAttachment)
-                  : stores
-                      .reattach(role, catalog, name)
+                  : requireFlushableRows(catalog)
+                      .thenCompose(_ -> stores.reattach(role, catalog, name))
                       .thenCompose(
                           _ ->
                               changer.commitChange(
@@ -141,6 +142,32 @@ record Attacher(
                                       ? new SchemaChange.AttachTable(name)
                                       : new SchemaChange.AttachCollection(name)));
             });
+  }
+
+  /**
+   * An acceptance would release unflushed rows with labels that are missing or mean another value.
+   */
+  private CompletableFuture<?> requireFlushableRows(Catalog catalog) {
+    ExternalStores stores = changer.externalStores();
+    if (!stores.installsGuards(role)) {
+      return CompletableFuture.allOf();
+    }
+    Catalog.Table table = catalog.getTable(name);
+    String refusal =
+        "cannot attach table %s: its unflushed rows may have an enum's label that was renamed; rename it back, and rename it again while nothing writes the table. That is possible"
+            .formatted(name);
+    return stores
+        .requireRows("attach table " + name)
+        .hasRenamedLabels(table)
+        .thenCompose(
+            hasRenamed ->
+                hasRenamed
+                    ? changer
+                        .flushChecker()
+                        .waitUntilFlushed(
+                            role, new FlushCheck(table.id(), catalog.version()), refusal)
+                        .thenAccept(_ -> {})
+                    : CompletableFuture.allOf());
   }
 
   /** Only shard leaders can check fences (R33). Each reports whether its latest check passed. */

@@ -158,7 +158,11 @@ record Detacher(SchemaChanger changer) {
           changer
               .gateway()
               .requireCatalogVersion(detachment.startVersion())
-              .thenCompose(_ -> changer.flushChecker().waitUntilFlushed(role, check)));
+              .thenCompose(
+                  _ ->
+                      changer
+                          .flushChecker()
+                          .waitUntilFlushed(role, check, "the detachment continues")));
     }
     UnaryOperator<Catalog> removal =
         current -> {

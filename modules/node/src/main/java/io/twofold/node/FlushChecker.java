@@ -33,21 +33,25 @@ final class FlushChecker {
 
   /**
    * Completes with the fences by shard index once each shard has passed {@code check}, or fails
-   * with RETRY and the cause.
+   * with RETRY and the cause, in a message that starts with {@code outlook}.
    */
-  CompletableFuture<List<Long>> waitUntilFlushed(Role role, FlushCheck check) {
+  CompletableFuture<List<Long>> waitUntilFlushed(Role role, FlushCheck check, String outlook) {
     List<CompletableFuture<Long>> results = new ArrayList<>();
     for (ShardId shard : context.getShardMap().listShards(role)) {
       CompletableFuture<Long> result = new CompletableFuture<>();
       results.add(result);
-      loop.execute(() -> checkShard(shard, check, loop.nowMs() + TIMEOUT_MS, result));
+      loop.execute(() -> checkShard(shard, check, outlook, loop.nowMs() + TIMEOUT_MS, result));
     }
     return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
   }
 
   private void checkShard(
-      ShardId shard, FlushCheck check, long deadlineMs, CompletableFuture<Long> result) {
+      ShardId shard,
+      FlushCheck check,
+      String outlook,
+      long deadlineMs,
+      CompletableFuture<Long> result) {
     Consumer<@Nullable ByteReader> onResponse =
         response -> {
           FlushCheck.Answer answer =
@@ -58,12 +62,12 @@ final class FlushChecker {
           if (problem == null) {
             result.complete(answer.minFence());
           } else if (loop.nowMs() < deadlineMs) {
-            loop.schedule(RETRY_DELAY_MS, () -> checkShard(shard, check, deadlineMs, result));
+            loop.schedule(
+                RETRY_DELAY_MS, () -> checkShard(shard, check, outlook, deadlineMs, result));
           } else {
             result.completeExceptionally(
                 TwofoldException.unavailable(
-                    "the detachment continues once shard %s has flushed: %s"
-                        .formatted(shard, problem)));
+                    "%s once shard %s has flushed: %s".formatted(outlook, shard, problem)));
           }
         };
     int nodeId = context.router().getLeaderNodeId(Endpoint.FLUSH_CHECK, shard);

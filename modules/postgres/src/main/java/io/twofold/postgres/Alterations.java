@@ -2,7 +2,7 @@ package io.twofold.postgres;
 
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,10 +24,30 @@ record Alterations(SqlSession session, String foundingId) {
 
   private static final String FOREIGN_KEY_VIOLATION = "23503";
 
-  /** The owner of a detached table may have dropped the table or the object. */
-  private static final Set<String> MISSING_OBJECT_STATES = Set.of("42P01", "42704");
+  private static final String MISSING_TABLE_STATE = "42P01";
 
-  void applyAlteration(Alteration alteration) throws SQLException {
+  private static final String MISSING_OBJECT_STATE = "42704";
+
+  /** Whether the tables of a foreign key exist under any name. Release 0.6.0 recorded none. */
+  private static final String HAS_ALL_RELATIONS =
+      """
+      SELECT FROM twofold_internal.alterations WHERE founding_id = ? AND table_name = ? AND subject = ?
+        AND (SELECT bool_and(EXISTS (SELECT FROM pg_class WHERE oid = id)) FROM unnest(relations) id)
+      """;
+
+  /** The subjects of a table that are switched off as an alteration does it, but have no record. */
+  private static final String UNRECORDED_SUBJECTS =
+      TableInspector.WITH_FAMILY
+          + """
+          SELECT format('trigger %%I', tgname) FROM t JOIN pg_trigger ON tgrelid = t.oid
+          WHERE tgenabled = 'D' AND NOT tgisinternal AND NOT starts_with(tgname, 'twofold_guard')
+          UNION SELECT format('constraint %%I of %%s', conname, conrelid::regclass)
+          FROM family f JOIN pg_constraint c ON conrelid = f.oid WHERE contype = 'f' AND conparentid = 0 AND NOT (%s)
+          EXCEPT SELECT subject FROM twofold_internal.alterations WHERE founding_id = ? AND table_name = ?
+          """
+              .formatted(TableInspector.IS_ENFORCED);
+
+  void applyAlteration(ClusterTables tables, Alteration alteration) throws SQLException {
     if (!hasTable()) {
       session.execute(CREATE_TABLE);
     }
@@ -42,6 +62,18 @@ record Alterations(SqlSession session, String foundingId) {
         alteration.undoSql(),
         alteration.fallbackSql(),
         alteration.indexName());
+    if (!alteration.relation().isEmpty()) {
+      if (!hasRelationsColumn()) {
+        session.execute("ALTER TABLE twofold_internal.alterations ADD relations regclass[]");
+      }
+      session.update(
+          "UPDATE twofold_internal.alterations SET relations = ARRAY[?::regclass, ?::regclass] WHERE founding_id = ? AND table_name = ? AND subject = ?",
+          alteration.relation(),
+          tables.qualifyName(alteration.otherTable()),
+          foundingId,
+          alteration.table(),
+          alteration.subject());
+    }
   }
 
   /** Returns the alterations that concern a table, the latest first. */
@@ -56,6 +88,7 @@ record Alterations(SqlSession session, String foundingId) {
                 new Alteration(
                     row.getString(1),
                     row.getString(2),
+                    "",
                     row.getString(3),
                     row.getString(4),
                     row.getString(5),
@@ -70,13 +103,13 @@ record Alterations(SqlSession session, String foundingId) {
   void revertReleased(ClusterTables tables, String tableName) throws SQLException {
     for (Alteration alteration : listAlterations(tableName)) {
       if (!tables.isManaged(alteration.table()) && !tables.isManaged(alteration.otherTable())) {
-        revertAlteration(alteration);
+        revertAlteration(tables, alteration);
       }
     }
   }
 
   /** Validating a constraint reads its whole table. */
-  void revertAlteration(Alteration alteration) throws SQLException {
+  void revertAlteration(ClusterTables tables, Alteration alteration) throws SQLException {
     session.replaceTimeoutWithProbes();
     try {
       session.runInSavepoint(() -> session.execute(alteration.undoSql()));
@@ -88,12 +121,60 @@ record Alterations(SqlSession session, String foundingId) {
             alteration.subject(),
             e.getMessage());
         session.execute(alteration.fallbackSql());
-      } else if (!MISSING_OBJECT_STATES.contains(state)) {
+      } else if (isDropped(tables, alteration, state)) {
+        logger.warn(
+            "Not restoring {}, because it or its table is missing. Its undo was: {}",
+            alteration.subject(),
+            alteration.undoSql());
+      } else {
+        boolean isMissing = state.equals(MISSING_TABLE_STATE) || state.equals(MISSING_OBJECT_STATE);
         throw new SQLException(
-            "cannot restore %s: %s".formatted(alteration.subject(), e.getMessage()), state, e);
+            "cannot restore %s%s: %s"
+                .formatted(
+                    alteration.subject(),
+                    isMissing ? " while it or its table has another name" : "",
+                    e.getMessage()),
+            state,
+            e);
       }
     }
     deleteRecord(alteration);
+  }
+
+  /**
+   * Returns a subject of a table to which the missing {@code subject} may have been renamed, or
+   * null. A name, unlike an OID, also identifies an object after a dump and in records of 0.6.0.
+   */
+  @Nullable String findRenamedSubject(String qualifiedName, String tableName, String subject)
+      throws SQLException {
+    String kind = subject.substring(0, subject.indexOf(' ') + 1);
+    return session.queryStrings(UNRECORDED_SUBJECTS, qualifiedName, foundingId, tableName).stream()
+        .filter(unrecorded -> unrecorded.startsWith(kind))
+        .sorted()
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Returns whether an undo has failed with {@code state} because the owner has dropped its object.
+   */
+  private boolean isDropped(ClusterTables tables, Alteration alteration, String state)
+      throws SQLException {
+    return switch (state) {
+      case MISSING_TABLE_STATE ->
+          !hasRelationsColumn()
+              || !session.hasResult(
+                  HAS_ALL_RELATIONS, foundingId, alteration.table(), alteration.subject());
+      case MISSING_OBJECT_STATE ->
+          findRenamedSubject(
+                  tables.qualifyName(alteration.table()), alteration.table(), alteration.subject())
+              == null;
+      default -> false;
+    };
+  }
+
+  private boolean hasRelationsColumn() throws SQLException {
+    return InternalSchema.hasColumn(session, "alterations", "relations");
   }
 
   void deleteRecord(Alteration alteration) throws SQLException {

@@ -55,7 +55,7 @@ final class AttachmentPlanner {
         throw ClusterTables.createPendingError(name);
       }
       for (Alteration alteration : tables.getAlterations().listAlterations(name)) {
-        tables.getAlterations().revertAlteration(alteration);
+        tables.getAlterations().revertAlteration(tables, alteration);
         revertedSubjects.add(alteration.subject());
       }
     }

@@ -53,6 +53,7 @@ record ClusterTables(SqlSession session, String foundingId, String schemaName) {
   /** Installs the guard, and records it with the columns that the table has now. */
   void installGuard(int tableId, String name, GuardState state) throws SQLException {
     TableGuard.install(session, qualifyName(name), foundingId);
+    TableGuard.recordDetails(session, qualifyName(name));
     session.update(
         "UPDATE twofold_internal.tables SET relation = to_regclass(?), guard_state = ? WHERE founding_id = ? AND table_id = ?",
         qualifyName(name),

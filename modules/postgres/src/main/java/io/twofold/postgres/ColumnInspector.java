@@ -63,7 +63,7 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
           WHEN typtype <> 'b' OR typcategory = 'A' THEN typtype NOT IN ('c', 'p')
           WHEN id < 16384 THEN typname !~ '^(reg|pg_|money$|aclitem$)'
           ELSE (SELECT provolatile = 'i' FROM pg_proc WHERE oid = typinput) END,
-        typnotnull OR conbin NOTNULL, conname, conbin::text, convalidated
+        typnotnull OR conbin NOTNULL, conname, conbin::text, convalidated, format_type(column_type, -1)
       FROM parts JOIN pg_type y ON y.oid = id LEFT JOIN pg_constraint ON contypid = id AND contype = 'c'
       ORDER BY name, id, conname
       """
@@ -96,7 +96,8 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
       boolean isConstrained,
       @Nullable String constraint,
       @Nullable String tree,
-      boolean isValidated) {}
+      boolean isValidated,
+      String columnType) {}
 
   void readColumns(boolean includesDefaults) throws SQLException {
     for (SqlColumn sql :
@@ -138,7 +139,8 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
                     row.getBoolean(4),
                     row.getString(5),
                     row.getString(6),
-                    row.getBoolean(7)),
+                    row.getBoolean(7),
+                    row.getString(8)),
             qualifiedName)) {
       checkTypePart(part);
     }
@@ -154,6 +156,10 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
       stored.requireDryRun(List.of(part.column()), "domain " + part.type() + " has a constraint");
     }
     if (part.tree() != null && part.constraint() != null) {
+      if (new ExpressionTree(part.tree()).hasTextCast()) {
+        stored.settingDependentFailures.add(
+            "num_nulls(%s::text::%s) < 0".formatted(quoteName(part.column()), part.columnType()));
+      }
       String defect =
           part.isValidated() ? new ExpressionTree(part.tree()).findDefect(session) : "is NOT VALID";
       if (defect != null) {

@@ -38,6 +38,11 @@ record ExpressionTree(String text) {
     return findNumbers(COLUMN).map(Long::intValue).toList();
   }
 
+  /** Returns whether it prints or parses a value, which can depend on the time zone or the like. */
+  boolean hasTextCast() {
+    return TEXT_CAST.matcher(text).find();
+  }
+
   /** Returns why a row that passes a dry run could fail this expression later (R172), or null. */
   @Nullable String findDefect(SqlSession session) throws SQLException {
     if (listColumnNumbers().stream().anyMatch(number -> number <= 0)) {

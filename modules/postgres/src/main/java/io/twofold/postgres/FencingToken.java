@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * A shard's fence and the state of its cluster's tables, as one statement sees them.
  *
  * @param changedTable one of the caller's tables whose rows someone else may have changed
- * @param pendingTable one of the caller's tables that is not recorded with its id and its columns
+ * @param pendingTable one of the caller's tables that is not recorded with its id, its columns and
+ *     its kind
  */
 record FencingToken(
     long batchNumber,
@@ -33,12 +34,16 @@ record FencingToken(
           WHERE founding_id = own.id AND table_id = used_id) IS NOT TRUE),
         (SELECT min(used) FROM unnest(own.table_names, own.table_ids, own.column_lists) expected(used, used_id, column_list)
           WHERE column_list IS DISTINCT FROM (
-            SELECT array_to_string(column_names, ',') FROM twofold_internal.tables
+            SELECT concat(array_to_string(column_names, ','), (SELECT '%s' FROM pg_partitioned_table WHERE partrelid = relation))
+            FROM twofold_internal.tables
             WHERE founding_id = own.id AND table_id = used_id))
       FROM (VALUES (?::text, ?::int4, ?::text[], ?::int4[], ?::text[])) own(id, shard_index, table_names, table_ids, column_lists)
         LEFT JOIN twofold_internal.clusters ON founding_id = own.id
       """
-          .formatted(TableGuard.HAS_RECORDED_COLUMNS, TableGuard.HAS_RECORDED_GUARD);
+          .formatted(
+              TableGuard.HAS_RECORDED_COLUMNS,
+              TableGuard.HAS_RECORDED_GUARD,
+              SqlTable.PARTITIONED_SUFFIX);
 
   static final int COLUMN_COUNT = 4;
 

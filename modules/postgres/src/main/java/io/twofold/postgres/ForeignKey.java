@@ -84,6 +84,7 @@ record ForeignKey(
         ? new Alteration(
             table,
             parentTable,
+            relation,
             subject(),
             alter + "NOT ENFORCED",
             alter + "ENFORCED",
@@ -92,6 +93,7 @@ record ForeignKey(
         : new Alteration(
             table,
             parentTable,
+            relation,
             subject(),
             formatDrop(),
             formatCreation(""),

@@ -185,8 +185,7 @@ public final class InternalSchema {
             FORMAT_VERSION);
   }
 
-  private static boolean hasColumn(SqlSession session, String table, String column)
-      throws SQLException {
+  static boolean hasColumn(SqlSession session, String table, String column) throws SQLException {
     return session.hasResult(
         "SELECT FROM pg_attribute WHERE attrelid = to_regclass(?) AND attname = ?",
         session.selectInternalSchema() + "." + table,

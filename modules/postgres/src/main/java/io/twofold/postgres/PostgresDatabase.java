@@ -298,6 +298,17 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   @Override
+  public boolean hasRenamedLabels(String foundingId, Catalog.Table table) throws DatabaseException {
+    requireLease(foundingId);
+    return changeSchema(
+        session -> {
+          boolean hasRenamed = beginAttachment(session, foundingId).hasRenamedLabels(table);
+          session.rollBack();
+          return hasRenamed;
+        });
+  }
+
+  @Override
   public long reattachTable(
       String foundingId, Catalog catalog, String name, Map<Integer, Long> minFences)
       throws DatabaseException {

@@ -31,6 +31,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls of {@link PostgresDatabase} that read and write rows. Thread-safe. */
 final class RowCalls {
+  /** A managed table may have another name for a while, and an attached one has no record yet. */
+  private static final String PARTITIONED_NAMES =
+      """
+      WITH recorded AS (SELECT name, relation FROM twofold_internal.tables WHERE founding_id = ?)
+      SELECT name FROM recorded JOIN pg_partitioned_table ON partrelid = relation
+      UNION SELECT relname FROM pg_partitioned_table JOIN pg_class c ON c.oid = partrelid JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE nspname = ? AND relname NOT IN (SELECT name FROM recorded)
+      """;
+
   private final SessionPool pool;
 
   /** Its sessions have another search path, and copies that depend on the objects of users. */
@@ -105,7 +114,7 @@ final class RowCalls {
         });
   }
 
-  private static SqlTable.Result readRows(
+  private SqlTable.Result readRows(
       SqlSession session, Caller caller, SqlTable table, List<byte[]> keys)
       throws SQLException, DatabaseException {
     try {
@@ -262,7 +271,7 @@ final class RowCalls {
   }
 
   /** Writes the {@code rows} of one table within the transaction of {@code batch}. */
-  private static void writeRows(
+  private void writeRows(
       SqlSession session, Caller caller, Batch batch, SqlTable table, List<Entry> rows)
       throws SQLException, DatabaseException {
     try {
@@ -353,9 +362,7 @@ final class RowCalls {
     }
     String schemaName = queryRecords(session, caller).schemaName();
     List<String> partitionedNames =
-        session.queryStrings(
-            "SELECT relname FROM pg_partitioned_table JOIN pg_class c ON c.oid = partrelid JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = ?",
-            schemaName);
+        session.queryStrings(PARTITIONED_NAMES, caller.foundingId(), schemaName);
     KnownTables loaded =
         new KnownTables(version, schemaName, Set.copyOf(partitionedNames), Map.of())
             .withTables(caller.catalog().tables().values());
@@ -381,20 +388,21 @@ final class RowCalls {
   }
 
   /** Throws unless the tables that {@code fence} was read with follow the caller's catalog. */
-  private static void requireCallerCatalog(FencingToken fence, Caller caller)
-      throws DatabaseException {
+  private void requireCallerCatalog(FencingToken fence, Caller caller) throws DatabaseException {
     long version = caller.catalog().version();
     if (fence.catalogVersion() < 0 || fence.catalogVersion() > version) {
       throw DatabaseException.ofCatalogMismatch(
           fence.catalogVersion(), version, fence.batchNumber());
     }
     if (fence.pendingTable() != null) {
+      // Its kind may be another than when the tables were loaded.
+      knownTables = null;
       throw DatabaseException.ofPendingChange(fence.pendingTable(), fence.batchNumber());
     }
   }
 
   /** Returns {@code fence}, or throws if its tables are not those of the caller. */
-  private static FencingToken requireOwnTables(FencingToken fence, Caller caller)
+  private FencingToken requireOwnTables(FencingToken fence, Caller caller)
       throws DatabaseException {
     requireCallerCatalog(fence, caller);
     if (fence.changedTable() != null) {

@@ -70,6 +70,9 @@ record RowRuleInspector(SqlSession session, String qualifiedName, StoredDefiniti
 
   void readRules() throws SQLException {
     for (Expression check : queryExpressions(CHECKS)) {
+      if (check.tree().hasTextCast()) {
+        stored.settingDependentFailures.add("NOT (%s)".formatted(check.text()));
+      }
       if (!CheckConstraints.applyAsBounds(check.text(), stored.columns)) {
         addExpression(
             check.tree(),

@@ -1,7 +1,10 @@
 package io.twofold.postgres;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +47,8 @@ record RowTrigger(
         WHERE source ~ '\\m(when|or)\\s+(others\\M|read_only_sql_transaction|invalid_transaction_state|sqlstate\\s*''25)') END IS TRUE
       """;
 
+  private static final String SUBJECT_PREFIX = "trigger ";
+
   private static final int BEFORE_EACH_ROW = 1 | 2;
   private static final int ON_INSERT = 4;
   private static final int ON_DELETE = 8;
@@ -74,25 +79,39 @@ record RowTrigger(
         qualifiedName);
   }
 
-  static List<RowTrigger> queryAdopted(
+  /** The triggers that dry runs fire, and the violations for those that they would omit. */
+  record Adopted(List<RowTrigger> triggers, List<String> violations) {}
+
+  static Adopted queryAdopted(
       SqlSession session, String foundingId, String qualifiedName, String tableName)
       throws SQLException {
     List<RowTrigger> triggers = queryAll(session, qualifiedName);
-    List<Alteration> alterations =
-        triggers.isEmpty()
-            ? List.of()
-            : new Alterations(session, foundingId).listAlterations(tableName);
-    return triggers.stream()
-        .filter(RowTrigger::isAdoptable)
-        .filter(
-            trigger ->
-                alterations.stream()
-                    .anyMatch(alteration -> alteration.subject().equals(trigger.subject())))
-        .toList();
+    Alterations alterations = new Alterations(session, foundingId);
+    Set<String> subjects = new TreeSet<>();
+    if (!triggers.isEmpty()) {
+      alterations.listAlterations(tableName).forEach(each -> subjects.add(each.subject()));
+    }
+    List<String> violations = new ArrayList<>();
+    for (String subject : subjects) {
+      if (subject.startsWith(SUBJECT_PREFIX)
+          && triggers.stream().noneMatch(trigger -> trigger.subject().equals(subject))) {
+        String renamed = alterations.findRenamedSubject(qualifiedName, tableName, subject);
+        if (renamed != null) {
+          violations.add(
+              "its adopted %s is missing, and may be %s now; rename it back, or delete its record in twofold_internal.alterations"
+                  .formatted(subject, renamed));
+        }
+      }
+    }
+    return new Adopted(
+        triggers.stream()
+            .filter(trigger -> trigger.isAdoptable() && subjects.contains(trigger.subject()))
+            .toList(),
+        violations);
   }
 
   String subject() {
-    return "trigger " + quotedName;
+    return SUBJECT_PREFIX + quotedName;
   }
 
   boolean isDisabled() {

@@ -169,13 +169,13 @@ public final class SqlSession implements AutoCloseable {
   }
 
   /**
-   * Lets all later transactions find the objects of {@code schemaName}, before temporary ones. A
-   * change in each transaction would make the driver prepare every statement again.
+   * Lets all later transactions find the objects of {@code schemaName}, after those of {@code
+   * pg_catalog}, which is implicit, and before temporary ones. A change in each transaction would
+   * make the driver prepare every statement again.
    */
   void extendSearchPath(String schemaName) throws SQLException {
     if (!hasExtendedSearchPath) {
-      settings.apply(
-          List.of("search_path = pg_catalog, %s, pg_temp".formatted(quoteName(schemaName))));
+      settings.apply(List.of("search_path = %s, pg_temp".formatted(quoteName(schemaName))));
       hasExtendedSearchPath = true;
     }
   }

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The statements that read and write the rows of one version of a table. Thread-safe. */
 final class SqlTable {
+  /** Ends {@link #getColumnList} if the table is partitioned. */
+  static final String PARTITIONED_SUFFIX = " partitioned";
+
   private static final String DATA_EXCEPTION_STATE = "22000";
   private static final int FIRST_PAGE_KEY_COUNT = 1024;
   private static final int MAX_PAGE_KEY_COUNT = 16_384;
@@ -85,7 +88,9 @@ final class SqlTable {
             .toList();
     this.hasVariableLengthValues = valueColumns.stream().anyMatch(SqlType::hasVariableLength);
     this.columns = Stream.concat(keyColumns.stream(), valueColumns.stream()).toList();
-    this.columnList = String.join(",", TableDefinition.listColumnNames(table));
+    this.columnList =
+        String.join(",", TableDefinition.listColumnNames(table))
+            + (isPartitioned ? PARTITIONED_SUFFIX : "");
     this.readSql = formatRead();
     this.writeSql = formatWrite();
   }
@@ -103,7 +108,7 @@ final class SqlTable {
     return name;
   }
 
-  /** Returns {@link TableDefinition#listColumnNames}, joined with commas. */
+  /** Returns {@link TableDefinition#listColumnNames}, joined with commas, and the kind. */
   String getColumnList() {
     return columnList;
   }

@@ -28,6 +28,11 @@ final class StoredDefinition {
   /** The columns with a limit in bytes from one partition's index, which a dry run lacks. */
   final Set<String> partitionIndexedNames = new HashSet<>();
 
+  /**
+   * For each check that depends on settings, a condition that a violating row meets or fails on.
+   */
+  final List<String> settingDependentFailures = new ArrayList<>();
+
   /** The columns of the B-trees that need a dry run. */
   final Set<String> longIndexedNames = new HashSet<>();
 

@@ -70,6 +70,23 @@ record StoredRowCheck(SqlSession session, String qualifiedName, TableSchema sche
     return violations;
   }
 
+  /** A flush checks the whole row again, with other settings than the row's writer may have had. */
+  List<String> listViolatedChecks(List<String> failureConditions) throws SQLException {
+    List<String> violations = new ArrayList<>();
+    if (!failureConditions.isEmpty()) {
+      addViolation(
+          "a row would fail its flush, which has the time zone UTC",
+          """
+          CREATE TABLE pg_temp.twofold_row_check (LIKE %1$s INCLUDING CONSTRAINTS);
+          INSERT INTO pg_temp.twofold_row_check SELECT * FROM %1$s WHERE %2$s LIMIT 1;
+          DROP TABLE pg_temp.twofold_row_check
+          """
+              .formatted(qualifiedName, String.join(" OR ", failureConditions)),
+          violations);
+    }
+    return violations;
+  }
+
   /** A concatenation decompresses a value. */
   private static String formatFreshValue(Column column) {
     String name = quoteName(column.name());
@@ -87,7 +104,10 @@ record StoredRowCheck(SqlSession session, String qualifiedName, TableSchema sche
       if (!SqlFailures.isDataError(e)) {
         throw e;
       }
-      violations.add(problem + ": " + SqlFailures.describeFailure(e));
+      violations.add(
+          problem
+              + ": "
+              + SqlFailures.describeFailure(e).replace("twofold_row_check", schema.name()));
     }
   }
 }

@@ -8,9 +8,15 @@ import io.twofold.runtime.Feature;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Checks and guards existing tables, before a catalog records their attachment. */
 final class TableAttachment {
+  /** A label in {@link TableGuard#COLUMN_SIGNATURE}. */
+  private static final Pattern LABEL = Pattern.compile("(?:'[^']*')+");
+
   private final ClusterTables tables;
   private final SqlSession session;
   private final String foundingId;
@@ -60,7 +66,7 @@ final class TableAttachment {
     GroupPlan plan = new AttachmentPlanner(tables, names).planGroup(names);
     plan.requireNoRefusal();
     for (Alteration alteration : plan.getAlterations()) {
-      tables.getAlterations().applyAlteration(alteration);
+      tables.getAlterations().applyAlteration(tables, alteration);
     }
     List<SchemaChange> changes = new ArrayList<>();
     for (String name : names) {
@@ -100,6 +106,35 @@ final class TableAttachment {
   boolean isTableChanged(Catalog.Table table) throws SQLException {
     String name = table.schema().name();
     return !tables.isOwner(name) || !tables.isUnchanged(table.id(), name);
+  }
+
+  /** Implements {@link io.twofold.rowstore.external.RowDatabase#hasRenamedLabels}. */
+  boolean hasRenamedLabels(Catalog.Table table) throws SQLException {
+    return session
+        .query(
+            "SELECT column_signature, (SELECT %s FROM to_regclass(?) relation) FROM twofold_internal.tables WHERE founding_id = ? AND table_id = ?"
+                .formatted(TableGuard.COLUMN_SIGNATURE),
+            row -> containsInOrder(listLabels(row.getString(2)), listLabels(row.getString(1))),
+            tables.qualifyName(table.schema().name()),
+            foundingId,
+            table.id())
+        .contains(false);
+  }
+
+  private static List<String> listLabels(@Nullable String columnSignature) {
+    return columnSignature == null
+        ? List.of()
+        : LABEL.matcher(columnSignature).results().map(MatchResult::group).toList();
+  }
+
+  private static boolean containsInOrder(List<String> labels, List<String> expected) {
+    int foundCount = 0;
+    for (String label : labels) {
+      if (foundCount < expected.size() && label.equals(expected.get(foundCount))) {
+        foundCount++;
+      }
+    }
+    return foundCount == expected.size();
   }
 
   /** Implements {@link io.twofold.rowstore.external.RowDatabase#reattachTable}. */
@@ -142,6 +177,8 @@ final class TableAttachment {
     // The guard's lock keeps writers out while the rows are checked.
     tables.installGuard(table.id(), name, GuardState.ATTACHING);
     tables.inspect(name).requireConformance(table.schema());
+    // Either comment marks the table as attached.
     TableGuard.recordRowCheck(session, tables.qualifyName(name));
+    TableGuard.recordDetails(session, tables.qualifyName(name));
   }
 }

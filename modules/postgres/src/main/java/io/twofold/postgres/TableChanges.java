@@ -129,6 +129,7 @@ final class TableChanges {
       if (relation != null) {
         actions.add((isDropped ? "dropped table " : "handed back table ") + table.name());
         if (!isDropped) {
+          requireOriginalName(relation, table.name());
           new TableSequences(session, relation).advancePastStoredValues();
         }
       }
@@ -175,11 +176,23 @@ final class TableChanges {
     String relation =
         change.isDetachment() ? findRelation(Objects.requireNonNull(change.stored())) : null;
     if (relation != null) {
+      requireOriginalName(relation, change.name());
       new TableSequences(session, relation).advancePastStoredValues();
     }
     applyChange(change);
     if (change.target() == null) {
       tables.getAlterations().revertReleased(tables, change.name());
+    }
+  }
+
+  /** The undo of an alteration names its table, and another one may have that name now. */
+  private void requireOriginalName(String relation, String name) throws SQLException {
+    if (!tables.getAlterations().listAlterations(name).isEmpty()
+        && !session.hasResult(
+            "SELECT WHERE to_regclass(?) = to_regclass(?)", relation, tables.qualifyName(name))) {
+      throw new SQLException(
+          "cannot restore its constraints and triggers while it has the name %s; rename it back"
+              .formatted(relation));
     }
   }
 

@@ -161,9 +161,13 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
                 .formatted(getCopyName(), quoteName(column.name())));
       }
     }
-    List<RowTrigger> triggers =
+    RowTrigger.Adopted adopted =
         RowTrigger.queryAdopted(
             session, foundingId, table.getQualifiedName(), table.getLayout().getName());
+    if (!adopted.violations().isEmpty()) {
+      throw new SQLException(adopted.violations().getFirst());
+    }
+    List<RowTrigger> triggers = adopted.triggers();
     for (RowTrigger trigger : triggers) {
       statements.add(trigger.formatCopy(getCopyName()));
     }

@@ -78,6 +78,42 @@ public final class TableGuard {
       """
           .formatted(ROW_TRIGGER_VERSIONS, PARTITION_VERSIONS);
 
+  /**
+   * The rest of what could change rows of {@code relation} unnoticed: the expressions of generated
+   * columns, and the row triggers of partitions. Empty for a table with neither.
+   */
+  private static final String DETAILS =
+      """
+      array_to_string(ARRAY(
+        SELECT concat(part_id,
+          ARRAY(SELECT d.oid FROM pg_attrdef d WHERE adrelid = part_id
+            AND (SELECT attgenerated <> '' FROM pg_attribute WHERE attrelid = adrelid AND attnum = adnum) ORDER BY adnum),
+          (SELECT xmin FROM pg_trigger WHERE tgrelid = part_id AND tgname = 'twofold_guard_write' AND part_id <> relation))
+        FROM (SELECT relation::oid WHERE EXISTS (SELECT FROM pg_attribute WHERE attrelid = relation AND attgenerated <> '')
+          UNION ALL SELECT inhrelid FROM pg_inherits
+          WHERE inhparent = relation AND (SELECT relispartition FROM pg_class WHERE oid = inhrelid)) parts(part_id)
+        ORDER BY part_id), ' ')
+      """;
+
+  /**
+   * The guard's comment records {@link #DETAILS} after this prefix, for the row {@code g} of that
+   * trigger. Release 0.6.0 ignores the comment, and outdates it by installing a guard.
+   */
+  private static final String DETAILS_PREFIX = "concat('details at ', g.xmin, ' ')";
+
+  /** The hash of the {@link #DETAILS} that the guard of {@code relation} records, or null. */
+  private static final String RECORDED_DETAILS =
+      """
+      (SELECT right(description, 32) FROM pg_trigger g, LATERAL (
+        SELECT description FROM pg_description WHERE objoid = g.oid AND classoid = 'pg_trigger'::regclass) comment
+      WHERE tgrelid = relation AND tgname = 'twofold_guard' AND starts_with(description, %s))
+      """
+          .formatted(DETAILS_PREFIX);
+
+  /** Whether {@link #recordDetails} is due for {@code relation}. */
+  public static final String LACKS_DETAILS =
+      "(%s ISNULL AND %s <> '')".formatted(RECORDED_DETAILS, DETAILS);
+
   /** The OID of the entry of {@code relation} in the publication that the parameter names. */
   public static final String PUBLICATION_ENTRY =
       "(SELECT r.oid FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid WHERE pubname = ? AND prrelid = relation)";
@@ -122,8 +158,9 @@ public final class TableGuard {
       guard_version = %s AND CASE WHEN publication_entry ISNULL
         THEN (SELECT relfilenode = oid FROM pg_class WHERE oid = relation)
         ELSE (SELECT prrelid FROM pg_publication_rel WHERE oid = publication_entry) = relation END
+        AND NOT EXISTS (SELECT FROM unnest(ARRAY[%s]) recorded WHERE CASE WHEN recorded NOTNULL THEN recorded <> md5(%s) END)
       """
-          .formatted(VERSION);
+          .formatted(VERSION, RECORDED_DETAILS, DETAILS);
 
   public static final String HAS_RECORDED_GUARD =
       "(guard_state = 'GUARDED' AND " + HAS_RECORDED_VERSION + ")";
@@ -149,7 +186,26 @@ public final class TableGuard {
    * this primary key.
    */
   static void recordRowCheck(SqlSession session, String qualifiedName) throws SQLException {
-    String comment = session.queryStrings(SELECT_ROW_CHECK, qualifiedName).getFirst();
+    setComment(
+        session, qualifiedName, session.queryStrings(SELECT_ROW_CHECK, qualifiedName).getFirst());
+  }
+
+  /** Records a managed table's {@link #DETAILS}, if it has any, in place of the row check. */
+  public static void recordDetails(SqlSession session, String qualifiedName) throws SQLException {
+    for (String comment :
+        session.queryStrings(
+            """
+            SELECT %s || md5(details) FROM to_regclass(?) relation JOIN pg_trigger g ON tgrelid = relation AND tgname = 'twofold_guard',
+              unnest(ARRAY[%s]) details WHERE details <> ''
+            """
+                .formatted(DETAILS_PREFIX, DETAILS),
+            qualifiedName)) {
+      setComment(session, qualifiedName, comment);
+    }
+  }
+
+  private static void setComment(SqlSession session, String qualifiedName, String comment)
+      throws SQLException {
     session.execute(
         "COMMENT ON TRIGGER twofold_guard ON %s IS %s"
             .formatted(qualifiedName, SqlSession.quoteText(comment)));
@@ -181,6 +237,25 @@ public final class TableGuard {
     for (String partition : listPartitions(session, qualifiedName)) {
       replaceTrigger(session, partition, foundingId, "");
       new GuardPublication(session, foundingId).addTable(partition);
+    }
+    installPartitionTriggers(session, qualifiedName, foundingId);
+  }
+
+  /**
+   * A partitioned table can become a partition itself, and a write through that parent or by a
+   * subscription fires none of its statement triggers. A flush evaluates only the condition.
+   */
+  public static void installPartitionTriggers(
+      SqlSession session, String qualifiedName, String foundingId) throws SQLException {
+    for (String partition : listPartitions(session, qualifiedName)) {
+      session.execute(
+          """
+          CREATE OR REPLACE TRIGGER twofold_guard_write AFTER INSERT OR UPDATE OR DELETE ON %1$s FOR EACH ROW
+            WHEN (current_setting('twofold.founding_id', true) IS DISTINCT FROM %2$s || '/' || pg_current_xact_id()::text)
+            EXECUTE FUNCTION twofold_internal.reject_other_transactions(%2$s);
+          ALTER TABLE %1$s ENABLE ALWAYS TRIGGER twofold_guard_write
+          """
+              .formatted(partition, SqlSession.quoteText(foundingId)));
     }
   }
 

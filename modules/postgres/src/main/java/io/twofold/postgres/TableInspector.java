@@ -45,6 +45,19 @@ final class TableInspector {
           AND NOT EXISTS (SELECT FROM unnest(conkey) k WHERE k <> ALL ((indkey::int2[])[0:indnkeyatts - 1])))
       """;
 
+  /**
+   * Selects the columns that a row of {@code pg_index} compares as another type, as {@code
+   * bpchar_ops} does with a {@code varchar}. Values that differ in Twofold can be equal then.
+   */
+  static final String COERCED_COLUMNS =
+      """
+      SELECT attnum FROM unnest(indclass::oid[], indkey::int2[]) k(class_id, number) JOIN pg_opclass o ON o.oid = class_id
+        JOIN pg_attribute ON attrelid = indrelid AND attnum = number, LATERAL %s base
+      WHERE opcintype <> base.id AND (opcintype, base.id) <> ('text'::regtype::oid, 'varchar'::regtype::oid)
+        AND (SELECT typtype FROM pg_type WHERE oid = opcintype) <> 'p'
+      """
+          .formatted(ColumnInspector.BASE_TYPE);
+
   /** The first column is the {@link Alteration#subject} that would remove the violation. */
   private static final String VIOLATIONS =
       WITH_FAMILY
@@ -61,10 +74,11 @@ final class TableInspector {
           FROM family WHERE relispartition) IS NOT TRUE
       UNION ALL SELECT '', format('partition %I has its own constraint on column %I', f.relname, own.attname)
         FROM t, family f JOIN pg_attribute own ON own.attrelid = f.oid AND own.attnum > 0
-        WHERE f.oid <> t.oid AND (
-          own.attnotnull AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = t.oid AND attname = own.attname AND NOT attnotnull)
-          OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = f.oid AND contype = 'c' AND coninhcount = 0 AND own.attnum = ANY (conkey)))
-      UNION ALL SELECT '', format('partition %I has its own expression for the generated column %I', f.relname, own.attname)
+        WHERE f.oid <> t.oid AND own.attnotnull
+              AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = t.oid AND attname = own.attname AND NOT attnotnull)
+          UNION ALL SELECT '', format('partition %I has its own constraint %I', f.relname, conname)
+            FROM t, family f JOIN pg_constraint c ON conrelid = f.oid WHERE f.oid <> t.oid AND contype = 'c' AND coninhcount = 0 AND IS_ENFORCED
+          UNION ALL SELECT '', format('partition %I has its own expression for the generated column %I', f.relname, own.attname)
         FROM t, family f JOIN pg_attribute own ON own.attrelid = f.oid JOIN pg_attrdef d ON (d.adrelid, d.adnum) = (f.oid, own.attnum)
         WHERE f.oid <> t.oid AND own.attgenerated <> '' AND pg_get_expr(d.adbin, d.adrelid) IS DISTINCT FROM (
           SELECT pg_get_expr(adbin, adrelid) FROM pg_attribute JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
@@ -100,12 +114,15 @@ final class TableInspector {
           WHEN indisunique AND EXISTS (
             SELECT FROM pg_collation c WHERE c.oid = ANY (indcollation) AND NOT collisdeterministic)
             THEN 'has a nondeterministic collation'
+              WHEN indisunique AND ARRAY(COERCED_COLUMNS) && (SELECT conkey FROM pg_constraint WHERE conrelid = indrelid AND contype = 'p')
+                THEN 'compares the key as another type'
           END AS defect
         FROM family f JOIN pg_index ON indrelid = f.oid JOIN pg_class i ON i.oid = indexrelid
         WHERE NOT i.relispartition) indexes
         WHERE defect IS NOT NULL
       """
               .replace("IS_ENFORCED", IS_ENFORCED)
+              .replace("COERCED_COLUMNS", COERCED_COLUMNS)
               .replace("IS_UNIQUE_BEYOND_KEY", IS_UNIQUE_BEYOND_KEY);
 
   /** Whether release 0.5.0 would refuse a table even if its columns have no {@link SqlTraits}. */
@@ -291,7 +308,9 @@ final class TableInspector {
     StoredRowCheck check = new StoredRowCheck(session, qualifiedName, schema);
     requireNone(check.listUnreadableColumns());
     requireRows(conditions);
-    requireNone(check.listOversizedEntries(readDefinition(false, Set.of()).longIndexedNames));
+    StoredDefinition stored = readDefinition(false, Set.of());
+    requireNone(check.listOversizedEntries(stored.longIndexedNames));
+    requireNone(check.listViolatedChecks(stored.settingDependentFailures));
   }
 
   /** Throws unless every row's values of {@code columns} fit an entry of Twofold's indexes. */
@@ -337,7 +356,9 @@ final class TableInspector {
     }
     new ColumnInspector(session, qualifiedName, stored).readColumns(includesDefaults);
     new RowRuleInspector(session, qualifiedName, stored).readRules();
-    for (RowTrigger trigger : RowTrigger.queryAdopted(session, foundingId, qualifiedName, name)) {
+    RowTrigger.Adopted adopted = RowTrigger.queryAdopted(session, foundingId, qualifiedName, name);
+    stored.violations.addAll(adopted.violations());
+    for (RowTrigger trigger : adopted.triggers()) {
       for (String keyName : stored.keyNames) {
         stored.changeTraits(
             keyName,

@@ -39,6 +39,7 @@ record UniqueIndex(
               WHEN NOT indisvalid THEN 'is invalid'
               WHEN i.relam <> (SELECT oid FROM pg_am WHERE amname = 'btree') THEN 'is no B-tree'
               WHEN EXISTS (SELECT FROM pg_opclass WHERE oid = ANY (indclass) AND oid >= 16384) THEN 'has its own operator class'
+              WHEN EXISTS (%s) THEN 'compares a column as another type'
               WHEN EXISTS (SELECT FROM pg_collation WHERE oid = ANY (indcollation) AND NOT collisdeterministic)
                 THEN 'has a nondeterministic collation'
               END
@@ -46,7 +47,7 @@ record UniqueIndex(
             LEFT JOIN pg_constraint c ON c.conindid = indexrelid AND c.contype = 'u'
           WHERE NOT i.relispartition AND %s ORDER BY i.relname
           """
-              .formatted(TableInspector.IS_UNIQUE_BEYOND_KEY);
+              .formatted(TableInspector.COERCED_COLUMNS, TableInspector.IS_UNIQUE_BEYOND_KEY);
 
   static List<UniqueIndex> queryAll(SqlSession session, String qualifiedTableName)
       throws SQLException {
@@ -91,6 +92,7 @@ record UniqueIndex(
     return new Alteration(
         table,
         table,
+        "",
         subject(),
         formatDrop() + "; " + creation.replaceFirst("^CREATE UNIQUE ", "CREATE "),
         "DROP INDEX IF EXISTS %s; %s".formatted(qualifiedName, restoration)

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * No write commits that a flush would fail on, and one that does holds back only its table (R9).
@@ -123,6 +125,37 @@ class RejectedFlushTest extends AttachedCluster {
         ALTER TABLE rest ALTER url SET STORAGE EXTERNAL
         """,
         "partition rest has another COMPRESSION or STORAGE");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"false", "rest IS NOT NULL"})
+  void partitionWithACheckOfNoColumnIsNotAttached(String check) {
+    assertAttachmentRefused(
+        "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE rest PARTITION OF t (CHECK (%s)) DEFAULT"
+            .formatted(check),
+        "partition rest has its own constraint");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"timestamptz CHECK (starts_at::text LIKE '% 06:00%')", "morning"})
+  void rowThatPassesItsCheckOnlyInItsOwnTimeZoneIsNotAttached(String type) {
+    assertAttachmentRefused(
+        "CREATE DOMAIN morning AS timestamptz CHECK (VALUE::text LIKE '% 06:00%'); CREATE TABLE t (id int PRIMARY KEY, starts_at "
+            + type
+            + "); SET timezone = 'Etc/GMT-1'; INSERT INTO t VALUES (1, '2027-01-11 06:00')",
+        "would fail its flush",
+        "check constraint");
+    runSql(url, "SET timezone = 'UTC'; UPDATE t SET starts_at = '2027-01-11 06:00'");
+    attachAll();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"plate", "id"})
+  void uniqueIndexThatIgnoresTrailingSpacesIsNotAttached(String column) {
+    assertAttachmentRefused(
+        "CREATE TABLE t (id varchar(9) PRIMARY KEY, plate varchar(9)); CREATE UNIQUE INDEX ON t (%s bpchar_ops)"
+            .formatted(column),
+        "as another type");
   }
 
   @Test

@@ -115,6 +115,14 @@ class UserCodeTest extends AttachedCluster {
   }
 
   @Test
+  void currentSchemaIsThatOfTheTable() {
+    attachTables("CREATE TABLE t (id int PRIMARY KEY, tenant text DEFAULT current_schema())");
+    cluster.commit(createPut("t", 1));
+
+    assertThat(readRow("t", 1)).containsEntry("tenant", Value.of("public"));
+  }
+
+  @Test
   void triggerThatPassesItsRowToAFunctionIsNotAttached() {
     assertAttachmentRefused(
         TABLE

@@ -4,12 +4,13 @@ import io.twofold.postgres.GuardPublication;
 import io.twofold.postgres.SqlSession;
 import io.twofold.postgres.TableGuard;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The guards of earlier releases that lack the row triggers or the publication. Their tables stay
- * in use while a lock or a missing privilege delays the addition of those.
+ * The guards of earlier releases that lack the row triggers, the publication or the details. Their
+ * tables stay in use while a lock or a missing privilege delays the addition of those.
  */
 public record IncompleteGuards(SqlSession session, String foundingId) {
   /** Locks no table. The CASE skips the guard's lookups for a complete one. */
@@ -18,11 +19,14 @@ public record IncompleteGuards(SqlSession session, String foundingId) {
       SELECT table_id, name
       FROM twofold_internal.tables JOIN twofold_internal.clusters USING (founding_id),
         format('%%I.%%I', schema_name, name) used
-      WHERE founding_id = ? AND CASE WHEN publication_entry ISNULL THEN
-        has_database_privilege(current_database(), 'CREATE')
+      WHERE founding_id = ? AND CASE WHEN publication_entry ISNULL OR %s THEN
+        (publication_entry NOTNULL OR has_database_privilege(current_database(), 'CREATE'))
         AND pg_has_role((SELECT relowner FROM pg_class WHERE oid = relation), 'USAGE') AND %s AND %s END
       """
-          .formatted(TableGuard.HAS_RECORDED_COLUMNS, TableGuard.HAS_RECORDED_GUARD);
+          .formatted(
+              TableGuard.LACKS_DETAILS,
+              TableGuard.HAS_RECORDED_COLUMNS,
+              TableGuard.HAS_RECORDED_GUARD);
 
   /**
    * Adds the row triggers to a recorded guard version. Keeps the other parts, so that a concurrent
@@ -43,14 +47,22 @@ public record IncompleteGuards(SqlSession session, String foundingId) {
 
   public void completeGuard(int tableId, String qualifiedName) throws SQLException {
     session.execute("LOCK ONLY %s IN SHARE ROW EXCLUSIVE MODE".formatted(qualifiedName));
-    if (session.hasResult(
-        "SELECT FROM twofold_internal.tables WHERE founding_id = ? AND table_id = ? AND "
-            + TableGuard.HAS_RECORDED_GUARD,
-        foundingId,
-        tableId)) {
+    List<Boolean> entryFlags =
+        session.query(
+            "SELECT publication_entry NOTNULL FROM twofold_internal.tables WHERE founding_id = ? AND table_id = ? AND "
+                + TableGuard.HAS_RECORDED_GUARD,
+            row -> row.getBoolean(1),
+            foundingId,
+            tableId);
+    if (entryFlags.isEmpty()) {
+      return;
+    }
+    if (!entryFlags.getFirst()) {
       TableGuard.installRowTriggers(session, qualifiedName, foundingId);
       session.update(RECORD_ROW_TRIGGER_VERSIONS, foundingId, tableId);
       new GuardPublication(session, foundingId).recordEntry(tableId);
     }
+    TableGuard.installPartitionTriggers(session, qualifiedName, foundingId);
+    TableGuard.recordDetails(session, qualifiedName);
   }
 }

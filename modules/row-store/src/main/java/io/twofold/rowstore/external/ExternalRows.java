@@ -148,6 +148,28 @@ public final class ExternalRows implements ExternalStore {
         .thenApply(_ -> isChanged.get());
   }
 
+  /**
+   * See {@link RowDatabase#hasRenamedLabels}. Completes with true only once every shard has
+   * inspected the table, and so refuses its writes.
+   */
+  public CompletableFuture<Boolean> hasRenamedLabels(Catalog.Table table) {
+    AtomicBoolean hasRenamed = new AtomicBoolean();
+    return callServers(
+            database -> {
+              if (database.hasRenamedLabels(foundingId.get(), table)) {
+                hasRenamed.set(true);
+              }
+            })
+        .thenCompose(
+            _ ->
+                CompletableFuture.allOf(
+                    servers.stream()
+                        .filter(_ -> hasRenamed.get())
+                        .map(this::confirmFences)
+                        .toArray(CompletableFuture<?>[]::new)))
+        .thenApply(_ -> hasRenamed.get());
+  }
+
   /** If one server refuses the table as INVALID, the others reopen it to its owner. */
   @Override
   public CompletableFuture<?> reattach(Catalog catalog, String name) {

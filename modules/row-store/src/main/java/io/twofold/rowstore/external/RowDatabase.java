@@ -268,6 +268,15 @@ public interface RowDatabase extends AutoCloseable {
    */
   void cancelReattachment(String foundingId, String name, long callId) throws DatabaseException;
 
+  /**
+   * Returns whether the enums of a table lack a recorded label, or have them in another order. An
+   * unflushed row holds its label as text, so it cannot be flushed then. Changes nothing.
+   */
+  default boolean hasRenamedLabels(String foundingId, Catalog.Table table)
+      throws DatabaseException {
+    return false;
+  }
+
   /** Returns whether a table differs from its record, or has none. Changes nothing. */
   boolean isTableChanged(String foundingId, Catalog.Table table) throws DatabaseException;
 

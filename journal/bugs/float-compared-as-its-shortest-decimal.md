@@ -1,6 +1,6 @@
 # A float64 compared as its shortest decimal
 
-**Name:** `reports6-1`. **Found by** a tester who followed up on reports.
+**Name:** `reports6-1` and `clients7-7`. **Found by** a tester who followed up on reports, and a tester of the clients.
 
 **Symptom.** A `float64` column was unequal to the number just stored in it, and `int` of 2^60 was 24 too much.
 

@@ -1,4 +1,5 @@
 package io.twofold.coordinator;
+import io.twofold.runtime.ByteWriter;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
@@ -41,17 +42,16 @@ final class ProbeRound {
   private final Attempt attempt;
   private final Coordinator coordinator;
   private final Map<Integer, byte[]> listCommandsByShardCode = new TreeMap<>();
-  private final List<ShardProbe> probes = new ArrayList<>();
+  private final List<ShardResult> reports = new ArrayList<>();
   private final List<ShardResult> clientResults = new ArrayList<>();
 
-  private @Nullable ShardProbe orderingLock;
-
-  /** Holds the memory of {@link #clientResults}. */
+  /** Holds the memory of {@link #clientResults} and {@link #reports}. */
   private @Nullable StepResults firstResults;
 
   /** What a retry runs before its commands (R167), or null. */
   private @Nullable Work orderingWork;
 
+  private long probeBytes;
   private long reservedBytes;
   private boolean isListing;
   private boolean isProbing;
@@ -63,6 +63,11 @@ final class ProbeRound {
           ? shardMap.listShards(role)
           : List.of(shardMap.locateKey(role, key, 0, key.length));
     }
+  }
+
+  private static final class CommandList {
+    final ByteWriter commands = new ByteWriter();
+    int count;
   }
 
   ProbeRound(Attempt attempt, Coordinator coordinator) {
@@ -105,19 +110,15 @@ final class ProbeRound {
   void startProbing(@Nullable StepResults results, long boundVersion, Consumer<Work> runner) {
     isListing = false;
     isProbing = true;
+    probeBytes = 0;
     firstResults = results;
     long version = boundVersion;
     for (ShardResult result : results == null ? List.<ShardResult>of() : results.getCollected()) {
       if (result.operationIndex() < FIRST_LIST_INDEX) {
         clientResults.add(result);
       } else {
-        ShardId source = ShardId.fromCode(result.operationIndex() - FIRST_LIST_INDEX);
-        Probe.Report report = Probe.decodeReport(result.bytes());
-        version = Math.max(version, report.catalogVersion());
-        if (orderingLock == null && report.orderingLock() != null) {
-          orderingLock = new ShardProbe(source.role(), report.orderingLock());
-        }
-        report.probes().forEach(probe -> probes.add(new ShardProbe(source.role(), probe)));
+        reports.add(result);
+        version = Math.max(version, Probe.decodeCatalogVersion(result.bytes()));
       }
     }
     long requiredVersion = version;
@@ -163,36 +164,65 @@ final class ProbeRound {
       return;
     }
     ShardMap shardMap = catalog.getShardMap(coordinator.foundingMap);
-    Map<Integer, List<Command>> commandsByShardCode = new TreeMap<>();
-    long byteCount = 0;
-    for (ShardProbe listed : probes) {
-      Probe probe = listed.probe();
-      List<ShardId> shards = listed.locateShards(shardMap);
-      byteCount += (long) shards.size() * (probe.command().length + FRAMING_BYTES);
-      if (byteCount > Limits.MAX_REQUEST_BYTES) {
-        attempt.transaction.onRejected(OVERSIZE_PROBES);
-        return;
-      }
-      int index = probe.operationIndex() < 0 ? EARLIER_STEP_INDEX : probe.operationIndex();
-      Command command = new Command(index, probe.command());
-      for (ShardId shard : shards) {
-        commandsByShardCode.computeIfAbsent(shard.code(), _ -> new ArrayList<>()).add(command);
-      }
+    ShardProbe orderingLock =
+        decodeReports(
+            listed ->
+                probeBytes +=
+                    (long) listed.locateShards(shardMap).size()
+                        * (listed.probe().command().length + FRAMING_BYTES));
+    if (probeBytes > Limits.MAX_REQUEST_BYTES) {
+      attempt.transaction.onRejected(OVERSIZE_PROBES);
+      return;
     }
-    probes.clear();
-    if (!coordinator.resultMemory.tryReserve(byteCount, ByteBudget.Priority.ofSize(byteCount))) {
+    if (!coordinator.resultMemory.tryReserve(probeBytes, ByteBudget.Priority.ofSize(probeBytes))) {
       attempt.transaction.onRefused(
           new TransactionError(
               ErrorCode.OVERLOADED,
               "the checks of constraints fill buffer_budget on the coordinator node"));
       return;
     }
-    reservedBytes = byteCount;
+    reservedBytes = probeBytes;
     if (orderingLock != null) {
       int shardCode = orderingLock.locateShards(shardMap).getFirst().code();
       Command lock = new Command(EARLIER_STEP_INDEX, orderingLock.probe().command());
       orderingWork = Work.NONE.appendReads(catalog.version(), Map.of(shardCode, List.of(lock)));
     }
-    runner.accept(Work.NONE.appendReads(catalog.version(), commandsByShardCode));
+    runner.accept(encodeProbes(catalog.version(), shardMap));
+  }
+
+  /** Keeps no object for a probe, since there may be millions. */
+  private Work encodeProbes(long catalogVersion, ShardMap shardMap) {
+    Map<Integer, CommandList> listsByShardCode = new TreeMap<>();
+    decodeReports(
+        listed -> {
+          Probe probe = listed.probe();
+          int index = probe.operationIndex() < 0 ? EARLIER_STEP_INDEX : probe.operationIndex();
+          for (ShardId shard : listed.locateShards(shardMap)) {
+            CommandList list = listsByShardCode.computeIfAbsent(shard.code(), _ -> new CommandList());
+            new Command(index, probe.command()).encode(list.commands);
+            list.count++;
+          }
+        });
+    ByteWriter parts = new ByteWriter();
+    listsByShardCode.forEach(
+        (shardCode, list) -> {
+          int offset = Work.beginPart(parts, shardCode, false);
+          Work.endPart(parts.writeVarint(list.count).writeRaw(list.commands), offset);
+        });
+    return Work.ofReads(catalogVersion, parts.toByteArray());
+  }
+
+  /** Passes each probe to {@code action}, and returns the first ordering lock. */
+  private @Nullable ShardProbe decodeReports(Consumer<ShardProbe> action) {
+    ShardProbe orderingLock = null;
+    for (ShardResult report : reports) {
+      Role role = ShardId.fromCode(report.operationIndex() - FIRST_LIST_INDEX).role();
+      Probe lock =
+          Probe.decodeReport(report.bytes(), probe -> action.accept(new ShardProbe(role, probe)));
+      if (orderingLock == null && lock != null) {
+        orderingLock = new ShardProbe(role, lock);
+      }
+    }
+    return orderingLock;
   }
 }

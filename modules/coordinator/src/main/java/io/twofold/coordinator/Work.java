@@ -126,11 +126,20 @@ public record Work(
               beginPart(writer, shardCode, writtenShardCodes.contains(shardCode.intValue()));
           endPart(writer.writeList(commands, Command::encode), offset);
         });
+    return createInternal(catalogVersion, !writtenShardCodes.isEmpty(), writer.toByteArray());
+  }
+
+  /** Returns an attempt's own work of {@code parts} that only read. */
+  static Work ofReads(long catalogVersion, byte[] parts) {
+    return createInternal(catalogVersion, false, parts);
+  }
+
+  private static Work createInternal(long catalogVersion, boolean writes, byte[] parts) {
     return new Work(
         catalogVersion,
         new byte[0],
-        !writtenShardCodes.isEmpty(),
-        writer.toByteArray(),
+        writes,
+        parts,
         List.of(),
         NO_GROUP,
         NO_ROW_KEYS,

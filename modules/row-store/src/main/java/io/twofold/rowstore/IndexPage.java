@@ -16,13 +16,26 @@ final class IndexPage {
   private final RowCommand.Scan scan;
   private final ScanPage entries;
   private final List<ReplicatedStore.Entry> rows = new ArrayList<>();
+  private final long entryBytes;
   private int examinedCount;
   private long examinedBytes;
+  private long rowBytes;
 
   IndexPage(TableLayout layout, RowCommand.Scan scan, ScanPage entries) {
     this.layout = layout;
     this.scan = scan;
     this.entries = entries;
+    this.entryBytes = entries.estimateHeapBytes();
+  }
+
+  /** Returns the memory of the listed entries. */
+  long getEntryBytes() {
+    return entryBytes;
+  }
+
+  /** Returns the size of the selected rows so far. */
+  long getRowBytes() {
+    return rowBytes;
   }
 
   /**
@@ -48,6 +61,7 @@ final class IndexPage {
         || filter.matchesRow(
             layout, new ReplicatedStore.Entry(IndexKeys.toRowKey(entryKey), row))) {
       rows.add(new ReplicatedStore.Entry(entryKey, row));
+      rowBytes += row.length;
     }
   }
 

@@ -31,6 +31,7 @@ final class IndexWriter {
       byte @Nullable [] oldRow,
       byte @Nullable [] newRow)
       throws Rejection {
+    int clusterVersion = participant.getStore().loop().getClusterVersion();
     List<EntryChange> changes = new ArrayList<>();
     for (IndexLayout index : layout.getIndexes().getAll()) {
       byte[] oldValueKey = encodeValueKey(index, rowKey, oldRow);
@@ -38,11 +39,11 @@ final class IndexWriter {
       if (Arrays.equals(oldValueKey, newValueKey)) {
         continue;
       }
-      if (newValueKey != null && !IndexKeys.fitsLimit(newValueKey)) {
+      if (newValueKey != null && !index.admitsEntry(newValueKey, clusterVersion)) {
         throw new Rejection(ErrorCode.TOO_LARGE, index.describeOversizeRow(rowKey));
       }
       // A row that is older than its index may be too large to have an entry.
-      boolean hasOldEntry = oldValueKey != null && IndexKeys.fitsLimit(oldValueKey);
+      boolean hasOldEntry = oldValueKey != null && index.fitsLimit(oldValueKey);
       if (!lockEntry(
               branch, index, hasOldEntry ? oldValueKey : null, rowKey, RowHold.DELETION, changes)
           || !lockEntry(branch, index, newValueKey, rowKey, IndexKeys.getEntryValue(), changes)) {

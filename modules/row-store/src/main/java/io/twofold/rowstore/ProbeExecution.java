@@ -1,4 +1,7 @@
 package io.twofold.rowstore;
+import java.util.ArrayList;
+import java.util.List;
+import io.twofold.model.Catalog;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
@@ -91,7 +94,7 @@ record ProbeExecution(RowParticipant participant, RowLoader loader) {
                 // The caller's token may not cover the referencing table, so no key of it appears.
                 "row %s of table %s cannot be deleted: a row in %s references it"
                     .formatted(
-                        index.describeValues(valueKey),
+                        index.describeValues(valueKey, listParentKeyNames(index)),
                         index.getDefinition().parentTable(),
                         index.describe()))
             : new Rejection(
@@ -128,6 +131,17 @@ record ProbeExecution(RowParticipant participant, RowLoader loader) {
       participant.getRowMemory().unloadLargeRow(branch, hold);
     }
     return true;
+  }
+
+  /** Returns the index's own names if its parent has since been detached. */
+  private List<String> listParentKeyNames(IndexLayout index) {
+    Catalog.Table parent = participant.getCatalog().tables().get(index.getDefinition().parentTable());
+    List<String> names = new ArrayList<>();
+    if (parent != null) {
+      names.addAll(parent.schema().partitionKey());
+      names.addAll(parent.schema().clusteringKey());
+    }
+    return names.size() == index.getColumnNames().size() ? names : index.getColumnNames();
   }
 
   private static RowCommand.Scan createScan(byte[] valueKey) {

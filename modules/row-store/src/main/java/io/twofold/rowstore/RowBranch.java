@@ -29,7 +29,7 @@ final class RowBranch extends Branch implements Runnable {
   /** The bytes of the rows that it writes or adds to, which bound its prepare and its commit. */
   int writtenBytes;
 
-  /** The bytes of the rows that it has loaded. */
+  /** The bytes of the rows that it has loaded, and of the entries of a running lookup. */
   long loadedBytes;
 
   /** The sum of {@link RowHold#measureChange}. */
@@ -51,6 +51,7 @@ final class RowBranch extends Branch implements Runnable {
   @Nullable Set<ByteKey> upgradedKeys;
 
   @Nullable ScanExecution runningScan;
+  @Nullable ProbeLister runningLister;
 
   /** The last dry run of the running command, or null. */
   WriteCompleter.@Nullable Verdict dryRunVerdict;

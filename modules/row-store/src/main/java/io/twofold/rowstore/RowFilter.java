@@ -1,4 +1,5 @@
 package io.twofold.rowstore;
+import java.util.function.IntFunction;
 
 import io.twofold.api.wire.ColumnsView;
 import io.twofold.api.wire.FieldView;
@@ -28,6 +29,9 @@ record RowFilter(boolean allowsRows, List<Condition> conditions) {
 
   /** Likewise in an index, where each row takes a read and a lock of its own. */
   static final int EXAMINED_ENTRY_COUNT = 500;
+
+  /** Bounds the time for which one page occupies the event loop. */
+  private static final int MAX_PAGE_COMPARISON_COUNT = 500_000;
 
   private static final Relation[] RELATIONS = Relation.values();
 
@@ -75,9 +79,15 @@ record RowFilter(boolean allowsRows, List<Condition> conditions) {
                     output.writeEnum(condition.relation).writeVarint(condition.storedIndex)));
   }
 
+  /** Returns how many rows to examine for one page, given those that it could use. */
+  int limitRowCount(int rowCount) {
+    return Math.min(rowCount, MAX_PAGE_COMPARISON_COUNT / Math.max(1, conditions.size()));
+  }
+
   boolean matchesRow(TableLayout layout, ReplicatedStore.Entry row) {
+    IntFunction<Value> values = layout.viewStoredValues(row.key(), row.value());
     for (Condition condition : conditions) {
-      Value actual = layout.decodeStoredValue(row.key(), row.value(), condition.storedIndex);
+      Value actual = values.apply(condition.storedIndex);
       if (!condition.relation.isSatisfied(actual, condition.expected)) {
         return false;
       }

@@ -54,7 +54,7 @@ final class RowIndexSource implements IndexBuilder.Source {
     List<byte[]> entryKeys = new ArrayList<>(rows.size());
     for (ReplicatedStore.Entry row : rows) {
       byte[] valueKey = index.encodeValueKey(row.key(), row.value());
-      if (!IndexKeys.fitsLimit(valueKey)) {
+      if (!index.admitsEntry(valueKey, store.loop().getClusterVersion())) {
         return new IndexBuilder.Page(entryKeys, row.key(), index.describeOversizeRow(row.key()));
       }
       entryKeys.add(IndexKeys.toEntryKey(valueKey, row.key()));

@@ -155,8 +155,15 @@ final class RowParticipant implements Participant<RowBranch> {
     executor = new CommandExecutor(this, restrictions);
   }
 
+  /** Returns the lister that has yielded the loop, or else a new one. */
   ProbeLister createProbeLister(RowBranch branch) {
-    return new ProbeLister(branch, catalog.get(), layouts);
+    return branch.runningLister != null
+        ? branch.runningLister
+        : new ProbeLister(branch, catalog.get(), layouts, getStore().loop());
+  }
+
+  Catalog getCatalog() {
+    return catalog.get();
   }
 
   @Nullable TableLayout findLayout(int tableId) {

@@ -61,8 +61,16 @@ final class ScanExecution {
     if (lockedPage == null || !scan.isIndexScan()) {
       return lockedPage;
     }
-    IndexPage rows = indexPage != null ? indexPage : new IndexPage(layout, scan, lockedPage);
-    indexPage = rows;
+    IndexPage rows = indexPage;
+    if (rows == null) {
+      rows = new IndexPage(layout, scan, lockedPage);
+      indexPage = rows;
+      // The entries stay in memory through each wait for a row's lock.
+      branch.loadedBytes += rows.getEntryBytes();
+      if (!RowLoader.reserveLockedBytes(branch)) {
+        return null;
+      }
+    }
     for (byte[] rowKey; (rowKey = rows.findNextRowKey()) != null; ) {
       RowHold hold = loader.lockAndLoadRow(branch, layout, rowKey, LockMode.SHARED);
       if (hold == null) {
@@ -75,6 +83,7 @@ final class ScanExecution {
         throw Rejection.ofDefect(participant.getStore().loop(), e);
       }
     }
+    branch.loadedBytes -= rows.getEntryBytes();
     return rows.toScanPage();
   }
 

@@ -106,7 +106,7 @@ record ScanRange(byte[] key, byte[] fromKey, byte[] toKey, List<ShardId> shards)
       IndexKeys.encodeValue(bindNullableValue(layout, field), writer);
     }
     byte[] key = writer.toByteArray();
-    if (!IndexKeys.fitsLimit(key)) {
+    if (!index.fitsLimit(key)) {
       throw ColumnBinder.createError(
           layout,
           ErrorCode.TOO_LARGE,

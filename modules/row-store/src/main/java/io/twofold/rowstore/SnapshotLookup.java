@@ -32,15 +32,15 @@ final class SnapshotLookup {
         (entries, resumeKey) -> {
           page = new IndexPage(layout, scan, new ScanPage(entries, resumeKey));
           return encodeIfComplete();
-        },
-        this::readNextRow);
+        }).withContinuation(this::readNextRow);
   }
 
   private @Nullable SnapshotRead readNextRow() {
-    byte[] rowKey = requireNonNull(page).findNextRowKey();
+    IndexPage rows = requireNonNull(page);
+    byte[] rowKey = rows.findNextRowKey();
     return rowKey == null
         ? null
-        : SnapshotRead.ofKey(rowKey, this::addRow).withContinuation(this::readNextRow);
+        : SnapshotRead.ofKey(rowKey, this::addRow).withContinuation(this::readNextRow).withRetainedBytes(rows.getEntryBytes() + rows.getRowBytes());
   }
 
   private byte[] addRow(byte @Nullable [] row) {

@@ -80,6 +80,14 @@ class IndexTest {
         .containsExactly(Value.of(1) + "/0", Value.of(3) + "/7", Value.of(4) + "/0");
   }
 
+  /** The fixture has no cluster version, and an earlier leader would not delete such an entry. */
+  @Test
+  void zeroByteCountsTwiceBeforeItsClusterVersion() {
+    changeSchema(new SchemaChange.AddIndex("events", NAME, List.of("note")));
+
+    assertThat(shard.reject(putEvent("\0".repeat(512))).code()).isEqualTo(ErrorCode.TOO_LARGE);
+  }
+
   /** R116. */
   @Test
   void lookupFindsEveryValueWhileItsFilterGrows() {

@@ -190,6 +190,10 @@ final class RowShardFixture implements ShardRouter {
       return sendExecute(Mode.PREPARE, stepOperations);
     }
 
+    Transaction listProbes() {
+      return sendCommands(Mode.LOCK, List.of(new Command(0, ProbeLister.COMMAND)));
+    }
+
     Transaction confirm() {
       send(new ParticipantRequest.Confirm(id, ++requestNumber, getLockToken(), false));
       return this;
@@ -227,10 +231,14 @@ final class RowShardFixture implements ShardRouter {
       return listResponses(ParticipantResponse.Refused.class).getLast().error().code();
     }
 
-    List<Result> getResults() {
+    List<byte[]> getEncodedResults() {
       Executed reply = getReply();
       assertThat(reply.rejection()).isNull();
-      List<byte[]> results = reply.deferredBytes() == 0 ? reply.results() : fetchResults();
+      return reply.deferredBytes() == 0 ? reply.results() : fetchResults();
+    }
+
+    List<Result> getResults() {
+      List<byte[]> results = getEncodedResults();
       return IntStream.range(0, operations.length)
           .mapToObj(
               index ->
@@ -251,6 +259,10 @@ final class RowShardFixture implements ShardRouter {
               .mapToObj(
                   index -> new Command(index, binder.bind(operations[index], catalog).command()))
               .toList();
+      return sendCommands(mode, commands);
+    }
+
+    private Transaction sendCommands(Mode mode, List<Command> commands) {
       lastRequest =
           new ParticipantRequest.Execute()
               .set(

@@ -61,7 +61,10 @@ public enum Feature {
   STRONG_FINGERPRINTS(7),
 
   /** An expression may have a name in backticks. */
-  QUOTED_NAMES(7);
+  QUOTED_NAMES(7),
+
+  /** A zero byte counts once toward the limit of a row's indexed values. */
+  SPARSE_INDEX_VALUES(7);
 
   private final int version;
 

@@ -1,4 +1,5 @@
 package io.twofold.transaction;
+import java.util.function.Consumer;
 
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteReader;
@@ -15,35 +16,58 @@ import org.jspecify.annotations.Nullable;
  * @param command has no result, and is rejected if the constraint is violated
  */
 public record Probe(int operationIndex, byte @Nullable [] routingKey, byte[] command) {
-  /**
-   * The probes of one shard, whose commands need {@code catalogVersion}.
-   *
-   * @param orderingLock takes an exclusive lock that is equal for all claims of one of the values
-   *     (R167). It has a {@link #routingKey}.
-   */
-  public record Report(long catalogVersion, List<Probe> probes, @Nullable Probe orderingLock) {}
+  /** Encodes the probes of one shard as they are listed, so that it keeps no object for each. */
+  public static final class ReportWriter {
+    private final ByteWriter probes = new ByteWriter();
+    private int probeCount;
 
-  /** Returns the result of a command that {@link BoundOperation#requestProbes} has named. */
+    public void addProbe(Probe probe) {
+      probe.encode(probes);
+      probeCount++;
+    }
+
+    public int getByteCount() {
+      return probes.size();
+    }
+
+    /**
+     * Returns the result of a command that {@link BoundOperation#requestProbes} has named.
+     *
+     * @param catalogVersion what the commands need
+     * @param orderingLock takes an exclusive lock that is equal for all claims of one of the values
+     *     (R167). It has a {@link #routingKey}.
+     */
+    public byte[] encodeReport(long catalogVersion, @Nullable Probe orderingLock) {
+      return probeCount == 0
+          ? CommandResults.EMPTY
+          : new ByteWriter(probes.size() + 64)
+              .writeVarint(catalogVersion)
+              .writeVarint(probeCount)
+              .writeRaw(probes)
+              .writeOptional(orderingLock, Probe::encode)
+              .toByteArray();
+    }
+  }
+
+  /** Like {@link ReportWriter#encodeReport}, without an ordering lock. */
   public static byte[] encodeReport(long catalogVersion, List<Probe> probes) {
-    return encodeReport(catalogVersion, probes, null);
+    ReportWriter writer = new ReportWriter();
+    probes.forEach(writer::addProbe);
+    return writer.encodeReport(catalogVersion, null);
   }
 
-  /** Like the other {@code encodeReport}, with a {@link Report#orderingLock}. */
-  public static byte[] encodeReport(
-      long catalogVersion, List<Probe> probes, @Nullable Probe orderingLock) {
-    return probes.isEmpty()
-        ? CommandResults.EMPTY
-        : new ByteWriter()
-            .writeVarint(catalogVersion)
-            .writeList(probes, Probe::encode)
-            .writeOptional(orderingLock, Probe::encode)
-            .toByteArray();
+  public static long decodeCatalogVersion(byte[] report) {
+    return new ByteReader(report).readVarint();
   }
 
-  public static Report decodeReport(byte[] result) {
-    ByteReader reader = new ByteReader(result);
-    return new Report(
-        reader.readVarint(), reader.readList(Probe::decode), reader.readOptional(Probe::decode));
+  /** Passes each probe of {@code report} to {@code action}, and returns its ordering lock. */
+  public static @Nullable Probe decodeReport(byte[] report, Consumer<Probe> action) {
+    ByteReader reader = new ByteReader(report);
+    reader.readVarint();
+    for (int remaining = reader.readVarintAsInt(); remaining > 0; remaining--) {
+      action.accept(decode(reader));
+    }
+    return reader.readOptional(Probe::decode);
   }
 
   private void encode(ByteWriter writer) {

@@ -27,7 +27,10 @@ public record ScanPage(List<Entry> entries, byte @Nullable [] resumeKey) impleme
   public static final int MAX_BYTES = 8 << 20;
 
   /** Above the longest index entry, with the framing of the most key columns. */
-  private static final int MAX_CURSOR_BYTES = 4 * Limits.MAX_KEY_BYTES + Limits.MAX_INDEXED_BYTES;
+  private static final int MAX_CURSOR_BYTES = 3 * Limits.MAX_KEY_BYTES + 2 * Limits.MAX_INDEXED_BYTES + 256;
+
+  /** The objects of an entry, beyond its key and its value. */
+  private static final int HEAP_BYTES_PER_ENTRY = 64;
 
   public static ScanPage decode(ByteReader reader) {
     return new ScanPage(
@@ -99,6 +102,12 @@ public record ScanPage(List<Entry> entries, byte @Nullable [] resumeKey) impleme
       throw errors.apply("cursor belongs to a scan of another table, collection or range");
     }
     return key;
+  }
+
+  public long estimateHeapBytes() {
+    return entries.stream()
+        .mapToLong(entry -> HEAP_BYTES_PER_ENTRY + entry.key().length + entry.value().length)
+        .sum();
   }
 
   /** Returns the client's cursor for the next page, or null after the last. */

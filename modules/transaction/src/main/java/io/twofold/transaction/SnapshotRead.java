@@ -17,15 +17,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param continuation is called after {@code evaluator}. Unless it returns null, the command's
  *     result is that of the returned read.
+ * @param retainedBytes the memory that the command keeps from its earlier reads during this one
  */
 public record SnapshotRead(
-    ShardView.Query query, Evaluator evaluator, Supplier<@Nullable SnapshotRead> continuation) {
+    ShardView.Query query, Evaluator evaluator, Supplier<@Nullable SnapshotRead> continuation, long retainedBytes) {
   public SnapshotRead(ShardView.Query query, Evaluator evaluator) {
-    this(query, evaluator, () -> null);
+    this(query, evaluator, () -> null, 0);
   }
 
   public SnapshotRead withContinuation(Supplier<@Nullable SnapshotRead> next) {
-    return new SnapshotRead(query, evaluator, next);
+    return new SnapshotRead(query, evaluator, next, retainedBytes);
+  }
+
+  public SnapshotRead withRetainedBytes(long byteCount) {
+    return new SnapshotRead(query, evaluator, continuation, byteCount);
   }
 
   /** Computes a command's result on any thread. */

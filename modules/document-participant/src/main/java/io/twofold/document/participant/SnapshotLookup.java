@@ -28,6 +28,7 @@ final class SnapshotLookup {
   private final Deque<ByteKey> unreadEntries = new ArrayDeque<>();
   private final List<ReplicatedStore.Entry> documents = new ArrayList<>();
   private byte @Nullable [] resumeKey;
+  private long entryBytes;
   private long pageBytes;
   private long examinedBytes;
 
@@ -54,10 +55,10 @@ final class SnapshotLookup {
             scan.maxBytes()),
         (entries, nextKey) -> {
           entries.forEach(entry -> unreadEntries.add(new ByteKey(entry.key())));
+          entryBytes = new ScanPage(entries, nextKey).estimateHeapBytes();
           resumeKey = nextKey;
           return encodeIfComplete();
-        },
-        this::readNextDocument);
+        }).withContinuation(this::readNextDocument);
   }
 
   private @Nullable SnapshotRead readNextDocument() {
@@ -68,7 +69,7 @@ final class SnapshotLookup {
     return SnapshotRead.ofKey(
             DocumentFormat.toRecordKey(DocumentFormat.BODY_KEYSPACE, key),
             text -> addDocument(key, text))
-        .withContinuation(this::readNextDocument);
+        .withContinuation(this::readNextDocument).withRetainedBytes(entryBytes + pageBytes);
   }
 
   private byte[] addDocument(ByteKey key, byte @Nullable [] text) {

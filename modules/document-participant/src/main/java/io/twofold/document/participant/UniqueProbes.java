@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * must find no document but the one that claims it.
  */
 final class UniqueProbes {
-  /** The command that a shard answers with its {@link Probe.Report}. */
+  /** The command that a shard answers with the report of its {@link Probe}s. */
   private static final byte[] LIST_COMMAND =
       new ByteWriter().writeByte(DocumentCommand.LIST_PROBES).writeBytes(new byte[0]).toByteArray();
 

@@ -1,7 +1,6 @@
 package io.twofold.rowstore.format;
 
 import io.twofold.model.ColumnType;
-import io.twofold.model.Limits;
 import io.twofold.model.Value;
 import io.twofold.replication.index.IndexBuilder;
 import io.twofold.replication.index.IndexKeyspaces;
@@ -82,11 +81,6 @@ public final class IndexKeys {
 
   static Value decodeValue(ColumnType type, ByteReader reader) {
     return reader.readByte() == NULL_MARKER ? Value.NULL : KeyCodec.decode(type, reader);
-  }
-
-  /** Returns whether the values of a value key, or of its first columns, are within their limit. */
-  public static boolean fitsLimit(byte[] valueKey) {
-    return valueKey.length - skipIds(valueKey, 2).position() <= Limits.MAX_INDEXED_BYTES;
   }
 
   public static byte[] toEntryKey(byte[] valueKey, byte[] rowKey) {

@@ -1,4 +1,7 @@
 package io.twofold.rowstore.format;
+import java.util.stream.IntStream;
+import io.twofold.runtime.Feature;
+import io.twofold.model.ColumnType;
 
 import io.twofold.model.Column;
 import io.twofold.model.Limits;
@@ -38,7 +41,7 @@ public final class IndexLayout {
     return prefix;
   }
 
-  /** Returns the value key of a row, whose values may exceed {@link IndexKeys#fitsLimit}. */
+  /** Returns the value key of a row, whose values may exceed {@link #fitsLimit}. */
   public byte[] encodeValueKey(byte[] rowKey, byte[] row) {
     ByteWriter writer = new ByteWriter().writeRaw(prefix);
     for (int storedIndex : storedIndexes) {
@@ -52,6 +55,38 @@ public final class IndexLayout {
     ByteWriter writer = new ByteWriter().writeRaw(prefix);
     values.forEach(value -> IndexKeys.encodeValue(value, writer));
     return writer.toByteArray();
+  }
+
+  /** Returns whether the values of a value key, or of its first columns, are within their limit. */
+  public boolean fitsLimit(byte[] valueKey) {
+    int byteCount = valueKey.length - prefix.length;
+    if (byteCount <= Limits.MAX_INDEXED_BYTES || byteCount > 2 * Limits.MAX_INDEXED_BYTES) {
+      return byteCount <= Limits.MAX_INDEXED_BYTES;
+    }
+    ByteReader reader = new ByteReader(valueKey, prefix.length, byteCount);
+    for (int position = 0; reader.hasRemaining(); position++) {
+      ColumnType type = table.getStoredColumn(storedIndexes[position]).type();
+      byteCount -= countEscapes(IndexKeys.decodeValue(type, reader));
+    }
+    return byteCount <= Limits.MAX_INDEXED_BYTES;
+  }
+
+  /** Returns whether an entry may be written, which the previous release could not delete. */
+  public boolean admitsEntry(byte[] valueKey, int clusterVersion) {
+    return Feature.SPARSE_INDEX_VALUES.isEnabledAt(clusterVersion)
+        ? fitsLimit(valueKey)
+        : valueKey.length - prefix.length <= Limits.MAX_INDEXED_BYTES;
+  }
+
+  /** A key has a second byte for each zero byte of a string or bytes value. */
+  private static int countEscapes(Value stored) {
+    return (int)
+        switch (stored) {
+          case Value.Text(String text) -> text.chars().filter(unit -> unit == 0).count();
+          case Value.Bytes(byte[] bytes) ->
+              IntStream.range(0, bytes.length).filter(index -> bytes[index] == 0).count();
+          default -> 0;
+        };
   }
 
   /** Returns the stored values of a value key or an entry key. */
@@ -84,11 +119,16 @@ public final class IndexLayout {
 
   /** Names the columns and values of a value key in an error message. */
   public String describeValues(byte[] valueKey) {
+    return describeValues(valueKey, definition.columns());
+  }
+
+  /** Like the other {@code describeValues}, with one of {@code names} for each column. */
+  public String describeValues(byte[] valueKey, List<String> names) {
     List<Value> values = decodeValues(valueKey);
     StringJoiner text = new StringJoiner(", ", "(", ")");
     for (int position = 0; position < storedIndexes.length; position++) {
       Column column = table.getStoredColumn(storedIndexes[position]);
-      text.add(column.name() + "=" + TableLayout.describeValue(column, values.get(position)));
+      text.add(names.get(position) + "=" + TableLayout.describeValue(column, values.get(position)));
     }
     return text.toString();
   }

@@ -1,4 +1,5 @@
 package io.twofold.rowstore.format;
+import java.util.function.IntFunction;
 
 import static java.util.Objects.requireNonNull;
 
@@ -350,6 +351,22 @@ public final class TableLayout {
     return valueIndex < 0
         ? decodeKey(key).get(storedIndex)
         : RowCodec.decodeValue(row, valueIndex, defaults[valueIndex]);
+  }
+
+  /** Like {@link #decodeStoredValue} by stored index, but walks the row only once. */
+  public IntFunction<Value> viewStoredValues(byte[] key, byte[] row) {
+    EncodedValues values = new EncodedValues().wrapRow(row);
+    List<Value> keyValues = new ArrayList<>();
+    return storedIndex -> {
+      int valueIndex = storedIndex - keyColumns.size();
+      if (valueIndex >= 0) {
+        return valueIndex < values.count() ? values.decodeValue(valueIndex) : defaults[valueIndex];
+      }
+      if (keyValues.isEmpty()) {
+        keyValues.addAll(decodeKey(key));
+      }
+      return keyValues.get(storedIndex);
+    };
   }
 
   public Column getStoredColumn(int storedIndex) {

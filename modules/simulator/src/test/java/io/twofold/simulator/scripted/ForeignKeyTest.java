@@ -31,7 +31,7 @@ final class ForeignKeyTest extends ConstrainedCluster {
     commit(new Operation.RowPut(TRIPS, createKey(1), Map.of()));
     expectAbort(CHECK_FAILED, addToRow(TRIPS, id1, "car"));
     assertThat(expectAbort(CHECK_FAILED, deleteRow(CARS, id0)).message())
-        .contains("index by_car of table trips")
+        .contains("row (id=" + id0 + ") of table cars", "index by_car of table trips")
         .doesNotContain("id=" + id1);
     commit(deleteRow(CARS, id0), putCar(id0, 2));
     expectAbort(CHECK_FAILED, deleteRow(TRIPS, id1), deleteRow(CARS, id0), putTrip(2, id0));

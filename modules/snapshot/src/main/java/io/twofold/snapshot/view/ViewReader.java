@@ -245,6 +245,9 @@ final class ViewReader {
     private long resultBytes;
     private int completedCount;
 
+    /** The part of {@link #reservedBytes} that the running command keeps between its reads. */
+    private long retainedBytes;
+
     Execution(Reads reads) {
       this.reads = reads;
       this.deadlineMs = loop.nowMs() + reads.timeoutMs();
@@ -255,6 +258,16 @@ final class ViewReader {
         throw createError(ErrorCode.OVERLOADED, "other reads fill its node's buffer_budget");
       }
       reservedBytes += byteCount;
+    }
+
+    void setRetainedBytes(long byteCount) {
+      if (byteCount > retainedBytes) {
+        reserveMemory(byteCount - retainedBytes);
+      } else {
+        memory.release(retainedBytes - byteCount);
+        reservedBytes -= retainedBytes - byteCount;
+      }
+      retainedBytes = byteCount;
     }
 
     void runNextCommand() {
@@ -268,7 +281,7 @@ final class ViewReader {
       } else {
         var _ =
             CompletableFuture.completedFuture(reads.commands().get(completedCount))
-                .thenCompose(command -> runCommand(command, deadlineMs))
+                .thenCompose(command -> runCommand(command, this))
                 .thenAccept(this::addResult)
                 .whenComplete(
                     (_, failure) -> {
@@ -280,6 +293,7 @@ final class ViewReader {
     }
 
     private void addResult(byte[] result) {
+      setRetainedBytes(0);
       resultBytes += result.length;
       completedCount++;
       if (resultBytes <= reads.maxResultBytes()) {
@@ -290,20 +304,21 @@ final class ViewReader {
     }
   }
 
-  private CompletableFuture<byte[]> runCommand(Command command, long deadlineMs) {
+  private CompletableFuture<byte[]> runCommand(Command command, Execution execution) {
     ShardInDoubtResolution store = requireNonNull(inDoubtResolution);
-    return runRead(store, store.decodeRead(command.bytes()), command, deadlineMs);
+    return runRead(store, store.decodeRead(command.bytes()), command, execution);
   }
 
   private CompletableFuture<byte[]> runRead(
-      ShardInDoubtResolution store, SnapshotRead read, Command command, long deadlineMs) {
-    return evaluateRead(store, read, command, deadlineMs)
+      ShardInDoubtResolution store, SnapshotRead read, Command command, Execution execution) {
+    execution.setRetainedBytes(read.retainedBytes());
+    return evaluateRead(store, read, command, execution.deadlineMs)
         .thenCompose(
             result -> {
               SnapshotRead next = read.continuation().get();
               return next == null
                   ? CompletableFuture.completedFuture(result)
-                  : runRead(store, next, command, deadlineMs);
+                  : runRead(store, next, command, execution);
             });
   }
 

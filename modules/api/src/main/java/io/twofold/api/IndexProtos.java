@@ -76,6 +76,8 @@ final class IndexProtos {
               .setVersion(indexes.version())
               .addAllChildTables(indexes.childTables());
       for (TableIndexes.Index index : indexes.definitions()) {
+        // A client of release 0.6.0 fails on another phase.
+        boolean isRevalidating = index.phase() == TableIndexes.Phase.REVALIDATING;
         Proto.Catalog.Index.Builder definition =
             proto
                 .addDefinitionsBuilder()
@@ -83,7 +85,8 @@ final class IndexProtos {
                 .setName(index.name())
                 .addAllColumns(index.columns())
                 .setUnique(index.isUnique())
-                .setPhase(index.phase().ordinal());
+                .setPhase((isRevalidating ? TableIndexes.Phase.VALIDATING : index.phase()).ordinal())
+                .setRevalidating(isRevalidating);
         Optional.ofNullable(index.parentTable()).ifPresent(definition::setReferences);
       }
     }
@@ -100,7 +103,7 @@ final class IndexProtos {
                         index.getColumnsList(),
                         index.getUnique(),
                         index.hasReferences() ? index.getReferences() : null,
-                        TableIndexes.Phase.values()[index.getPhase()]))
+                        index.getRevalidating() ? TableIndexes.Phase.REVALIDATING : TableIndexes.Phase.values()[index.getPhase()]))
             .toList(),
         proto.getNextId(),
         proto.getVersion(),

@@ -118,8 +118,7 @@ public final class IndexChanges {
   }
 
   /** A probe compares stored values, whose encoding depends on the type and the scale. */
-  private static void requireKeyTypes(
-      TableSchema child, SchemaChange.AddIndex add, TableSchema parent) {
+  static void requireKeyTypes(TableSchema child, SchemaChange.AddIndex add, TableSchema parent) {
     List<Column> keyColumns =
         Stream.concat(parent.partitionKey().stream(), parent.clusteringKey().stream())
             .map(parent::getColumn)

@@ -31,7 +31,9 @@ public record TableIndexes(
     BUILDING,
     /** Writes probe, and the earlier rows are being checked. */
     VALIDATING,
-    VALID
+    VALID,
+    /** Like VALIDATING, but after rows of other programs, and a violation drops nothing. */
+    REVALIDATING
   }
 
   /**
@@ -50,9 +52,13 @@ public record TableIndexes(
       columns = List.copyOf(columns);
     }
 
-    /** Returns whether it has a constraint that its addition may still undo. */
+    /** Returns whether it has a constraint that the rows are not known to satisfy. */
     public boolean isPending() {
-      return (isUnique || parentTable != null) && phase != Phase.VALID;
+      return isConstraint() && phase != Phase.VALID;
+    }
+
+    boolean isConstraint() {
+      return isUnique || parentTable != null;
     }
 
     /** Returns the change that adds this index to {@code table}. */

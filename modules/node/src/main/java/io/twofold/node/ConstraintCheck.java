@@ -1,4 +1,5 @@
 package io.twofold.node;
+import io.twofold.model.ConstraintRepairs;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.Operation;
@@ -53,6 +54,10 @@ final class ConstraintCheck {
     if (parent != null && !catalog.tables().containsKey(parent)) {
       return CompletableFuture.completedFuture(Optional.of("table " + parent + " was detached"));
     }
+    if (ConstraintRepairs.isUnlinked(catalog, schema.name(), index)) {
+      return CompletableFuture.completedFuture(
+          Optional.of("the key of table " + parent + " has other types"));
+    }
     return scan.scanStores().thenApply(_ -> Optional.ofNullable(violation));
   }
 
@@ -102,6 +107,12 @@ final class ConstraintCheck {
       return CompletableFuture.allOf();
     }
     TableSchema parent = catalog.getTable(index.parentTable()).schema();
+    for (Map<String, Value> row : rows) {
+      if (!fitsKey(parent, listValues(row))) {
+        reportOrphan(row, parent);
+        return CompletableFuture.allOf();
+      }
+    }
     List<Operation> checks =
         rows.stream()
             .<Operation>map(
@@ -118,15 +129,25 @@ final class ConstraintCheck {
         .thenAccept(
             reply -> {
               if (reply.error() != null) {
-                Map<String, Value> orphan = rows.get(reply.error().operationIndex());
-                report(
-                    "%s has %s, which is no key of table %s"
-                        .formatted(
-                            describeRow(orphan),
-                            describeColumns(orphan, index.columns()),
-                            parent.name()));
+                reportOrphan(rows.get(reply.error().operationIndex()), parent);
               }
             });
+  }
+
+  /** A parent's decimal key may have fewer digits than the column that references it. */
+  private static boolean fitsKey(TableSchema parent, List<Value> values) {
+    try {
+      toKey(parent, values).forEach((name, value) -> parent.getColumn(name).convert(value));
+      return true;
+    } catch (TwofoldException _) {
+      return false;
+    }
+  }
+
+  private void reportOrphan(Map<String, Value> orphan, TableSchema parent) {
+    report(
+        "%s has %s, which is no key of table %s"
+            .formatted(describeRow(orphan), describeColumns(orphan, index.columns()), parent.name()));
   }
 
   private void reportDuplicate(Map<String, Value> first, Map<String, Value> second) {

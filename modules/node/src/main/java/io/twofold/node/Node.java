@@ -440,7 +440,7 @@ public final class Node implements AutoCloseable {
                       loop, externalDocuments, topology.getHealth().getDatabaseMonitor(), views));
       case METADATA -> {
         services.add(topology.createMetadataService());
-        services.add(new PendingBounds(topology, gateway, catalogPublisher).createService());
+        services.add(new PendingBounds(topology, gateway, catalogPublisher).createService(loop));
         services.add(PendingIndexes.createService(schemaChanger));
         services.add(catalogPublisher.createService());
         services.add(importService.createService());

@@ -1,4 +1,9 @@
 package io.twofold.node;
+import io.twofold.runtime.EventLoop;
+import java.util.function.Supplier;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.model.Catalog;
@@ -20,8 +25,9 @@ record PendingBounds(Topology topology, Gateway gateway, CatalogPublisher publis
   private static final int POLL_INTERVAL_MS = 5_000;
 
   /** Returns the service of the metadata shard's leader. */
-  LeaderService createService() {
-    return LeaderService.createPeriodic(POLL_INTERVAL_MS, this::settleAllColumns);
+  LeaderService createService(EventLoop loop) {
+    BackgroundChecks checks = new BackgroundChecks(gateway, loop);
+    return LeaderService.createPeriodic(POLL_INTERVAL_MS, () -> checks.runRound(listChecks()));
   }
 
   /** Fails with BOUND_VIOLATED if it has restored the old bounds. */
@@ -61,15 +67,17 @@ record PendingBounds(Topology topology, Gateway gateway, CatalogPublisher publis
         .thenCompose(current -> settleColumn(current, tableName, columnName));
   }
 
-  private CompletableFuture<?> settleAllColumns() {
+  private Map<?, Supplier<CompletableFuture<?>>> listChecks() {
     Catalog catalog = topology.getMetadata().catalog();
-    return CompletableFuture.allOf(
-        catalog.tables().values().stream()
-            .flatMap(
-                table ->
-                    table.checkedColumns().stream()
-                        .map(column -> settleColumn(catalog, table.schema().name(), column.name())))
-            .toArray(CompletableFuture<?>[]::new));
+    Map<List<?>, Supplier<CompletableFuture<?>>> checks = new LinkedHashMap<>();
+    for (Catalog.Table table : catalog.tables().values()) {
+      for (Column column : table.checkedColumns()) {
+        checks.put(
+            List.of(table.id(), column.name(), table.alteredVersion()),
+            () -> settleColumn(catalog, table.schema().name(), column.name()));
+      }
+    }
+    return checks;
   }
 
   private CompletableFuture<Catalog> updateIfUnchanged(

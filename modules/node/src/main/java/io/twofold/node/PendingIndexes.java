@@ -1,4 +1,5 @@
 package io.twofold.node;
+import java.util.function.Predicate;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.CollectionIndexChanges;
@@ -35,7 +36,7 @@ import java.util.function.UnaryOperator;
  * @param recorded the index as it was recorded in the store with the id {@code storeId}
  */
 record PendingIndexes(
-    SchemaChanger changer, TransactionService reads, StoreName store, int storeId, Index recorded) {
+    SchemaChanger changer, TransactionService reads, StoreName store, int storeId, Index recorded, boolean stopsAfterPhase) {
   private static final int POLL_INTERVAL_MS = 100;
   private static final int SERVICE_INTERVAL_MS = 5_000;
 
@@ -51,7 +52,9 @@ record PendingIndexes(
 
   /** Returns the service of the metadata shard's leader. */
   static LeaderService createService(SchemaChanger changer) {
-    return LeaderService.createPeriodic(SERVICE_INTERVAL_MS, () -> settleConstraints(changer));
+    ConstraintService service =
+        new ConstraintService(changer, new BackgroundChecks(changer.gateway(), changer.loop()));
+    return LeaderService.createPeriodic(SERVICE_INTERVAL_MS, service::runRound);
   }
 
   /**
@@ -70,7 +73,7 @@ record PendingIndexes(
         findNamedIndex(catalog, store, addition.name())
             .filter(found -> found.toAddition(store.name()).equals(addition))
             .orElseThrow(() -> createReplacedError(addition.name()));
-    return new PendingIndexes(changer, reads, store, store.getId(catalog), index)
+    return new PendingIndexes(changer, reads, store, store.getId(catalog), index, false)
         .settleIndex(catalog);
   }
 
@@ -78,20 +81,40 @@ record PendingIndexes(
     return pollShards(catalog, MAX_POLL_COUNT);
   }
 
-  private static CompletableFuture<?> settleConstraints(SchemaChanger changer) {
-    Catalog catalog = changer.topology().getMetadata().catalog();
-    List<CompletableFuture<?>> results = new ArrayList<>();
+  /** Takes an index to its next phase, if it is built. A deposed leader does not ask again. */
+  static CompletableFuture<?> advanceOnce(
+      SchemaChanger changer, Catalog catalog, StoreName store, Index index) {
+    return new PendingIndexes(changer, changer.gateway(), store, store.getId(catalog), index, true)
+        .pollShards(catalog, 1);
+  }
+
+  /**
+   * Checks the constraints that an attachment of {@code stores} has made pending, one at a time.
+   * Fails with BOUND_VIOLATED at the first that the data violates.
+   */
+  static CompletableFuture<Catalog> revalidateConstraints(
+      SchemaChanger changer, Catalog catalog, Predicate<StoreName> stores) {
     for (StoreName store : catalog.listStores()) {
       for (Index index : store.getIndexes(catalog).definitions()) {
-        if (index.isPending()) {
-          // The service asks again, and a leader that has been deposed does not.
-          results.add(
-              new PendingIndexes(changer, changer.gateway(), store, store.getId(catalog), index)
-                  .pollShards(catalog, 1));
+        String parent = index.parentTable();
+        if (index.phase() == Phase.REVALIDATING
+            && (parent == null || catalog.tables().containsKey(parent))
+            && (stores.test(store) || (parent != null && stores.test(StoreName.ofTable(parent))))) {
+          return new PendingIndexes(changer, changer.gateway(), store, store.getId(catalog), index, false)
+              .settleIndex(catalog)
+              .exceptionallyCompose(
+                  failure ->
+                      isUndone(failure) ? changer.fetchCatalog() : CompletableFuture.failedFuture(failure))
+              .thenCompose(current -> revalidateConstraints(changer, current, stores));
         }
       }
     }
-    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new));
+    return CompletableFuture.completedFuture(catalog);
+  }
+
+  private static boolean isUndone(Throwable failure) {
+    return failure.getCause() instanceof TwofoldException cause
+        && cause.getError().code() == ErrorCode.CHANGE_UNDONE;
   }
 
   private CompletableFuture<Catalog> pollShards(Catalog catalog, int remainingCount) {
@@ -120,7 +143,7 @@ record PendingIndexes(
       return advancePhase(catalog);
     }
     if (reply.status() == Status.ABORTED && error.code() == ErrorCode.TOO_LARGE) {
-      return dropIndex(catalog, error.message());
+      return handleViolation(catalog, error.message());
     }
     if (remainingCount == 0) {
       throw TwofoldException.unavailable(error.message());
@@ -148,7 +171,7 @@ record PendingIndexes(
         .thenCompose(
             violation ->
                 violation.isPresent()
-                    ? dropIndex(catalog, violation.get())
+                    ? handleViolation(catalog, violation.get())
                     : changePhase(catalog, Phase.VALID));
   }
 
@@ -156,7 +179,7 @@ record PendingIndexes(
     return changer
         .runningChecks()
         .joinOrStart(
-            new RunningChecks.Key(store.isTable(), store.getId(catalog), index),
+            RunningChecks.Key.of(catalog, store, index),
             () ->
                 store.isTable()
                     ? new ConstraintCheck(reads, catalog, store.name(), index).findViolation()
@@ -172,7 +195,17 @@ record PendingIndexes(
                     ? IndexChanges.changePhase(current, store.name(), recorded.name(), phase)
                     : CollectionIndexChanges.changePhase(
                         current, store.name(), recorded.name(), phase))
-        .thenCompose(this::settleIndex);
+        .thenCompose(current -> stopsAfterPhase ? CompletableFuture.completedFuture(current) : settleIndex(current));
+  }
+
+  private CompletableFuture<Catalog> handleViolation(Catalog catalog, String cause) {
+    if (getIndex(catalog).phase() != Phase.REVALIDATING) {
+      return dropIndex(catalog, cause);
+    }
+    throw TwofoldException.invalid(
+        ErrorCode.BOUND_VIOLATED,
+        "%s is in use, but violates its index %s: %s. The index checks new writes and stays pending; correct the data and attach it again, or drop the index"
+            .formatted(store, recorded.name(), cause));
   }
 
   private CompletableFuture<Catalog> dropIndex(Catalog catalog, String cause) {
@@ -186,7 +219,7 @@ record PendingIndexes(
                     : settleIndex(current));
   }
 
-  /** Applies {@code update}, unless the index or its store's id differs from {@code examined}. */
+  /** Applies {@code update}, unless the index, its store or its parent differs from {@code examined}. */
   private CompletableFuture<Catalog> updateIfUnchanged(
       Catalog examined, UnaryOperator<Catalog> update) {
     return changer
@@ -194,13 +227,15 @@ record PendingIndexes(
         .updateMetadata(
             metadata -> {
               Catalog current = metadata.catalog();
-              return findIndex(current).isPresent()
-                      && findIndex(current).equals(findIndex(examined))
-                      && store.getId(current) == store.getId(examined)
+              return findIndex(current).isPresent() && createKey(current).equals(createKey(examined))
                   ? metadata.withCatalog(update.apply(current))
                   : metadata;
             })
         .thenCompose(metadata -> changer.activateCatalog(metadata.catalog()));
+  }
+
+  private RunningChecks.Key createKey(Catalog catalog) {
+    return RunningChecks.Key.of(catalog, store, getIndex(catalog));
   }
 
   private Index getIndex(Catalog catalog) {

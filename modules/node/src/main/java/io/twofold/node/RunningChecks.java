@@ -1,4 +1,8 @@
 package io.twofold.node;
+import io.twofold.model.ConstraintRepairs;
+import io.twofold.model.StoreName;
+import io.twofold.model.Catalog;
+import java.util.List;
 
 import io.twofold.model.TableIndexes;
 import java.util.Map;
@@ -15,7 +19,15 @@ final class RunningChecks {
   private final Map<Key, CompletableFuture<Optional<String>>> resultsByKey =
       new ConcurrentHashMap<>();
 
-  record Key(boolean isTable, int storeId, TableIndexes.Index index) {}
+  record Key(boolean isTable, int storeId, TableIndexes.Index index, List<Long> parentRows) {
+    static Key of(Catalog catalog, StoreName store, TableIndexes.Index index) {
+      return new Key(
+          store.isTable(),
+          store.getId(catalog),
+          index,
+          ConstraintRepairs.identifyParentRows(catalog, index));
+    }
+  }
 
   /** Returns the result of the running check of {@code key}, or else starts {@code check}. */
   CompletableFuture<Optional<String>> joinOrStart(

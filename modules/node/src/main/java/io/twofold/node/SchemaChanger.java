@@ -1,4 +1,5 @@
 package io.twofold.node;
+import java.util.function.Predicate;
 
 import static io.twofold.node.RecordedChanges.finishChange;
 
@@ -40,6 +41,28 @@ record SchemaChanger(
   private static final long MAX_CLOCK_DISAGREEMENT_MS = 10_000;
 
   CompletableFuture<Catalog> apply(SchemaChange change, @Nullable ChangeToken token) {
+    CompletableFuture<Catalog> result = dispatchChange(change, token);
+    Predicate<StoreName> attachedStores =
+        switch (change) {
+          case SchemaChange.AttachTable _,
+              SchemaChange.AttachCollection _,
+              SchemaChange.AttachCollectionWithOptions _ ->
+              change.findStore().orElseThrow()::equals;
+          case SchemaChange.AlterAndAttachTables(List<String> names) ->
+              store -> store.isTable() && (names.isEmpty() || names.contains(store.name()));
+          case SchemaChange.AttachAllTables _ -> StoreName::isTable;
+          default -> null;
+        };
+    return attachedStores == null
+        ? result
+        : result.thenCompose(
+            recorded ->
+                finishChange(
+                    recorded,
+                    active -> PendingIndexes.revalidateConstraints(this, active, attachedStores)));
+  }
+
+  private CompletableFuture<Catalog> dispatchChange(SchemaChange change, @Nullable ChangeToken token) {
     if (change instanceof SchemaChange.AttachAllTables(boolean isManagedOnly)) {
       return new BulkAttacher(this, token).attachAllTables(isManagedOnly);
     }
@@ -114,7 +137,7 @@ record SchemaChanger(
             _ ->
                 request.applyOnce(
                     metadata ->
-                        metadata.withCatalog(
+                        ConstraintService.applyCatalog(metadata,
                             CatalogLimits.applyChange(metadata.catalog(), change, followUps))))
         .thenCompose(metadata -> finishChange(metadata.catalog(), this::activateCatalog));
   }

@@ -33,7 +33,7 @@ final class RunningChecksTest {
         new TableIndexes.Index(
             indexId, "by_plate", List.of("plate"), true, null, TableIndexes.Phase.VALIDATING);
     return checks.joinOrStart(
-        new RunningChecks.Key(true, 1, index),
+        new RunningChecks.Key(true, 1, index, List.of()),
         () -> {
           scans.add(new CompletableFuture<>());
           return scans.getLast();

@@ -64,7 +64,10 @@ public enum Feature {
   QUOTED_NAMES(7),
 
   /** A zero byte counts once toward the limit of a row's indexed values. */
-  SPARSE_INDEX_VALUES(7);
+  SPARSE_INDEX_VALUES(7),
+
+  /** An attachment makes constraints pending until the data has been checked again. */
+  CONSTRAINT_REVALIDATION(7);
 
   private final int version;
 

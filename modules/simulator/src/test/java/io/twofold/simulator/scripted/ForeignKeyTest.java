@@ -1,4 +1,7 @@
 package io.twofold.simulator.scripted;
+import java.util.TreeMap;
+import io.twofold.model.TableSchema;
+import io.twofold.model.Column;
 
 import static io.twofold.model.ErrorCode.CHECK_FAILED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -50,6 +53,26 @@ final class ForeignKeyTest extends ConstrainedCluster {
 
     expectAbort(CHECK_FAILED, deleteRow(TRIPS, id1));
     commit(deleteRow(TRIPS, id1), deleteRow(CARS, id0));
+  }
+
+  @Test
+  void orphanWithMoreDigitsThanTheKeyUndoesTheAddition() {
+    createTables();
+    for (Map.Entry<String, Integer> table : new TreeMap<>(Map.of("depots", 4, "vans", 10)).entrySet()) {
+      cluster.changeSchema(
+          new SchemaChange.CreateTable(
+              new TableSchema(
+                  table.getKey(),
+                  List.of("id"),
+                  List.of(),
+                  List.of(Column.ofDecimal("id", table.getValue(), 0)))));
+    }
+    commit(new Operation.RowPut("vans", createKey(99_999), Map.of()));
+
+    SchemaChange addition = SchemaChange.AddIndex.ofForeignKey("vans", "i", List.of("id"), "depots");
+
+    assertThatThrownBy(() -> waitFor(getService().changeSchema(addition)))
+        .hasStackTraceContaining("row (id=99999) has (id=99999), which is no key of table depots");
   }
 
   /** R163: the stored parent is outdated until its shard gets the commit. */

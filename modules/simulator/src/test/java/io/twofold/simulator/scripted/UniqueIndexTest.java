@@ -1,4 +1,6 @@
 package io.twofold.simulator.scripted;
+import io.twofold.model.ShardId;
+import io.twofold.model.Request;
 
 import static io.twofold.model.ErrorCode.ALREADY_EXISTS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -221,6 +223,28 @@ final class UniqueIndexTest extends ConstrainedCluster {
     assertThat(listIndexes()).isEmpty();
   }
 
+  /** The check of the node that got the request holds one of the database's two snapshots. */
+  @Test
+  void metadataLeaderLeavesTheLastSnapshotToApplications() {
+    createTables("row_store_servers=1");
+    String writer = beginWith(ID, putCar(id0, 1));
+    Host gateway = findFollowerGateway();
+    var _ = gateway.node().cluster().changeSchema(UNIQUE_PLATE);
+    world.runFor(500);
+    gateway.machine().pause();
+    Host leader = getLeader(ShardId.METADATA);
+    world.runFor(3_000);
+    assertThat(callGateway(leader, createCommit(writer)).isCommitted()).isTrue();
+    String snapshot = callGateway(leader, new Request.OpenSnapshot(60_000)).handle();
+
+    world.runFor(20_000);
+    assertThat(listIndexes(leader)).singleElement().matches(TableIndexes.Index::isPending);
+
+    callGateway(leader, new Request.CloseSnapshot(snapshot));
+    world.runFor(25_000);
+    assertThat(listIndexes(leader)).noneMatch(TableIndexes.Index::isPending).hasSize(1);
+  }
+
   @Test
   void valuesStayUniqueThroughASplitAndARestore() throws IOException {
     createTables();
@@ -248,7 +272,11 @@ final class UniqueIndexTest extends ConstrainedCluster {
   }
 
   private List<TableIndexes.Index> listIndexes() {
-    return waitFor(getService().getCatalog()).getTable(CARS).indexes().definitions();
+    return listIndexes(getGateway());
+  }
+
+  private List<TableIndexes.Index> listIndexes(Host host) {
+    return waitFor(host.node().cluster().getCatalog()).getTable(CARS).indexes().definitions();
   }
 
   private static Operation updatePlate(long id, String expression) {

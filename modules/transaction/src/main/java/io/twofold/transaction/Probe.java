@@ -49,11 +49,12 @@ public record Probe(int operationIndex, byte @Nullable [] routingKey, byte[] com
     }
   }
 
-  /** Like {@link ReportWriter#encodeReport}, without an ordering lock. */
-  public static byte[] encodeReport(long catalogVersion, List<Probe> probes) {
+  /** Like {@link ReportWriter#encodeReport}, for probes that are listed already. */
+  public static byte[] encodeReport(
+      long catalogVersion, List<Probe> probes, @Nullable Probe orderingLock) {
     ReportWriter writer = new ReportWriter();
     probes.forEach(writer::addProbe);
-    return writer.encodeReport(catalogVersion, null);
+    return writer.encodeReport(catalogVersion, orderingLock);
   }
 
   public static long decodeCatalogVersion(byte[] report) {

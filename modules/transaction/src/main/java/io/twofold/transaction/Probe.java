@@ -49,6 +49,11 @@ public record Probe(int operationIndex, byte @Nullable [] routingKey, byte[] com
     }
   }
 
+  /** Like the other {@code encodeReport}, without an ordering lock. */
+  public static byte[] encodeReport(long catalogVersion, List<Probe> probes) {
+    return encodeReport(catalogVersion, probes, null);
+  }
+
   /** Like {@link ReportWriter#encodeReport}, for probes that are listed already. */
   public static byte[] encodeReport(
       long catalogVersion, List<Probe> probes, @Nullable Probe orderingLock) {

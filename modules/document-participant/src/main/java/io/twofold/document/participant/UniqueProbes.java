@@ -75,7 +75,7 @@ final class UniqueProbes {
                     .toByteArray()));
       }
     }
-    return Probe.encodeReport(directory.getCatalog().version(), probes, null);
+    return Probe.encodeReport(directory.getCatalog().version(), probes);
   }
 
   /** Returns whether {@code update} claims a unique value for which no probe was listed. */

@@ -6,7 +6,7 @@
 
 **Cause.** Literals and stored numbers were checked against the range of decimals, and parameters were not. `stripTrailingZeros` then overflowed the scale, and nothing on an event loop catches.
 
-**Fix.** The gateway refuses such a parameter, and the shard checks each number that it reads, since a gateway of 0.6.0 forwards any. The row store also catches exceptions around its pure computations (writes, checks, expressions, filters and index keys), logs them and aborts the transaction. The simulator fails on such a catch.
+**Fix.** The gateway refuses such a parameter, and the shard checks each number that it reads, since a gateway of 0.6.0 forwards any. The row store also catches exceptions around its pure computations (writes, checks, expressions, filters and index keys), logs them and aborts the transaction. The gateway does the same around the binding of a request, which it refuses. The simulator fails on such a catch.
 
 **Test.** `EvaluatorTest.parameterOutOfRangeIsRefusedByTheGatewayAndTheShard`. `ExtremeValueTest` sends 30,000 operations with extreme values through a row shard.
 

@@ -178,13 +178,13 @@ record PendingIndexes(
   private CompletableFuture<Optional<String>> findViolation(Catalog catalog, Index index) {
     return changer
         .runningChecks()
-        .joinOrStart(
+        .joinOrResume(
             RunningChecks.Key.of(catalog, store, index),
+            catalog.version(),
             () ->
                 store.isTable()
-                    ? new ConstraintCheck(reads, catalog, store.name(), index).findViolation()
-                    : new DuplicateDocumentCheck(reads, catalog.getCollection(store.name()), index)
-                        .findDuplicate());
+                    ? new ConstraintCheck(reads, catalog, store.name(), index)::findViolation
+                    : new DuplicateDocumentCheck(reads, catalog.getCollection(store.name()), index)::findDuplicate);
   }
 
   private CompletableFuture<Catalog> changePhase(Catalog catalog, Phase phase) {

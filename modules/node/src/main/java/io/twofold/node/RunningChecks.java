@@ -1,4 +1,8 @@
 package io.twofold.node;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import io.twofold.model.ConstraintRepairs;
 import io.twofold.model.StoreName;
 import io.twofold.model.Catalog;
@@ -16,6 +20,16 @@ import java.util.function.Supplier;
  * check, since each further scan would slow all of them down. Thread-safe.
  */
 final class RunningChecks {
+  private static final int MAX_INTERRUPTED_COUNT = 4;
+
+  /** A scan of an index, which continues where it failed if it is run again. */
+  interface Check {
+    CompletableFuture<Optional<String>> findViolation();
+  }
+
+  /** The latest failed checks, by their key and the catalog version that they use. */
+  private final SequencedMap<List<?>, Check> interruptedChecks = new LinkedHashMap<>();
+
   private final Map<Key, CompletableFuture<Optional<String>>> resultsByKey =
       new ConcurrentHashMap<>();
 
@@ -26,6 +40,36 @@ final class RunningChecks {
           store.getId(catalog),
           index,
           ConstraintRepairs.identifyParentRows(catalog, index));
+    }
+  }
+
+  /** Like {@link #joinOrStart}, but continues a failed check under the same catalog. */
+  CompletableFuture<Optional<String>> joinOrResume(
+      Key key, long catalogVersion, Supplier<Check> factory) {
+    List<?> resumeKey = List.of(key, catalogVersion);
+    return joinOrStart(
+        key,
+        () -> {
+          Check check = Objects.requireNonNullElseGet(takeInterrupted(resumeKey), factory);
+          return check
+              .findViolation()
+              .whenComplete(
+                  (_, failure) -> {
+                    if (failure != null) {
+                      addInterrupted(resumeKey, check);
+                    }
+                  });
+        });
+  }
+
+  private synchronized @Nullable Check takeInterrupted(List<?> resumeKey) {
+    return interruptedChecks.remove(resumeKey);
+  }
+
+  private synchronized void addInterrupted(List<?> resumeKey, Check check) {
+    interruptedChecks.put(resumeKey, check);
+    if (interruptedChecks.size() > MAX_INTERRUPTED_COUNT) {
+      interruptedChecks.pollFirstEntry();
     }
   }
 

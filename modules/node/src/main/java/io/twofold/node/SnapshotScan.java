@@ -41,7 +41,6 @@ public final class SnapshotScan {
   private final Function<Request.SnapshotRequest, CompletableFuture<Reply>> submitter;
   private final Queue<StoreName> remainingStores;
   private final PageHandler handler;
-  private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
   private int pageSize;
   private @Nullable String snapshot;
   private @Nullable String cursor;
@@ -96,16 +95,20 @@ public final class SnapshotScan {
             });
   }
 
-  /** Completes once the snapshot is closed. Fails with the handler's failure, or with RETRY. */
+  /**
+   * Completes once the snapshot is closed. Fails with the handler's failure, or with RETRY; another
+   * call then continues at the page that failed.
+   */
   public CompletableFuture<?> scanStores() {
-    runNextStep();
+    CompletableFuture<Boolean> completion = new CompletableFuture<>();
+    runNextStep(completion);
     return completion
         .handle((_, _) -> closeSnapshot())
         .thenCompose(closed -> closed)
         .thenCompose(_ -> completion);
   }
 
-  private void runNextStep() {
+  private void runNextStep(CompletableFuture<Boolean> completion) {
     if (remainingStores.isEmpty() || isStopped) {
       completion.complete(true);
       return;
@@ -115,7 +118,7 @@ public final class SnapshotScan {
             .whenComplete(
                 (_, failure) -> {
                   if (failure == null) {
-                    runNextStep();
+                    runNextStep(completion);
                   } else {
                     completion.completeExceptionally(failure);
                   }

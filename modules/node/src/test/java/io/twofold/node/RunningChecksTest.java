@@ -28,12 +28,33 @@ final class RunningChecksTest {
     assertThat(otherResult).isNotDone();
   }
 
-  private CompletableFuture<Optional<String>> checkIndex(int indexId) {
+  @Test
+  void failedCheckIsContinuedUnderTheSameCatalog() {
+    List<Long> startedVersions = new ArrayList<>();
+    for (long version : List.of(5L, 5L, 6L)) {
+      var _ =
+          checks.joinOrResume(
+              createKey(1),
+              version,
+              () -> {
+                startedVersions.add(version);
+                return () -> CompletableFuture.failedFuture(new IllegalStateException("lost"));
+              });
+    }
+
+    assertThat(startedVersions).containsExactly(5L, 6L);
+  }
+
+  private static RunningChecks.Key createKey(int indexId) {
     TableIndexes.Index index =
         new TableIndexes.Index(
             indexId, "by_plate", List.of("plate"), true, null, TableIndexes.Phase.VALIDATING);
+    return new RunningChecks.Key(true, 1, index, List.of());
+  }
+
+  private CompletableFuture<Optional<String>> checkIndex(int indexId) {
     return checks.joinOrStart(
-        new RunningChecks.Key(true, 1, index, List.of()),
+        createKey(indexId),
         () -> {
           scans.add(new CompletableFuture<>());
           return scans.getLast();

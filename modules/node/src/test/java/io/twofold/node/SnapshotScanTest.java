@@ -24,6 +24,7 @@ final class SnapshotScanTest {
   private static final int ROW_COUNT = 5_000;
 
   private final List<Map<String, Value>> scannedRows = new ArrayList<>();
+  private int maxRowCount;
 
   @Test
   void pageThatTimesOutIsRepeatedWithFewerRows() {
@@ -36,8 +37,24 @@ final class SnapshotScanTest {
     assertThat(scanIndex(0)).isCompletedExceptionally();
   }
 
+  @Test
+  void failedScanContinuesAtItsCursor() {
+    SnapshotScan scan = createScan();
+    assertThat(scan.scanStores()).isCompletedExceptionally();
+
+    maxRowCount = ROW_COUNT;
+
+    assertThat(scan.scanStores()).isCompleted();
+    assertThat(scannedRows).isEqualTo(createRows(0, ROW_COUNT));
+  }
+
+  private CompletableFuture<?> scanIndex(int rowCount) {
+    maxRowCount = rowCount;
+    return createScan().scanStores();
+  }
+
   /** The first page always succeeds, so that the repetition must keep its cursor. */
-  private CompletableFuture<?> scanIndex(int maxRowCount) {
+  private SnapshotScan createScan() {
     return new SnapshotScan(
             request -> CompletableFuture.completedFuture(createReply(request, maxRowCount)),
             List.of(StoreName.ofTable("cars")),
@@ -46,8 +63,7 @@ final class SnapshotScanTest {
                 CompletableFuture.completedFuture(scannedRows.addAll(((Result.Rows) page).rows())))
         .useIndex(
             new TableIndexes.Index(
-                0, "by_plate", List.of("plate"), true, null, TableIndexes.Phase.VALIDATING))
-        .scanStores();
+                0, "by_plate", List.of("plate"), true, null, TableIndexes.Phase.VALIDATING));
   }
 
   private static Reply createReply(Request.SnapshotRequest request, int maxRowCount) {

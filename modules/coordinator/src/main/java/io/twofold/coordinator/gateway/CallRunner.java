@@ -123,6 +123,15 @@ final class CallRunner {
     } catch (TwofoldException e) {
       idChecker.onUnbound(call, e);
       return;
+    } catch (RuntimeException e) {
+      // Binding has changed nothing, and may run on a loop (R27).
+      timerLoop.reportDefect(e);
+      idChecker.onUnbound(
+          call,
+          TwofoldException.invalid(
+              ErrorCode.MALFORMED,
+              "the request's values cannot be processed: " + e.getClass().getSimpleName()));
+      return;
     }
     boolean isUnloggedId =
         request.kind() == RequestView.Kind.TRANSACT

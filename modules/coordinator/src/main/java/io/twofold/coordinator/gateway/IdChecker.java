@@ -66,8 +66,6 @@ record IdChecker(
       renewLease(call, () -> responder.refuse(call, cause.getStatus(), error));
     } else if (!call.isCatalogFetched) {
       refresher.restartWithNewestCatalog(call);
-    } else if (request instanceof Request.OneShot oneShot && oneShot.id() != null) {
-      answerUnboundResend(call, oneShot, error);
     } else {
       refuseUnboundCall(call, error);
     }
@@ -85,47 +83,6 @@ record IdChecker(
     }
   }
 
-  /** Answers a request that was valid before an upgrade or a restore with its stored outcome. */
-  private void answerUnboundResend(
-      ClientCall call, Request.OneShot request, TransactionError error) {
-    ClientCall resend = bindResend(call, request, error);
-    if (resend == null || resend.id == null) {
-      refuseUnboundCall(call, error);
-      return;
-    }
-    Consumer<CoordinatorReply> onOutcome =
-        reply -> {
-          switch (reply.status()) {
-            // The outcome is final, so the coordinator repeats it and runs nothing.
-            case COMMITTED, ABORTED -> timerLoop.execute(() -> router.deliver(resend));
-            default -> timerLoop.execute(() -> refuseUnboundCall(call, error));
-          }
-        };
-    deliverLookup(call, new CoordinatorRequest.GetOutcome(resend.id), onOutcome);
-  }
-
-  /** Returns a call that answers {@code call}, or null if no release or schema accepted that. */
-  private @Nullable ClientCall bindResend(
-      ClientCall call, Request.OneShot request, TransactionError error) {
-    try {
-      ClientCall resend =
-          ClientCall.of(
-              RequestWire.encode(ExtendedYears.convertRequest(request, call.catalog)),
-              reply -> {
-                if (reply.status() == Status.ID_CONFLICT) {
-                  timerLoop.execute(() -> refuseUnboundCall(call, error));
-                } else {
-                  call.complete(reply);
-                }
-              });
-      CoordinatorRequest bound = binder.bindForComparison(resend.openRequest(), call.catalog, call);
-      resend.continueCall(call, bound);
-      return resend;
-    } catch (TwofoldException _) {
-      return null;
-    }
-  }
-
   private void refuseUnboundCall(ClientCall call, TransactionError error) {
     checkId(
         call,
@@ -136,7 +93,44 @@ record IdChecker(
                 ErrorCode.ID_CONFLICT,
                 conflict.message()
                     + ", or for this one under earlier schemas: "
-                    + error.message()));
+                    + error.message()),
+        reply -> {
+          if (reply.status() == Status.ID_CONFLICT) {
+            timerLoop.execute(() -> compareWithOutcome(call, reply));
+          } else {
+            responder.complete(call, reply);
+          }
+        });
+  }
+
+  /**
+   * Answers a request that was valid before an upgrade or a restore, and any other with {@code
+   * conflict}. The id's outcome is final, so the coordinator repeats it and runs nothing.
+   */
+  private void compareWithOutcome(ClientCall call, Reply conflict) {
+    ClientCall resend = bindResend(call, conflict);
+    if (resend == null || resend.id == null) {
+      responder.complete(call, conflict);
+    } else {
+      router.deliver(resend);
+    }
+  }
+
+  /** Returns a call that answers {@code call}, or null if no release or schema accepted that. */
+  private @Nullable ClientCall bindResend(ClientCall call, Reply conflict) {
+    try {
+      if (!(call.decodeRequest() instanceof Request.OneShot request)) {
+        return null;
+      }
+      ClientCall resend =
+          ClientCall.of(
+              RequestWire.encode(ExtendedYears.convertRequest(request, call.catalog)),
+              reply -> call.complete(reply.status() == Status.ID_CONFLICT ? conflict : reply));
+      resend.continueCall(call, binder.bindForComparison(resend.openRequest(), call.catalog, call));
+      return resend;
+    } catch (TwofoldException _) {
+      return null;
+    }
   }
 
   /** Replies with what the id's outcome means for the request, unless there is no outcome. */
@@ -145,6 +139,15 @@ record IdChecker(
       CoordinatorRequest check,
       Runnable onUndecided,
       UnaryOperator<TransactionError> conflictDescriber) {
+    checkId(call, check, onUndecided, conflictDescriber, reply -> responder.complete(call, reply));
+  }
+
+  private void checkId(
+      ClientCall call,
+      CoordinatorRequest check,
+      Runnable onUndecided,
+      UnaryOperator<TransactionError> conflictDescriber,
+      Consumer<Reply> onDecided) {
     if (check.id() == null && check.attempt() == null) {
       onUndecided.run();
       return;
@@ -161,8 +164,7 @@ record IdChecker(
             return;
           }
           TransactionError error = reply.error();
-          responder.complete(
-              call,
+          onDecided.accept(
               new Reply(
                   check.id(),
                   reply.status(),

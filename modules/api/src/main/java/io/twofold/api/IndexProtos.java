@@ -85,7 +85,8 @@ final class IndexProtos {
                 .setName(index.name())
                 .addAllColumns(index.columns())
                 .setUnique(index.isUnique())
-                .setPhase((isRevalidating ? TableIndexes.Phase.VALIDATING : index.phase()).ordinal())
+                .setPhase(
+                    (isRevalidating ? TableIndexes.Phase.VALIDATING : index.phase()).ordinal())
                 .setRevalidating(isRevalidating);
         Optional.ofNullable(index.parentTable()).ifPresent(definition::setReferences);
       }
@@ -103,7 +104,9 @@ final class IndexProtos {
                         index.getColumnsList(),
                         index.getUnique(),
                         index.hasReferences() ? index.getReferences() : null,
-                        index.getRevalidating() ? TableIndexes.Phase.REVALIDATING : TableIndexes.Phase.values()[index.getPhase()]))
+                        index.getRevalidating()
+                            ? TableIndexes.Phase.REVALIDATING
+                            : TableIndexes.Phase.values()[index.getPhase()]))
             .toList(),
         proto.getNextId(),
         proto.getVersion(),

@@ -1,5 +1,4 @@
 package io.twofold.coordinator;
-import io.twofold.runtime.ByteWriter;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
@@ -9,6 +8,7 @@ import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteBudget;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.transaction.Command;
 import io.twofold.transaction.Probe;
 import java.util.ArrayList;
@@ -198,7 +198,8 @@ final class ProbeRound {
           Probe probe = listed.probe();
           int index = probe.operationIndex() < 0 ? EARLIER_STEP_INDEX : probe.operationIndex();
           for (ShardId shard : listed.locateShards(shardMap)) {
-            CommandList list = listsByShardCode.computeIfAbsent(shard.code(), _ -> new CommandList());
+            CommandList list =
+                listsByShardCode.computeIfAbsent(shard.code(), _ -> new CommandList());
             new Command(index, probe.command()).encode(list.commands);
             list.count++;
           }

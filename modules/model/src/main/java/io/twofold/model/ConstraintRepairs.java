@@ -52,7 +52,8 @@ public final class ConstraintRepairs {
       for (String child : table.indexes().childTables()) {
         if (!mayHaveDetachedChild && !tables.containsKey(child)) {
           tables.computeIfPresent(
-              name, (key, parent) -> parent.withIndexes(parent.indexes().withChildTable(child, false)));
+              name,
+              (key, parent) -> parent.withIndexes(parent.indexes().withChildTable(child, false)));
         }
       }
       Predicate<Index> isUnlinked = index -> isUnlinked(catalog, name, index);
@@ -69,7 +70,9 @@ public final class ConstraintRepairs {
     return tables.equals(catalog.tables()) ? catalog : catalog.withTables(newVersion, tables);
   }
 
-  /** Returns whether an enforced foreign key of {@code table} has a parent that does not list it. */
+  /**
+   * Returns whether an enforced foreign key of {@code table} has a parent that does not list it.
+   */
   public static boolean isUnlinked(Catalog catalog, String table, Index index) {
     Catalog.Table parent = catalog.tables().get(index.parentTable());
     return parent != null
@@ -101,13 +104,15 @@ public final class ConstraintRepairs {
                           isRenewed(old.indexes(), index)
                               || (old.indexes().definitions().contains(index)
                                   && after.tables().containsKey(index.parentTable())
-                                  && !identifyParentRows(before, index).equals(identifyParentRows(after, index)))));
+                                  && !identifyParentRows(before, index)
+                                      .equals(identifyParentRows(after, index)))));
         });
     Catalog marked = after.withTables(after.version(), tables);
     for (Catalog.DocumentCollection collection : after.collections().values()) {
       Catalog.DocumentCollection old = before.collections().get(collection.name());
       TableIndexes indexes =
-          markConstraints(collection.indexes(), index -> old != null && isRenewed(old.indexes(), index));
+          markConstraints(
+              collection.indexes(), index -> old != null && isRenewed(old.indexes(), index));
       if (!indexes.equals(collection.indexes())) {
         marked = marked.withCollection(after.version(), collection.withIndexes(indexes));
       }

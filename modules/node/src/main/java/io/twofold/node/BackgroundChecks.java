@@ -1,5 +1,4 @@
 package io.twofold.node;
-import java.util.Objects;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Reply;
@@ -8,16 +7,16 @@ import io.twofold.model.TransactionService;
 import io.twofold.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Paces the scans by which the metadata shard's leader finishes changes. The node that got a change
- * may still be scanning too, and an external database has few snapshots. So these run one at a time,
- * and only while they leave a snapshot for applications. One round runs at a time.
+ * may still be scanning too, and an external database has few snapshots. So these run one at a
+ * time, and only while they leave a snapshot for applications. One round runs at a time.
  */
 final class BackgroundChecks {
   private static final Logger LOG = LoggerFactory.getLogger(BackgroundChecks.class);
@@ -63,7 +62,8 @@ final class BackgroundChecks {
               if (isAdmitted) {
                 return check.get().thenAccept(_ -> {});
               }
-              setSchedule(key, new Schedule(loop.readClockMs() + DEFERRAL_MS, schedule.forcedTimeMs));
+              setSchedule(
+                  key, new Schedule(loop.readClockMs() + DEFERRAL_MS, schedule.forcedTimeMs));
               return CompletableFuture.allOf();
             })
         .exceptionally(

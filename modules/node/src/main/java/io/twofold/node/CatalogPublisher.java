@@ -53,7 +53,9 @@ public record CatalogPublisher(
   CompletableFuture<?> publishAttachment(int collectionId) {
     return topology
         .updateMetadata(
-            metadata -> ConstraintService.applyCatalog(metadata, addAttachment(metadata.catalog(), collectionId)))
+            metadata ->
+                ConstraintService.applyCatalog(
+                    metadata, addAttachment(metadata.catalog(), collectionId)))
         .thenCompose(
             metadata ->
                 CompletableFuture.allOf(

@@ -1,7 +1,7 @@
 package io.twofold.node;
-import io.twofold.model.ConstraintRepairs;
 
 import io.twofold.model.Catalog;
+import io.twofold.model.ConstraintRepairs;
 import io.twofold.model.Operation;
 import io.twofold.model.Result;
 import io.twofold.model.StoreName;
@@ -147,7 +147,8 @@ final class ConstraintCheck {
   private void reportOrphan(Map<String, Value> orphan, TableSchema parent) {
     report(
         "%s has %s, which is no key of table %s"
-            .formatted(describeRow(orphan), describeColumns(orphan, index.columns()), parent.name()));
+            .formatted(
+                describeRow(orphan), describeColumns(orphan, index.columns()), parent.name()));
   }
 
   private void reportDuplicate(Map<String, Value> first, Map<String, Value> second) {

@@ -1,9 +1,4 @@
 package io.twofold.node;
-import io.twofold.runtime.EventLoop;
-import java.util.function.Supplier;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 
 import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.model.Catalog;
@@ -11,9 +6,14 @@ import io.twofold.model.Column;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Value;
 import io.twofold.replication.LeaderService;
+import io.twofold.runtime.EventLoop;
 import io.twofold.topology.Topology;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**

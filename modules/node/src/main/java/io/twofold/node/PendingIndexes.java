@@ -1,5 +1,4 @@
 package io.twofold.node;
-import java.util.function.Predicate;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.CollectionIndexChanges;
@@ -20,11 +19,11 @@ import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.node.imports.IndexSettler;
 import io.twofold.replication.LeaderService;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -36,7 +35,12 @@ import java.util.function.UnaryOperator;
  * @param recorded the index as it was recorded in the store with the id {@code storeId}
  */
 record PendingIndexes(
-    SchemaChanger changer, TransactionService reads, StoreName store, int storeId, Index recorded, boolean stopsAfterPhase) {
+    SchemaChanger changer,
+    TransactionService reads,
+    StoreName store,
+    int storeId,
+    Index recorded,
+    boolean stopsAfterPhase) {
   private static final int POLL_INTERVAL_MS = 100;
   private static final int SERVICE_INTERVAL_MS = 5_000;
 
@@ -100,11 +104,14 @@ record PendingIndexes(
         if (index.phase() == Phase.REVALIDATING
             && (parent == null || catalog.tables().containsKey(parent))
             && (stores.test(store) || (parent != null && stores.test(StoreName.ofTable(parent))))) {
-          return new PendingIndexes(changer, changer.gateway(), store, store.getId(catalog), index, false)
+          return new PendingIndexes(
+                  changer, changer.gateway(), store, store.getId(catalog), index, false)
               .settleIndex(catalog)
               .exceptionallyCompose(
                   failure ->
-                      isUndone(failure) ? changer.fetchCatalog() : CompletableFuture.failedFuture(failure))
+                      isUndone(failure)
+                          ? changer.fetchCatalog()
+                          : CompletableFuture.failedFuture(failure))
               .thenCompose(current -> revalidateConstraints(changer, current, stores));
         }
       }
@@ -184,7 +191,8 @@ record PendingIndexes(
             () ->
                 store.isTable()
                     ? new ConstraintCheck(reads, catalog, store.name(), index)::findViolation
-                    : new DuplicateDocumentCheck(reads, catalog.getCollection(store.name()), index)::findDuplicate);
+                    : new DuplicateDocumentCheck(reads, catalog.getCollection(store.name()), index)
+                        ::findDuplicate);
   }
 
   private CompletableFuture<Catalog> changePhase(Catalog catalog, Phase phase) {
@@ -195,7 +203,11 @@ record PendingIndexes(
                     ? IndexChanges.changePhase(current, store.name(), recorded.name(), phase)
                     : CollectionIndexChanges.changePhase(
                         current, store.name(), recorded.name(), phase))
-        .thenCompose(current -> stopsAfterPhase ? CompletableFuture.completedFuture(current) : settleIndex(current));
+        .thenCompose(
+            current ->
+                stopsAfterPhase
+                    ? CompletableFuture.completedFuture(current)
+                    : settleIndex(current));
   }
 
   private CompletableFuture<Catalog> handleViolation(Catalog catalog, String cause) {
@@ -219,7 +231,10 @@ record PendingIndexes(
                     : settleIndex(current));
   }
 
-  /** Applies {@code update}, unless the index, its store or its parent differs from {@code examined}. */
+  /**
+   * Applies {@code update}, unless the index, its store or its parent differs from {@code
+   * examined}.
+   */
   private CompletableFuture<Catalog> updateIfUnchanged(
       Catalog examined, UnaryOperator<Catalog> update) {
     return changer
@@ -227,7 +242,8 @@ record PendingIndexes(
         .updateMetadata(
             metadata -> {
               Catalog current = metadata.catalog();
-              return findIndex(current).isPresent() && createKey(current).equals(createKey(examined))
+              return findIndex(current).isPresent()
+                      && createKey(current).equals(createKey(examined))
                   ? metadata.withCatalog(update.apply(current))
                   : metadata;
             })

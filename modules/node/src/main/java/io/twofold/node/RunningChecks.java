@@ -1,19 +1,19 @@
 package io.twofold.node;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+
+import io.twofold.model.Catalog;
 import io.twofold.model.ConstraintRepairs;
 import io.twofold.model.StoreName;
-import io.twofold.model.Catalog;
-import java.util.List;
-
 import io.twofold.model.TableIndexes;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The checks of pending constraints that run on one node. A resent addition joins the running

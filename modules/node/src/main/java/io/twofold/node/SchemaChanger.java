@@ -1,5 +1,4 @@
 package io.twofold.node;
-import java.util.function.Predicate;
 
 import static io.twofold.node.RecordedChanges.finishChange;
 
@@ -25,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +62,8 @@ record SchemaChanger(
                     active -> PendingIndexes.revalidateConstraints(this, active, attachedStores)));
   }
 
-  private CompletableFuture<Catalog> dispatchChange(SchemaChange change, @Nullable ChangeToken token) {
+  private CompletableFuture<Catalog> dispatchChange(
+      SchemaChange change, @Nullable ChangeToken token) {
     if (change instanceof SchemaChange.AttachAllTables(boolean isManagedOnly)) {
       return new BulkAttacher(this, token).attachAllTables(isManagedOnly);
     }
@@ -137,7 +138,8 @@ record SchemaChanger(
             _ ->
                 request.applyOnce(
                     metadata ->
-                        ConstraintService.applyCatalog(metadata,
+                        ConstraintService.applyCatalog(
+                            metadata,
                             CatalogLimits.applyChange(metadata.catalog(), change, followUps))))
         .thenCompose(metadata -> finishChange(metadata.catalog(), this::activateCatalog));
   }

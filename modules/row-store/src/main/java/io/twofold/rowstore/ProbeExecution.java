@@ -1,8 +1,6 @@
 package io.twofold.rowstore;
-import java.util.ArrayList;
-import java.util.List;
-import io.twofold.model.Catalog;
 
+import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ReplicatedStore;
@@ -15,7 +13,9 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.transaction.ScanPage;
 import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.LockMode;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -135,7 +135,8 @@ record ProbeExecution(RowParticipant participant, RowLoader loader) {
 
   /** Returns the index's own names if its parent has since been detached. */
   private List<String> listParentKeyNames(IndexLayout index) {
-    Catalog.Table parent = participant.getCatalog().tables().get(index.getDefinition().parentTable());
+    Catalog.Table parent =
+        participant.getCatalog().tables().get(index.getDefinition().parentTable());
     List<String> names = new ArrayList<>();
     if (parent != null) {
       names.addAll(parent.schema().partitionKey());

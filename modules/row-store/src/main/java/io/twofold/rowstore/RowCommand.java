@@ -106,7 +106,9 @@ final class RowCommand {
 
     /** Returns how many rows to read. One more than a page tells whether that is the last. */
     int getExaminedRowCount() {
-      return filter == null ? maxRowCount + 1 : filter.limitRowCount(Math.max(maxRowCount + 1, RowFilter.EXAMINED_ROW_COUNT));
+      return filter == null
+          ? maxRowCount + 1
+          : filter.limitRowCount(Math.max(maxRowCount + 1, RowFilter.EXAMINED_ROW_COUNT));
     }
 
     /**
@@ -165,7 +167,10 @@ final class RowCommand {
 
     /** Returns the scan that lists the entries whose rows this index scan examines. */
     Scan toEntryScan() {
-      int entryCount = filter == null ? maxRowCount : filter.limitRowCount(Math.max(maxRowCount, RowFilter.EXAMINED_ENTRY_COUNT));
+      int entryCount =
+          filter == null
+              ? maxRowCount
+              : filter.limitRowCount(Math.max(maxRowCount, RowFilter.EXAMINED_ENTRY_COUNT));
       return new Scan(key, fromKey, toKey, entryCount, maxBytes, columnCount, reverse, null);
     }
 

@@ -1,5 +1,4 @@
 package io.twofold.rowstore;
-import java.util.function.IntFunction;
 
 import io.twofold.api.wire.ColumnsView;
 import io.twofold.api.wire.FieldView;
@@ -15,6 +14,7 @@ import io.twofold.runtime.ByteWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

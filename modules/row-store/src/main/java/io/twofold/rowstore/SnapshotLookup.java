@@ -28,11 +28,12 @@ final class SnapshotLookup {
 
   private SnapshotRead readEntries() {
     return new SnapshotRead(
-        scan.toEntryScan().toQuery(),
-        (entries, resumeKey) -> {
-          page = new IndexPage(layout, scan, new ScanPage(entries, resumeKey));
-          return encodeIfComplete();
-        }).withContinuation(this::readNextRow);
+            scan.toEntryScan().toQuery(),
+            (entries, resumeKey) -> {
+              page = new IndexPage(layout, scan, new ScanPage(entries, resumeKey));
+              return encodeIfComplete();
+            })
+        .withContinuation(this::readNextRow);
   }
 
   private @Nullable SnapshotRead readNextRow() {
@@ -40,7 +41,9 @@ final class SnapshotLookup {
     byte[] rowKey = rows.findNextRowKey();
     return rowKey == null
         ? null
-        : SnapshotRead.ofKey(rowKey, this::addRow).withContinuation(this::readNextRow).withRetainedBytes(rows.getEntryBytes() + rows.getRowBytes());
+        : SnapshotRead.ofKey(rowKey, this::addRow)
+            .withContinuation(this::readNextRow)
+            .withRetainedBytes(rows.getEntryBytes() + rows.getRowBytes());
   }
 
   private byte[] addRow(byte @Nullable [] row) {

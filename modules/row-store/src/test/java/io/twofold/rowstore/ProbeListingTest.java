@@ -1,5 +1,4 @@
 package io.twofold.rowstore;
-import io.twofold.transaction.ParticipantResponse;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import io.twofold.model.Value;
 import io.twofold.rowstore.RowShardFixture.Transaction;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.Settings;
+import io.twofold.transaction.ParticipantResponse;
 import io.twofold.transaction.Probe;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +36,8 @@ class ProbeListingTest {
       shard.catalog =
           shard.catalog.apply(
               new SchemaChange.AdoptIndex(
-                  SchemaChange.AddIndex.ofForeignKey("orders", "i" + index, List.of("id"), "users")));
+                  SchemaChange.AddIndex.ofForeignKey(
+                      "orders", "i" + index, List.of("id"), "users")));
     }
     shard.world.runFor(1_000);
     deletion =
@@ -45,7 +46,9 @@ class ProbeListingTest {
             .execute(
                 IntStream.range(0, ROW_COUNT)
                     .mapToObj(
-                        id -> new Operation.RowDelete("users", Map.of("id", Value.of(id + "x".repeat(1_000)))))
+                        id ->
+                            new Operation.RowDelete(
+                                "users", Map.of("id", Value.of(id + "x".repeat(1_000)))))
                     .toArray(Operation.RowOperation[]::new));
   }
 

@@ -1,10 +1,10 @@
 package io.twofold.transaction;
-import java.util.function.Consumer;
 
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  * @param retainedBytes the memory that the command keeps from its earlier reads during this one
  */
 public record SnapshotRead(
-    ShardView.Query query, Evaluator evaluator, Supplier<@Nullable SnapshotRead> continuation, long retainedBytes) {
+    ShardView.Query query,
+    Evaluator evaluator,
+    Supplier<@Nullable SnapshotRead> continuation,
+    long retainedBytes) {
   public SnapshotRead(ShardView.Query query, Evaluator evaluator) {
     this(query, evaluator, () -> null, 0);
   }

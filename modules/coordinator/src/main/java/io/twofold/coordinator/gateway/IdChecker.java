@@ -91,9 +91,7 @@ record IdChecker(
         conflict ->
             new TransactionError(
                 ErrorCode.ID_CONFLICT,
-                conflict.message()
-                    + ", or for this one under earlier schemas: "
-                    + error.message()),
+                conflict.message() + ", or for this one under earlier schemas: " + error.message()),
         reply -> {
           if (reply.status() == Status.ID_CONFLICT) {
             timerLoop.execute(() -> compareWithOutcome(call, reply));

@@ -47,18 +47,19 @@ final class SnapshotLookup {
 
   private SnapshotRead readEntries() {
     return new SnapshotRead(
-        new ShardView.Query(
-            scan.key().bytes(),
-            scan.toKey().bytes(),
-            false,
-            scan.getExaminedCount() + 1,
-            scan.maxBytes()),
-        (entries, nextKey) -> {
-          entries.forEach(entry -> unreadEntries.add(new ByteKey(entry.key())));
-          entryBytes = new ScanPage(entries, nextKey).estimateHeapBytes();
-          resumeKey = nextKey;
-          return encodeIfComplete();
-        }).withContinuation(this::readNextDocument);
+            new ShardView.Query(
+                scan.key().bytes(),
+                scan.toKey().bytes(),
+                false,
+                scan.getExaminedCount() + 1,
+                scan.maxBytes()),
+            (entries, nextKey) -> {
+              entries.forEach(entry -> unreadEntries.add(new ByteKey(entry.key())));
+              entryBytes = new ScanPage(entries, nextKey).estimateHeapBytes();
+              resumeKey = nextKey;
+              return encodeIfComplete();
+            })
+        .withContinuation(this::readNextDocument);
   }
 
   private @Nullable SnapshotRead readNextDocument() {
@@ -69,7 +70,8 @@ final class SnapshotLookup {
     return SnapshotRead.ofKey(
             DocumentFormat.toRecordKey(DocumentFormat.BODY_KEYSPACE, key),
             text -> addDocument(key, text))
-        .withContinuation(this::readNextDocument).withRetainedBytes(entryBytes + pageBytes);
+        .withContinuation(this::readNextDocument)
+        .withRetainedBytes(entryBytes + pageBytes);
   }
 
   private byte[] addDocument(ByteKey key, byte @Nullable [] text) {

@@ -1,17 +1,17 @@
 package io.twofold.rowstore.format;
-import java.util.stream.IntStream;
-import io.twofold.runtime.Feature;
-import io.twofold.model.ColumnType;
 
 import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
 import io.twofold.model.Limits;
 import io.twofold.model.TableIndexes;
 import io.twofold.model.Value;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Feature;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** How a secondary index maps the rows of one version of its table to keys. */

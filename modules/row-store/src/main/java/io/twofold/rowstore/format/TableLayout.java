@@ -1,5 +1,4 @@
 package io.twofold.rowstore.format;
-import java.util.function.IntFunction;
 
 import static java.util.Objects.requireNonNull;
 
@@ -25,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

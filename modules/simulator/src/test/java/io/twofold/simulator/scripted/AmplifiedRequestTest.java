@@ -60,8 +60,10 @@ final class AmplifiedRequestTest extends ScriptedCluster {
   @Test
   void documentLookupInASnapshotIsChargedWhileItReadsDocuments() {
     cluster.changeSchema(new SchemaChange.CreateCollection(TABLE));
-    cluster.changeSchema(new SchemaChange.AddCollectionIndex(TABLE, "by_text", List.of("/text"), false));
-    commitAll(id -> new Operation.DocumentPut(TABLE, "k" + id, "{\"text\": \"" + createText(id) + "\"}"));
+    cluster.changeSchema(
+        new SchemaChange.AddCollectionIndex(TABLE, "by_text", List.of("/text"), false));
+    commitAll(
+        id -> new Operation.DocumentPut(TABLE, "k" + id, "{\"text\": \"" + createText(id) + "\"}"));
     Operation.DocumentFilter filter = new Operation.DocumentFilter("/text", false, null, null);
 
     assertSnapshotReadIsCharged(
@@ -83,7 +85,8 @@ final class AmplifiedRequestTest extends ScriptedCluster {
     Operation.RowScan scan = SCAN.withFilter(new Operation.RowFilter(zeros, zeros, zeros));
 
     Result.Rows page = (Result.Rows) commit(scan).results().getFirst();
-    Result.Rows nextPage = (Result.Rows) commit(scan.withCursor(page.cursor())).results().getFirst();
+    Result.Rows nextPage =
+        (Result.Rows) commit(scan.withCursor(page.cursor())).results().getFirst();
 
     assertThat(page.rows().size()).isLessThan(2 * ROW_COUNT);
     assertThat(page.rows().size() + nextPage.rows().size()).isEqualTo(2 * ROW_COUNT);

@@ -1,20 +1,20 @@
 package io.twofold.simulator.scripted;
-import java.util.TreeMap;
-import io.twofold.model.TableSchema;
-import io.twofold.model.Column;
 
 import static io.twofold.model.ErrorCode.CHECK_FAILED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twofold.model.Column;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
+import io.twofold.model.TableSchema;
 import io.twofold.simulation.Interceptor;
 import io.twofold.transaction.ParticipantRequest;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,7 +58,8 @@ final class ForeignKeyTest extends ConstrainedCluster {
   @Test
   void orphanWithMoreDigitsThanTheKeyUndoesTheAddition() {
     createTables();
-    for (Map.Entry<String, Integer> table : new TreeMap<>(Map.of("depots", 4, "vans", 10)).entrySet()) {
+    for (Map.Entry<String, Integer> table :
+        new TreeMap<>(Map.of("depots", 4, "vans", 10)).entrySet()) {
       cluster.changeSchema(
           new SchemaChange.CreateTable(
               new TableSchema(
@@ -69,7 +70,8 @@ final class ForeignKeyTest extends ConstrainedCluster {
     }
     commit(new Operation.RowPut("vans", createKey(99_999), Map.of()));
 
-    SchemaChange addition = SchemaChange.AddIndex.ofForeignKey("vans", "i", List.of("id"), "depots");
+    SchemaChange addition =
+        SchemaChange.AddIndex.ofForeignKey("vans", "i", List.of("id"), "depots");
 
     assertThatThrownBy(() -> waitFor(getService().changeSchema(addition)))
         .hasStackTraceContaining("row (id=99999) has (id=99999), which is no key of table depots");

@@ -24,7 +24,8 @@ final class SparseIndexValueTest extends ScriptedCluster {
     List<Column> columns =
         List.of(Column.of("id", ColumnType.INT64), Column.of("flags", ColumnType.BYTES));
     cluster.changeSchema(
-        new SchemaChange.CreateTable(new TableSchema("devices", List.of("id"), List.of(), columns)));
+        new SchemaChange.CreateTable(
+            new TableSchema("devices", List.of("id"), List.of(), columns)));
     commit(createPut(1, MAX_BYTES));
     cluster.changeSchema(new SchemaChange.AddIndex("devices", "by_flags", List.of("flags")));
 

@@ -1,6 +1,4 @@
 package io.twofold.simulator.scripted;
-import io.twofold.model.ShardId;
-import io.twofold.model.Request;
 
 import static io.twofold.model.ErrorCode.ALREADY_EXISTS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,8 +10,10 @@ import io.twofold.model.ChangeToken;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
+import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TableIndexes;
 import io.twofold.model.TransactionError;

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.client.Operations;
 import io.twofold.client.TwofoldClient;
+import io.twofold.model.ClusterStatus.NodeStatus;
 import io.twofold.model.Status;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLHandshakeException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -58,6 +61,44 @@ class AuthorityRotationTest {
     }
     // Nodes load their files within about a second.
     Thread.sleep(1_500);
+  }
+
+  @Test
+  void nodeThatMissesTheSwitchIsNamedAndThenDisconnected() throws Exception {
+    try (SecuredCluster cluster = new SecuredCluster(directory, HOSTS.toArray(String[]::new))) {
+      cluster.issue("authority", "add").assertSuccess();
+      cluster.startNodes();
+      String forgottenHost = HOSTS.getLast();
+      List<String> otherHosts = HOSTS.subList(0, HOSTS.size() - 1);
+      Supplier<Stream<NodeStatus>> nodes =
+          () -> cluster.getStatus(HOSTS.getFirst()).nodes().stream();
+
+      cluster.issue("authority", "switch").assertSuccess();
+      for (String host : otherHosts) {
+        cluster.copyCredentials(host);
+      }
+      SecuredCluster.waitUntil(
+          () ->
+              nodes
+                  .get()
+                  .filter(node -> node.warnings().toString().contains("old authority"))
+                  .map(NodeStatus::name)
+                  .toList()
+                  .equals(List.of(forgottenHost)));
+
+      cluster.issue("authority", "retire").assertSuccess();
+      for (String host : otherHosts) {
+        cluster.copyCredentials(host);
+      }
+      SecuredCluster.waitUntil(
+          () ->
+              nodes
+                  .get()
+                  .filter(NodeStatus::reachable)
+                  .map(NodeStatus::name)
+                  .toList()
+                  .equals(otherHosts));
+    }
   }
 
   @Test

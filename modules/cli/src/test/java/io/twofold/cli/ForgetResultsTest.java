@@ -3,10 +3,18 @@ package io.twofold.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.client.Operations;
+import io.twofold.coordinator.CoordinatorReply;
+import io.twofold.coordinator.CoordinatorRequest;
+import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
+import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardMap;
 import io.twofold.model.Status;
 import java.nio.file.Path;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -50,6 +58,35 @@ class ForgetResultsTest {
         .isEqualTo(200);
 
     assertResendHasNoResults("http");
+  }
+
+  @Test
+  void errorOfAnAbortIsDeletedOnBothShardsOfASplit(@TempDir Path directory) throws Exception {
+    String secret = "jane.doe@example.invalid";
+    String id = "event@" + System.currentTimeMillis();
+    try (EmbeddedCluster split = ImportFixtures.startCluster(directory)) {
+      String connection = "--connect=" + split.getGrpcAddress();
+      ImportFixtures.changeSchema(split, new SchemaChange.CreateCollection("profiles"));
+      split.submit(id, Operations.appendToDocument("profiles", secret, "/a", "1")).join();
+      CommandRun.run("shard", "split", "coordinator-0", "--wait", connection).assertSuccess();
+      ShardMap shardMap = split.getService().getStatus().join().createShardMap();
+      Gateway gateway = (Gateway) split.listProcesses().getFirst().node().transactions();
+      Supplier<Stream<CoordinatorReply>> copies =
+          () ->
+              shardMap.listShards(Role.COORDINATOR).stream()
+                  .map(
+                      shard ->
+                          gateway
+                              .deliver(shardMap, shard, new CoordinatorRequest.GetOutcome(id))
+                              .join());
+      assertThat(copies.get()).hasSize(2).allMatch(reply -> reply.toString().contains(secret));
+
+      CommandRun.run("transaction", "forget-results", id, connection).assertSuccess();
+
+      assertThat(copies.get())
+          .allMatch(reply -> reply.status() == Status.ABORTED)
+          .noneMatch(reply -> reply.toString().contains(secret));
+    }
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.twofold.configuration.ConfigFile;
 import io.twofold.configuration.credentials.CredentialDirectory;
 import io.twofold.configuration.credentials.NodeSecurity;
 import io.twofold.configuration.credentials.SecretFiles;
+import io.twofold.model.ClusterStatus;
 import io.twofold.runtime.process.Ports;
 import io.twofold.topology.ClusterConfig;
 import java.io.IOException;
@@ -99,6 +100,10 @@ final class SecuredCluster implements AutoCloseable {
     }
   }
 
+  ClusterStatus getStatus(String host) {
+    return nodesByHost.get(host).node().cluster().getStatus().join();
+  }
+
   static void waitUntil(Callable<Boolean> condition) throws Exception {
     while (!condition.call()) {
       Thread.sleep(50);
@@ -109,12 +114,16 @@ final class SecuredCluster implements AutoCloseable {
     return ConfigFile.getDataDirectory(getConfigFile(), host);
   }
 
+  String getGrpcAddress(String host) {
+    return host + ":" + (basePort + 1);
+  }
+
   Path getCaFile() {
     return credentials.getCaFile();
   }
 
   TwofoldClient connect(String tokenName) throws IOException {
-    return TwofoldClient.builder(hosts.stream().map(host -> host + ":" + (basePort + 1)).toList())
+    return TwofoldClient.builder(hosts.stream().map(this::getGrpcAddress).toList())
         .caFile(getCaFile())
         .token(readToken(tokenName))
         .connect();
@@ -125,12 +134,15 @@ final class SecuredCluster implements AutoCloseable {
   }
 
   /** Sends a GET if {@code body} is null, and a POST otherwise. */
-  HttpResponse<String> sendHttp(String host, String token, String path, String body)
-      throws Exception {
+  HttpResponse<String> sendHttp(
+      String host, String token, String path, String body, String... headers) throws Exception {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create("https://" + host + ":" + (basePort + 2) + path));
     if (token != null) {
       request.header("Authorization", "Bearer " + token);
+    }
+    if (headers.length > 0) {
+      request.headers(headers);
     }
     if (body != null) {
       request.POST(HttpRequest.BodyPublishers.ofString(body));

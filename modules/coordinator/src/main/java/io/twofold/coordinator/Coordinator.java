@@ -67,6 +67,10 @@ public final class Coordinator {
       CoordinatorReply.ofError(
           Status.INVALID, ErrorCode.MALFORMED, "handle is not one that begin returned");
 
+  static final CoordinatorReply FOREIGN_HANDLE =
+      CoordinatorReply.ofError(
+          Status.INVALID, ErrorCode.PERMISSION_DENIED, "another token began this transaction");
+
   public static final int TICK_MS = 25;
 
   static final int MAX_UNRESERVED_RESULT_BYTES = 1 << 10;
@@ -319,7 +323,7 @@ public final class Coordinator {
       replyExpired(key, call::reply);
     } else if (outcome != null && outcome.losesResultsTo(call.getRequest())) {
       decisionLog.logOutcome(
-          key, outcome.withoutResults(), () -> call.reply(CoordinatorReply.COMMITTED));
+          key, outcome.withoutValues(), () -> call.reply(CoordinatorReply.COMMITTED));
     } else if (outcome != null && !outcome.isReplacedBy(call.getRequest())) {
       repeatOutcome(call, createReply(outcome, call.getRequest()));
     } else {
@@ -449,6 +453,10 @@ public final class Coordinator {
     if (attempt != null
         && attempt.transaction instanceof InteractiveTransaction owner
         && Objects.equals(check.id(), owner.id)) {
+      if (!owner.isUsableBy(check.ownerId())) {
+        call.reply(FOREIGN_HANDLE);
+        return;
+      }
       owner.renewLease();
       if (owner.id == null) {
         running = owner;
@@ -539,7 +547,12 @@ public final class Coordinator {
         && read.id == null
         && step.id() == null
         && step.action() == CoordinatorRequest.Action.ROLLBACK) {
-      read.rollBack(call);
+      // A one-shot read has no owner, so only an administrator may end it.
+      if (step.ownerId() == OwnerIds.NONE) {
+        read.rollBack(call);
+      } else {
+        call.reply(FOREIGN_HANDLE);
+      }
     } else if (attempt.term() > store.term()) {
       // The handle is a successor's, or else from the cluster before a restore or an import.
       confirmTerm(

@@ -191,13 +191,15 @@ public sealed interface CoordinatorRequest extends Message {
    *
    * @param attempt null for a one-shot request, which then conflicts with every logged request
    * @param stepNumber that of an {@link Action#EXECUTE} step, or 0
+   * @param ownerId as in a {@link Step}, but 0 before cluster version 7
    */
   record CheckId(
       @Nullable String id,
       @Nullable AttemptId attempt,
       int stepNumber,
       int timeoutMs,
-      @Nullable CommitStep commitStep)
+      @Nullable CommitStep commitStep,
+      long ownerId)
       implements CoordinatorRequest {
     private static final byte[] UNMATCHED_FINGERPRINT = {1};
 
@@ -208,16 +210,19 @@ public sealed interface CoordinatorRequest extends Message {
 
     @Override
     public CheckId withTimeoutMs(int newTimeoutMs) {
-      return new CheckId(id, attempt, stepNumber, newTimeoutMs, commitStep);
+      return new CheckId(id, attempt, stepNumber, newTimeoutMs, commitStep, ownerId);
     }
 
     @Override
     public void encode(ByteWriter writer) {
-      writeHeader(writer, 5, id)
+      writeHeader(writer, ownerId == OwnerIds.NONE ? 5 : 11, id)
           .writeOptional(attempt, AttemptId::encode)
           .writeVarint(stepNumber)
           .writeVarint(timeoutMs)
           .writeOptional(commitStep, CommitStep::encode);
+      if (ownerId != OwnerIds.NONE) {
+        writer.writeLong(ownerId);
+      }
     }
   }
 
@@ -250,7 +255,9 @@ public sealed interface CoordinatorRequest extends Message {
     }
   }
 
-  /** Deletes the stored results of the id's commit, and gets its outcome or UNDECIDED. */
+  /**
+   * Deletes the stored results or the error's message of the id, and gets its outcome or UNDECIDED.
+   */
   record ForgetResults(String id) implements CoordinatorRequest {
     @Override
     public void encode(ByteWriter writer) {
@@ -296,13 +303,14 @@ public sealed interface CoordinatorRequest extends Message {
               reader.readLong());
       case 3 -> new Resolve(reader.readString());
       case 4 -> new GetOutcome(reader.readString());
-      case 5 ->
+      case 5, 11 ->
           new CheckId(
               readId(reader),
               reader.readOptional(AttemptId::decode),
               reader.readVarintAsInt(),
               reader.readVarintAsInt(),
-              reader.readOptional(CommitStep::decode));
+              reader.readOptional(CommitStep::decode),
+              type == 5 ? OwnerIds.NONE : reader.readLong());
       case 6 -> new RequireCatalogVersion(reader.readVarint());
       case 7 ->
           new ImportOutcome(

@@ -109,9 +109,8 @@ final class InteractiveTransaction extends Transaction {
   /** Handles an EXECUTE, COMMIT, ROLLBACK or ABANDON request with this transaction's handle. */
   void onCall(Call call) {
     CoordinatorRequest.Step request = (CoordinatorRequest.Step) call.getRequest();
-    if (request.ownerId() != 0 && request.ownerId() != ownerId) {
-      call.replyWithError(
-          Status.INVALID, ErrorCode.PERMISSION_DENIED, "another token began this transaction");
+    if (!isUsableBy(request.ownerId())) {
+      call.reply(Coordinator.FOREIGN_HANDLE);
       return;
     }
     renewLease();
@@ -135,6 +134,10 @@ final class InteractiveTransaction extends Transaction {
           ErrorCode.MALFORMED,
           "step is " + request.number() + ", expected " + (lastStep + 1));
     }
+  }
+
+  boolean isUsableBy(long callerId) {
+    return OwnerIds.mayUseHandle(callerId, ownerId);
   }
 
   /** Returns whether the request names a step of this attempt that is running or has run. */

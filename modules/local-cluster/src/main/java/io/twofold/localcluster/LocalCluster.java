@@ -401,8 +401,10 @@ public final class LocalCluster implements NodeProcesses {
     }
   }
 
-  /** A removed node still sees the shards serve, and waits for {@link LocalMembership}. */
-  // A removed node sees the shards serve too, and waits for LocalMembership.
+  /**
+   * A full cluster is unhealthy, but must start so that its data can be deleted. A removed node
+   * sees the shards serve too, and waits for {@link LocalMembership}.
+   */
   private static boolean isServing(HttpClient http, NodeConfig node) {
     return hasResponse(http, node, "/health", body -> body.contains("\"serving\":true"))
         && hasResponse(http, node, "/ready", body -> !body.contains("\"removed\":true"));

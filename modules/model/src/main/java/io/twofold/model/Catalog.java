@@ -76,7 +76,7 @@ public record Catalog(
           id, newSchema, droppedIndexes, alteredVersion, attachedVersion, checkedColumns, indexes);
     }
 
-    Table withIndexes(TableIndexes newIndexes) {
+    public Table withIndexes(TableIndexes newIndexes) {
       return new Table(
           id, schema, droppedIndexes, alteredVersion, attachedVersion, checkedColumns, newIndexes);
     }

@@ -51,6 +51,9 @@ public enum Feature {
   /** MongoDB collections whose ids are all of the type long. */
   LONG_KEYS(7),
 
+  /** Every token below admin owns its transactions, and the check of a refused step names it. */
+  HANDLE_OWNERS(7),
+
   /** An operator lowers a watermark of ids that wrong clocks have put into the future. */
   UNUSED_ID_TIMES(7),
 

@@ -222,7 +222,7 @@ class HttpProtocolTest {
   void onlyReadTokensBeginPreemptibleTransactions() throws IOException {
     cluster.authenticator =
         token ->
-            new Caller("token", "READ".equals(token) ? Permission.READ : Permission.WRITE, null);
+            new Caller("token", "READ".equals(token) ? Permission.READ : Permission.WRITE, null, 2);
     String begin =
         "POST /v1/transactions/begin HTTP/1.1\r\nAuthorization: %s\r\nContent-Length: 2\r\n\r\n{}";
 

@@ -14,12 +14,17 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 
-/** Writes the batches of a single file as ordinary transactions. */
-public record TransactionBatchWriter(TransactionService transactions) implements BatchWriter {
+/**
+ * Writes the batches of a single file as ordinary transactions.
+ *
+ * @param idPrefix what a token with a scope needs its ids to start with, or empty
+ */
+public record TransactionBatchWriter(TransactionService transactions, String idPrefix)
+    implements BatchWriter {
   static final int TIMEOUT_MS = 60_000;
   private static final String ID_PREFIX = "import/";
   private static final Pattern BATCH_ID =
-      Pattern.compile(ID_PREFIX + ImportRecord.BATCH_NAME + "#[0-9]+");
+      Pattern.compile("\\S*" + ID_PREFIX + ImportRecord.BATCH_NAME + "#[0-9]+");
 
   static boolean isBatchId(String id) {
     return BATCH_ID.matcher(id).matches();
@@ -63,11 +68,12 @@ public record TransactionBatchWriter(TransactionService transactions) implements
 
   /** Returns a new id for a transaction that never commits. Its time lets an abort expire. */
   String createDryRunId() {
-    return "%sdry-run/%s@%013d".formatted(ID_PREFIX, UUID.randomUUID(), System.currentTimeMillis());
+    return "%s%s@%013d"
+        .formatted(idPrefix + ID_PREFIX, UUID.randomUUID(), System.currentTimeMillis());
   }
 
   private String formatId(String batchName, int abortCount) {
-    return ID_PREFIX + batchName + "#" + abortCount;
+    return idPrefix + ID_PREFIX + batchName + "#" + abortCount;
   }
 
   private static void requireCommit(Reply reply) {

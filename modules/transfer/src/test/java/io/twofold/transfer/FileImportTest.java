@@ -37,7 +37,7 @@ class FileImportTest {
               new Reply(null, status, List.of(), null, isWrite, false, null, null));
         };
 
-    assertThat(FileImport.writeRecords(file, target, "", new TransactionBatchWriter(resending)))
+    assertThat(FileImport.writeRecords(file, target, "", new TransactionBatchWriter(resending, "")))
         .isEqualTo(new FileImport.Counts(1, 0));
   }
 }

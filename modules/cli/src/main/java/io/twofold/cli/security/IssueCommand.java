@@ -15,6 +15,7 @@ import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +92,13 @@ public final class IssueCommand {
               split = ",",
               paramLabel = "COLLECTION",
               description = "Limit the token to these collections, and those of --tables.")
-          @Nullable List<String> collections)
+          @Nullable List<String> collections,
+      @Option(
+              names = "--id-prefix",
+              paramLabel = "PREFIX",
+              description =
+                  "With --tables or --collections: limit its transaction ids to these prefixes. Default: the name and a slash.")
+          @Nullable List<String> givenIdPrefixes)
       throws IOException {
     List<StoreName> stores = new ArrayList<>();
     Stream.ofNullable(tables).flatMap(List::stream).map(StoreName::ofTable).forEach(stores::add);
@@ -102,7 +109,15 @@ public final class IssueCommand {
     if (stores.isEmpty() && (tables != null || collections != null)) {
       throw new CommandException("--tables and --collections name no store");
     }
-    Path file = CredentialDirectory.locateBeside(config.getFile()).issueToken(name, right, stores);
+    List<String> idPrefixes =
+        Objects.requireNonNullElse(
+            givenIdPrefixes, stores.isEmpty() ? List.of() : List.of(name + "/"));
+    Path file =
+        CredentialDirectory.locateBeside(config.getFile())
+            .issueToken(name, right, stores, idPrefixes);
+    if (!idPrefixes.isEmpty()) {
+      report("The token's transaction ids must start with " + String.join(" or ", idPrefixes));
+    }
     report("Wrote " + file + ". Copy token-hashes to every node; they load it without a restart.");
   }
 

@@ -72,6 +72,12 @@ public final class ImportCommand implements Callable<Integer> {
   private String runId = "";
 
   @Option(
+      names = "--id-prefix",
+      paramLabel = "PREFIX",
+      description = "For a single file and a token with a scope: a prefix of that token's ids.")
+  private String idPrefix = "";
+
+  @Option(
       names = "--abort",
       description = "End the unfinished import of an export, and empty its tables and collections.")
   private boolean aborts;
@@ -151,7 +157,7 @@ public final class ImportCommand implements Callable<Integer> {
     SequenceImport sequences = new SequenceImport(catalog);
     FileImport.validateRecords(file, target, sequences);
     String options = format.describe(path, replaces, runId);
-    TransactionBatchWriter writer = new TransactionBatchWriter(client);
+    TransactionBatchWriter writer = new TransactionBatchWriter(client, idPrefix);
     new FileDryRun(client, writer, file).checkRecords(target, options);
     sequences.advanceSequences(client);
     return FileImport.writeRecords(file, target, options, writer);

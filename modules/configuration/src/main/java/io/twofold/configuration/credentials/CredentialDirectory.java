@@ -7,7 +7,6 @@ import io.twofold.model.Catalog;
 import io.twofold.model.StoreName;
 import io.twofold.runtime.process.Waiting;
 import io.twofold.runtime.system.NodeCertificate;
-import io.twofold.server.access.Caller;
 import io.twofold.server.access.Permission;
 import io.twofold.server.access.TokenAuthenticator;
 import io.twofold.topology.ClusterConfig;
@@ -22,10 +21,9 @@ import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Pattern;
 
 /**
@@ -41,6 +39,9 @@ import java.util.regex.Pattern;
  */
 public record CredentialDirectory(Path directory) {
   private static final Pattern TOKEN_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
+  private static final Pattern ID_PREFIX = Pattern.compile("[!-~]{1,65}");
+  private static final List<String> RESERVED_ID_PREFIXES =
+      List.of("import/", "twofold-import/", "twofold-expiry/");
   private static final int TOKEN_BYTES = 32;
   private static final Duration LOCK_TIMEOUT = Duration.ofMinutes(1);
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -84,7 +85,7 @@ public record CredentialDirectory(Path directory) {
       issueNodeCertificate(node.name(), List.of(node.host()));
     }
     for (Permission right : Permission.values()) {
-      issueToken(TokenRecord.formatRight(right), right, List.of());
+      issueToken(TokenRecord.formatRight(right), right, List.of(), List.of());
     }
   }
 
@@ -115,8 +116,14 @@ public record CredentialDirectory(Path directory) {
         SecretFiles.read(getCaKeyFile()));
   }
 
-  /** Creates a token, for all stores if {@code stores} is empty, and returns its file. */
-  public Path issueToken(String name, Permission right, List<StoreName> stores) throws IOException {
+  /**
+   * Creates a token, for all stores if {@code stores} is empty, and returns its file.
+   *
+   * @param idPrefixes those of the token's transaction ids; empty exactly if {@code stores} is
+   */
+  public Path issueToken(
+      String name, Permission right, List<StoreName> stores, List<String> idPrefixes)
+      throws IOException {
     if (!TOKEN_NAME.matcher(name).matches()) {
       throw new CommandException(
           "a token's name must match " + TOKEN_NAME + ", got '" + name + "'");
@@ -127,6 +134,10 @@ public record CredentialDirectory(Path directory) {
     }
     stores.forEach(
         store -> Catalog.requireValidName(store.name(), store.isTable() ? "table" : "collection"));
+    if (stores.isEmpty() != idPrefixes.isEmpty()) {
+      throw new CommandException("--id-prefix needs --tables or --collections");
+    }
+    idPrefixes.forEach(CredentialDirectory::requireValidIdPrefix);
     Path lockFile =
         SecretFiles.requirePresent(getTokenHashFile()).resolveSibling("token-hashes.lock");
     // A file lock excludes only other processes.
@@ -138,7 +149,21 @@ public record CredentialDirectory(Path directory) {
               "another command has locked %s for %d s"
                   .formatted(lockFile, LOCK_TIMEOUT.toSeconds()));
         }
-        return writeToken(name, right, stores);
+        return writeToken(name, right, stores, idPrefixes);
+      }
+    }
+  }
+
+  private static void requireValidIdPrefix(String prefix) {
+    if (!ID_PREFIX.matcher(prefix).matches()) {
+      throw new CommandException(
+          "an id prefix must be 1 to 65 ASCII characters without spaces, got '" + prefix + "'");
+    }
+    for (String reserved : RESERVED_ID_PREFIXES) {
+      if (reserved.startsWith(prefix) || prefix.startsWith(reserved)) {
+        throw new CommandException(
+            "the id prefix %s overlaps %s, which Twofold uses; give another --id-prefix"
+                .formatted(prefix, reserved));
       }
     }
   }
@@ -151,7 +176,8 @@ public record CredentialDirectory(Path directory) {
     }
   }
 
-  private Path writeToken(String name, Permission right, List<StoreName> stores)
+  private Path writeToken(
+      String name, Permission right, List<StoreName> stores, List<String> idPrefixes)
       throws IOException {
     Path file = getTokenFile(name);
     if (Files.exists(file)) {
@@ -162,7 +188,8 @@ public record CredentialDirectory(Path directory) {
     RANDOM.nextBytes(secret);
     String token = Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
     String line =
-        new TokenRecord(right, TokenAuthenticator.hashToken(token), name, stores).formatLine();
+        new TokenRecord(right, TokenAuthenticator.hashToken(token), name, stores, idPrefixes)
+            .formatLine();
     SecretFiles.write(file, token + "\n", SecretFiles.OWNER_ONLY);
     SecretFiles.write(
         getTokenHashFile(), (hashes + "\n" + line).strip() + "\n", SecretFiles.OWNER_ONLY);
@@ -175,19 +202,19 @@ public record CredentialDirectory(Path directory) {
     return new NodeCertificate(caFile, nodeFile, new NodeFileValidator(nodeFile, nodeName));
   }
 
-  Map<String, Caller> readCallersByTokenHash() throws IOException {
-    Map<String, Caller> callersByTokenHash = new HashMap<>();
+  List<TokenRecord> readTokens() throws IOException {
+    List<TokenRecord> tokens = new ArrayList<>();
     List<String> lines = Files.readAllLines(SecretFiles.requirePrivate(getTokenHashFile()));
     for (int index = 0; index < lines.size(); index++) {
       TokenRecord token = TokenRecord.parseLine(lines.get(index)).orElse(null);
       if (token != null) {
-        callersByTokenHash.put(token.hash(), token.toCaller());
+        tokens.add(token);
       } else if (!lines.get(index).isBlank()) {
         throw new CommandException(
-            "line %d of %s is not 'RIGHT SHA256 NAME', with any 'table:NAME' and 'collection:NAME' unless the right is admin"
+            "line %d of %s is not 'RIGHT SHA256 NAME', with any 'table:NAME' and 'collection:NAME' and then any 'ids:PREFIX', unless the right is admin"
                 .formatted(index + 1, getTokenHashFile()));
       }
     }
-    return callersByTokenHash;
+    return tokens;
   }
 }

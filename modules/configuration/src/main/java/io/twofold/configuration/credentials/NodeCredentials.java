@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.configuration.CommandException;
 import io.twofold.runtime.system.NodeCertificate;
 import io.twofold.server.access.Authenticator;
+import io.twofold.server.access.Caller;
 import io.twofold.server.access.TokenAuthenticator;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,7 +13,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +33,7 @@ public final class NodeCredentials implements AutoCloseable {
   private final NodeCertificate certificate;
   private final TokenAuthenticator authenticator;
   private final List<WatchedFile> files;
+  private volatile List<String> namesWithoutIdPrefix = List.of();
   private final ScheduledExecutorService poller =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("credentials").daemon().factory());
@@ -45,7 +49,7 @@ public final class NodeCredentials implements AutoCloseable {
 
   NodeCredentials(CredentialDirectory directory, String nodeName) throws IOException {
     certificate = directory.loadNodeCertificate(nodeName);
-    authenticator = new TokenAuthenticator(directory.readCallersByTokenHash());
+    authenticator = new TokenAuthenticator(readCallersByTokenHash(directory));
     Path nodeFile = directory.getNodeFile(nodeName);
     files =
         List.of(
@@ -56,7 +60,17 @@ public final class NodeCredentials implements AutoCloseable {
             new WatchedFile(
                 directory.getTokenHashFile(),
                 () -> SecretFiles.read(directory.getTokenHashFile()),
-                () -> authenticator.replaceTokens(directory.readCallersByTokenHash())));
+                () -> authenticator.replaceTokens(readCallersByTokenHash(directory))));
+  }
+
+  private Map<String, Caller> readCallersByTokenHash(CredentialDirectory directory)
+      throws IOException {
+    List<TokenRecord> tokens = directory.readTokens();
+    namesWithoutIdPrefix =
+        tokens.stream().filter(TokenRecord::lacksIdPrefixes).map(TokenRecord::name).toList();
+    Map<String, Caller> callers = new HashMap<>();
+    tokens.forEach(token -> callers.put(token.hash(), token.toCaller(tokens)));
+    return callers;
   }
 
   NodeCertificate getCertificate() {
@@ -99,6 +113,15 @@ public final class NodeCredentials implements AutoCloseable {
       warnings.add(
           "its certificate is valid only until %s; renew it with `twofold issue certificate`"
               .formatted(certificate.getExpiryTime()));
+    }
+    if (!certificate.isFromNewestAuthority()) {
+      warnings.add(
+          "its certificate is from the old authority; it needs its file of `twofold issue authority switch` before the step retire");
+    }
+    if (!namesWithoutIdPrefix.isEmpty()) {
+      warnings.add(
+          "the tokens %s have a scope but can decide any id; append ' ids:PREFIX' to their lines of token-hashes"
+              .formatted(namesWithoutIdPrefix));
     }
     return warnings;
   }

@@ -4,26 +4,32 @@ import static java.util.stream.Collectors.joining;
 
 import io.twofold.model.StoreName;
 import io.twofold.server.access.Caller;
+import io.twofold.server.access.IdPrefixes;
 import io.twofold.server.access.Permission;
 import io.twofold.server.access.Scope;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A line of {@code token-hashes}: {@code RIGHT SHA256 NAME}, then {@code table:NAME} or {@code
- * collection:NAME} for each store of its scope, if it has one.
+ * collection:NAME} for each store of its scope, if it has one, and then {@code ids:PREFIX} for each
+ * prefix of that scope's transaction ids.
  */
-record TokenRecord(Permission right, String hash, String name, List<StoreName> stores) {
+record TokenRecord(
+    Permission right, String hash, String name, List<StoreName> stores, List<String> idPrefixes) {
   private static final Pattern LINE =
-      Pattern.compile("(read|write|admin) ([0-9a-f]{64}) (\\S+)((?: (?:table|collection):\\S+)*+)");
+      Pattern.compile(
+          "(read|write|admin) ([0-9a-f]{64}) (\\S+)((?: (?:table|collection):\\S+)*+)((?: ids:\\S+)*+)");
   private static final Pattern STORE = Pattern.compile(" (table|collection):(\\S+)");
 
-  /** Is empty for a malformed line, and for an administrator with a scope. */
+  /**
+   * Is empty for a malformed line, for an administrator with a scope, and for prefixes without one.
+   */
   static Optional<TokenRecord> parseLine(String line) {
     Matcher matcher = LINE.matcher(line);
     if (!matcher.matches()) {
@@ -36,9 +42,11 @@ record TokenRecord(Permission right, String hash, String name, List<StoreName> s
             .results()
             .map(store -> new StoreName(store.group(1).equals("table"), store.group(2)))
             .toList();
-    return right == Permission.ADMIN && !stores.isEmpty()
+    List<String> idPrefixes = Stream.of(matcher.group(5).split(" ids:", -1)).skip(1).toList();
+    return (stores.isEmpty() ? !idPrefixes.isEmpty() : right == Permission.ADMIN)
         ? Optional.empty()
-        : Optional.of(new TokenRecord(right, matcher.group(2), matcher.group(3), stores));
+        : Optional.of(
+            new TokenRecord(right, matcher.group(2), matcher.group(3), stores, idPrefixes));
   }
 
   static String formatRight(Permission right) {
@@ -49,12 +57,30 @@ record TokenRecord(Permission right, String hash, String name, List<StoreName> s
     return String.join(" ", formatRight(right), hash, name)
         + stores.stream()
             .map(store -> (store.isTable() ? " table:" : " collection:") + store.name())
-            .collect(joining());
+            .collect(joining())
+        + idPrefixes.stream().map(prefix -> " ids:" + prefix).collect(joining());
   }
 
-  Caller toCaller() {
-    long ownerId = HexFormat.fromHexDigitsToLong(hash, 0, 16) | 1;
-    return new Caller(
-        name, right, stores.isEmpty() ? null : new Scope(ownerId, Set.copyOf(stores)));
+  /** Returns whether the token has a scope and can decide the ids of other tokens. */
+  boolean lacksIdPrefixes() {
+    return right == Permission.WRITE && !stores.isEmpty() && idPrefixes.isEmpty();
+  }
+
+  Caller toCaller(List<TokenRecord> allTokens) {
+    Set<StoreName> scope = Set.copyOf(stores);
+    List<String> reservedPrefixes =
+        allTokens.stream()
+            .filter(
+                other ->
+                    idPrefixes.isEmpty()
+                        && other.right == Permission.WRITE
+                        && !scope.equals(Set.copyOf(other.stores)))
+            .flatMap(other -> other.idPrefixes.stream())
+            .toList();
+    return Caller.ofToken(
+        name,
+        right,
+        scope.isEmpty() ? null : new Scope(scope, new IdPrefixes(idPrefixes, reservedPrefixes)),
+        hash);
   }
 }

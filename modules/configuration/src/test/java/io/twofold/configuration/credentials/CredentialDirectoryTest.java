@@ -21,7 +21,8 @@ class CredentialDirectoryTest {
     List<Callable<Path>> tasks =
         IntStream.range(0, 16)
             .<Callable<Path>>mapToObj(
-                index -> () -> directory.issueToken("t" + index, Permission.WRITE, List.of()))
+                index ->
+                    () -> directory.issueToken("t" + index, Permission.WRITE, List.of(), List.of()))
             .toList();
 
     try (ExecutorService executor = Executors.newFixedThreadPool(tasks.size())) {
@@ -30,6 +31,6 @@ class CredentialDirectoryTest {
       }
     }
 
-    assertThat(directory.readCallersByTokenHash()).hasSameSizeAs(tasks);
+    assertThat(directory.readTokens()).hasSameSizeAs(tasks);
   }
 }

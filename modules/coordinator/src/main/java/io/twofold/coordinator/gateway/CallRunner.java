@@ -120,6 +120,7 @@ final class CallRunner {
           binder.bind(
               request, call.catalog, call, partBytes -> reserveExpansion(call, isStep, partBytes));
       ImportLockCheck.requireUnreservedId(bound, call);
+      call.authorizeBinding(request, call.catalog);
     } catch (TwofoldException e) {
       idChecker.onUnbound(call, e);
       return;
@@ -148,7 +149,7 @@ final class CallRunner {
       // The import or detachment may have ended since this node's catalog.
       refresher.restartWithNewestCatalog(call);
     } else if (importRefusal != null && isUnloggedId) {
-      CoordinatorRequest check = RequestBinder.createIdCheck(request, call);
+      CoordinatorRequest check = binder.createIdCheck(request, call);
       idChecker.checkId(
           call,
           check,
@@ -162,7 +163,7 @@ final class CallRunner {
       timerLoop.execute(() -> refresher.restartWithNextCatalog(call, waitedMs));
     } else if (isUnloggedId) {
       // A read-only transaction logs nothing, but must not contradict its id's outcome (R15).
-      CoordinatorRequest check = RequestBinder.createIdCheck(request, call);
+      CoordinatorRequest check = binder.createIdCheck(request, call);
       idChecker.checkId(call, check, () -> deliverCheckedRead(call), UnaryOperator.identity());
     } else if (request.id().isPresent() && bound.attempt() == null) {
       TextView id = request.id();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.api.wire.RequestView;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
+import io.twofold.coordinator.OwnerIds;
 import io.twofold.coordinator.trace.StageTrace;
 import io.twofold.coordinator.trace.Tracer;
 import io.twofold.model.Catalog;
@@ -36,6 +37,7 @@ public abstract class ClientCall extends RoutedCall {
   private boolean isBatched;
   private boolean isPreemptible;
   private long ownerId;
+  private boolean isLimitedToOwnHandles;
   private int queuedMs;
   private boolean isAnswered;
   private Tracer.@Nullable RequestSpan span;
@@ -99,6 +101,7 @@ public abstract class ClientCall extends RoutedCall {
   /** Makes this new call send {@code bound} in place of {@code original}. */
   final void continueCall(ClientCall original, CoordinatorRequest bound) {
     ownerId = original.ownerId;
+    isLimitedToOwnHandles = original.isLimitedToOwnHandles;
     queuedMs = original.queuedMs;
     runner = original.runner;
     catalog = original.catalog;
@@ -111,6 +114,12 @@ public abstract class ClientCall extends RoutedCall {
     operationCount = openRequest().getOperationCount();
     setRequest(bound);
   }
+
+  /**
+   * Throws an INVALID {@link TwofoldException} if the caller may not run a valid request under
+   * {@code schemas}.
+   */
+  protected void authorizeBinding(RequestView request, Catalog schemas) {}
 
   /** Receives the reply, once, on any thread. It must not block. */
   protected abstract void onReply(Reply reply);
@@ -179,9 +188,13 @@ public abstract class ClientCall extends RoutedCall {
     isPreemptible = true;
   }
 
-  /** Limits the call's handle to an interactive transaction that began with the same id (R151). */
-  public final void setOwnerId(long newOwnerId) {
+  /**
+   * Names the caller's token. Unless {@code mayUseAnyHandle}, a step runs only in a transaction
+   * that began with the same id (R151).
+   */
+  public final void setOwner(long newOwnerId, boolean mayUseAnyHandle) {
     ownerId = newOwnerId;
+    isLimitedToOwnHandles = !mayUseAnyHandle;
   }
 
   /** Sets how much of the request's timeout has passed before the call is bound. */
@@ -309,6 +322,11 @@ public abstract class ClientCall extends RoutedCall {
 
   final long getOwnerId() {
     return ownerId;
+  }
+
+  /** Returns the owner that the call's handle must have, or {@link OwnerIds#NONE}. */
+  final long getRequiredOwnerId() {
+    return isLimitedToOwnHandles ? ownerId : OwnerIds.NONE;
   }
 
   final int getQueuedMs() {

@@ -166,7 +166,35 @@ public final class Gateway implements CallService {
                 default ->
                     throw new TwofoldException(reply.status(), requireNonNull(reply.error()));
               }
-            });
+            })
+        .thenCompose(_ -> forgetCopiedResults(id));
+  }
+
+  /**
+   * A split leaves a copy of an outcome on both shards (R66). The id's own shard is asked again,
+   * since its reply shows whether this node knows all of its splits.
+   */
+  private CompletableFuture<Void> forgetCopiedResults(String id) {
+    ShardMap shardMap = context.getShardMap();
+    return CompletableFuture.allOf(
+        shardMap.listShards(Role.COORDINATOR).stream()
+            .filter(
+                shard ->
+                    shardMap.isSplitAfter(shard, 0)
+                        || context.foundingMap().isChild(shard)
+                        || shard.equals(shardMap.locateId(id)))
+            .map(
+                shard ->
+                    deliver(shardMap, shard, new CoordinatorRequest.ForgetResults(id))
+                        .thenAccept(
+                            reply -> {
+                              if (reply.status() == Status.RETRY
+                                  || reply.status() == Status.UNKNOWN) {
+                                throw new TwofoldException(
+                                    Status.UNKNOWN, requireNonNull(reply.error()));
+                              }
+                            }))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   /** Completes once no coordinator shard accepts work that is bound to an older catalog. */

@@ -74,8 +74,7 @@ record IdChecker(
   /** Tells the leader of a step that the gateway refuses. Other calls go on at once. */
   void renewLease(ClientCall call, Runnable onDone) {
     CoordinatorRequest renewal =
-        RequestBinder.createLeaseRenewal(
-            call.getEncodedRequest(), context.getShardMap().getShardCount(Role.COORDINATOR));
+        binder.createLeaseRenewal(call, context.getShardMap().getShardCount(Role.COORDINATOR));
     if (renewal == null) {
       onDone.run();
     } else {
@@ -86,7 +85,7 @@ record IdChecker(
   private void refuseUnboundCall(ClientCall call, TransactionError error) {
     checkId(
         call,
-        RequestBinder.createIdCheck(call.openRequest(), call),
+        binder.createIdCheck(call.openRequest(), call),
         () -> responder.refuse(call, Status.INVALID, error),
         conflict ->
             new TransactionError(

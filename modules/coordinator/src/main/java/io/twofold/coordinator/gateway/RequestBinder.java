@@ -9,6 +9,7 @@ import io.twofold.api.wire.RowOperationView;
 import io.twofold.coordinator.CommitStep;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.coordinator.CoordinatorRequest.Action;
+import io.twofold.coordinator.OwnerIds;
 import io.twofold.coordinator.Work;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
@@ -26,6 +27,7 @@ import io.twofold.model.TwofoldException;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Feature;
 import io.twofold.transaction.AttemptId;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -134,11 +136,12 @@ final class RequestBinder {
   }
 
   /** Returns the {@link CoordinatorRequest.CheckId} of a request whose id or handle is valid. */
-  static CoordinatorRequest createIdCheck(RequestView request, ClientCall call) {
+  CoordinatorRequest createIdCheck(RequestView request, ClientCall call) {
     int timeoutMs = computeRemainingMs(request, call);
     return switch (request.kind()) {
       case TRANSACT ->
-          new CoordinatorRequest.CheckId(request.id().toOptionalString(), null, 0, timeoutMs, null);
+          new CoordinatorRequest.CheckId(
+              request.id().toOptionalString(), null, 0, timeoutMs, null, OwnerIds.NONE);
       case EXECUTE -> createIdCheck(request, request.step(), timeoutMs, call);
       case COMMIT -> createIdCheck(request, 0, timeoutMs, call);
       default -> throw new IllegalArgumentException("request has no operations: " + request.kind());
@@ -146,27 +149,47 @@ final class RequestBinder {
   }
 
   /** Returns a check that only renews a step's lease, or null without a step or a valid handle. */
-  static @Nullable CoordinatorRequest createLeaseRenewal(byte[] encodedRequest, int shardCount) {
+  @Nullable CoordinatorRequest createLeaseRenewal(ClientCall call, int shardCount) {
     try {
-      String handleText = RequestView.findStepHandle(encodedRequest);
+      String handleText = RequestView.findStepHandle(call.getEncodedRequest());
       if (handleText == null) {
         return null;
       }
       Handle handle = Handle.parse(handleText);
       return handle.coordinatorShard() < shardCount
           ? new CoordinatorRequest.CheckId(
-              handle.id(), toAttemptId(handle), 0, LEASE_RENEWAL_TIMEOUT_MS, null)
+              handle.id(),
+              toAttemptId(handle),
+              0,
+              LEASE_RENEWAL_TIMEOUT_MS,
+              null,
+              getGatedOwnerId(call))
           : null;
     } catch (TwofoldException _) {
       return null;
     }
   }
 
-  private static CoordinatorRequest createIdCheck(
+  private CoordinatorRequest createIdCheck(
       RequestView request, int step, int timeoutMs, ClientCall call) {
     Handle handle = Handle.parse(request.handle());
     return new CoordinatorRequest.CheckId(
-        handle.id(), toAttemptId(handle), step, timeoutMs, readCommitStep(request, call));
+        handle.id(),
+        toAttemptId(handle),
+        step,
+        timeoutMs,
+        readCommitStep(request, call),
+        getGatedOwnerId(call));
+  }
+
+  /**
+   * Before cluster version 7, a gateway of release 0.6.0 may have begun the transaction without an
+   * owner.
+   */
+  private long getGatedOwnerId(ClientCall call) {
+    return Feature.HANDLE_OWNERS.isEnabledAt(loop.getClusterVersion())
+        ? call.getRequiredOwnerId()
+        : OwnerIds.NONE;
   }
 
   private static @Nullable CommitStep readCommitStep(RequestView request, ClientCall call) {
@@ -242,7 +265,7 @@ final class RequestBinder {
         timeoutMs,
         bindWork(id, request, catalog, call, memoryReserver),
         readCommitStep(request, call),
-        call.getOwnerId());
+        OwnerIds.hasScope(call.getOwnerId()) ? call.getRequiredOwnerId() : getGatedOwnerId(call));
   }
 
   private Work bindWork(

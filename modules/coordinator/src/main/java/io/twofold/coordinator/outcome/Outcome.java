@@ -41,6 +41,7 @@ public record Outcome(
     List<Integer> stepDigests,
     @Nullable Origin origin)
     implements Message {
+  private static final String FORGOTTEN_MESSAGE = "an administrator has deleted the details";
 
   /**
    * Where an imported outcome comes from.
@@ -112,8 +113,17 @@ public record Outcome(
 
   public boolean losesResultsTo(CoordinatorRequest request) {
     return request instanceof CoordinatorRequest.ForgetResults
-        && results != null
+        && (results != null || (error != null && !error.message().equals(FORGOTTEN_MESSAGE)))
         && !isHiddenFrom(request);
+  }
+
+  /** Removes a commit's results, or an abort's message, which may quote stored values. */
+  public Outcome withoutValues() {
+    return error == null
+        ? withoutResults()
+        : withAbort(
+            new TransactionError(error.code(), FORGOTTEN_MESSAGE, error.operationIndex()),
+            commitTimeMs);
   }
 
   Outcome withAbort(TransactionError newError, long timeMs) {

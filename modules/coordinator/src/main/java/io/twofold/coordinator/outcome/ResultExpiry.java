@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Removes stored values from the outcomes of ids without a time, once the {@link Retention}
  * watermark has passed their decision (R85). Such values are a commit's results, and the message of
- * an abort that quotes a column.
+ * an abort, which may quote a key or a column.
  */
 public final class ResultExpiry {
   private static final byte[] STATE_KEY = {CoordinatorKeys.RESULT_EXPIRY};
@@ -79,7 +79,8 @@ public final class ResultExpiry {
     if (error == null) {
       return outcome.results() != null && !outcome.results().values().isEmpty();
     }
-    return (error.code() == ErrorCode.CHECK_FAILED || error.code() == ErrorCode.BOUND_VIOLATED)
+    return error.code() != ErrorCode.RESOLVED
+        && error.code() != ErrorCode.ROLLED_BACK
         && !error.equals(error.toExpired());
   }
 

@@ -39,7 +39,8 @@ public final class NodeCertificate {
       SslContext httpServer,
       SslContext peerServer,
       SslContext peerClient,
-      X509Certificate certificate) {}
+      X509Certificate certificate,
+      List<X509Certificate> authorities) {}
 
   private final Path caFile;
   private final Path nodeFile;
@@ -61,13 +62,11 @@ public final class NodeCertificate {
     this.contents = readFiles();
   }
 
-  /**
-   * Reads the files again, for new connections. After an exception the old contents stay in use.
-   */
+  /** Reads the files again. After an exception the old contents stay in use. */
   public void reload() throws IOException {
     Contents next = readFiles();
     try {
-      if (readCertificates(caFile).stream().noneMatch(ca -> isSignedBy(next.certificate, ca))) {
+      if (next.authorities.stream().noneMatch(ca -> isSignedBy(next.certificate, ca))) {
         throw new CertificateException("no authority in that file has signed it");
       }
       next.certificate.checkValidity();
@@ -94,6 +93,30 @@ public final class NodeCertificate {
 
   public Instant getExpiryTime() {
     return contents.certificate.getNotAfter().toInstant();
+  }
+
+  /** Is false between the steps of a rotation that add an authority and switch to it. */
+  public boolean isFromNewestAuthority() {
+    Contents current = contents;
+    return current.authorities.size() == 1
+        || isSignedBy(current.certificate, current.authorities.getLast());
+  }
+
+  /**
+   * Returns whether one of the present authorities has signed the certificate of an open session.
+   */
+  boolean isPeerTrusted(SSLSession session) {
+    try {
+      X509Certificate peer = (X509Certificate) session.getPeerCertificates()[0];
+      return contents.authorities.stream().anyMatch(authority -> isSignedBy(peer, authority));
+    } catch (SSLPeerUnverifiedException _) {
+      return false;
+    }
+  }
+
+  /** Runs {@code listener} after each reload. */
+  void addReloadListener(Runnable listener) {
+    listeners.add(_ -> listener.run());
   }
 
   /** Returns the context of the HTTP port, whose clients prove themselves with tokens. */
@@ -174,7 +197,8 @@ public final class NodeCertificate {
               SslContextBuilder.forClient()
                   .keyManager(pem, pem)
                   .endpointIdentificationAlgorithm(null)),
-          certificate);
+          certificate,
+          readCertificates(caFile));
     } catch (IllegalArgumentException e) {
       throw new IOException("cannot load " + nodeFile + ": " + e.getMessage(), e);
     }

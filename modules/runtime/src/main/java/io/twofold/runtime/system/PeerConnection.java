@@ -299,10 +299,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private boolean hasRevokedCertificate() {
     SslHandler tls = channel.pipeline().get(SslHandler.class);
-    return tls != null
-        && transport
-            .getAdmission()
-            .isRevoked(NodeCertificate.getPeerName(tls.engine().getSession()));
+    return tls != null && transport.isCertificateRevoked(tls.engine().getSession());
   }
 
   private void sendHandshake(int peerNodeId) {

@@ -36,6 +36,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -252,7 +253,13 @@ final class PeerTransport {
     return admission;
   }
 
-  /** Closes the connections that {@link #getAdmission} no longer admits. */
+  /** Returns whether a TLS peer has the name of a removed node, or a retired authority. */
+  boolean isCertificateRevoked(SSLSession session) {
+    return getAdmission().isRevoked(NodeCertificate.getPeerName(session))
+        || !requireNonNull(options.certificate()).isPeerTrusted(session);
+  }
+
+  /** Closes the connections that {@link #getAdmission} or the authorities no longer admit. */
   void closeRefusedConnections() {
     channels.forEach(
         channel -> channel.pipeline().fireUserEventTriggered(PeerConnection.ADMISSION_CHANGED));

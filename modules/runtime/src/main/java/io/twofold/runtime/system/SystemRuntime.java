@@ -122,6 +122,9 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     Counter dropCounter = options.meters.counter("twofold.network.drops");
     AddressTable addresses = new AddressTable(dropCounter);
     this.transport = new PeerTransport(options, memory, addresses, createWorker("resolver", 2));
+    if (options.certificate != null) {
+      options.certificate.addReloadListener(transport::closeRefusedConnections);
+    }
     Timer longIterationTimer = options.meters.timer("twofold.loop.long.iterations");
     // When one of three replicas fails, the follower loops take over half of its leaderships.
     int followerLoopCount = Math.ceilDiv(options.loopCount, 2);

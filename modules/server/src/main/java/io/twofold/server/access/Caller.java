@@ -1,5 +1,7 @@
 package io.twofold.server.access;
 
+import io.twofold.coordinator.OwnerIds;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,5 +9,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tokenName null in a cluster without security
  * @param scope null if the token covers all tables and collections
+ * @param ownerId different for each token; see {@link OwnerIds}
  */
-public record Caller(@Nullable String tokenName, Permission permission, @Nullable Scope scope) {}
+public record Caller(
+    @Nullable String tokenName, Permission permission, @Nullable Scope scope, long ownerId) {
+  /** {@code tokenHash} is the result of {@link TokenAuthenticator#hashToken}. */
+  public static Caller ofToken(
+      String name, Permission permission, @Nullable Scope scope, String tokenHash) {
+    long hashBits = HexFormat.fromHexDigitsToLong(tokenHash, 0, 16);
+    return new Caller(name, permission, scope, OwnerIds.createOwnerId(hashBits, scope != null));
+  }
+}

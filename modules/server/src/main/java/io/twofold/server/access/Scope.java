@@ -12,22 +12,30 @@ import io.twofold.model.Result;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
 import io.twofold.model.StoreName;
+import io.twofold.model.TableIndexes;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The tables and collections to which a token is limited (R150).
- *
- * @param ownerId not 0, and different for each token; see {@code ClientCall#setOwnerId}
- */
-public record Scope(long ownerId, Set<StoreName> stores) {
+/** The tables, collections and transaction ids to which a token is limited (R150). */
+public record Scope(Set<StoreName> stores, IdPrefixes idPrefixes) {
+  static final String OMITTED_TEXT = "the details need a token without a scope";
+
+  /** Keeps a caller from testing its guesses of a message against the reference. */
+  private static final String REFERENCE_SALT = UUID.randomUUID().toString();
+
   public Scope {
     stores = Set.copyOf(stores);
+  }
+
+  boolean hasTable(String name) {
+    return stores.contains(StoreName.ofTable(name));
   }
 
   void requireOperations(RequestView request) {
@@ -54,21 +62,56 @@ public record Scope(long ownerId, Set<StoreName> stores) {
 
   Catalog filterCatalog(Catalog catalog) {
     Map<String, Catalog.Table> tables = new LinkedHashMap<>(catalog.tables());
-    tables.keySet().removeIf(name -> !stores.contains(StoreName.ofTable(name)));
+    tables.keySet().removeIf(name -> !hasTable(name));
+    tables.replaceAll((_, table) -> table.withIndexes(filterIndexes(table.indexes())));
     Map<String, Catalog.DocumentCollection> collections =
         new LinkedHashMap<>(catalog.collections());
     collections.keySet().removeIf(name -> !stores.contains(StoreName.ofCollection(name)));
     return new Catalog(catalog.version(), catalog.nextId(), tables, collections);
   }
 
+  /** A foreign key to another table appears as its plain index. */
+  private TableIndexes filterIndexes(TableIndexes indexes) {
+    return new TableIndexes(
+        indexes.definitions().stream()
+            .map(
+                index ->
+                    new TableIndexes.Index(
+                        index.id(),
+                        index.name(),
+                        index.columns(),
+                        index.isUnique(),
+                        filterParent(index.parentTable()),
+                        index.phase()))
+            .toList(),
+        indexes.nextId(),
+        indexes.version(),
+        indexes.childTables().stream().filter(this::hasTable).toList());
+  }
+
+  private @Nullable String filterParent(@Nullable String parentTable) {
+    return parentTable != null && hasTable(parentTable) ? parentTable : null;
+  }
+
+  /** Removes the message of a temporary failure, which may quote a database's error. */
+  static TwofoldException filterFailure(TwofoldException failure) {
+    return failure.getStatus() == Status.INVALID
+        ? failure
+        : new TwofoldException(failure.getStatus(), omitMessage(failure.getError()));
+  }
+
   /** Removes what a reply to a request of {@code kind} may show of other stores. */
   Reply filterReply(RequestView.Kind kind, int operationCount, Reply reply) {
     TransactionError error = reply.error();
+    boolean isRefusal = reply.status() == Status.RETRY || reply.status() == Status.UNKNOWN;
     return switch (kind) {
-      // A one-shot request gets only the outcome of the same operations, but a cycle has others.
+      // A one-shot request gets only the outcome of the same operations, and awaits their locks.
+      // Any other refusal may name a cycle's keys, or quote a database's error about any store.
       case TRANSACT, OPEN_SNAPSHOT, CLOSE_SNAPSHOT ->
-          error != null && error.code() == ErrorCode.DEADLOCK ? omitDetails(reply, true) : reply;
-      case FEED -> filterFeedPage(reply);
+          error != null && isRefusal && error.code() != ErrorCode.LOCK_TIMEOUT
+              ? omitDetails(reply, true)
+              : reply;
+      case FEED -> isRefusal ? omitDetails(reply, false) : filterFeedPage(reply);
       case BEGIN, RESOLVE, GET_OUTCOME -> omitDetails(reply, false);
       // Once an attempt has ended, nothing records which token began it.
       case EXECUTE, COMMIT, ROLLBACK, ABANDON ->
@@ -93,9 +136,11 @@ public record Scope(long ownerId, Set<StoreName> stores) {
         reply.running());
   }
 
+  /** The Java client has a retry budget for each message, so different messages stay different. */
   private static TransactionError omitMessage(TransactionError error) {
+    String reference = TokenAuthenticator.hashToken(REFERENCE_SALT + error.message());
     return new TransactionError(
-        error.code(), "the details need a token without a scope", error.operationIndex());
+        error.code(), "%s (%.6s)".formatted(OMITTED_TEXT, reference), error.operationIndex());
   }
 
   private Reply filterFeedPage(Reply reply) {
@@ -128,7 +173,28 @@ public record Scope(long ownerId, Set<StoreName> stores) {
   private Stream<FeedTransaction> filterEntry(FeedTransaction entry) {
     SchemaChange change = entry.schemaChange();
     if (change != null) {
-      return change.findStore().filter(stores::contains).map(_ -> entry).stream();
+      SchemaChange visible =
+          change instanceof SchemaChange.AddIndex add
+              ? new SchemaChange.AddIndex(
+                  add.table(),
+                  add.name(),
+                  add.columns(),
+                  add.isUnique(),
+                  filterParent(add.parentTable()))
+              : change;
+      return change
+          .findStore()
+          .filter(stores::contains)
+          .map(
+              _ ->
+                  new FeedTransaction(
+                      entry.id(),
+                      entry.commitTime(),
+                      entry.position(),
+                      entry.catalogVersion(),
+                      entry.operations(),
+                      visible))
+          .stream();
     }
     List<Operation> operations =
         entry.operations().stream()

@@ -31,6 +31,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +42,8 @@ public final class Session {
 
   /** The memory of a reply with an error, which waits for the slowest one of its batch. */
   private static final int BYTES_PER_BATCH_REPLY = 256;
+
+  private static final Pattern LOGGED_URL = Pattern.compile("(s3://|/)[^:@?#]*");
 
   private final GuardedServices services;
   private final Grant grant;
@@ -116,7 +119,10 @@ public final class Session {
         Request request = call.decodeRequest();
         id = Requests.getId(request);
         Permission required = Permission.findRequired(request);
-        requirePermission(required);
+        // The reply is recorded in the audit log.
+        if (caller.permission().compareTo(required) < 0) {
+          throw createPermissionError(caller.permission(), required);
+        }
         if (request instanceof Request.DisableFeed disable) {
           requireChangeToken(disable.token());
         }
@@ -124,6 +130,7 @@ public final class Session {
           auditFeedChange(call, request);
         }
       }
+      call.setOwner(caller.ownerId(), caller.permission() == Permission.ADMIN);
       if (caller.scope() != null && !applyScope(call, caller.scope())) {
         return;
       }
@@ -144,14 +151,11 @@ public final class Session {
     RequestView request = RequestView.open(call.getEncodedRequest());
     RequestView.Kind kind = request.kind();
     int operationCount = request.getOperationCount();
-    call.setOwnerId(scope.ownerId());
-    call.setReplyFilter(
-        reply -> {
-          recordIfDenied(reply);
-          return scope.filterReply(kind, operationCount, reply);
-        });
+    call.setScope(scope);
+    call.setReplyFilter(reply -> scope.filterReply(kind, operationCount, reply));
     try {
       scope.requireOperations(request);
+      scope.idPrefixes().requireId(request);
     } catch (TwofoldException e) {
       call.complete(createFailureReply(request.id().toOptionalString(), e));
       return false;
@@ -159,7 +163,7 @@ public final class Session {
     return true;
   }
 
-  private void recordIfDenied(Reply reply) {
+  void recordIfDenied(Reply reply) {
     if (reply.error() != null && reply.error().code() == ErrorCode.PERMISSION_DENIED) {
       var _ = recordRefusal(new TwofoldException(reply.status(), reply.error()));
     }
@@ -249,14 +253,16 @@ public final class Session {
   public CompletableFuture<List<Long>> fetchNextValues(String table, String column, int count) {
     requirePermission(Permission.WRITE);
     requireScope(new ClusterService.Target.Row(table, Map.of()));
-    return services.cluster().fetchNextValues(table, column, count);
+    return filterByScope(
+        services.cluster().fetchNextValues(table, column, count), (_, values) -> values);
   }
 
   public CompletableFuture<Void> advanceSequence(
       String table, String column, List<Long> usedValues) {
     requirePermission(Permission.WRITE);
     requireScope(new ClusterService.Target.Row(table, Map.of()));
-    return services.cluster().advanceSequence(table, column, usedValues);
+    return filterByScope(
+        services.cluster().advanceSequence(table, column, usedValues), (_, _) -> null);
   }
 
   public CompletableFuture<byte[]> exchangeBackupMessage(byte[] message) {
@@ -284,7 +290,9 @@ public final class Session {
   public CompletableFuture<ArchiveStatus> startArchive(
       String url, @Nullable String retention, @Nullable ChangeToken token) {
     // A URL that the archive will refuse may have a password or a signed query.
-    String details = url.replaceAll("(?s)(?<=//).*@|\\?.*", "");
+    String details =
+        (LOGGED_URL.matcher(url).matches() ? url : "an omitted URL")
+            + (retention == null ? "" : " with retention " + retention);
     return runAdminCall(
         "start_archive",
         details,
@@ -299,7 +307,9 @@ public final class Session {
   }
 
   public CompletableFuture<ArchiveStatus> getArchiveStatus() {
-    return services.cluster().getArchive().getArchiveStatus();
+    return filterByScope(
+        services.cluster().getArchive().getArchiveStatus(),
+        (_, status) -> StatusFilter.filterArchive(status));
   }
 
   /**
@@ -315,18 +325,32 @@ public final class Session {
   }
 
   public CompletableFuture<Catalog> getCatalog() {
+    return filterByScope(services.cluster().getCatalog(), Scope::filterCatalog);
+  }
+
+  /** Applies {@code filter} to a result, and filters a failure, if the caller has a scope. */
+  private <T> CompletableFuture<T> filterByScope(
+      CompletableFuture<T> result, BiFunction<Scope, T, T> filter) {
     Scope scope = getCaller().scope();
-    CompletableFuture<Catalog> catalog = services.cluster().getCatalog();
-    return scope == null ? catalog : catalog.thenApply(scope::filterCatalog);
+    return scope == null
+        ? result
+        : result.handle(
+            (value, failure) -> {
+              if (failure != null) {
+                throw Scope.filterFailure(toTwofoldException(failure));
+              }
+              return filter.apply(scope, value);
+            });
   }
 
   public CompletableFuture<ClusterStatus> getStatus() {
-    return services.cluster().getStatus();
+    return filterByScope(services.cluster().getStatus(), StatusFilter::filterStatus);
   }
 
   public CompletableFuture<ClusterStatus.ShardStatus> locate(ClusterService.Target target) {
     requireScope(target);
-    return services.cluster().locate(target);
+    return filterByScope(
+        services.cluster().locate(target), (_, shard) -> StatusFilter.filterShard(shard));
   }
 
   private void requireScope(ClusterService.Target target) {
@@ -354,11 +378,15 @@ public final class Session {
   public void requirePermission(Permission required) {
     Permission permission = getCaller().permission();
     if (permission.compareTo(required) < 0) {
-      throw recordRefusal(
-          TwofoldException.invalid(
-              ErrorCode.PERMISSION_DENIED,
-              "the call needs the right " + required + ", and the token has " + permission));
+      throw recordRefusal(createPermissionError(permission, required));
     }
+  }
+
+  private static TwofoldException createPermissionError(
+      Permission permission, Permission required) {
+    return TwofoldException.invalid(
+        ErrorCode.PERMISSION_DENIED,
+        "the call needs the right " + required + ", and the token has " + permission);
   }
 
   /** Returns what to tell a caller about a failure. A bug is logged, and its effect is UNKNOWN. */

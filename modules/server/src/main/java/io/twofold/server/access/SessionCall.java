@@ -1,6 +1,8 @@
 package io.twofold.server.access;
 
+import io.twofold.api.wire.RequestView;
 import io.twofold.coordinator.gateway.ClientCall;
+import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Reply;
@@ -24,6 +26,7 @@ public abstract class SessionCall extends ClientCall {
   private final Session session;
   private final long startNanos;
   private int reservedResultBytes;
+  private @Nullable Scope scope;
   private UnaryOperator<Reply> replyFilter = UnaryOperator.identity();
 
   protected SessionCall(Session session, byte[] encodedRequest) {
@@ -45,6 +48,17 @@ public abstract class SessionCall extends ClientCall {
     replyFilter = filter;
   }
 
+  final void setScope(Scope newScope) {
+    scope = newScope;
+  }
+
+  @Override
+  protected final void authorizeBinding(RequestView request, Catalog schemas) {
+    if (scope != null) {
+      ForeignKeyCheck.requireRelatedTables(scope, request, schemas);
+    }
+  }
+
   @Override
   protected final @Nullable String getHeaderTraceParent() {
     return session.traceParent;
@@ -53,6 +67,7 @@ public abstract class SessionCall extends ClientCall {
   @Override
   protected final void onReply(Reply unfilteredReply) {
     Reply reply = replyFilter.apply(unfilteredReply);
+    session.recordIfDenied(reply);
     stopTimer();
     long byteCount = ResultSizes.estimateByteCount(reply);
     Reply limitedReply = byteCount == 0 ? reply : reserveResults(reply, byteCount);

@@ -252,6 +252,14 @@ final class Routes {
         .thenApply(response -> response.withHeaders(identityCheck.getResponseHeaders()));
   }
 
+  /** Returns each method and path, such as {@code GET /v1/tables/*}. */
+  List<String> listRoutes() {
+    return handlersByPath.entrySet().stream()
+        .flatMap(
+            path -> path.getValue().keySet().stream().map(method -> method + " " + path.getKey()))
+        .toList();
+  }
+
   private void addIndexRoutes(String path, IndexRoutes routes) {
     add("GET", path, routes::listIndexes);
     add("POST", path, routes::addIndex);

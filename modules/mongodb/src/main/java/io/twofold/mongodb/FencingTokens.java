@@ -21,7 +21,7 @@ import org.bson.conversions.Bson;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The documents {@code {_id: "FOUNDING_ID/SHARD", fence, minCatalogVersion, session,
+ * The documents {@code {_id: "FOUNDING_ID/SHARD", fence, leaderId, minCatalogVersion, session,
  * earlierSessions}} in the collection {@link Registration#COLLECTION}.
  */
 record FencingTokens(Supplier<MongoCollection<BsonDocument>> collection) {
@@ -29,7 +29,10 @@ record FencingTokens(Supplier<MongoCollection<BsonDocument>> collection) {
   static final String FENCE_ID = "fenceId";
   private static final String MIN_CATALOG_VERSION = "minCatalogVersion";
 
-  /** The id of the session that last raised the fence, in which its leader flushes. */
+  /** Tells an earlier state of this cluster's database from that of a copy with the same fence. */
+private static final String LEADER_ID = "leaderId";
+
+/** The id of the session that last raised the fence, in which its leader flushes. */
   static final String SESSION = "session";
 
   /** Matches the _id of a fence, and that of no other document in its collection. */
@@ -76,8 +79,8 @@ record FencingTokens(Supplier<MongoCollection<BsonDocument>> collection) {
   }
 
   static BsonDocument createRaise(
-      long newFence, BsonDocument sessionId, @Nullable BsonDocument previousSessionId) {
-    Bson raise = Updates.combine(Updates.set(FENCE, newFence), Updates.set(SESSION, sessionId));
+      long newFence, long leaderId, BsonDocument sessionId, @Nullable BsonDocument previousSessionId) {
+    Bson raise = Updates.combine(Updates.set(FENCE, newFence), Updates.set(LEADER_ID, leaderId), Updates.set(SESSION, sessionId));
     if (previousSessionId != null) {
       PushOptions limit = new PushOptions().slice(-MAX_EARLIER_SESSION_COUNT);
       raise =
@@ -87,7 +90,17 @@ record FencingTokens(Supplier<MongoCollection<BsonDocument>> collection) {
     return raise.toBsonDocument();
   }
 
-  void createIfMissing(String foundingId, List<Integer> shardIndexes) {
+  boolean tryReplaceFence(BsonDocument filter, long expectedFence, long expectedLeaderId, long newFence) {
+  return collection
+          .get()
+          .updateOne(
+              Filters.and(filter, Filters.eq(FENCE, expectedFence), Filters.eq(LEADER_ID, expectedLeaderId)),
+              Updates.set(FENCE, newFence))
+          .getMatchedCount()
+      == 1;
+}
+
+void createIfMissing(String foundingId, List<Integer> shardIndexes) {
     if (shardIndexes.isEmpty()) {
       return;
     }

@@ -73,8 +73,7 @@ final class FlushSession {
       Map<Integer, ManagedCollection> collections,
       List<Write> writes,
       BsonDocument raiseFilter,
-      long newFence,
-      LongFunction<Map<Integer, String>> findForeignWrites) {
+      long newFence, long leaderId, LongFunction<Map<Integer, String>> findForeignWrites) {
     if (!client.equals(connection.client())) {
       if (!writes.isEmpty()) {
         // The fence must name a session before that opens a transaction.
@@ -88,7 +87,7 @@ final class FlushSession {
     raise.addUpdate(
         Registration.COLLECTION,
         raiseFilter,
-        FencingTokens.createRaise(newFence, sessionId, previousId));
+        FencingTokens.createRaise(newFence, leaderId, sessionId, previousId));
     if (writes.isEmpty()) {
       BsonDocument command =
           raise.toCommand().append("writeConcern", MongoConnection.WRITE_CONCERN.asDocument());

@@ -38,8 +38,7 @@ import org.jspecify.annotations.Nullable;
 record MongoShard(
     ManagedDatabase database,
     ShardId shard,
-    ShardMap shardMap,
-    ReadLimiter limiter,
+    ShardMap shardMap, long leaderId, ReadLimiter limiter,
     AtomicReference<ForeignWriteLog.Report> lastReport,
     Executor executor,
     long minReadTimeoutMs)
@@ -115,8 +114,7 @@ record MongoShard(
     return new MongoShard(
         database,
         shard,
-        shardMap,
-        database.getSlowReadLimiter(shard.index()),
+        shardMap, leaderId, database.getSlowReadLimiter(shard.index()),
         lastReport,
         executor,
         timeoutMs);
@@ -127,9 +125,7 @@ record MongoShard(
     return new MongoShard(
         database,
         shard,
-        shardMap,
-        limiter,
-        new AtomicReference<>(lastReport.get()),
+        shardMap, leaderId, limiter, new AtomicReference<>(lastReport.get()),
         executor,
         minReadTimeoutMs);
   }
@@ -145,6 +141,21 @@ record MongoShard(
   }
 
   @Override
+public long getLeaderId() {
+  return leaderId;
+}
+
+@Override
+public CompletableFuture<Boolean> replaceFence(long expectedFence, long expectedLeaderId, long newFence) {
+  return call(
+      () -> {
+        // The change stream and the registration may be those of the newer state.
+        database.forgetCatalog();
+        return database.getFences().tryReplaceFence(getFenceFilter(), expectedFence, expectedLeaderId, newFence);
+      });
+}
+
+@Override
   public CompletableFuture<?> inheritFence(InheritedFence inherited) {
     return call(
         () -> {
@@ -222,8 +233,7 @@ record MongoShard(
                           .toList(),
                       FencingTokens.createRaiseFilter(
                           getFenceFilter(), minFence, newFence, catalog.version()),
-                      newFence,
-                      time -> awaitForeignWrites(catalog, collections, time, LATEST));
+                      newFence, leaderId, time -> awaitForeignWrites(catalog, collections, time, LATEST));
           if (result instanceof WriteResult.Committed) {
             database.applyCatalog(catalog);
           } else if (!(result instanceof WriteResult.Rejected rejected

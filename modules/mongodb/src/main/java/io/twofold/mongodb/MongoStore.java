@@ -1,5 +1,7 @@
 package io.twofold.mongodb;
 
+import java.util.UUID;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.mongodb.MongoException;
@@ -159,8 +161,7 @@ public final class MongoStore implements DocumentDatabases {
     return new MongoShard(
         database,
         shard,
-        shardMapSource.get(),
-        database.createReadLimiter(),
+        shardMapSource.get(), UUID.randomUUID().getLeastSignificantBits(), database.createReadLimiter(),
         new AtomicReference<>(ForeignWriteLog.Report.EMPTY),
         executor,
         0);

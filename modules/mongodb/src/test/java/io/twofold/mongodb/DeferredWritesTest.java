@@ -1,5 +1,9 @@
 package io.twofold.mongodb;
 
+import java.util.Map;
+import io.twofold.runtime.PeerIdentity;
+import io.twofold.runtime.Feature;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
@@ -189,7 +193,11 @@ final class DeferredWritesTest extends MongoStoreContract {
                 getClass().getClassLoader(),
                 new Class<?>[] {DocumentDatabase.class},
                 (_, method, _) ->
-                    method.getName().equals("getName") ? "silent" : new CompletableFuture<>());
+                    switch (method.getName()) {
+  case "getName" -> "silent";
+  case "getLeaderId" -> 0L;
+  default -> new CompletableFuture<>();
+});
     List<ClusterStatus.DatabaseState> states = new ArrayList<>();
 
     new ExternalDocumentStore(
@@ -198,9 +206,7 @@ final class DeferredWritesTest extends MongoStoreContract {
             new FlushLimiter(),
             () -> catalog,
             new BodyWorker(records.loop(), Runnable::run, 0),
-            new BodyWindows(memory),
-            memory,
-            _ -> {})
+            new BodyWindows(memory), memory, 0, _ -> {})
         .start((_, reported) -> states.add(reported), () -> {});
     world.runFor(1_000);
 
@@ -1375,7 +1381,74 @@ final class DeferredWritesTest extends MongoStoreContract {
     assertThat(read("")).isEqualTo(expected);
   }
 
-  /** Waits for the report of an unstorable document, which must last and must stop nothing. */
+  @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void databaseInAnOlderStateGetsItsLostChangesAgain(boolean restartsNode) {
+  ByteKey deletedKey = DocumentKeys.encode(1, "deleted");
+  startRetaining();
+  write(deletedKey, replace("{}"));
+  Runnable restoreOlder = copyDatabase();
+  for (int round = 2; round <= 4; round++) {
+    write(KEY, append("/a", "" + round));
+    write(DocumentKeys.encode(1, "large" + round), replace("{\"a\":\"" + "x".repeat(300_000) + "\"}"));
+    write(deletedKey, round == 3 ? replace("{}") : new Edit.Delete());
+    awaitFlush();
+  }
+  List<BsonDocument> latest = trips.find().sort(BsonDocument.parse("{_id: 1}")).into(new ArrayList<>());
+  Runnable restoreLatest = copyDatabase();
+
+  restoreOlder.run();
+  world.runUntil("the replay starts", 5_000, () -> String.valueOf(store.findOutage(KEY)).contains("written again"));
+  if (restartsNode) {
+    world.runUntil("the replay has written a page", 5_000, () -> trips.countDocuments() > 2);
+    restartNode();
+  }
+  assertThat(read("/a")).isEqualTo("[1,2,3,4]");
+  assertThat(trips.find().sort(BsonDocument.parse("{_id: 1}"))).containsExactlyElementsOf(latest);
+
+  write(KEY, append("/a", "5"));
+  awaitFlush();
+  restoreLatest.run();
+  restartNode();
+  assertThat(read("/a")).isEqualTo("[1,2,3,4,5]");
+}
+
+@ParameterizedTest
+@ValueSource(strings = {"expiry", "acceptance", "creation", "copy"})
+void olderStateThatNoReplayCanRepairIsNotServed(String cause) {
+  startRetaining();
+  Runnable restoreOlder = copyDatabase();
+  write(KEY, append("/a", "2"));
+  switch (cause) {
+    case "expiry" -> world.runFor(19_000);
+    case "creation" -> catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
+    case "acceptance" -> {
+      insertWithBypass("foreign");
+      awaitProblem("collection trips");
+      acceptContents();
+    }
+    default -> {}
+  }
+  awaitFlush();
+
+  restoreOlder.run();
+  if (cause.equals("copy")) {
+    runCommand("{update: 'twofold.metadata', updates: [{q: {_id: 'founding/0'}, u: {$inc: {leaderId: 1}}}]}");
+  }
+  awaitProblem("has lost acknowledged writes");
+  assertThat(trips.find().first().getArray("a")).hasSize(1);
+}
+
+private void startRetaining() {
+  replayWindowMs = 16_000;
+String version = Integer.toString(Feature.DOCUMENT_REPLAY.getVersion());
+storeRuntime.setIdentity(new PeerIdentity(Map.of(), Map.of(PeerIdentity.CLUSTER_VERSION_KEY, version)));
+  startLeader();
+  writeAndFlushArray();
+  world.runFor(2_000);
+}
+
+/** Waits for the report of an unstorable document, which must last and must stop nothing. */
   private void awaitUnstorable(String expectedText) {
     world.runUntil(
         "the problem is reported",

@@ -1,5 +1,8 @@
 package io.twofold.mongodb;
 
+import org.bson.conversions.Bson;
+import java.util.function.Function;
+
 import static io.twofold.document.store.DocumentStore.Consistency.LINEARIZABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -84,7 +87,10 @@ abstract class MongoStoreContract extends DocumentStoreContract {
   @AutoClose MongoStore mongo = createStore();
 
   Catalog catalog = Catalog.EMPTY.apply(new SchemaChange.CreateCollection("trips"));
-  ExternalDocumentStore external;
+  /** Applies from the next leader on. */
+long replayWindowMs;
+
+ExternalDocumentStore external;
   ClusterStatus.DatabaseState state;
 
   final MemoryPlan memory =
@@ -110,8 +116,7 @@ abstract class MongoStoreContract extends DocumentStoreContract {
             () -> catalog,
             worker,
             new BodyWindows(memory),
-            memory,
-            attachment -> Objects.checkIndex(attachment.length, 2));
+            memory, replayWindowMs, attachment -> Objects.checkIndex(attachment.length, 2));
     ExternalDocumentStore opened = external;
     // A deposed leader keeps reporting, and its state must not pass for its successor's.
     return await(
@@ -686,7 +691,7 @@ abstract class MongoStoreContract extends DocumentStoreContract {
   }
 
   /** Returns what puts the documents of every collection back to their present state. */
-  private Runnable copyDatabase() {
+  Runnable copyDatabase() {
     awaitFlush();
     Map<String, List<BsonDocument>> copies = new HashMap<>();
     for (String name : database.listCollectionNames()) {
@@ -694,8 +699,12 @@ abstract class MongoStoreContract extends DocumentStoreContract {
           name, database.getCollection(name, BsonDocument.class).find().into(new ArrayList<>()));
     }
     return () ->
-        copies.forEach(
-            (name, documents) -> documents.forEach(document -> replaceUndetected(name, document)));
+    copies.forEach(
+        (name, documents) -> {
+          Bson isNewer = Filters.nin("_id", documents.stream().map(document -> document.get("_id")).toList());
+          writeUndetected(session -> database.getCollection(name).deleteMany(session, isNewer));
+          documents.forEach(document -> replaceUndetected(name, document));
+        });
   }
 
   /**
@@ -703,6 +712,18 @@ abstract class MongoStoreContract extends DocumentStoreContract {
    * and then puts that back.
    */
   void replaceUndetected(String collection, BsonDocument document) {
+  writeUndetected(
+      session ->
+          database
+              .getCollection(collection, BsonDocument.class)
+              .replaceOne(
+                  session,
+                  new BsonDocument("_id", document.get("_id")),
+                  document,
+                  new ReplaceOptions().upsert(true).bypassDocumentValidation(true)));
+}
+
+private void writeUndetected(Function<ClientSession, Object> write) {
     MongoCollection<BsonDocument> metadata =
         database.getCollection(Registration.COLLECTION, BsonDocument.class);
     try (ClientSession session = client.startSession()) {
@@ -712,15 +733,7 @@ abstract class MongoStoreContract extends DocumentStoreContract {
               metadata.updateOne(
                   session,
                   Filters.exists(FencingTokens.FENCE),
-                  Updates.inc(FencingTokens.FENCE, increment));
-            }
-            return database
-                .getCollection(collection, BsonDocument.class)
-                .replaceOne(
-                    session,
-                    new BsonDocument("_id", document.get("_id")),
-                    document,
-                    new ReplaceOptions().upsert(true).bypassDocumentValidation(true));
+                  Updates.inc(FencingTokens.FENCE, increment)); } return write.apply(session);
           });
     }
   }

@@ -35,6 +35,9 @@ public enum Feature {
   /** MongoDB collections whose indexes reject some documents. */
   DOCUMENT_DRY_RUNS(6),
 
+  /** A document shard keeps its flushed changes, and writes them again to an older MongoDB. */
+  DOCUMENT_REPLAY(7),
+
   /** A row shard's leader draws from PostgreSQL's sequences, and logs their last values. */
   LOGGED_SEQUENCES(7),
   /** The answer to a probe names the end of a log that its sender has lost. */

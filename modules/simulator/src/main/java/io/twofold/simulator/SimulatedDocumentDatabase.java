@@ -362,6 +362,23 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
     }
 
     @Override
+    public long getLeaderId() {
+      return 0;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> replaceFence(long expectedFence, long expectedLeaderId, long newFence) {
+      return call(
+          () -> {
+            boolean isExpected = history.getLast().fence() == expectedFence;
+            if (isExpected) {
+              addState(newFence, new TreeMap<>(addAttachedRecords(history.getLast()).records()));
+            }
+            return isExpected;
+          });
+    }
+
+    @Override
     public CompletableFuture<ReadResult> read(
         Catalog catalog, List<ByteKey> keys, long snapshotTime) {
       adoptDocuments(catalog);

@@ -113,11 +113,17 @@ final class DatabaseFaults {
     awaitShards(Set.of(Role.ROW), "replay the lost rows", state -> state.problem() == null);
   }
 
-  /** Copies a database, lets every shard write on, and then runs the database on the copy. */
+  /** A shard stops, by design, if it has split since the copy, or its collections have changed (R50). */
+private void awaitDocumentReplay() {
+  awaitShards(
+      Set.of(Role.DOCUMENT),
+      "replay the lost documents or report the loss",
+      state -> state.problem() == null || (!state.isServing() && state.problem().contains("does not cover")));
+}
+
+/** Copies a database, lets every shard write on, and then runs the database on the copy. */
   private Runnable rollBack(List<ServerProcess> members, Role role) {
-    if (role == Role.ROW) {
-      suspendAttachments();
-    }
+    suspendAttachments();
     Runnable swapData =
         () -> {
           members.forEach(ServerProcess::kill);
@@ -130,19 +136,13 @@ final class DatabaseFaults {
     cluster.awaitReady();
     awaitShards(Set.of(Role.ROW, Role.DOCUMENT), "serve", state -> state.problem() == null);
     swapData.run();
-    if (role == Role.ROW) {
-      awaitReplay();
-      return () -> {
-        swapData.run();
-        awaitReplay();
-        attachmentPermit.release();
-      };
-    }
-    awaitShards(
-        Set.of(role),
-        "report the loss",
-        state -> !state.isServing() && String.valueOf(state.problem()).contains("has lost"));
-    return swapData;
+    Runnable awaiter = role == Role.ROW ? this::awaitReplay : this::awaitDocumentReplay;
+awaiter.run();
+return () -> {
+  swapData.run();
+  awaiter.run();
+  attachmentPermit.release();
+};
   }
 
   /** Waits until all shards of {@code roles} have met {@code condition} for one stable period. */

@@ -110,7 +110,8 @@ final class ChangeFlusher {
     } else if (edits.isEmpty()) {
       write(key, state, version, null, state.outline(), WriteTimes.NONE);
     } else {
-      StoredDocument document =
+      int invalidationCount = store.getInvalidationCount(key);
+StoredDocument document =
           state.outline().exists() ? (usesBody ? state.document() : null) : StoredDocument.MISSING;
       store.planner.runOnWorker(
           Edit.estimateSize(edits),
@@ -118,7 +119,12 @@ final class ChangeFlusher {
           () -> true,
           () -> PatchPlan.compute(store.database, state, document, edits),
           plan -> {
-            switch (plan) {
+if (store.getInvalidationCount(key) != invalidationCount) {
+  // The record may have changed during the computation, by a foreign write or a replay.
+  finish(key, version, Outcome.UNKNOWN);
+  return;
+}
+switch (plan) {
               case PatchPlan.Ready ready when !ready.outline().exists() ->
                   deleteRecord(key, state, version);
               case PatchPlan.Ready ready ->
@@ -182,7 +188,8 @@ final class ChangeFlusher {
         retryNextKey();
       }
       store.problems.recordWriteSuccess(key);
-      changes.removeFlushed(key, version);
+      retainChanges(key, version);
+changes.removeFlushed(key, version);
       if (changes.get(key).isEmpty()) {
         writeTimesByKey.remove(key);
       }
@@ -195,7 +202,21 @@ final class ChangeFlusher {
     }
   }
 
-  private void scheduleRetry() {
+  /** A change without edits is not retained, since the earlier version has the same body. */
+private void retainChanges(ByteKey key, long version) {
+  if (!session.retained.isRetaining() || store.isDropped(key)) {
+    return;
+  }
+  for (Change change : changes.get(key)) {
+    if (change.version() <= version && !change.patch().isEmpty()) {
+      long writeTimeMs = change.patch().getLast().resolveWriteTimeMs(requireNonNull(writeTimesByKey.get(key)));
+      session.retained.addChange(
+          session.getFence(), new RetainedChanges.FlushedChange(key, change.version(), change.patch(), writeTimeMs));
+    }
+  }
+}
+
+private void scheduleRetry() {
     if (!isRetryScheduled && !retryKeys.isEmpty()) {
       isRetryScheduled = true;
       store.loop.schedule(

@@ -128,7 +128,12 @@ final class DataProblems {
     return updateForeignWrites(found.stopped());
   }
 
-  /** Returns a problem of any collection, or null. */
+  /** Returns whether a collection is stopped or resuming as a whole. */
+boolean hasRefusal() {
+  return !refusals.isEmpty();
+}
+
+/** Returns a problem of any collection, or null. */
   @Nullable String findAny() {
     return Stream.of(refusals, readFailures, writeFailures)
         .flatMap(problems -> problems.values().stream())

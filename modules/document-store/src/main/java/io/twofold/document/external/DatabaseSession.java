@@ -1,5 +1,10 @@
 package io.twofold.document.external;
 
+import java.util.stream.Stream;
+
+import io.twofold.document.store.BodyWorker;
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.document.external.DocumentDatabase.Write;
 import io.twofold.document.external.DocumentDatabase.WriteResult;
 import io.twofold.document.store.CollectionDirectory;
@@ -29,7 +34,7 @@ import java.util.stream.Collectors;
  *
  * <ul>
  *   <li>A database that lacks an acknowledged write has a lower fence than the log, and is not
- *       used.
+ *       used unless a {@link ChangeReplayer} repairs it.
  *   <li>A fence contains the term, so a replaced leader writes nothing.
  *   <li>Hence what this leader has read or cached lacks only writes that nobody was told of, and
  *       becomes a linearizable read with the next fence.
@@ -73,7 +78,9 @@ final class DatabaseSession {
   private final DataProblems problems;
   private final DocumentFenceFormat fenceFormat;
   final FenceRange fence;
-  final RecordCache cache;
+  final RetainedChanges retained;
+private final ChangeReplayer replayer;
+final RecordCache cache;
   final SessionCalls calls;
   private final SessionReader reader;
   private final BatchSizer batchSizer;
@@ -98,7 +105,9 @@ final class DatabaseSession {
   /** Whether a batch or a check of the fence is running or scheduled. */
   private boolean isWriting = true;
 
-  /** Whether the next or the running batch may have writes. */
+  private boolean isReplaying;
+
+/** Whether the next or the running batch may have writes. */
   private boolean hasPermit;
 
   /** Whether the fence was raised since the start and since the last failure. */
@@ -112,7 +121,7 @@ final class DatabaseSession {
       DatabaseHealth health,
       DataProblems problems,
       Consumer<byte[]> attachmentValidator,
-      Predicate<Integer> isDrained) {
+      Predicate<Integer> isDrained, BodyWorker worker, long replayWindowMs) {
     this.problems = problems;
     this.log = log;
     this.loop = log.loop();
@@ -129,11 +138,13 @@ final class DatabaseSession {
     this.reads =
         new ReadQueue(loop, collections, problems, cache, attachmentValidator, this::scheduleCalls);
     this.calls = new SessionCalls(loop, health, this::restart);
-    this.reader = new SessionReader(loop, this, database, collections, problems, isDrained);
+    this.retained = new RetainedChanges(log, collections, replayWindowMs, database.getLeaderId());
+this.replayer = new ChangeReplayer(log, database, this, collections, worker);
+this.reader = new SessionReader(loop, this, database, collections, problems, isDrained);
   }
 
   void start() {
-    fenceFormat.recoverRange(fence, this::checkFence);
+    fenceFormat.recoverRange(fence, () -> retained.recover(this::checkFence));
     loop.scheduleRepeating(CATALOG_POLL_INTERVAL_MS, this::scheduleCalls);
     loop.scheduleRepeating(
         HEARTBEAT_INTERVAL_MS,
@@ -225,14 +236,43 @@ final class DatabaseSession {
         database.readFence(collections.getCatalog()),
         found -> {
           String mismatch = fence.findMismatch(found);
-          if (mismatch == null) {
-            reader.checkForeignWrites(this::sendWrites);
-          } else {
-            health.recordFailure(mismatch);
-            restart();
-          }
-        });
-  }
+if (replayer.tryStartReplay(found)) {
+  // A view of this time would have the fence of the log, but only a part of its writes.
+  snapshotTime = DatabaseView.NOT_READY;
+  abandonQueuedWrites();
+} else if (mismatch == null && retained.findReplay() == null) {
+  reader.checkForeignWrites(this::sendWrites);
+} else if (mismatch == null && found < requireNonNull(retained.findReplay()).firstFence()) {
+  // The latest state is back, and the replay has not written anything.
+  retained.advanceReplay(null);
+  restart();
+} else {
+  fail(requireNonNull(mismatch));
+}
+}); }
+
+/** A replay need not restore the versions that they expect. */
+private void abandonQueuedWrites() {
+  List<QueuedWrite> abandoned = Stream.concat(writes.stream(), retries.stream()).toList();
+  writes.clear();
+  retries.clear();
+  abandoned.forEach(queued -> queued.callback.accept(Outcome.UNKNOWN));
+}
+
+void fail(String problem) {
+  health.recordFailure(problem);
+  restart();
+}
+
+/** Returns whether a replay has started, and the fence has not been raised after it. */
+boolean isReplaying() {
+  return isReplaying;
+}
+
+void onReplayProgress() {
+  isReplaying = true;
+  health.recordSuccess();
+}
 
   boolean isVerified() {
     return isVerified;
@@ -405,6 +445,8 @@ final class DatabaseSession {
     sentWrites = List.of();
     snapshotTime = commitTime;
     isVerified = true;
+isReplaying = false;
+retained.recordFence(newFence, problems.hasRefusal());
     isWriting = false;
     health.recordSuccess();
     scheduleCalls();

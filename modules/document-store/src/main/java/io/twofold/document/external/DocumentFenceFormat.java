@@ -56,8 +56,8 @@ record DocumentFenceFormat(ReplicatedStore log) implements FenceRange.Format {
 
   @Override
   public String describeLoss(long found, long min) {
-    return ("it has lost acknowledged writes (its fence is %s, expected at least %s); bring back"
-            + " its latest state, or restore the whole cluster from a backup")
+    return ("it has lost acknowledged writes (its fence is %s, expected at least %s), which"
+            + " database_replay_window does not cover; bring back its latest state, or restore the whole cluster from a backup")
         .formatted(found, min);
   }
 }

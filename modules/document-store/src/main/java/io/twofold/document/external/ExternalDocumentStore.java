@@ -108,8 +108,7 @@ public final class ExternalDocumentStore
       Supplier<Catalog> catalog,
       BodyWorker worker,
       BodyWindows windows,
-      MemoryPlan memory,
-      Consumer<byte[]> attachmentValidator) {
+      MemoryPlan memory, long replayWindowMs, Consumer<byte[]> attachmentValidator) {
     this.log = log;
     this.loop = log.loop();
     this.database = database;
@@ -127,7 +126,7 @@ public final class ExternalDocumentStore
             health,
             problems,
             attachmentValidator,
-            this::isDrained);
+            this::isDrained, worker, replayWindowMs);
     this.absentVersions = new AbsentVersions(loop, session.issueVersion());
     this.changes = new UnflushedChanges(log, memory, account, session.reads);
     this.flusher = new ChangeFlusher(this, changes);
@@ -327,7 +326,7 @@ public final class ExternalDocumentStore
 
   /** Runs {@code task} once this leader's start has succeeded, failed or begun a restore. */
   public void whenConnectedOrFailed(Runnable task) {
-    if (writeBehind.getStartDelay() == Delay.LEADER_START && health.findProblem() == null) {
+    if (writeBehind.getStartDelay() == Delay.LEADER_START && findDatabaseProblem() == null) {
       loop.schedule(FENCE_POLL_INTERVAL_MS, () -> whenConnectedOrFailed(task));
     } else {
       task.run();
@@ -450,13 +449,17 @@ public final class ExternalDocumentStore
   }
 
   @Override
-  public @Nullable String findOutage(ByteKey key) {
-    String problem = health.findProblem();
+  public @Nullable String findOutage(ByteKey key) { String problem = findDatabaseProblem();
     problem = problem != null ? problem : problems.find(key);
     return problem == null ? null : database.getName() + ": " + problem;
   }
 
-  @Override
+  private @Nullable String findDatabaseProblem() {
+  String problem = health.findProblem();
+  return problem == null && session.isReplaying() ? DatabaseMonitor.REPLAYING_DOCUMENTS : problem;
+}
+
+@Override
   public int getInvalidationCount(ByteKey key) {
     return problems.getInvalidationCount(key);
   }
@@ -494,6 +497,9 @@ public final class ExternalDocumentStore
   @Override
   public void pollDatabase() {
     changes.storeOldestTime();
+if (session.isVerified()) {
+  session.retained.advanceTime(session.getFence());
+}
     changes.measureHeldBack(problems::isHeldBack);
   }
 
@@ -509,7 +515,10 @@ public final class ExternalDocumentStore
 
   @Override
   public WriteBehind.@Nullable Problem findProblem() {
-    String problem = restoreFailure != null ? restoreFailure : health.findProblem();
+    if (session.isReplaying() && health.getLastFailure() == null) {
+  return new WriteBehind.Problem(DatabaseMonitor.REPLAYING_DOCUMENTS, false, Delay.REPLAY);
+}
+String problem = restoreFailure != null ? restoreFailure : health.findProblem();
     problem = problem != null ? problem : problems.findAny();
     String unstorable = problems.findAnyUnstorable();
     if (problem == null && unstorable != null && writeBehind.getStartDelay() == Delay.NONE) {

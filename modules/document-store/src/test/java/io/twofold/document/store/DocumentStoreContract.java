@@ -1,5 +1,7 @@
 package io.twofold.document.store;
 
+import io.twofold.runtime.NodeRuntime;
+
 import static io.twofold.document.store.DocumentStore.CONFLICT;
 import static io.twofold.document.store.DocumentStore.Consistency.LINEARIZABLE;
 import static io.twofold.document.store.DocumentStore.Consistency.POSSIBLY_STALE;
@@ -41,7 +43,8 @@ public abstract class DocumentStoreContract {
   protected static final byte[] ATTACHMENT = {7};
 
   protected final SimulatedWorld world = new SimulatedWorld(1);
-  final EventLoop storeLoop = world.addNode(1, _ -> {}).loop();
+  protected NodeRuntime storeRuntime;
+final EventLoop storeLoop = world.addNode(1, runtime -> storeRuntime = runtime).loop();
   protected final NavigableMap<ByteKey, byte[]> durableRecords = new TreeMap<>();
   protected SimulatedStore records;
   private long term;

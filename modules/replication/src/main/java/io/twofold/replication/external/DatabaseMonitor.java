@@ -12,6 +12,7 @@ public interface DatabaseMonitor {
   String LOADING_DOCUMENTS = "restored documents are being loaded";
 
   String REPLAYING_ROWS = "it lacks flushed rows, which are being written again";
+  String REPLAYING_DOCUMENTS = "it lacks flushed documents, which are being written again";
   String STARTING = "a new shard leader is starting";
 
   long SLOW_CALL_MS = 2_000;

@@ -9,7 +9,7 @@ public final class ExternalRowSettings {
       Setting.ofDuration(
           "database_replay_window",
           "15m",
-          "How long flushed rows are kept, to be written again to a promoted PostgreSQL standby that lacks them.");
+          "How long flushed rows and documents are kept, to be written again to a database that has lost them.");
 
   public static final List<Setting<?>> ALL = List.of(REPLAY_WINDOW);
 

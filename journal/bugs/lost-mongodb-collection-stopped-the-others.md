@@ -1,19 +1,18 @@
-# A lost MongoDB collection stops the others
+# A lost MongoDB collection stopped the others
 
-Entry 23 of [the earlier issues](../earlier-issues.md). **Found by** a tester of an earlier release. **Open.**
+Entry 23 of [the earlier issues](../earlier-issues.md). **Found by** a tester of an earlier release.
 
-**Symptom.** After another program drops or replaces one managed collection, all collections of its database answer RETRY.
+**Symptom.** After another program dropped or replaced one managed collection, all collections of its database answered RETRY.
 
-**Cause.** The comparison of the collections' UUIDs throws, and every call of a shard begins with it.
+**Cause.** The comparison of the collections' UUIDs threw, and every call of a shard begins with it.
 
-**Tried.** In `9a549fa9` the comparison returned the lost collections, and a shard stopped only those.
+**Tried.** In `9a549fa9` a shard stopped only the lost collections. But a shard that serves raises its fence, and only that comparison tells a `mongodump` copy from its original. So one start on a copy
+[made the original unusable](start-on-a-mongodump-copy-invalidated-the-original.md), and the change was undone. A collection that
+was replaced by a view also still stopped the others (`recheck8-db-3`), and a lost collection's unflushed commits made all writes of their shard OVERLOADED (`recheck8-db-4`).
 
-**Why it failed.** A shard that serves raises its fence, and only that comparison tells a `mongodump` copy from its original. So one start on a copy
-[made the original unusable](start-on-a-mongodump-copy-invalidated-the-original.md), which is worse, and the change was undone. It was also incomplete: a collection that
-was replaced by a view still stopped the others (`recheck8-db-3`), and over 32 MiB of a lost collection's unflushed commits made all writes of their shard OVERLOADED (`recheck8-db-4`).
-Both causes remain: by reading, the view must be dropped before `collection drop` helps, and `UnflushedChanges.isFull` counts the commits of any stopped collection.
+**Fix.** A copy has new UUIDs for all collections. So one intact collection proves the original, and the lost ones then stop alone. With none intact, no fence is raised, as before.
+A view counts as a loss, and `collection drop` leaves it alone. The commits of a stopped collection no longer count toward the shard's limits.
 
-**Not tried.** Identifying the database by the UUID of `twofold.metadata`, before any fence is raised. That changes a stored format, and databases of earlier releases have no such record.
+**Tests.** `MongoRestrictionsTest.foreignDropStopsNoOtherCollection` and `DeferredWritesTest.unflushedCommitsOfAStoppedCollectionDoNotCongestTheStore`, which were expected to fail, and `DeferredWritesTest.lostCollectionStopsNoOtherAndCanBeDropped`.
 
-**Test.** `MongoRestrictionsTest.foreignDropStopsNoOtherCollection` is expected to fail.
-So is `DeferredWritesTest.unflushedCommitsOfAStoppedCollectionDoNotCongestTheStore`, which shows `recheck8-db-4` for a collection whose new index rejects its flushes.
+**Cost.** Calls that run during the drop fail once, so the other collections can get RETRY for about a second.

@@ -90,9 +90,7 @@ final class MongoRestrictionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "entry 23: a lost collection stops every shard of its database",
-      withExceptions = MultipleFailuresError.class)
+  
   void foreignDropStopsNoOtherCollection() throws IOException {
     try (EmbeddedCluster cluster = startCluster(database.getName());
         TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()))) {

@@ -48,6 +48,7 @@ final class ManagedDatabase {
 
   private static final long NO_CATALOG = -1;
   private static final int NAMESPACE_NOT_FOUND = 26;
+private static final int NOT_SUPPORTED_ON_VIEW = 166;
 
   /** Commands that change nothing, but need the privileges to set and to bypass a validator. */
   private static final List<String> PRIVILEGE_PROBES =
@@ -91,7 +92,7 @@ final class ManagedDatabase {
   private volatile @Nullable NodeLease lease;
   private volatile @Nullable Registration verified;
   private volatile @Nullable UpdateFailure updateFailure;
-  private volatile Map<Integer, String> guardProblems = Map.of();
+  private volatile MongoCollections.Damage damage = MongoCollections.Damage.NONE;
   private volatile IntFunction<CompletableFuture<?>> acceptancePublisher =
       _ -> CompletableFuture.allOf();
 
@@ -212,7 +213,14 @@ final class ManagedDatabase {
     Set<Integer> ids = new HashSet<>();
     for (ManagedCollection collection : registration.collections()) {
       ids.add(collection.id());
-      indexesByCollectionId.put(collection.id(), IndexRestrictions.read(connection, collection));
+      try {
+  indexesByCollectionId.put(collection.id(), IndexRestrictions.read(connection, collection));
+} catch (MongoCommandException e) {
+  // A collection that a view has replaced is lost, and takes no write.
+  if (e.getErrorCode() != NOT_SUPPORTED_ON_VIEW) {
+    throw e;
+  }
+}
     }
     // A caller's registration can be older than a collection that shards already write.
     if (registration.catalogVersion() >= indexesCatalogVersion) {
@@ -373,10 +381,10 @@ final class ManagedDatabase {
         + (failure != null ? failure.problem : "no document shard has applied it yet");
   }
 
-  /** Describes each collection, by its id, in which another validator has replaced the guard. */
-  Map<Integer, String> getGuardProblems() {
-    return guardProblems;
-  }
+  /** Returns what the last verification of the registration has found. */
+MongoCollections.Damage getDamage() {
+  return damage;
+}
 
   private MongoCollections getCollections() {
     return new MongoCollections(connection, connection.database());
@@ -398,8 +406,7 @@ final class ManagedDatabase {
     }
     // An interrupted update may have dropped a collection that is still registered.
     CollectionDirectory directory = new CollectionDirectory(() -> catalog);
-    guardProblems =
-        getCollections()
+    damage = getCollections()
             .requireIntact(
                 current.collections().stream()
                     .filter(each -> !directory.isDropped(each.id()))

@@ -190,14 +190,14 @@ public CompletableFuture<Boolean> replaceFence(long expectedFence, long expected
     return call(
         () -> {
           Map<Integer, ManagedCollection> collections = getCollections(catalog, snapshotTime);
-          describePending(catalog, collections)
-              .forEach(
-                  (id, problem) -> {
-                    if (filter == KeyFilter.WITH_BODY
-                        && ShardReader.overlapsRange(id, fromKey, toKey)) {
-                      throw TwofoldException.unavailable(problem);
-                    }
-                  });
+          // A view's read checks its whole range, and an index build lists one collection.
+describePending(catalog, collections)
+    .forEach(
+        (id, problem) -> {
+          if (filter == KeyFilter.WITH_BODY && ShardReader.overlapsRange(id, fromKey, DocumentKeys.getSuccessor(fromKey))) {
+            throw TwofoldException.unavailable(problem);
+          }
+        });
           return createReader(collections, snapshotTime)
               .scanKeys(fromKey, toKey, filter, limit, isCancelled);
         });
@@ -260,9 +260,11 @@ public CompletableFuture<Boolean> replaceFence(long expectedFence, long expected
           Map<Integer, String> problems =
               database.hasUpdateFailed() ? describePending(catalog, collections) : new HashMap<>();
           ForeignWriteLog.Report report = database.getForeignWriteLog().report(shard.index());
+MongoCollections.Damage damage = database.getDamage();
           lastReport.set(report);
           problems.putAll(registration.selectManaged(report.stopped()));
-          Map<Integer, String> refusals = new HashMap<>(database.getGuardProblems());
+          problems.putAll(registration.selectManaged(damage.losses()));
+Map<Integer, String> refusals = new HashMap<>(damage.guardProblems());
           refusals.putAll(registration.selectManaged(report.describeResuming()));
           if (database.hasUpdateFailed()) {
             registration.collections().stream()
@@ -310,7 +312,7 @@ public CompletableFuture<Boolean> replaceFence(long expectedFence, long expected
                 + (database.getRegistration(catalog).hasApplied(catalog)
                     ? "that has been dropped"
                     : database.describePendingChange());
-        problems.put(expected.id(), problem);
+        problems.put(expected.id(), database.getDamage().losses().getOrDefault(expected.id(), problem));
       }
     }
     return problems;
@@ -332,7 +334,7 @@ public CompletableFuture<Boolean> replaceFence(long expectedFence, long expected
         minReadTimeoutMs);
   }
 
-  /** Returns the registered collections by id. A snapshot waits for the leader to create them. */
+  /** Returns the registered collections that are not lost, by id. A snapshot waits for the leader to create them. */
   private Map<Integer, ManagedCollection> getCollections(Catalog catalog, long snapshotTime) {
     Registration registration = database.getRegistration(catalog);
     if (snapshotTime != LATEST
@@ -353,7 +355,8 @@ public CompletableFuture<Boolean> replaceFence(long expectedFence, long expected
     }
     CollectionDirectory directory = new CollectionDirectory(() -> catalog);
     collections.keySet().removeIf(id -> id >= catalog.nextId() || directory.isDropped(id));
-    return collections;
+collections.keySet().removeAll(database.getDamage().losses().keySet());
+return collections;
   }
 
   private <T> CompletableFuture<T> call(Supplier<T> task) {

@@ -1,5 +1,9 @@
 package io.twofold.mongodb;
 
+import io.twofold.document.store.index.DocumentIndex;
+import io.twofold.document.store.index.EntryKeys;
+import io.twofold.document.store.RangeLister;
+
 import java.util.Map;
 import io.twofold.runtime.PeerIdentity;
 import io.twofold.runtime.Feature;
@@ -1446,6 +1450,51 @@ storeRuntime.setIdentity(new PeerIdentity(Map.of(), Map.of(PeerIdentity.CLUSTER_
   startLeader();
   writeAndFlushArray();
   world.runFor(2_000);
+}
+
+@ParameterizedTest
+@ValueSource(strings = {"{drop: 'trips'}", "{create: 'trips'}", "{create: 'trips', viewOn: 'other'}"})
+void lostCollectionStopsNoOtherAndCanBeDropped(String replacement) {
+  catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
+  ByteKey otherKey = DocumentKeys.encode(2, "k");
+  writeAndFlushArray();
+  write(KEY, append("/a", "2"));
+  trips.drop();
+  runCommand(replacement);
+  world.runFor(1_000);
+  awaitProblem("has lost collection trips");
+
+  restartNode();
+  write(otherKey, replace("{}"));
+  awaitProblem("has lost collection trips");
+  assertThat(store.findOutage(otherKey)).isNull();
+  assertThat(database.getCollection("other").countDocuments()).isOne();
+  List<String> failures = new ArrayList<>();
+  scanBodies(external.openView(records.loop()), new ArrayList<>(), failures);
+  world.runFor(100);
+  assertThat(failures).singleElement().asString().contains("has lost collection trips");
+
+  catalog = catalog.apply(new SchemaChange.DropCollection("trips"));
+  world.runUntil("the problem ends", 5_000, () -> state.problem() == null && state.unflushedCount() == 0);
+}
+
+@Test
+void indexBuildThatWaitsForAStoppedCollectionDelaysNoOther() {
+  catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
+  writeAndFlushArray();
+  replaceUndetected("trips", BsonDocument.parse("{_id: 'unreadable', _twofold: {version: 'x'}}"));
+  catalog = catalog.apply(new SchemaChange.AddCollectionIndex("trips", "i", List.of("/a"), false));
+  awaitProblem("unreadable");
+
+  catalog = catalog.apply(new SchemaChange.AddCollectionIndex("other", "i", List.of("/a"), false));
+  world.runFor(3_000);
+  byte[] prefix = new DocumentIndex(2, catalog.getCollection("other").getIndex("i")).getPrefix();
+  RangeLister.Listing listing =
+      await(
+          callback ->
+              external.listEntries(
+                  new ByteKey(prefix), new ByteKey(EntryKeys.getPrefixEnd(prefix)), 1, RangeLister.NO_VERSION, () -> true, callback));
+  assertThat(listing.isComplete()).isTrue();
 }
 
 /** Waits for the report of an unstorable document, which must last and must stop nothing. */

@@ -66,6 +66,11 @@ public final class IndexBuilder {
 
   /** Has the entries that commits have written or deleted since the page's read began. */
   private static final class RunningPage {
+final ByteKey prefix;
+
+RunningPage(ByteKey prefix) {
+  this.prefix = prefix;
+}
     final Set<ByteKey> committedEntryKeys = new HashSet<>();
   }
 
@@ -115,7 +120,14 @@ public final class IndexBuilder {
     runningPage = null;
   }
 
-  /** Starts the next page, unless one runs or every build must wait. */
+  /** Is {@link #cancelPage}, if {@code isStalled} holds for its prefix and other builds wait behind it. */
+public void cancelStalledPage(Predicate<byte[]> isStalled) {
+  if (runningPage != null && builds.size() > 1 && isStalled.test(runningPage.prefix.bytes())) {
+    cancelPage();
+  }
+}
+
+/** Starts the next page, unless one runs or every build must wait. */
   public void startPage() {
     if (builds.isEmpty() || runningPage != null || store.isCongested()) {
       return;
@@ -132,7 +144,7 @@ public final class IndexBuilder {
   }
 
   private void readPage(ByteKey prefix, Build build) {
-    RunningPage running = new RunningPage();
+    RunningPage running = new RunningPage(prefix);
     runningPage = running;
     build.source.readPage(
         build.nextKey,

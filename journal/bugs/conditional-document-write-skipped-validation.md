@@ -10,4 +10,6 @@
 
 **Tests.** `GroupValidationTest.unstorableWriteIsRejectedWithAConditionOrAnExpression`; in `DeferredWritesTest`, `committedValueThatBsonLacksIsReadableUntilAWriteRepairsIt` and `manyRejectedCommitsAdmitOnlyRepairsAndDelayNoOtherCollection`. `commitThatAnIndexRejectsIsReportedUntilTheIndexIsDropped` now demands that the collection serves. Two tests that were expected to fail pass.
 
-**Cost.** Conditional and computed writes pay for the validation that plain ones have. While a document is unstorable, `status` names it but exits with 0, and the flush lag grows. A backup has it, but restores only into the built-in store.
+A cluster on which 0.6.0 had committed both writes of the script was started with this fix. Both documents could be read and backed up, and an edit and a delete repaired them.
+
+**Cost.** Conditional and computed writes pay for the validation that plain ones have. While a document is unstorable, `status` names it and exits with 1, and the flush lag grows. A backup has it, but restores only into the built-in store.

@@ -10,4 +10,6 @@
 
 **Tests.** `DocumentReplayTest`, with failing calls and crashes; in `DeferredWritesTest`, `databaseInAnOlderStateGetsItsLostChangesAgain` and `olderStateThatNoReplayCanRepairIsNotServed`. The fault `OLD_DATABASE` of `verify` now awaits the replay, or the report of a state that it does not cover.
 
+One run of `verify --databases` with that fault swapped the files of a three-member replica set back and forth under load. All four shards replayed twice, and the checker found no violation.
+
 **Cost.** A new stored format. Each flushed edit is written to the shard's log and disks once more, and stays there for the window; the effect on throughput was not measured. A state from before a change of the collections, a split or an accepted foreign write still stops the shard.

@@ -44,8 +44,6 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Commits, snapshots and imports that meet a restriction of MongoDB. */
 @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
@@ -90,7 +88,6 @@ final class MongoRestrictionsTest {
   }
 
   @Test
-  
   void foreignDropStopsNoOtherCollection() throws IOException {
     try (EmbeddedCluster cluster = startCluster(database.getName());
         TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()))) {

@@ -30,9 +30,9 @@ record FencingTokens(Supplier<MongoCollection<BsonDocument>> collection) {
   private static final String MIN_CATALOG_VERSION = "minCatalogVersion";
 
   /** Tells an earlier state of this cluster's database from that of a copy with the same fence. */
-private static final String LEADER_ID = "leaderId";
+  private static final String LEADER_ID = "leaderId";
 
-/** The id of the session that last raised the fence, in which its leader flushes. */
+  /** The id of the session that last raised the fence, in which its leader flushes. */
   static final String SESSION = "session";
 
   /** Matches the _id of a fence, and that of no other document in its collection. */
@@ -79,8 +79,15 @@ private static final String LEADER_ID = "leaderId";
   }
 
   static BsonDocument createRaise(
-      long newFence, long leaderId, BsonDocument sessionId, @Nullable BsonDocument previousSessionId) {
-    Bson raise = Updates.combine(Updates.set(FENCE, newFence), Updates.set(LEADER_ID, leaderId), Updates.set(SESSION, sessionId));
+      long newFence,
+      long leaderId,
+      BsonDocument sessionId,
+      @Nullable BsonDocument previousSessionId) {
+    Bson raise =
+        Updates.combine(
+            Updates.set(FENCE, newFence),
+            Updates.set(LEADER_ID, leaderId),
+            Updates.set(SESSION, sessionId));
     if (previousSessionId != null) {
       PushOptions limit = new PushOptions().slice(-MAX_EARLIER_SESSION_COUNT);
       raise =
@@ -90,17 +97,21 @@ private static final String LEADER_ID = "leaderId";
     return raise.toBsonDocument();
   }
 
-  boolean tryReplaceFence(BsonDocument filter, long expectedFence, long expectedLeaderId, long newFence) {
-  return collection
-          .get()
-          .updateOne(
-              Filters.and(filter, Filters.eq(FENCE, expectedFence), Filters.eq(LEADER_ID, expectedLeaderId)),
-              Updates.set(FENCE, newFence))
-          .getMatchedCount()
-      == 1;
-}
+  boolean tryReplaceFence(
+      BsonDocument filter, long expectedFence, long expectedLeaderId, long newFence) {
+    return collection
+            .get()
+            .updateOne(
+                Filters.and(
+                    filter,
+                    Filters.eq(FENCE, expectedFence),
+                    Filters.eq(LEADER_ID, expectedLeaderId)),
+                Updates.set(FENCE, newFence))
+            .getMatchedCount()
+        == 1;
+  }
 
-void createIfMissing(String foundingId, List<Integer> shardIndexes) {
+  void createIfMissing(String foundingId, List<Integer> shardIndexes) {
     if (shardIndexes.isEmpty()) {
       return;
     }

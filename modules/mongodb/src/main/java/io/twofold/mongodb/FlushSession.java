@@ -73,7 +73,9 @@ final class FlushSession {
       Map<Integer, ManagedCollection> collections,
       List<Write> writes,
       BsonDocument raiseFilter,
-      long newFence, long leaderId, LongFunction<Map<Integer, String>> findForeignWrites) {
+      long newFence,
+      long leaderId,
+      LongFunction<Map<Integer, String>> findForeignWrites) {
     if (!client.equals(connection.client())) {
       if (!writes.isEmpty()) {
         // The fence must name a session before that opens a transaction.

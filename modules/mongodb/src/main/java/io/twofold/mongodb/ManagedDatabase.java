@@ -48,7 +48,7 @@ final class ManagedDatabase {
 
   private static final long NO_CATALOG = -1;
   private static final int NAMESPACE_NOT_FOUND = 26;
-private static final int NOT_SUPPORTED_ON_VIEW = 166;
+  private static final int NOT_SUPPORTED_ON_VIEW = 166;
 
   /** Commands that change nothing, but need the privileges to set and to bypass a validator. */
   private static final List<String> PRIVILEGE_PROBES =
@@ -214,13 +214,13 @@ private static final int NOT_SUPPORTED_ON_VIEW = 166;
     for (ManagedCollection collection : registration.collections()) {
       ids.add(collection.id());
       try {
-  indexesByCollectionId.put(collection.id(), IndexRestrictions.read(connection, collection));
-} catch (MongoCommandException e) {
-  // A collection that a view has replaced is lost, and takes no write.
-  if (e.getErrorCode() != NOT_SUPPORTED_ON_VIEW) {
-    throw e;
-  }
-}
+        indexesByCollectionId.put(collection.id(), IndexRestrictions.read(connection, collection));
+      } catch (MongoCommandException e) {
+        // A collection that a view has replaced is lost, and takes no write.
+        if (e.getErrorCode() != NOT_SUPPORTED_ON_VIEW) {
+          throw e;
+        }
+      }
     }
     // A caller's registration can be older than a collection that shards already write.
     if (registration.catalogVersion() >= indexesCatalogVersion) {
@@ -382,9 +382,9 @@ private static final int NOT_SUPPORTED_ON_VIEW = 166;
   }
 
   /** Returns what the last verification of the registration has found. */
-MongoCollections.Damage getDamage() {
-  return damage;
-}
+  MongoCollections.Damage getDamage() {
+    return damage;
+  }
 
   private MongoCollections getCollections() {
     return new MongoCollections(connection, connection.database());
@@ -406,7 +406,8 @@ MongoCollections.Damage getDamage() {
     }
     // An interrupted update may have dropped a collection that is still registered.
     CollectionDirectory directory = new CollectionDirectory(() -> catalog);
-    damage = getCollections()
+    damage =
+        getCollections()
             .requireIntact(
                 current.collections().stream()
                     .filter(each -> !directory.isDropped(each.id()))

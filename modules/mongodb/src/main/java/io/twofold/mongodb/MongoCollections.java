@@ -1,7 +1,5 @@
 package io.twofold.mongodb;
 
-import java.util.TreeMap;
-
 import com.mongodb.MongoCommandException;
 import com.mongodb.ReadConcern;
 import com.mongodb.client.MongoCollection;
@@ -17,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.bson.BsonArray;
 import org.bson.BsonBinary;
@@ -148,10 +147,10 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
 
   /** Drops a collection, but never a later one of the same name, however long this is delayed. */
   void drop(ManagedCollection collection) {
-if (findDescription(collection.name(), collection.uuid()) == null) {
-  // A view of that name would fail the command with another error.
-  return;
-}
+    if (findDescription(collection.name(), collection.uuid()) == null) {
+      // A view of that name would fail the command with another error.
+      return;
+    }
     try {
       runDurably(
           new BsonDocument("drop", new BsonString(collection.name()))
@@ -191,30 +190,32 @@ if (findDescription(collection.name(), collection.uuid()) == null) {
   }
 
   /**
- * The problems of registered collections, by id.
- *
- * @param losses of those that have been dropped or replaced
- * @param guardProblems of those that have another validator
- */
-record Damage(Map<Integer, String> losses, Map<Integer, String> guardProblems) {
-  static final Damage NONE = new Damage(Map.of(), Map.of());
-}
+   * The problems of registered collections, by id.
+   *
+   * @param losses of those that have been dropped or replaced
+   * @param guardProblems of those that have another validator
+   */
+  record Damage(Map<Integer, String> losses, Map<Integer, String> guardProblems) {
+    static final Damage NONE = new Damage(Map.of(), Map.of());
+  }
 
-/**
- * Sets each missing validator, and suspends each index that has become unique again. Throws if
- * every collection is lost, as in a copy by {@code mongodump}, whose fences must not be raised.
- */
-Damage requireIntact(List<ManagedCollection> collections) {
-  Map<Integer, String> losses = new TreeMap<>();
-  Map<Integer, String> problems = new HashMap<>();
+  /**
+   * Sets each missing validator, and suspends each index that has become unique again. Throws if
+   * every collection is lost, as in a copy by {@code mongodump}, whose fences must not be raised.
+   */
+  Damage requireIntact(List<ManagedCollection> collections) {
+    Map<Integer, String> losses = new TreeMap<>();
+    Map<Integer, String> problems = new HashMap<>();
     DetachedCollections detached = new DetachedCollections(connection);
     Set<String> namesWithUniqueIndexes = UniqueIndexes.listCollectionNames(connection);
     for (ManagedCollection collection : collections) {
       BsonDocument description = findDescription(collection.name(), collection.uuid());
-if (description == null) {
-  losses.put(collection.id(), "it has lost collection " + collection.name() + ", which was dropped or replaced");
-  continue;
-}
+      if (description == null) {
+        losses.put(
+            collection.id(),
+            "it has lost collection " + collection.name() + ", which was dropped or replaced");
+        continue;
+      }
       BooleanSupplier isManaged =
           () -> !detached.containsCollection(collection.name(), collection.id());
       if (namesWithUniqueIndexes.contains(collection.name())
@@ -236,9 +237,9 @@ if (description == null) {
       }
     }
     if (!losses.isEmpty() && losses.size() == collections.size()) {
-  throw TwofoldException.unavailable(losses.values().iterator().next());
-}
-return new Damage(losses, problems);
+      throw TwofoldException.unavailable(losses.values().iterator().next());
+    }
+    return new Damage(losses, problems);
   }
 
   /** Returns the _id of any document, even if that is not majority-committed yet, or null. */

@@ -38,7 +38,9 @@ import org.jspecify.annotations.Nullable;
 record MongoShard(
     ManagedDatabase database,
     ShardId shard,
-    ShardMap shardMap, long leaderId, ReadLimiter limiter,
+    ShardMap shardMap,
+    long leaderId,
+    ReadLimiter limiter,
     AtomicReference<ForeignWriteLog.Report> lastReport,
     Executor executor,
     long minReadTimeoutMs)
@@ -114,7 +116,9 @@ record MongoShard(
     return new MongoShard(
         database,
         shard,
-        shardMap, leaderId, database.getSlowReadLimiter(shard.index()),
+        shardMap,
+        leaderId,
+        database.getSlowReadLimiter(shard.index()),
         lastReport,
         executor,
         timeoutMs);
@@ -125,7 +129,10 @@ record MongoShard(
     return new MongoShard(
         database,
         shard,
-        shardMap, leaderId, limiter, new AtomicReference<>(lastReport.get()),
+        shardMap,
+        leaderId,
+        limiter,
+        new AtomicReference<>(lastReport.get()),
         executor,
         minReadTimeoutMs);
   }
@@ -141,21 +148,24 @@ record MongoShard(
   }
 
   @Override
-public long getLeaderId() {
-  return leaderId;
-}
+  public long getLeaderId() {
+    return leaderId;
+  }
 
-@Override
-public CompletableFuture<Boolean> replaceFence(long expectedFence, long expectedLeaderId, long newFence) {
-  return call(
-      () -> {
-        // The change stream and the registration may be those of the newer state.
-        database.forgetCatalog();
-        return database.getFences().tryReplaceFence(getFenceFilter(), expectedFence, expectedLeaderId, newFence);
-      });
-}
+  @Override
+  public CompletableFuture<Boolean> replaceFence(
+      long expectedFence, long expectedLeaderId, long newFence) {
+    return call(
+        () -> {
+          // The change stream and the registration may be those of the newer state.
+          database.forgetCatalog();
+          return database
+              .getFences()
+              .tryReplaceFence(getFenceFilter(), expectedFence, expectedLeaderId, newFence);
+        });
+  }
 
-@Override
+  @Override
   public CompletableFuture<?> inheritFence(InheritedFence inherited) {
     return call(
         () -> {
@@ -191,13 +201,15 @@ public CompletableFuture<Boolean> replaceFence(long expectedFence, long expected
         () -> {
           Map<Integer, ManagedCollection> collections = getCollections(catalog, snapshotTime);
           // A view's read checks its whole range, and an index build lists one collection.
-describePending(catalog, collections)
-    .forEach(
-        (id, problem) -> {
-          if (filter == KeyFilter.WITH_BODY && ShardReader.overlapsRange(id, fromKey, DocumentKeys.getSuccessor(fromKey))) {
-            throw TwofoldException.unavailable(problem);
-          }
-        });
+          describePending(catalog, collections)
+              .forEach(
+                  (id, problem) -> {
+                    if (filter == KeyFilter.WITH_BODY
+                        && ShardReader.overlapsRange(
+                            id, fromKey, DocumentKeys.getSuccessor(fromKey))) {
+                      throw TwofoldException.unavailable(problem);
+                    }
+                  });
           return createReader(collections, snapshotTime)
               .scanKeys(fromKey, toKey, filter, limit, isCancelled);
         });
@@ -233,7 +245,9 @@ describePending(catalog, collections)
                           .toList(),
                       FencingTokens.createRaiseFilter(
                           getFenceFilter(), minFence, newFence, catalog.version()),
-                      newFence, leaderId, time -> awaitForeignWrites(catalog, collections, time, LATEST));
+                      newFence,
+                      leaderId,
+                      time -> awaitForeignWrites(catalog, collections, time, LATEST));
           if (result instanceof WriteResult.Committed) {
             database.applyCatalog(catalog);
           } else if (!(result instanceof WriteResult.Rejected rejected
@@ -260,11 +274,11 @@ describePending(catalog, collections)
           Map<Integer, String> problems =
               database.hasUpdateFailed() ? describePending(catalog, collections) : new HashMap<>();
           ForeignWriteLog.Report report = database.getForeignWriteLog().report(shard.index());
-MongoCollections.Damage damage = database.getDamage();
+          MongoCollections.Damage damage = database.getDamage();
           lastReport.set(report);
           problems.putAll(registration.selectManaged(report.stopped()));
           problems.putAll(registration.selectManaged(damage.losses()));
-Map<Integer, String> refusals = new HashMap<>(damage.guardProblems());
+          Map<Integer, String> refusals = new HashMap<>(damage.guardProblems());
           refusals.putAll(registration.selectManaged(report.describeResuming()));
           if (database.hasUpdateFailed()) {
             registration.collections().stream()
@@ -312,7 +326,8 @@ Map<Integer, String> refusals = new HashMap<>(damage.guardProblems());
                 + (database.getRegistration(catalog).hasApplied(catalog)
                     ? "that has been dropped"
                     : database.describePendingChange());
-        problems.put(expected.id(), database.getDamage().losses().getOrDefault(expected.id(), problem));
+        problems.put(
+            expected.id(), database.getDamage().losses().getOrDefault(expected.id(), problem));
       }
     }
     return problems;
@@ -334,7 +349,10 @@ Map<Integer, String> refusals = new HashMap<>(damage.guardProblems());
         minReadTimeoutMs);
   }
 
-  /** Returns the registered collections that are not lost, by id. A snapshot waits for the leader to create them. */
+  /**
+   * Returns the registered collections that are not lost, by id. A snapshot waits for the leader to
+   * create them.
+   */
   private Map<Integer, ManagedCollection> getCollections(Catalog catalog, long snapshotTime) {
     Registration registration = database.getRegistration(catalog);
     if (snapshotTime != LATEST
@@ -355,8 +373,8 @@ Map<Integer, String> refusals = new HashMap<>(damage.guardProblems());
     }
     CollectionDirectory directory = new CollectionDirectory(() -> catalog);
     collections.keySet().removeIf(id -> id >= catalog.nextId() || directory.isDropped(id));
-collections.keySet().removeAll(database.getDamage().losses().keySet());
-return collections;
+    collections.keySet().removeAll(database.getDamage().losses().keySet());
+    return collections;
   }
 
   private <T> CompletableFuture<T> call(Supplier<T> task) {

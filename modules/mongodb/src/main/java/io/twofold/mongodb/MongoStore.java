@@ -1,7 +1,5 @@
 package io.twofold.mongodb;
 
-import java.util.UUID;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.mongodb.MongoException;
@@ -28,6 +26,7 @@ import io.twofold.runtime.MemoryPlan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -161,7 +160,9 @@ public final class MongoStore implements DocumentDatabases {
     return new MongoShard(
         database,
         shard,
-        shardMapSource.get(), UUID.randomUUID().getLeastSignificantBits(), database.createReadLimiter(),
+        shardMapSource.get(),
+        UUID.randomUUID().getLeastSignificantBits(),
+        database.createReadLimiter(),
         new AtomicReference<>(ForeignWriteLog.Report.EMPTY),
         executor,
         0);

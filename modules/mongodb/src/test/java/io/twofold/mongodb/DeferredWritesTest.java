@@ -1,13 +1,5 @@
 package io.twofold.mongodb;
 
-import io.twofold.document.store.index.DocumentIndex;
-import io.twofold.document.store.index.EntryKeys;
-import io.twofold.document.store.RangeLister;
-
-import java.util.Map;
-import io.twofold.runtime.PeerIdentity;
-import io.twofold.runtime.Feature;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
@@ -37,8 +29,11 @@ import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.document.store.PatchValidator;
+import io.twofold.document.store.RangeLister;
 import io.twofold.document.store.TreeModel;
 import io.twofold.document.store.WriteTimeStore;
+import io.twofold.document.store.index.DocumentIndex;
+import io.twofold.document.store.index.EntryKeys;
 import io.twofold.model.Catalog;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
@@ -50,10 +45,13 @@ import io.twofold.model.ShardMap;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.external.ReadCancellation;
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.Feature;
+import io.twofold.runtime.PeerIdentity;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -198,10 +196,10 @@ final class DeferredWritesTest extends MongoStoreContract {
                 new Class<?>[] {DocumentDatabase.class},
                 (_, method, _) ->
                     switch (method.getName()) {
-  case "getName" -> "silent";
-  case "getLeaderId" -> 0L;
-  default -> new CompletableFuture<>();
-});
+                      case "getName" -> "silent";
+                      case "getLeaderId" -> 0L;
+                      default -> new CompletableFuture<>();
+                    });
     List<ClusterStatus.DatabaseState> states = new ArrayList<>();
 
     new ExternalDocumentStore(
@@ -210,7 +208,10 @@ final class DeferredWritesTest extends MongoStoreContract {
             new FlushLimiter(),
             () -> catalog,
             new BodyWorker(records.loop(), Runnable::run, 0),
-            new BodyWindows(memory), memory, 0, _ -> {})
+            new BodyWindows(memory),
+            memory,
+            0,
+            _ -> {})
         .start((_, reported) -> states.add(reported), () -> {});
     world.runFor(1_000);
 
@@ -1386,118 +1387,135 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void databaseInAnOlderStateGetsItsLostChangesAgain(boolean restartsNode) {
-  ByteKey deletedKey = DocumentKeys.encode(1, "deleted");
-  startRetaining();
-  write(deletedKey, replace("{}"));
-  Runnable restoreOlder = copyDatabase();
-  for (int round = 2; round <= 4; round++) {
-    write(KEY, append("/a", "" + round));
-    write(DocumentKeys.encode(1, "large" + round), replace("{\"a\":\"" + "x".repeat(300_000) + "\"}"));
-    write(deletedKey, round == 3 ? replace("{}") : new Edit.Delete());
-    awaitFlush();
-  }
-  List<BsonDocument> latest = trips.find().sort(BsonDocument.parse("{_id: 1}")).into(new ArrayList<>());
-  Runnable restoreLatest = copyDatabase();
-
-  restoreOlder.run();
-  world.runUntil("the replay starts", 5_000, () -> String.valueOf(store.findOutage(KEY)).contains("written again"));
-  if (restartsNode) {
-    world.runUntil("the replay has written a page", 5_000, () -> trips.countDocuments() > 2);
-    restartNode();
-  }
-  assertThat(read("/a")).isEqualTo("[1,2,3,4]");
-  assertThat(trips.find().sort(BsonDocument.parse("{_id: 1}"))).containsExactlyElementsOf(latest);
-
-  write(KEY, append("/a", "5"));
-  awaitFlush();
-  restoreLatest.run();
-  restartNode();
-  assertThat(read("/a")).isEqualTo("[1,2,3,4,5]");
-}
-
-@ParameterizedTest
-@ValueSource(strings = {"expiry", "acceptance", "creation", "copy"})
-void olderStateThatNoReplayCanRepairIsNotServed(String cause) {
-  startRetaining();
-  Runnable restoreOlder = copyDatabase();
-  write(KEY, append("/a", "2"));
-  switch (cause) {
-    case "expiry" -> world.runFor(19_000);
-    case "creation" -> catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
-    case "acceptance" -> {
-      insertWithBypass("foreign");
-      awaitProblem("collection trips");
-      acceptContents();
+  @ValueSource(booleans = {false, true})
+  void databaseInAnOlderStateGetsItsLostChangesAgain(boolean restartsNode) {
+    ByteKey deletedKey = DocumentKeys.encode(1, "deleted");
+    startRetaining();
+    write(deletedKey, replace("{}"));
+    Runnable restoreOlder = copyDatabase();
+    for (int round = 2; round <= 4; round++) {
+      write(KEY, append("/a", "" + round));
+      write(
+          DocumentKeys.encode(1, "large" + round),
+          replace("{\"a\":\"" + "x".repeat(300_000) + "\"}"));
+      write(deletedKey, round == 3 ? replace("{}") : new Edit.Delete());
+      awaitFlush();
     }
-    default -> {}
+    List<BsonDocument> latest =
+        trips.find().sort(BsonDocument.parse("{_id: 1}")).into(new ArrayList<>());
+    Runnable restoreLatest = copyDatabase();
+
+    restoreOlder.run();
+    world.runUntil(
+        "the replay starts",
+        5_000,
+        () -> String.valueOf(store.findOutage(KEY)).contains("written again"));
+    if (restartsNode) {
+      world.runUntil("the replay has written a page", 5_000, () -> trips.countDocuments() > 2);
+      restartNode();
+    }
+    assertThat(read("/a")).isEqualTo("[1,2,3,4]");
+    assertThat(trips.find().sort(BsonDocument.parse("{_id: 1}"))).containsExactlyElementsOf(latest);
+
+    write(KEY, append("/a", "5"));
+    awaitFlush();
+    restoreLatest.run();
+    restartNode();
+    assertThat(read("/a")).isEqualTo("[1,2,3,4,5]");
   }
-  awaitFlush();
 
-  restoreOlder.run();
-  if (cause.equals("copy")) {
-    runCommand("{update: 'twofold.metadata', updates: [{q: {_id: 'founding/0'}, u: {$inc: {leaderId: 1}}}]}");
+  @ParameterizedTest
+  @ValueSource(strings = {"expiry", "acceptance", "creation", "copy"})
+  void olderStateThatNoReplayCanRepairIsNotServed(String cause) {
+    startRetaining();
+    Runnable restoreOlder = copyDatabase();
+    write(KEY, append("/a", "2"));
+    switch (cause) {
+      case "expiry" -> world.runFor(19_000);
+      case "creation" -> catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
+      case "acceptance" -> {
+        insertWithBypass("foreign");
+        awaitProblem("collection trips");
+        acceptContents();
+      }
+      default -> {}
+    }
+    awaitFlush();
+
+    restoreOlder.run();
+    if (cause.equals("copy")) {
+      runCommand(
+          "{update: 'twofold.metadata', updates: [{q: {_id: 'founding/0'}, u: {$inc: {leaderId: 1}}}]}");
+    }
+    awaitProblem("has lost acknowledged writes");
+    assertThat(trips.find().first().getArray("a")).hasSize(1);
   }
-  awaitProblem("has lost acknowledged writes");
-  assertThat(trips.find().first().getArray("a")).hasSize(1);
-}
 
-private void startRetaining() {
-  replayWindowMs = 16_000;
-String version = Integer.toString(Feature.DOCUMENT_REPLAY.getVersion());
-storeRuntime.setIdentity(new PeerIdentity(Map.of(), Map.of(PeerIdentity.CLUSTER_VERSION_KEY, version)));
-  startLeader();
-  writeAndFlushArray();
-  world.runFor(2_000);
-}
+  private void startRetaining() {
+    replayWindowMs = 16_000;
+    String version = Integer.toString(Feature.DOCUMENT_REPLAY.getVersion());
+    storeRuntime.setIdentity(
+        new PeerIdentity(Map.of(), Map.of(PeerIdentity.CLUSTER_VERSION_KEY, version)));
+    startLeader();
+    writeAndFlushArray();
+    world.runFor(2_000);
+  }
 
-@ParameterizedTest
-@ValueSource(strings = {"{drop: 'trips'}", "{create: 'trips'}", "{create: 'trips', viewOn: 'other'}"})
-void lostCollectionStopsNoOtherAndCanBeDropped(String replacement) {
-  catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
-  ByteKey otherKey = DocumentKeys.encode(2, "k");
-  writeAndFlushArray();
-  write(KEY, append("/a", "2"));
-  trips.drop();
-  runCommand(replacement);
-  world.runFor(1_000);
-  awaitProblem("has lost collection trips");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"{drop: 'trips'}", "{create: 'trips'}", "{create: 'trips', viewOn: 'other'}"})
+  void lostCollectionStopsNoOtherAndCanBeDropped(String replacement) {
+    catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
+    ByteKey otherKey = DocumentKeys.encode(2, "k");
+    writeAndFlushArray();
+    write(KEY, append("/a", "2"));
+    trips.drop();
+    runCommand(replacement);
+    world.runFor(1_000);
+    awaitProblem("has lost collection trips");
 
-  restartNode();
-  write(otherKey, replace("{}"));
-  awaitProblem("has lost collection trips");
-  assertThat(store.findOutage(otherKey)).isNull();
-  assertThat(database.getCollection("other").countDocuments()).isOne();
-  List<String> failures = new ArrayList<>();
-  scanBodies(external.openView(records.loop()), new ArrayList<>(), failures);
-  world.runFor(100);
-  assertThat(failures).singleElement().asString().contains("has lost collection trips");
+    restartNode();
+    write(otherKey, replace("{}"));
+    awaitProblem("has lost collection trips");
+    assertThat(store.findOutage(otherKey)).isNull();
+    assertThat(database.getCollection("other").countDocuments()).isOne();
+    List<String> failures = new ArrayList<>();
+    scanBodies(external.openView(records.loop()), new ArrayList<>(), failures);
+    world.runFor(100);
+    assertThat(failures).singleElement().asString().contains("has lost collection trips");
 
-  catalog = catalog.apply(new SchemaChange.DropCollection("trips"));
-  world.runUntil("the problem ends", 5_000, () -> state.problem() == null && state.unflushedCount() == 0);
-}
+    catalog = catalog.apply(new SchemaChange.DropCollection("trips"));
+    world.runUntil(
+        "the problem ends", 5_000, () -> state.problem() == null && state.unflushedCount() == 0);
+  }
 
-@Test
-void indexBuildThatWaitsForAStoppedCollectionDelaysNoOther() {
-  catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
-  writeAndFlushArray();
-  replaceUndetected("trips", BsonDocument.parse("{_id: 'unreadable', _twofold: {version: 'x'}}"));
-  catalog = catalog.apply(new SchemaChange.AddCollectionIndex("trips", "i", List.of("/a"), false));
-  awaitProblem("unreadable");
+  @Test
+  void indexBuildThatWaitsForAStoppedCollectionDelaysNoOther() {
+    catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
+    writeAndFlushArray();
+    replaceUndetected("trips", BsonDocument.parse("{_id: 'unreadable', _twofold: {version: 'x'}}"));
+    catalog =
+        catalog.apply(new SchemaChange.AddCollectionIndex("trips", "i", List.of("/a"), false));
+    awaitProblem("unreadable");
 
-  catalog = catalog.apply(new SchemaChange.AddCollectionIndex("other", "i", List.of("/a"), false));
-  world.runFor(3_000);
-  byte[] prefix = new DocumentIndex(2, catalog.getCollection("other").getIndex("i")).getPrefix();
-  RangeLister.Listing listing =
-      await(
-          callback ->
-              external.listEntries(
-                  new ByteKey(prefix), new ByteKey(EntryKeys.getPrefixEnd(prefix)), 1, RangeLister.NO_VERSION, () -> true, callback));
-  assertThat(listing.isComplete()).isTrue();
-}
+    catalog =
+        catalog.apply(new SchemaChange.AddCollectionIndex("other", "i", List.of("/a"), false));
+    world.runFor(3_000);
+    byte[] prefix = new DocumentIndex(2, catalog.getCollection("other").getIndex("i")).getPrefix();
+    RangeLister.Listing listing =
+        await(
+            callback ->
+                external.listEntries(
+                    new ByteKey(prefix),
+                    new ByteKey(EntryKeys.getPrefixEnd(prefix)),
+                    1,
+                    RangeLister.NO_VERSION,
+                    () -> true,
+                    callback));
+    assertThat(listing.isComplete()).isTrue();
+  }
 
-/** Waits for the report of an unstorable document, which must last and must stop nothing. */
+  /** Waits for the report of an unstorable document, which must last and must stop nothing. */
   private void awaitUnstorable(String expectedText) {
     world.runUntil(
         "the problem is reported",

@@ -1,8 +1,5 @@
 package io.twofold.mongodb;
 
-import org.bson.conversions.Bson;
-import java.util.function.Function;
-
 import static io.twofold.document.store.DocumentStore.Consistency.LINEARIZABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,6 +53,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.bson.BsonBinary;
 import org.bson.BsonDecimal128;
@@ -63,6 +61,7 @@ import org.bson.BsonDocument;
 import org.bson.BsonRegularExpression;
 import org.bson.BsonString;
 import org.bson.BsonValue;
+import org.bson.conversions.Bson;
 import org.bson.types.Decimal128;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.AutoClose;
@@ -87,10 +86,11 @@ abstract class MongoStoreContract extends DocumentStoreContract {
   @AutoClose MongoStore mongo = createStore();
 
   Catalog catalog = Catalog.EMPTY.apply(new SchemaChange.CreateCollection("trips"));
-  /** Applies from the next leader on. */
-long replayWindowMs;
 
-ExternalDocumentStore external;
+  /** Applies from the next leader on. */
+  long replayWindowMs;
+
+  ExternalDocumentStore external;
   ClusterStatus.DatabaseState state;
 
   final MemoryPlan memory =
@@ -116,7 +116,9 @@ ExternalDocumentStore external;
             () -> catalog,
             worker,
             new BodyWindows(memory),
-            memory, replayWindowMs, attachment -> Objects.checkIndex(attachment.length, 2));
+            memory,
+            replayWindowMs,
+            attachment -> Objects.checkIndex(attachment.length, 2));
     ExternalDocumentStore opened = external;
     // A deposed leader keeps reporting, and its state must not pass for its successor's.
     return await(
@@ -699,12 +701,14 @@ ExternalDocumentStore external;
           name, database.getCollection(name, BsonDocument.class).find().into(new ArrayList<>()));
     }
     return () ->
-    copies.forEach(
-        (name, documents) -> {
-          Bson isNewer = Filters.nin("_id", documents.stream().map(document -> document.get("_id")).toList());
-          writeUndetected(session -> database.getCollection(name).deleteMany(session, isNewer));
-          documents.forEach(document -> replaceUndetected(name, document));
-        });
+        copies.forEach(
+            (name, documents) -> {
+              Bson isNewer =
+                  Filters.nin(
+                      "_id", documents.stream().map(document -> document.get("_id")).toList());
+              writeUndetected(session -> database.getCollection(name).deleteMany(session, isNewer));
+              documents.forEach(document -> replaceUndetected(name, document));
+            });
   }
 
   /**
@@ -712,18 +716,18 @@ ExternalDocumentStore external;
    * and then puts that back.
    */
   void replaceUndetected(String collection, BsonDocument document) {
-  writeUndetected(
-      session ->
-          database
-              .getCollection(collection, BsonDocument.class)
-              .replaceOne(
-                  session,
-                  new BsonDocument("_id", document.get("_id")),
-                  document,
-                  new ReplaceOptions().upsert(true).bypassDocumentValidation(true)));
-}
+    writeUndetected(
+        session ->
+            database
+                .getCollection(collection, BsonDocument.class)
+                .replaceOne(
+                    session,
+                    new BsonDocument("_id", document.get("_id")),
+                    document,
+                    new ReplaceOptions().upsert(true).bypassDocumentValidation(true)));
+  }
 
-private void writeUndetected(Function<ClientSession, Object> write) {
+  private void writeUndetected(Function<ClientSession, Object> write) {
     MongoCollection<BsonDocument> metadata =
         database.getCollection(Registration.COLLECTION, BsonDocument.class);
     try (ClientSession session = client.startSession()) {
@@ -733,7 +737,9 @@ private void writeUndetected(Function<ClientSession, Object> write) {
               metadata.updateOne(
                   session,
                   Filters.exists(FencingTokens.FENCE),
-                  Updates.inc(FencingTokens.FENCE, increment)); } return write.apply(session);
+                  Updates.inc(FencingTokens.FENCE, increment));
+            }
+            return write.apply(session);
           });
     }
   }

@@ -184,7 +184,8 @@ final class MongoStoreTest {
               List.of(new DocumentDatabase.Write(DocumentKeys.encode(1, "00"), 1, 2, null)),
               FencingTokens.createFilter("founding", 0),
               2,
-              0, time -> {
+              0,
+              time -> {
                 checkedTimes.add(time);
                 setMajoritySnapshotFrozen(false);
                 return Map.of();

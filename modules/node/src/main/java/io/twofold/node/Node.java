@@ -437,7 +437,11 @@ public final class Node implements AutoCloseable {
               externalDocuments == null
                   ? documentServices.forDocumentShard(views)
                   : documentServices.forExternalShard(
-                      loop, externalDocuments, topology.getHealth().getDatabaseMonitor(), context.settings().get(ExternalRowSettings.REPLAY_WINDOW), views));
+                      loop,
+                      externalDocuments,
+                      topology.getHealth().getDatabaseMonitor(),
+                      context.settings().get(ExternalRowSettings.REPLAY_WINDOW),
+                      views));
       case METADATA -> {
         services.add(topology.createMetadataService());
         services.add(new PendingBounds(topology, gateway, catalogPublisher).createService(loop));

@@ -367,7 +367,8 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
     }
 
     @Override
-    public CompletableFuture<Boolean> replaceFence(long expectedFence, long expectedLeaderId, long newFence) {
+    public CompletableFuture<Boolean> replaceFence(
+        long expectedFence, long expectedLeaderId, long newFence) {
       return call(
           () -> {
             boolean isExpected = history.getLast().fence() == expectedFence;

@@ -113,15 +113,20 @@ final class DatabaseFaults {
     awaitShards(Set.of(Role.ROW), "replay the lost rows", state -> state.problem() == null);
   }
 
-  /** A shard stops, by design, if it has split since the copy, or its collections have changed (R50). */
-private void awaitDocumentReplay() {
-  awaitShards(
-      Set.of(Role.DOCUMENT),
-      "replay the lost documents or report the loss",
-      state -> state.problem() == null || (!state.isServing() && state.problem().contains("does not cover")));
-}
+  /**
+   * A shard stops, by design, if it has split since the copy, or its collections have changed
+   * (R50).
+   */
+  private void awaitDocumentReplay() {
+    awaitShards(
+        Set.of(Role.DOCUMENT),
+        "replay the lost documents or report the loss",
+        state ->
+            state.problem() == null
+                || (!state.isServing() && state.problem().contains("does not cover")));
+  }
 
-/** Copies a database, lets every shard write on, and then runs the database on the copy. */
+  /** Copies a database, lets every shard write on, and then runs the database on the copy. */
   private Runnable rollBack(List<ServerProcess> members, Role role) {
     suspendAttachments();
     Runnable swapData =
@@ -137,12 +142,12 @@ private void awaitDocumentReplay() {
     awaitShards(Set.of(Role.ROW, Role.DOCUMENT), "serve", state -> state.problem() == null);
     swapData.run();
     Runnable awaiter = role == Role.ROW ? this::awaitReplay : this::awaitDocumentReplay;
-awaiter.run();
-return () -> {
-  swapData.run();
-  awaiter.run();
-  attachmentPermit.release();
-};
+    awaiter.run();
+    return () -> {
+      swapData.run();
+      awaiter.run();
+      attachmentPermit.release();
+    };
   }
 
   /** Waits until all shards of {@code roles} have met {@code condition} for one stable period. */

@@ -98,7 +98,9 @@ public final class DocumentServices {
   public LeaderService forExternalShard(
       EventLoop replicaLoop,
       DocumentDatabases databases,
-      DatabaseMonitor monitor, long replayWindowMs, LeaderService views) {
+      DatabaseMonitor monitor,
+      long replayWindowMs,
+      LeaderService views) {
     return host -> {
       DocumentDatabase database = databases.getDatabase(host.shard());
       ExternalDocumentStore store =
@@ -109,7 +111,9 @@ public final class DocumentServices {
               context.catalog(),
               createWorker(host),
               windows,
-              context.budgets(), replayWindowMs, attachment -> Intent.decode(attachment).patch().decodeEdits());
+              context.budgets(),
+              replayWindowMs,
+              attachment -> Intent.decode(attachment).patch().decodeEdits());
       ShardExpiry expiry = context.expiryFactory().apply(host);
       store.setWriteClock(expiry::getWriteTimeMs);
       ReplicatedStore viewSource =

@@ -111,7 +111,7 @@ final class ChangeFlusher {
       write(key, state, version, null, state.outline(), WriteTimes.NONE);
     } else {
       int invalidationCount = store.getInvalidationCount(key);
-StoredDocument document =
+      StoredDocument document =
           state.outline().exists() ? (usesBody ? state.document() : null) : StoredDocument.MISSING;
       store.planner.runOnWorker(
           Edit.estimateSize(edits),
@@ -119,12 +119,12 @@ StoredDocument document =
           () -> true,
           () -> PatchPlan.compute(store.database, state, document, edits),
           plan -> {
-if (store.getInvalidationCount(key) != invalidationCount) {
-  // The record may have changed during the computation, by a foreign write or a replay.
-  finish(key, version, Outcome.UNKNOWN);
-  return;
-}
-switch (plan) {
+            if (store.getInvalidationCount(key) != invalidationCount) {
+              // The record may have changed during the computation, by a foreign write or a replay.
+              finish(key, version, Outcome.UNKNOWN);
+              return;
+            }
+            switch (plan) {
               case PatchPlan.Ready ready when !ready.outline().exists() ->
                   deleteRecord(key, state, version);
               case PatchPlan.Ready ready ->
@@ -189,7 +189,7 @@ switch (plan) {
       }
       store.problems.recordWriteSuccess(key);
       retainChanges(key, version);
-changes.removeFlushed(key, version);
+      changes.removeFlushed(key, version);
       if (changes.get(key).isEmpty()) {
         writeTimesByKey.remove(key);
       }
@@ -203,20 +203,22 @@ changes.removeFlushed(key, version);
   }
 
   /** A change without edits is not retained, since the earlier version has the same body. */
-private void retainChanges(ByteKey key, long version) {
-  if (!session.retained.isRetaining() || store.isDropped(key)) {
-    return;
-  }
-  for (Change change : changes.get(key)) {
-    if (change.version() <= version && !change.patch().isEmpty()) {
-      long writeTimeMs = change.patch().getLast().resolveWriteTimeMs(requireNonNull(writeTimesByKey.get(key)));
-      session.retained.addChange(
-          session.getFence(), new RetainedChanges.FlushedChange(key, change.version(), change.patch(), writeTimeMs));
+  private void retainChanges(ByteKey key, long version) {
+    if (!session.retained.isRetaining() || store.isDropped(key)) {
+      return;
+    }
+    for (Change change : changes.get(key)) {
+      if (change.version() <= version && !change.patch().isEmpty()) {
+        long writeTimeMs =
+            change.patch().getLast().resolveWriteTimeMs(requireNonNull(writeTimesByKey.get(key)));
+        session.retained.addChange(
+            session.getFence(),
+            new RetainedChanges.FlushedChange(key, change.version(), change.patch(), writeTimeMs));
+      }
     }
   }
-}
 
-private void scheduleRetry() {
+  private void scheduleRetry() {
     if (!isRetryScheduled && !retryKeys.isEmpty()) {
       isRetryScheduled = true;
       store.loop.schedule(

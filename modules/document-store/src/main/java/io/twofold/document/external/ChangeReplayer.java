@@ -1,29 +1,28 @@
 package io.twofold.document.external;
 
-import java.util.ArrayList;
-import io.twofold.document.store.BodyWorker;
-import io.twofold.runtime.ByteKey;
-import io.twofold.model.Catalog;
-import io.twofold.document.store.CollectionDirectory;
-import io.twofold.document.store.DocumentKeys;
-import io.twofold.document.json.Edit;
-import io.twofold.document.json.EditException;
-import io.twofold.replication.external.FenceRange;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.function.LongConsumer;
-import java.util.Map;
 import static io.twofold.document.external.DocumentDatabase.NO_RECORD;
-import org.jspecify.annotations.Nullable;
-import io.twofold.replication.ReplicatedStore;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.external.DocumentDatabase.ReadResult;
 import io.twofold.document.external.DocumentDatabase.Write;
 import io.twofold.document.external.DocumentDatabase.WriteResult;
 import io.twofold.document.external.RetainedChanges.FlushedChange;
-import java.util.OptionalLong;
+import io.twofold.document.json.Edit;
+import io.twofold.document.json.EditException;
+import io.twofold.document.store.BodyWorker;
+import io.twofold.document.store.CollectionDirectory;
+import io.twofold.document.store.DocumentKeys;
+import io.twofold.model.Catalog;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.external.FenceRange;
+import io.twofold.runtime.ByteKey;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes {@link RetainedChanges} to a database that has lost them (R50). It runs while its {@link
@@ -47,7 +46,11 @@ final class ChangeReplayer {
   private long lastFence;
 
   ChangeReplayer(
-      ReplicatedStore log, DocumentDatabase database, DatabaseSession session, CollectionDirectory collections, BodyWorker worker) {
+      ReplicatedStore log,
+      DocumentDatabase database,
+      DatabaseSession session,
+      CollectionDirectory collections,
+      BodyWorker worker) {
     this.log = log;
     this.database = database;
     this.session = session;
@@ -89,7 +92,9 @@ final class ChangeReplayer {
           if (isReplaced) {
             onWritten(newFence, () -> sendBatch(List.of(), this::replayNextPage));
           } else {
-            session.fail("it has lost acknowledged writes, and its fence %d was written by another copy of this cluster".formatted(found));
+            session.fail(
+                "it has lost acknowledged writes, and its fence %d was written by another copy of this cluster"
+                    .formatted(found));
           }
         });
   }
@@ -105,7 +110,8 @@ final class ChangeReplayer {
       return;
     }
     Map<ByteKey, List<FlushedChange>> changesByKey = new LinkedHashMap<>();
-    changes.forEach(change -> changesByKey.computeIfAbsent(change.key(), _ -> new ArrayList<>()).add(change));
+    changes.forEach(
+        change -> changesByKey.computeIfAbsent(change.key(), _ -> new ArrayList<>()).add(change));
     replayDocuments(
         changesByKey,
         () -> {
@@ -114,17 +120,22 @@ final class ChangeReplayer {
         });
   }
 
-  private void replayDocuments(Map<ByteKey, List<FlushedChange>> changesByKey, Runnable onReplayed) {
+  private void replayDocuments(
+      Map<ByteKey, List<FlushedChange>> changesByKey, Runnable onReplayed) {
     Catalog catalog = collections.getCatalog();
-    if (changesByKey.keySet().stream().map(DocumentKeys::getCollectionId).distinct().anyMatch(catalog::isDetached)) {
+    if (changesByKey.keySet().stream()
+        .map(DocumentKeys::getCollectionId)
+        .distinct()
+        .anyMatch(catalog::isDetached)) {
       session.fail("it has lost acknowledged writes to a collection that has been detached since");
       return;
     }
-    if (changesByKey.keySet().stream().anyMatch(key -> DocumentKeys.getCollectionId(key) >= catalog.nextId())) {
-  session.fail("the catalog of this node is older than the writes that it must repeat");
-  return;
-}
-changesByKey.keySet().removeIf(key -> collections.isDropped(DocumentKeys.getCollectionId(key)));
+    if (changesByKey.keySet().stream()
+        .anyMatch(key -> DocumentKeys.getCollectionId(key) >= catalog.nextId())) {
+      session.fail("the catalog of this node is older than the writes that it must repeat");
+      return;
+    }
+    changesByKey.keySet().removeIf(key -> collections.isDropped(DocumentKeys.getCollectionId(key)));
     if (changesByKey.isEmpty()) {
       onReplayed.run();
       return;
@@ -134,11 +145,16 @@ changesByKey.keySet().removeIf(key -> collections.isDropped(DocumentKeys.getColl
         database.read(catalog, keys, DocumentDatabase.LATEST),
         result -> {
           if (result.fence() != lastFence || !result.validationErrors().isEmpty()) {
-            session.fail(result.validationErrors().values().stream().findFirst().orElse("a read during a replay was outdated"));
+            session.fail(
+                result.validationErrors().values().stream()
+                    .findFirst()
+                    .orElse("a read during a replay was outdated"));
             return;
           }
           Map<ByteKey, List<FlushedChange>> batch = new LinkedHashMap<>();
-          keys.stream().filter(result.documents()::containsKey).forEach(key -> batch.put(key, changesByKey.remove(key)));
+          keys.stream()
+              .filter(result.documents()::containsKey)
+              .forEach(key -> batch.put(key, changesByKey.remove(key)));
           worker.run(
               Long.MAX_VALUE,
               () -> planBatch(batch, result, () -> replayDocuments(changesByKey, onReplayed)),
@@ -147,11 +163,14 @@ changesByKey.keySet().removeIf(key -> collections.isDropped(DocumentKeys.getColl
   }
 
   /** Runs on a worker, and returns how the loop continues. */
-  private Runnable planBatch(Map<ByteKey, List<FlushedChange>> batch, ReadResult result, Runnable onWritten) {
+  private Runnable planBatch(
+      Map<ByteKey, List<FlushedChange>> batch, ReadResult result, Runnable onWritten) {
     List<Write> writes = new ArrayList<>();
     for (Map.Entry<ByteKey, List<FlushedChange>> entry : batch.entrySet()) {
       try {
-        Stream.ofNullable(planWrite(requireNonNull(result.documents().get(entry.getKey())), entry.getValue())).forEach(writes::add);
+        Stream.ofNullable(
+                planWrite(requireNonNull(result.documents().get(entry.getKey())), entry.getValue()))
+            .forEach(writes::add);
       } catch (EditException e) {
         return () -> failDocument(entry.getKey(), String.valueOf(e.getMessage()));
       }
@@ -163,15 +182,20 @@ changesByKey.keySet().removeIf(key -> collections.isDropped(DocumentKeys.getColl
   private @Nullable Write planWrite(StoredDocument record, List<FlushedChange> changes) {
     FlushedChange last = changes.getLast();
     List<Edit> edits = new ArrayList<>();
-    changes.stream().filter(change -> change.version() > record.version()).forEach(change -> Change.appendEdits(edits, change.edits()));
+    changes.stream()
+        .filter(change -> change.version() > record.version())
+        .forEach(change -> Change.appendEdits(edits, change.edits()));
     if (edits.isEmpty()) {
       return null;
     }
-    DocumentDatabase.EncodedPatch patch = requireNonNull(database.encodePatch(edits, record.storedSize(), record));
+    DocumentDatabase.EncodedPatch patch =
+        requireNonNull(database.encodePatch(edits, record.storedSize(), record));
     if (patch.storedSize() > 0) {
       return new Write(last.key(), record.version(), last.version(), patch, last.writeTimeMs());
     }
-    return record.version() == NO_RECORD ? null : new Write(last.key(), record.version(), NO_RECORD, null);
+    return record.version() == NO_RECORD
+        ? null
+        : new Write(last.key(), record.version(), NO_RECORD, null);
   }
 
   private void sendBatch(List<Write> writes, Runnable onDurable) {
@@ -183,7 +207,8 @@ changesByKey.keySet().removeIf(key -> collections.isDropped(DocumentKeys.getColl
                   switch (result) {
                     case WriteResult.Committed _ -> onWritten(newFence, onDurable);
                     case WriteResult.Fenced _ -> session.restart();
-                    case WriteResult.Rejected rejection -> failDocument(rejection.write().key(), rejection.problem());
+                    case WriteResult.Rejected rejection ->
+                        failDocument(rejection.write().key(), rejection.problem());
                   }
                 }));
   }
@@ -202,6 +227,9 @@ changesByKey.keySet().removeIf(key -> collections.isDropped(DocumentKeys.getColl
   private void failDocument(ByteKey key, String cause) {
     session.fail(
         "it has lost acknowledged writes, and cannot take those of document '%s' of collection %s again: %s"
-            .formatted(DocumentKeys.getName(key), collections.getName(DocumentKeys.getCollectionId(key)), cause));
+            .formatted(
+                DocumentKeys.getName(key),
+                collections.getName(DocumentKeys.getCollectionId(key)),
+                cause));
   }
 }

@@ -129,11 +129,11 @@ final class DataProblems {
   }
 
   /** Returns whether a collection is stopped or resuming as a whole. */
-boolean hasRefusal() {
-  return !refusals.isEmpty();
-}
+  boolean hasRefusal() {
+    return !refusals.isEmpty();
+  }
 
-/** Returns a problem of any collection, or null. */
+  /** Returns a problem of any collection, or null. */
   @Nullable String findAny() {
     return Stream.of(refusals, readFailures, writeFailures)
         .flatMap(problems -> problems.values().stream())

@@ -1,12 +1,10 @@
 package io.twofold.document.external;
 
-import java.util.stream.Stream;
-
-import io.twofold.document.store.BodyWorker;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.external.DocumentDatabase.Write;
 import io.twofold.document.external.DocumentDatabase.WriteResult;
+import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.CollectionDirectory;
 import io.twofold.document.store.Versions;
 import io.twofold.model.Catalog;
@@ -24,6 +22,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One leader's calls to its database: one batch of writes at a time, beside the calls of its {@link
@@ -33,8 +32,8 @@ import java.util.stream.Collectors;
  * counts only once the shard's log has the new fence too. That gives three guarantees.
  *
  * <ul>
- *   <li>A database that lacks an acknowledged write has a lower fence than the log, and is not
- *       used unless a {@link ChangeReplayer} repairs it.
+ *   <li>A database that lacks an acknowledged write has a lower fence than the log, and is not used
+ *       unless a {@link ChangeReplayer} repairs it.
  *   <li>A fence contains the term, so a replaced leader writes nothing.
  *   <li>Hence what this leader has read or cached lacks only writes that nobody was told of, and
  *       becomes a linearizable read with the next fence.
@@ -79,8 +78,8 @@ final class DatabaseSession {
   private final DocumentFenceFormat fenceFormat;
   final FenceRange fence;
   final RetainedChanges retained;
-private final ChangeReplayer replayer;
-final RecordCache cache;
+  private final ChangeReplayer replayer;
+  final RecordCache cache;
   final SessionCalls calls;
   private final SessionReader reader;
   private final BatchSizer batchSizer;
@@ -107,7 +106,7 @@ final RecordCache cache;
 
   private boolean isReplaying;
 
-/** Whether the next or the running batch may have writes. */
+  /** Whether the next or the running batch may have writes. */
   private boolean hasPermit;
 
   /** Whether the fence was raised since the start and since the last failure. */
@@ -121,7 +120,9 @@ final RecordCache cache;
       DatabaseHealth health,
       DataProblems problems,
       Consumer<byte[]> attachmentValidator,
-      Predicate<Integer> isDrained, BodyWorker worker, long replayWindowMs) {
+      Predicate<Integer> isDrained,
+      BodyWorker worker,
+      long replayWindowMs) {
     this.problems = problems;
     this.log = log;
     this.loop = log.loop();
@@ -139,8 +140,8 @@ final RecordCache cache;
         new ReadQueue(loop, collections, problems, cache, attachmentValidator, this::scheduleCalls);
     this.calls = new SessionCalls(loop, health, this::restart);
     this.retained = new RetainedChanges(log, collections, replayWindowMs, database.getLeaderId());
-this.replayer = new ChangeReplayer(log, database, this, collections, worker);
-this.reader = new SessionReader(loop, this, database, collections, problems, isDrained);
+    this.replayer = new ChangeReplayer(log, database, this, collections, worker);
+    this.reader = new SessionReader(loop, this, database, collections, problems, isDrained);
   }
 
   void start() {
@@ -236,43 +237,45 @@ this.reader = new SessionReader(loop, this, database, collections, problems, isD
         database.readFence(collections.getCatalog()),
         found -> {
           String mismatch = fence.findMismatch(found);
-if (replayer.tryStartReplay(found)) {
-  // A view of this time would have the fence of the log, but only a part of its writes.
-  snapshotTime = DatabaseView.NOT_READY;
-  abandonQueuedWrites();
-} else if (mismatch == null && retained.findReplay() == null) {
-  reader.checkForeignWrites(this::sendWrites);
-} else if (mismatch == null && found < requireNonNull(retained.findReplay()).firstFence()) {
-  // The latest state is back, and the replay has not written anything.
-  retained.advanceReplay(null);
-  restart();
-} else {
-  fail(requireNonNull(mismatch));
-}
-}); }
+          if (replayer.tryStartReplay(found)) {
+            // A view of this time would have the fence of the log, but only a part of its writes.
+            snapshotTime = DatabaseView.NOT_READY;
+            abandonQueuedWrites();
+          } else if (mismatch == null && retained.findReplay() == null) {
+            reader.checkForeignWrites(this::sendWrites);
+          } else if (mismatch == null
+              && found < requireNonNull(retained.findReplay()).firstFence()) {
+            // The latest state is back, and the replay has not written anything.
+            retained.advanceReplay(null);
+            restart();
+          } else {
+            fail(requireNonNull(mismatch));
+          }
+        });
+  }
 
-/** A replay need not restore the versions that they expect. */
-private void abandonQueuedWrites() {
-  List<QueuedWrite> abandoned = Stream.concat(writes.stream(), retries.stream()).toList();
-  writes.clear();
-  retries.clear();
-  abandoned.forEach(queued -> queued.callback.accept(Outcome.UNKNOWN));
-}
+  /** A replay need not restore the versions that they expect. */
+  private void abandonQueuedWrites() {
+    List<QueuedWrite> abandoned = Stream.concat(writes.stream(), retries.stream()).toList();
+    writes.clear();
+    retries.clear();
+    abandoned.forEach(queued -> queued.callback.accept(Outcome.UNKNOWN));
+  }
 
-void fail(String problem) {
-  health.recordFailure(problem);
-  restart();
-}
+  void fail(String problem) {
+    health.recordFailure(problem);
+    restart();
+  }
 
-/** Returns whether a replay has started, and the fence has not been raised after it. */
-boolean isReplaying() {
-  return isReplaying;
-}
+  /** Returns whether a replay has started, and the fence has not been raised after it. */
+  boolean isReplaying() {
+    return isReplaying;
+  }
 
-void onReplayProgress() {
-  isReplaying = true;
-  health.recordSuccess();
-}
+  void onReplayProgress() {
+    isReplaying = true;
+    health.recordSuccess();
+  }
 
   boolean isVerified() {
     return isVerified;
@@ -445,8 +448,8 @@ void onReplayProgress() {
     sentWrites = List.of();
     snapshotTime = commitTime;
     isVerified = true;
-isReplaying = false;
-retained.recordFence(newFence, problems.hasRefusal());
+    isReplaying = false;
+    retained.recordFence(newFence, problems.hasRefusal());
     isWriting = false;
     health.recordSuccess();
     scheduleCalls();

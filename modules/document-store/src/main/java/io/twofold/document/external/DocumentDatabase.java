@@ -191,12 +191,12 @@ public interface DocumentDatabase {
   CompletableFuture<Long> readFence(Catalog catalog);
 
   /** Returns the number that {@link #write} stores with each fence. It differs between leaders. */
-long getLeaderId();
+  long getLeaderId();
 
-/** Durably sets the fence, if that is {@code expectedFence} and was written by that leader. */
-CompletableFuture<Boolean> replaceFence(long expectedFence, long expectedLeaderId, long newFence);
+  /** Durably sets the fence, if that is {@code expectedFence} and was written by that leader. */
+  CompletableFuture<Boolean> replaceFence(long expectedFence, long expectedLeaderId, long newFence);
 
-/** Gives a shard without a fence the inherited one, if its parent has durably reached that. */
+  /** Gives a shard without a fence the inherited one, if its parent has durably reached that. */
   CompletableFuture<?> inheritFence(InheritedFence inherited);
 
   /** Reads durable, but possibly outdated, documents. */

@@ -1,11 +1,10 @@
 package io.twofold.document.external;
 
-import io.twofold.runtime.ByteWriter;
-
 import io.twofold.model.Catalog;
 import io.twofold.model.ShardId;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.external.FenceAccess;
+import io.twofold.runtime.ByteWriter;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -31,7 +30,7 @@ public record DocumentFences(DocumentDatabases databases, Supplier<Catalog> cata
   @Override
   public void adoptFence(ReplicatedStore store, long fence) {
     store.put(DocumentFenceFormat.KEY, new DocumentFenceFormat.Range(fence, fence).toBytes());
-store.put(RetainedChanges.ADOPTED_FENCE_KEY, new ByteWriter().writeLong(fence).toByteArray());
+    store.put(RetainedChanges.ADOPTED_FENCE_KEY, new ByteWriter().writeLong(fence).toByteArray());
   }
 
   @Override

@@ -108,7 +108,9 @@ public final class ExternalDocumentStore
       Supplier<Catalog> catalog,
       BodyWorker worker,
       BodyWindows windows,
-      MemoryPlan memory, long replayWindowMs, Consumer<byte[]> attachmentValidator) {
+      MemoryPlan memory,
+      long replayWindowMs,
+      Consumer<byte[]> attachmentValidator) {
     this.log = log;
     this.loop = log.loop();
     this.database = database;
@@ -126,7 +128,9 @@ public final class ExternalDocumentStore
             health,
             problems,
             attachmentValidator,
-            this::isDrained, worker, replayWindowMs);
+            this::isDrained,
+            worker,
+            replayWindowMs);
     this.absentVersions = new AbsentVersions(loop, session.issueVersion());
     this.changes = new UnflushedChanges(log, memory, account, session.reads);
     this.flusher = new ChangeFlusher(this, changes);
@@ -449,17 +453,18 @@ public final class ExternalDocumentStore
   }
 
   @Override
-  public @Nullable String findOutage(ByteKey key) { String problem = findDatabaseProblem();
+  public @Nullable String findOutage(ByteKey key) {
+    String problem = findDatabaseProblem();
     problem = problem != null ? problem : problems.find(key);
     return problem == null ? null : database.getName() + ": " + problem;
   }
 
   private @Nullable String findDatabaseProblem() {
-  String problem = health.findProblem();
-  return problem == null && session.isReplaying() ? DatabaseMonitor.REPLAYING_DOCUMENTS : problem;
-}
+    String problem = health.findProblem();
+    return problem == null && session.isReplaying() ? DatabaseMonitor.REPLAYING_DOCUMENTS : problem;
+  }
 
-@Override
+  @Override
   public int getInvalidationCount(ByteKey key) {
     return problems.getInvalidationCount(key);
   }
@@ -497,9 +502,9 @@ public final class ExternalDocumentStore
   @Override
   public void pollDatabase() {
     changes.storeOldestTime();
-if (session.isVerified()) {
-  session.retained.advanceTime(session.getFence());
-}
+    if (session.isVerified()) {
+      session.retained.advanceTime(session.getFence());
+    }
     changes.measureHeldBack(problems::isHeldBack);
   }
 
@@ -516,9 +521,9 @@ if (session.isVerified()) {
   @Override
   public WriteBehind.@Nullable Problem findProblem() {
     if (session.isReplaying() && health.getLastFailure() == null) {
-  return new WriteBehind.Problem(DatabaseMonitor.REPLAYING_DOCUMENTS, false, Delay.REPLAY);
-}
-String problem = restoreFailure != null ? restoreFailure : health.findProblem();
+      return new WriteBehind.Problem(DatabaseMonitor.REPLAYING_DOCUMENTS, false, Delay.REPLAY);
+    }
+    String problem = restoreFailure != null ? restoreFailure : health.findProblem();
     problem = problem != null ? problem : problems.findAny();
     String unstorable = problems.findAnyUnstorable();
     if (problem == null && unstorable != null && writeBehind.getStartDelay() == Delay.NONE) {

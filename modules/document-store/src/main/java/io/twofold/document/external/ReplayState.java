@@ -4,10 +4,10 @@ import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
-import java.util.List;
 import io.twofold.runtime.Message;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which older states of its database a shard can bring up to date from its {@link RetainedChanges}.
@@ -20,7 +20,12 @@ import java.util.stream.Stream;
  * @param segmentAgeMs for how long leaders have served since the last segment
  */
 record ReplayState(
-    long minFence, long catalogSignature, List<Span> spans, List<Long> segments, long segmentAgeMs, @Nullable Replay replay)
+    long minFence,
+    long catalogSignature,
+    List<Span> spans,
+    List<Long> segments,
+    long segmentAgeMs,
+    @Nullable Replay replay)
     implements Message {
   private static final int FORMAT_VERSION = 1;
 
@@ -39,7 +44,8 @@ record ReplayState(
   static ReplayState decode(ByteReader reader) {
     int formatVersion = reader.readByte();
     if (formatVersion != FORMAT_VERSION) {
-      throw new DecodingException("replay state has format version " + formatVersion + ", expected " + FORMAT_VERSION);
+      throw new DecodingException(
+          "replay state has format version " + formatVersion + ", expected " + FORMAT_VERSION);
     }
     return new ReplayState(
         reader.readLong(),
@@ -47,7 +53,9 @@ record ReplayState(
         reader.readList(input -> new Span(input.readLong(), input.readLong(), input.readBoolean())),
         reader.readList(ByteReader::readLong),
         reader.readLong(),
-        reader.readOptional(input -> new Replay(input.readLong(), input.readLong(), new ByteKey(input.readBytes()))));
+        reader.readOptional(
+            input ->
+                new Replay(input.readLong(), input.readLong(), new ByteKey(input.readBytes()))));
   }
 
   @Override
@@ -56,16 +64,30 @@ record ReplayState(
         .writeByte(FORMAT_VERSION)
         .writeLong(minFence)
         .writeLong(catalogSignature)
-        .writeList(spans, (span, output) -> output.writeLong(span.firstFence).writeLong(span.leaderId).writeBoolean(span.isReplay))
+        .writeList(
+            spans,
+            (span, output) ->
+                output
+                    .writeLong(span.firstFence)
+                    .writeLong(span.leaderId)
+                    .writeBoolean(span.isReplay))
         .writeList(segments, (fence, output) -> output.writeLong(fence))
         .writeLong(segmentAgeMs)
         .writeOptional(
-            replay, (running, output) -> output.writeLong(running.originFence).writeLong(running.firstFence).writeBytes(running.cursor.bytes()));
+            replay,
+            (running, output) ->
+                output
+                    .writeLong(running.originFence)
+                    .writeLong(running.firstFence)
+                    .writeBytes(running.cursor.bytes()));
   }
 
   /** Returns the span of {@code fence}, or null if it precedes them all. */
   @Nullable Span findSpan(long fence) {
-    return spans.reversed().stream().filter(span -> span.firstFence <= fence).findFirst().orElse(null);
+    return spans.reversed().stream()
+        .filter(span -> span.firstFence <= fence)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Raises {@link #minFence}, and forgets the spans below it except the last. */
@@ -86,7 +108,12 @@ record ReplayState(
 
   ReplayState withSpan(Span span) {
     return new ReplayState(
-        minFence, catalogSignature, Stream.concat(spans.stream(), Stream.of(span)).toList(), segments, segmentAgeMs, replay);
+        minFence,
+        catalogSignature,
+        Stream.concat(spans.stream(), Stream.of(span)).toList(),
+        segments,
+        segmentAgeMs,
+        replay);
   }
 
   ReplayState withSegments(List<Long> newSegments, long ageMs) {

@@ -1,29 +1,29 @@
 package io.twofold.document.external;
 
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.document.external.ReplayState.Replay;
+import io.twofold.document.external.ReplayState.Span;
+import io.twofold.document.json.Edit;
+import io.twofold.document.store.CollectionDirectory;
+import io.twofold.document.store.DocumentFormat;
+import io.twofold.document.store.DocumentKeys;
+import io.twofold.document.store.Versions;
+import io.twofold.model.Catalog;
+import io.twofold.model.ShardMap;
+import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
-import io.twofold.model.Catalog;
-import io.twofold.document.store.CollectionDirectory;
 import io.twofold.runtime.DecodingException;
-import io.twofold.document.store.DocumentFormat;
-import io.twofold.document.store.DocumentKeys;
-import io.twofold.document.json.Edit;
-import io.twofold.runtime.InternalLimit;
-import java.util.List;
-import java.util.stream.LongStream;
-import io.twofold.runtime.Message;
-import org.jspecify.annotations.Nullable;
-import io.twofold.replication.ReplicatedStore;
-import io.twofold.model.ShardMap;
-import io.twofold.document.store.Versions;
-import static java.util.Objects.requireNonNull;
-
 import io.twofold.runtime.Feature;
-import io.twofold.document.external.ReplayState.Replay;
-import io.twofold.document.external.ReplayState.Span;
+import io.twofold.runtime.InternalLimit;
+import io.twofold.runtime.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The changes that a shard has flushed within {@code database_replay_window}, in stored records
@@ -44,18 +44,25 @@ final class RetainedChanges {
   private static final long TICK_INTERVAL_MS = 1_000;
   private static final int SEGMENTS_PER_WINDOW = 16;
   private static final int MAX_SPAN_COUNT = 256;
-  private static final InternalLimit MAX_RECORD_BYTES = new InternalLimit("retained_change_record_bytes", 256 << 10, 1);
+  private static final InternalLimit MAX_RECORD_BYTES =
+      new InternalLimit("retained_change_record_bytes", 256 << 10, 1);
 
   /** The edits that gave a record {@code version}, and the write time that it got. */
-  record FlushedChange(ByteKey key, long version, List<Edit> edits, long writeTimeMs) implements Message {
+  record FlushedChange(ByteKey key, long version, List<Edit> edits, long writeTimeMs)
+      implements Message {
     static FlushedChange decode(ByteReader reader) {
       return new FlushedChange(
-          new ByteKey(reader.readBytes()), Versions.decode(reader), reader.readList(Edit::decode), reader.readLong());
+          new ByteKey(reader.readBytes()),
+          Versions.decode(reader),
+          reader.readList(Edit::decode),
+          reader.readLong());
     }
 
     @Override
     public void encode(ByteWriter writer) {
-      Versions.encode(version, writer.writeBytes(key.bytes())).writeList(edits, Edit::encode).writeLong(writeTimeMs);
+      Versions.encode(version, writer.writeBytes(key.bytes()))
+          .writeList(edits, Edit::encode)
+          .writeLong(writeTimeMs);
     }
   }
 
@@ -74,18 +81,16 @@ final class RetainedChanges {
   private long lastRecordNumber;
   private long lastTickMs;
 
-  
-
   private long signedCatalogVersion = -1;
   private long catalogSignature;
 
-  RetainedChanges(ReplicatedStore log, CollectionDirectory collections, long windowMs, long leaderId) {
+  RetainedChanges(
+      ReplicatedStore log, CollectionDirectory collections, long windowMs, long leaderId) {
     this.log = log;
     this.collections = collections;
     this.windowMs = windowMs;
     this.leaderId = leaderId;
     this.lastRecordNumber = Versions.getFirstVersion(log.term());
-    
   }
 
   void recover(Runnable onRecovered) {
@@ -101,7 +106,10 @@ final class RetainedChanges {
           log.get(
               ADOPTED_FENCE_KEY,
               adopted -> {
-                state = adopted == null ? recovered : recovered.withMinFence(new ByteReader(adopted).readLong() + 1);
+                state =
+                    adopted == null
+                        ? recovered
+                        : recovered.withMinFence(new ByteReader(adopted).readLong() + 1);
                 onRecovered.run();
               });
         });
@@ -113,11 +121,16 @@ final class RetainedChanges {
    * @param isDisturbed whether a collection is stopped, resuming, or not yet created
    */
   void recordFence(long fence, boolean isDisturbed) {
-    if (windowMs == 0 || (state == null && !Feature.DOCUMENT_REPLAY.isEnabledAt(log.loop().getClusterVersion()))) {
+    if (windowMs == 0
+        || (state == null
+            && !Feature.DOCUMENT_REPLAY.isEnabledAt(log.loop().getClusterVersion()))) {
       discardAll();
       return;
     }
-    ReplayState next = state != null ? state : new ReplayState(fence + 1, getCatalogSignature(), List.of(), List.of(), 0, null);
+    ReplayState next =
+        state != null
+            ? state
+            : new ReplayState(fence + 1, getCatalogSignature(), List.of(), List.of(), 0, null);
     Span span = next.findSpan(fence);
     if (span == null || span.isReplay() || span.leaderId() != leaderId) {
       next = next.withSpan(new Span(fence, leaderId, false));
@@ -146,7 +159,8 @@ final class RetainedChanges {
 
   /** Is atomic with the removal of {@code change} from the unflushed ones. */
   void addChange(long fence, FlushedChange change) {
-    if (openRecord != null && (openFence != fence || openRecord.size() >= log.loop().getLimit(MAX_RECORD_BYTES))) {
+    if (openRecord != null
+        && (openFence != fence || openRecord.size() >= log.loop().getLimit(MAX_RECORD_BYTES))) {
       storeOpenRecord();
     }
     if (openRecord != null) {
@@ -155,7 +169,7 @@ final class RetainedChanges {
     }
     openRecord = new ByteWriter().writeByte(FORMAT_VERSION);
     openFence = fence;
-    
+
     change.encode(openRecord);
     log.writeAtBatchEnd(this::storeOpenRecord);
   }
@@ -195,22 +209,31 @@ final class RetainedChanges {
     return state == null ? null : state.replay();
   }
 
-  /** Returns the leader that must have written {@code fence}, or null if no replay can start there. */
+  /**
+   * Returns the leader that must have written {@code fence}, or null if no replay can start there.
+   */
   @Nullable Span findOrigin(long fence) {
     Span span =
-        state == null || fence < state.minFence() || state.catalogSignature() != getCatalogSignature()
+        state == null
+                || fence < state.minFence()
+                || state.catalogSignature() != getCatalogSignature()
             ? null
             : state.findSpan(fence);
     return span == null || span.isReplay() ? null : span;
   }
 
-  /** Logs that the fences from {@code firstFence} on belong to a replay from {@code originFence}. */
+  /**
+   * Logs that the fences from {@code firstFence} on belong to a replay from {@code originFence}.
+   */
   void beginReplay(long originFence, long firstFence) {
     ReplayState current = requireNonNull(state);
     ByteKey cursor = new ByteKey(encodeKey(originFence + 1, 0));
     Replay earlier = current.replay();
     if (earlier == null) {
-      current = current.spans().getLast().isReplay() ? current : current.withSpan(new Span(firstFence, leaderId, true));
+      current =
+          current.spans().getLast().isReplay()
+              ? current
+              : current.withSpan(new Span(firstFence, leaderId, true));
     } else if (earlier.originFence() == originFence && earlier.cursor().equals(cursor)) {
       // The first fence of that attempt may still arrive.
       return;
@@ -221,7 +244,12 @@ final class RetainedChanges {
   /** Records that the database has the records before {@code cursor}, or all if that is null. */
   void advanceReplay(@Nullable ByteKey cursor) {
     Replay replay = requireNonNull(findReplay());
-    logState(requireNonNull(state).withReplay(cursor == null ? null : new Replay(replay.originFence(), replay.firstFence(), cursor)));
+    logState(
+        requireNonNull(state)
+            .withReplay(
+                cursor == null
+                    ? null
+                    : new Replay(replay.originFence(), replay.firstFence(), cursor)));
   }
 
   /** Passes the replay's next changes, oldest first, and the cursor after them: null at the end. */
@@ -237,17 +265,27 @@ final class RetainedChanges {
             ByteReader reader = new ByteReader(record.value());
             int formatVersion = reader.readByte();
             if (formatVersion != FORMAT_VERSION) {
-              throw new DecodingException("retained changes have format version " + formatVersion + ", expected " + FORMAT_VERSION);
+              throw new DecodingException(
+                  "retained changes have format version "
+                      + formatVersion
+                      + ", expected "
+                      + FORMAT_VERSION);
             }
             while (reader.hasRemaining()) {
               changes.add(FlushedChange.decode(reader));
             }
           }
-          callback.accept(changes, records.isEmpty() ? null : DocumentKeys.getSuccessor(new ByteKey(records.getLast().key())));
+          callback.accept(
+              changes,
+              records.isEmpty()
+                  ? null
+                  : DocumentKeys.getSuccessor(new ByteKey(records.getLast().key())));
         });
   }
 
-  /** Ids and versions only grow, so each such change of the catalog changes one of these numbers. */
+  /**
+   * Ids and versions only grow, so each such change of the catalog changes one of these numbers.
+   */
   private long getCatalogSignature() {
     Catalog catalog = collections.getCatalog();
     if (catalog.version() != signedCatalogVersion) {
@@ -256,8 +294,14 @@ final class RetainedChanges {
       catalogSignature =
           LongStream.of(
                   catalog.collections().size(),
-                  catalog.collections().values().stream().mapToInt(Catalog.DocumentCollection::id).max().orElse(0),
-                  catalog.detachments().stream().filter(each -> !each.isTable()).mapToLong(Catalog.Detachment::startVersion).sum(),
+                  catalog.collections().values().stream()
+                      .mapToInt(Catalog.DocumentCollection::id)
+                      .max()
+                      .orElse(0),
+                  catalog.detachments().stream()
+                      .filter(each -> !each.isTable())
+                      .mapToLong(Catalog.Detachment::startVersion)
+                      .sum(),
                   shardMap == null ? 0 : shardMap.getRangeVersion(log.shard()))
               .reduce(0, (hash, number) -> hash * 0x9E3779B97F4A7C15L + number);
     }

@@ -61,8 +61,8 @@ public final class DocumentFormat {
   /** Holds the catalog version of the latest change of an index that the shard has followed. */
   public static final byte CATALOG_VERSION_KEYSPACE = 18;
 
-/** With an external database, holds the changes that were flushed within the replay window. */
-public static final byte RETAINED_KEYSPACE = 19;
+  /** With an external database, holds the changes that were flushed within the replay window. */
+  public static final byte RETAINED_KEYSPACE = 19;
 
   /** Version 3 adds write times to heads and edits. */
   private static final int FORMAT_VERSION = 3;

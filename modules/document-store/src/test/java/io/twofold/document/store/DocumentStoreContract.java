@@ -1,7 +1,5 @@
 package io.twofold.document.store;
 
-import io.twofold.runtime.NodeRuntime;
-
 import static io.twofold.document.store.DocumentStore.CONFLICT;
 import static io.twofold.document.store.DocumentStore.Consistency.LINEARIZABLE;
 import static io.twofold.document.store.DocumentStore.Consistency.POSSIBLY_STALE;
@@ -18,6 +16,7 @@ import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.simulation.store.SimulatedStore;
@@ -44,7 +43,7 @@ public abstract class DocumentStoreContract {
 
   protected final SimulatedWorld world = new SimulatedWorld(1);
   protected NodeRuntime storeRuntime;
-final EventLoop storeLoop = world.addNode(1, runtime -> storeRuntime = runtime).loop();
+  final EventLoop storeLoop = world.addNode(1, runtime -> storeRuntime = runtime).loop();
   protected final NavigableMap<ByteKey, byte[]> durableRecords = new TreeMap<>();
   protected SimulatedStore records;
   private long term;

@@ -66,11 +66,12 @@ public final class IndexBuilder {
 
   /** Has the entries that commits have written or deleted since the page's read began. */
   private static final class RunningPage {
-final ByteKey prefix;
+    final ByteKey prefix;
 
-RunningPage(ByteKey prefix) {
-  this.prefix = prefix;
-}
+    RunningPage(ByteKey prefix) {
+      this.prefix = prefix;
+    }
+
     final Set<ByteKey> committedEntryKeys = new HashSet<>();
   }
 
@@ -120,14 +121,17 @@ RunningPage(ByteKey prefix) {
     runningPage = null;
   }
 
-  /** Is {@link #cancelPage}, if {@code isStalled} holds for its prefix and other builds wait behind it. */
-public void cancelStalledPage(Predicate<byte[]> isStalled) {
-  if (runningPage != null && builds.size() > 1 && isStalled.test(runningPage.prefix.bytes())) {
-    cancelPage();
+  /**
+   * Is {@link #cancelPage}, if {@code isStalled} holds for its prefix and other builds wait behind
+   * it.
+   */
+  public void cancelStalledPage(Predicate<byte[]> isStalled) {
+    if (runningPage != null && builds.size() > 1 && isStalled.test(runningPage.prefix.bytes())) {
+      cancelPage();
+    }
   }
-}
 
-/** Starts the next page, unless one runs or every build must wait. */
+  /** Starts the next page, unless one runs or every build must wait. */
   public void startPage() {
     if (builds.isEmpty() || runningPage != null || store.isCongested()) {
       return;

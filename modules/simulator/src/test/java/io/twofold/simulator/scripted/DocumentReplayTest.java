@@ -1,19 +1,19 @@
 package io.twofold.simulator.scripted;
 
-import java.util.ArrayList;
-import io.twofold.simulation.CrashMode;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.twofold.model.Operation;
 import io.twofold.model.Result;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
+import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.SimulatedNode;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 
 /** A document database that returns to an older state gets the lost changes again (R50). */
 final class DocumentReplayTest extends ScriptedCluster {
@@ -45,9 +45,14 @@ final class DocumentReplayTest extends ScriptedCluster {
 
       for (int index = 0; index < KEY_COUNT; index++) {
         List<Integer> expected = expectedArrays.get("k" + index);
-        assertThat(commit(new Operation.DocumentGet(StoreKind.COLLECTION, "k" + index, "", false)).results())
+        assertThat(
+                commit(new Operation.DocumentGet(StoreKind.COLLECTION, "k" + index, "", false))
+                    .results())
             .as("document %d in round %d", index, round)
-            .containsExactly(expected == null ? Result.NONE : new Result.Document(expected.toString().replace(" ", "")));
+            .containsExactly(
+                expected == null
+                    ? Result.NONE
+                    : new Result.Document(expected.toString().replace(" ", "")));
       }
     }
   }

@@ -90,8 +90,10 @@ public final class ShardEntries {
             POLL_INTERVAL_MS,
             () -> {
               followCatalog();
-              builder.cancelStalledPage(prefix -> documents.findOutage(EntryKeys.toCollectionKey(new ByteKey(prefix))) != null);
-builder.startPage();
+              builder.cancelStalledPage(
+                  prefix ->
+                      documents.findOutage(EntryKeys.toCollectionKey(new ByteKey(prefix))) != null);
+              builder.startPage();
               if (++pollCount % POLLS_PER_WATCH_CLEANUP == 0) {
                 removals.removeInactiveWatches();
               }

@@ -6,7 +6,6 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | Trigger | Name |
 |---|---|
 | A `WHEN OTHERS` handler discards a trigger's write. | [Journal](independent-check.md#release-060). A search of the text cannot find every call. Refusing triggers in any database with such a handler would be safe, but would refuse many schemas. |
-| Expired records remained for over 30 s. | [Seed 430018106](simulator.md#the-seeds-of-060) |
 | MongoDB's cache is too small for one document's index keys, or an index that rejects a document is created around its commit. | `reports-4` |
 | Many clients add to rows of about 1 MiB faster than the nodes can log those rows. | `recheck9-rows-1` |
 | Several holders go idle on a row, one after another, while a conflicting request waits for it, and at least half of the row's recent interactive transactions are that slow. | `recheck-tools-4` |

@@ -185,7 +185,7 @@ At `d1ccde97`, 7,999 of 8,000 passed. In 350007377 a coordinator's split stayed 
 | `9dceceb3` | 3,000 | Four: a node that had just started refused a unique index, because it did not know the cluster version yet. One: a node halted on a peer's report of a shard that its catalog lacked. One: no final outcome in time. |
 | `d50fe3f9` | 5,000 | Three: the archive never closed a gap. One: a wrong answer. |
 | `d03e4b6f` | 5,000 | None |
-| `2bb36231` | 20,000 | One, which is open: in 430018106 expired records remained for 30 s. It has one founding node and a clock jump. The cause is unknown. |
+| `2bb36231` | 20,000 | One: in 430018106 expired records remained for 30 s, because a clock jump had put [the watermark of ids](bugs/two-clock-errors-expired-every-id.md) into the future. |
 
 The others are fixed. The archive's were mine: with uploads spread over a second, the replicas learned of a new chain only after their small logs had discarded its start. Uploads are now spread only while every shard has a base.
 

@@ -1,6 +1,6 @@
 # Two short clock errors expired every timed id
 
-`history6-2`, found by a tester of histories; the simulator's seed 430018106 had met it too.
+`history6-2`, found by a tester of histories.
 
 **Symptom.** All clocks were a day ahead for 6 s, twice, one `outcome_retention` apart. From then on every timed id got EXPIRED, under correct clocks too. Record expiry stopped, since its deletions have timed ids.
 
@@ -12,6 +12,9 @@
 
 An automatic lowering was designed and rejected. The stored state of a watermark that is a day ahead equals that of a right watermark under clocks that are a day behind, and there a lowering
 would run deleted ids again. Release 0.6.0 also kept no record of the ids that it deleted, so only the operator knows whether clients dated ids ahead.
+
+The simulator's seed 430018106 had a watermark in the future too, from one error that outlasted its retention of 300 ms. That needs the operator's step. `FreshIdCheck` now looks for such a watermark
+after every seed with a clock fault, takes that step, and demands that fresh ids run again.
 
 **Tests.** `ExpiryTest.twoClockErrorsOneRetentionApartExpireNoIdEarly`, `unusedIdTimesRunAgainAfterClocksWereAheadForLongerThanTheRetention`, `unusedIdTimesApplyOnceAndMustStartAtThePresentTime`.
 

@@ -1,5 +1,6 @@
 package io.twofold.coordinator;
 
+import io.twofold.model.ExpiryPolicy;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.coordinator.commit.CommitRecord;
@@ -322,8 +323,8 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     discardAttempt();
     end();
     Runnable onAborted = () -> finishCall(CoordinatorReply.ofError(Status.ABORTED, error));
-    if (key == null) {
-      onAborted.run();
+    // Expiry repeats a failed deletion in every pass, each time under a new id.
+    if (key == null || ExpiryPolicy.isDeletionId(requireNonNull(id))) { onAborted.run();
     } else {
       coordinator.decisionLog.logOutcome(
           key,

@@ -57,6 +57,16 @@ class RawGrpcTest {
   }
 
   @Test
+  void expiryIsNotResumedWhileTheNodesClockIsAheadOfTheCallers() {
+    Proto.SchemaChange request =
+        SchemaProtos.toProto(new SchemaChange.ResumeExpiry()).toBuilder()
+            .setCallerTimeMs(System.currentTimeMillis() - 86_400_000)
+            .build();
+
+    assertThatThrownBy(() -> stub.changeSchema(request)).hasMessageContaining("ahead of the caller's");
+  }
+
+  @Test
   void onlyAdditiveSchemaChangesApplyWithoutAToken() {
     Column count = Column.of("count", ColumnType.INT64).withNullable();
     List<Column> columns = List.of(Column.of("key", ColumnType.INT64));

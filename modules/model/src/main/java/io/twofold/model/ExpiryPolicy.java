@@ -1,5 +1,6 @@
 package io.twofold.model;
 
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +19,17 @@ public record ExpiryPolicy(
     long startTimeMs,
     long changeTimeMs,
     boolean isPaused) {
+  /** Starts the id of each transaction that deletes expired records. */
+  public static final String ID_PREFIX = "twofold-expiry/";
+
+  private static final Pattern DELETION_ID = Pattern.compile(ID_PREFIX + "[a-z]+-\\d+/[0-9a-f]{16}@\\d{13}");
   private static final long MIN_DELAY_MS = 10_000;
   private static final long MAX_DELAY_MS = 86_400_000;
+
+  /** Returns whether {@code id} is that of a deletion by a policy, which nobody resends. */
+  public static boolean isDeletionId(String id) {
+    return id.startsWith(ID_PREFIX) && DELETION_ID.matcher(id).matches();
+  }
 
   /** Returns the time within which a record is deleted once it has expired. */
   public long getMaxDelayMs() {

@@ -99,7 +99,7 @@ public record TableIndexes(
         || definitions.stream().anyMatch(index -> index.parentTable != null);
   }
 
-  List<Index> listForeignKeys(String parentTable) {
+  public List<Index> listForeignKeys(String parentTable) {
     return definitions.stream().filter(index -> parentTable.equals(index.parentTable)).toList();
   }
 

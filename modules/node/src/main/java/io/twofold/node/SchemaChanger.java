@@ -1,5 +1,6 @@
 package io.twofold.node;
 
+import io.twofold.topology.health.ClockJumpDetector;
 import static io.twofold.node.RecordedChanges.finishChange;
 
 import io.twofold.coordinator.gateway.Gateway;
@@ -217,8 +218,22 @@ record SchemaChanger(
         .applyOnce(
             metadata ->
                 metadata.withCatalog(
-                    ExpiryChanges.applyChange(metadata.catalog(), change, this::readAgreedTimeMs)))
+                    applyExpiryChange(metadata.catalog(), change)))
         .thenCompose(metadata -> finishChange(metadata.catalog(), this::activateCatalog));
+  }
+
+  /** A table's policy accepts the present time at once, so that must not have just jumped (R83). */
+  private Catalog applyExpiryChange(Catalog catalog, SchemaChange.ExpiryChange change) {
+    Catalog changed = ExpiryChanges.applyChange(catalog, change, this::readAgreedTimeMs);
+    long jumpMs = topology.measureClockJumpMs();
+    if (jumpMs > 0
+        && changed.expiryPolicies().stream()
+            .anyMatch(policy -> policy.column() != null && !policy.isPaused() && !catalog.expiryPolicies().contains(policy))) {
+      throw TwofoldException.unavailable(
+          "the nodes' clocks have jumped ahead by %d s, so rows could expire early; correct them, or wait until the jump is %d minutes old"
+              .formatted(jumpMs / 1_000, ClockJumpDetector.CONFIRMATION_MS / 60_000));
+    }
+    return changed;
   }
 
   private long readAgreedTimeMs() {

@@ -62,6 +62,11 @@ public final class SweepCursor implements Message {
     }
   }
 
+  /** Returns the start of the latest pass, or 0. */
+  public long getPassStartMs() {
+    return passStartMs;
+  }
+
   /** Returns the start of the last completed pass, or 0. */
   public long getCompletedPassStartMs() {
     return completedPassStartMs;

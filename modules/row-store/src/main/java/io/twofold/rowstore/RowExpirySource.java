@@ -24,7 +24,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Finds the rows whose column has reached the cutoff. A date counts from the end of its UTC day.
+ * Finds the rows whose column has reached the cutoff. 
  */
 record RowExpirySource(ReplicatedStore store, TableLayouts layouts, LockTable lockTable)
     implements ExpirySource {
@@ -45,34 +45,18 @@ record RowExpirySource(ReplicatedStore store, TableLayouts layouts, LockTable lo
 
   private ExpirySource.Page selectExpired(
       ExpirySource.Query query, TableLayout layout, List<ReplicatedStore.Entry> rows) {
-    Column column =
-        query
-            .catalog()
-            .getTable(layout.getName())
-            .schema()
-            .getColumn(requireNonNull(query.policy().column()));
-    Instant cutoff = Instant.ofEpochMilli(query.cutoffMs());
-    Value maxValue =
-        column.type() == ColumnType.DATE
-            ? Value.of(LocalDate.ofInstant(cutoff, ZoneOffset.UTC).minusDays(1))
-            : Value.of(cutoff);
-    Value storedMaxValue = column.toStored(maxValue);
+    RowCutoff cutoff = new RowCutoff(query.catalog().getTable(layout.getName()).schema(), query.policy(), query.cutoffMs());
     List<ExpirySource.Candidate> candidates = new ArrayList<>();
     int lockedCount = 0;
     for (ReplicatedStore.Entry row : rows) {
-      Value value =
-          requireNonNull(
-              layout
-                  .viewColumns(row.key(), row.value(), layout.getColumnCount())
-                  .get(column.name()));
-      if (!(value instanceof Value.Null)
-          && KeyCodec.compareValues(column.toStored(value), storedMaxValue) <= 0
+      Map<String, Value> columns = layout.viewColumns(row.key(), row.value(), layout.getColumnCount());
+      if (cutoff.isExpired(columns)
           && layout.locateKey(row.key(), query.shardMap()).equals(store.shard())) {
         if (lockTable.isLocked(row.key())) {
           lockedCount++;
           continue;
         }
-        candidates.add(createCandidate(layout, row.key(), column.name(), maxValue));
+        candidates.add(cutoff.createCandidate(columns));
       }
     }
     return new ExpirySource.Page(
@@ -80,22 +64,5 @@ record RowExpirySource(ReplicatedStore store, TableLayouts layouts, LockTable lo
         lockedCount,
         candidates,
         rows.isEmpty() ? null : new ByteKey(ScanPage.getResumeKey(rows.getLast().key(), false)));
-  }
-
-  private static ExpirySource.Candidate createCandidate(
-      TableLayout layout, byte[] rowKey, String columnName, Value maxValue) {
-    List<Value> keyValues = layout.decodeKey(rowKey);
-    Map<String, Value> key = new LinkedHashMap<>();
-    for (Column column : layout.getKeyColumns()) {
-      key.put(
-          column.name(),
-          column.type().allowExtendedYear(column.fromStored(keyValues.get(key.size()))));
-    }
-    // No write changes a key column.
-    Map<String, Value> max = key.containsKey(columnName) ? Map.of() : Map.of(columnName, maxValue);
-    return new ExpirySource.Candidate(
-        new Operation.RowCheck(layout.getName(), key, true, Map.of(), Map.of(), max),
-        0,
-        new Operation.RowDelete(layout.getName(), key));
   }
 }

@@ -180,7 +180,8 @@ public final class Simulation {
     checkHistory(finishWorkload());
     checkDetachments(cluster.waitFor("all is attached again and read", detachmentReport));
     cluster.waitUntilSettled();
-    expiry.ifPresent(ExpiryTrial::checkDeletions);
+    new FreshIdCheck(cluster, client, timeline).checkWatermarks();
+ expiry.ifPresent(ExpiryTrial::checkDeletions);
     archive.ifPresent(ArchiveTrial::checkArchive);
     upgrades.awaitRequestedFinalization();
     checkProgress();

@@ -739,6 +739,29 @@ class ArchiveTest {
     trial.checkRestore(findPoint(Long.MAX_VALUE));
   }
 
+  /** B3. Disks that were rolled back to the last point do not contradict any point. */
+  @Test
+  void baseOfAnotherHistoryAfterTheLastPointIsNotUsed() {
+    startArchive("14d");
+    world.runFor(3_000);
+    stopArchive();
+    ChainEnd end =
+        findPoint(Long.MAX_VALUE).shards().stream().filter(state -> state.shard().equals(ROW_SHARD)).findAny().orElseThrow().end();
+    trial.readArchive(
+        archive -> {
+          ShardArchive shard = archive.getShard(ROW_SHARD);
+          Base base = shard.readBase(1);
+          LogPosition position = new LogPosition(end.position().term(), end.getIndex() + 1);
+          Base.Summary summary = new Base.Summary(2, end.chainId(), position, base.summary().nodeId(), getTimeMs());
+          shard.putBase(new Base(summary, List.of()));
+          return base;
+        });
+
+    callStart(ArchiveTrial.URL, null);
+
+    trial.checkArchive();
+  }
+
   @Test
   void damagedLatestPointIsAnErrorAndNoOlderRestore() {
     startArchive("14d");

@@ -1,5 +1,6 @@
 package io.twofold.topology;
 
+import io.twofold.topology.health.ClockJumpDetector;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ClusterStatus;
@@ -67,6 +68,7 @@ public final class Topology {
   private final NodeRuntime runtime;
   private final ClusterConfig config;
   private final EventLoop loop;
+  private final ClockJumpDetector clockJumps = new ClockJumpDetector();
   private final LeaderDirectory directory;
   private final MetadataCache cache;
   private final NodeHealth health;
@@ -266,6 +268,11 @@ public final class Topology {
     return peers.computeUpperMedianWallClockMs(getMetadata().listCurrentMemberIds());
   }
 
+  /** Returns by how much most clocks have jumped ahead in the last minutes, or 0. */
+  public long measureClockJumpMs() {
+    return getClusterTimeMs() == 0 ? 0 : clockJumps.measureJumpMs(getLatestClusterTimeMs(), loop.nowMs());
+  }
+
   public Administration getAdministration() {
     return administration;
   }
@@ -305,6 +312,7 @@ public final class Topology {
 
   private void onHeartbeatInterval() {
     peers.onHeartbeatInterval();
+ measureClockJumpMs();
     cache.onHeartbeatInterval();
     directory.onHeartbeatInterval(peers.isInMinority(getMetadata().members()));
     directory.setFullShards(peers.hasFullNode() ? getStatus().listFullShards() : List.of());

@@ -52,9 +52,7 @@ final class PointWriter {
       RestorePoint latest = search.findLatestPoint();
       Map<ShardId, ShardBases.Newest> bases = new TreeMap<>();
       for (ShardId shard : shards) {
-        long minNumber =
-            findState(latest, shard).map(RestorePoint.ShardState::baseNumber).orElse(0L);
-        bases.put(shard, ShardBases.Newest.read(archive.getShard(shard), minNumber));
+        bases.put(shard, ShardBases.Newest.readConfirmed(archive.getShard(shard), findState(latest, shard).orElse(null)));
       }
       return new StoredState(lastNumber, search.findEarliestPoint(), latest, bases);
     }

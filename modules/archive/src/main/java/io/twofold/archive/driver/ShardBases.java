@@ -1,5 +1,6 @@
 package io.twofold.archive.driver;
 
+import io.twofold.archive.format.RestorePoint;
 import io.twofold.archive.ArchiveSettings;
 import io.twofold.archive.ArchiveTarget;
 import io.twofold.archive.BlockingTask;
@@ -35,6 +36,19 @@ final class ShardBases {
       long number = archive.listBaseNumbers().stream().reduce(minNumber, Math::max);
       Base base = number == 0 ? null : archive.findBase(number);
       return new Newest(number, base == null ? null : base.summary());
+    }
+
+    /**
+     * Like {@link #read}, for a writer that continues from {@code latest}. No log confirms the history of a
+     * base beyond that point, so the point's own base takes its place (B3).
+     */
+    static Newest readConfirmed(ShardArchive archive, RestorePoint.@Nullable ShardState latest) throws IOException {
+      Newest newest = read(archive, latest == null ? 0 : latest.baseNumber());
+      if (latest == null || newest.summary == null || newest.summary.position().index() <= latest.end().getIndex()) {
+        return newest;
+      }
+      Base base = archive.findBase(latest.baseNumber());
+      return new Newest(newest.number, base == null ? null : base.summary());
     }
   }
 

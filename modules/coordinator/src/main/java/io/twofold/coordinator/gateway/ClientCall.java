@@ -73,7 +73,7 @@ public abstract class ClientCall extends RoutedCall {
   @Nullable ImportRecord lockHolder;
 
   /** The policy whose deletions these are. They run only under a catalog that has it (R81). */
-  @Nullable ExpiryPolicy expiryPolicy;
+  @Nullable List<ExpiryPolicy> expiryPolicies;
 
   /** By operation index. */
   Map<Integer, InternalArgument> internalArguments = Map.of();

@@ -134,10 +134,10 @@ public final class Gateway implements CallService {
     return submitInternalBatch(batch, arguments, call -> call.lockHolder = holder);
   }
 
-  /** Runs a transaction that commits only while the catalog has {@code policy}. */
+  /** Runs a transaction that commits only while the catalog has {@code policies}. */
   public CompletableFuture<Reply> submitExpiryBatch(
-      Request.OneShot batch, Map<Integer, InternalArgument> arguments, ExpiryPolicy policy) {
-    return submitInternalBatch(batch, arguments, call -> call.expiryPolicy = policy);
+      Request.OneShot batch, Map<Integer, InternalArgument> arguments, List<ExpiryPolicy> policies) {
+    return submitInternalBatch(batch, arguments, call -> call.expiryPolicies = policies);
   }
 
   private CompletableFuture<Reply> submitInternalBatch(

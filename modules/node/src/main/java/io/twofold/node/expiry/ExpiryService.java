@@ -1,5 +1,8 @@
 package io.twofold.node.expiry;
 
+import static java.util.Objects.requireNonNull;
+import io.twofold.model.TwofoldException;
+import io.twofold.model.Result;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -25,9 +28,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 
 /** What the {@link ShardSweeper}s of one node share. Thread-safe. */
 public final class ExpiryService {
-  /** Starts the id of each transaction that deletes expired records. */
-  public static final String ID_PREFIX = "twofold-expiry/";
-
   private static final int BATCH_TIMEOUT_MS = 2_000;
 
   final ClockMedians medians;
@@ -59,13 +59,18 @@ public final class ExpiryService {
     return new ShardSweeper(this, store);
   }
 
+  /** Sets the counts of deletions to 0 in the state that a split has given to {@code child}. */
+  public static void resetInheritedCounts(ReplicatedStore child, Runnable onWritten) {
+    ShardSweeper.resetCounts(child, onWritten);
+  }
+
   void setReport(ShardId shard, Report report) {
     reportsByShard.put(shard, report);
   }
 
   /** Checks and deletes all of {@code candidates} in one transaction, or none (R80). */
   CompletableFuture<Reply> deleteRecords(
-      String id, List<ExpirySource.Candidate> candidates, ExpiryPolicy policy) {
+      String id, List<ExpirySource.Candidate> candidates, List<ExpiryPolicy> policies) {
     List<Operation> operations = new ArrayList<>();
     Map<Integer, InternalArgument> arguments = new HashMap<>();
     for (ExpirySource.Candidate candidate : candidates) {
@@ -76,7 +81,7 @@ public final class ExpiryService {
       operations.add(candidate.deletion());
     }
     return gateway
-        .submitExpiryBatch(new Request.OneShot(id, operations, BATCH_TIMEOUT_MS), arguments, policy)
+        .submitExpiryBatch(new Request.OneShot(id, operations, BATCH_TIMEOUT_MS), arguments, policies)
         .thenApply(
             reply -> {
               if (reply.isCommitted()) {
@@ -85,6 +90,19 @@ public final class ExpiryService {
                 failedBatchCounter.increment();
               }
               return reply;
+            });
+  }
+
+  /** Runs a read-only transaction, and fails unless that commits. */
+  CompletableFuture<List<Result>> readRecords(List<Operation> reads) {
+    return gateway
+        .submitExpiryBatch(new Request.OneShot(null, reads, BATCH_TIMEOUT_MS), Map.of(), List.of())
+        .thenApply(
+            reply -> {
+              if (!reply.isCommitted()) {
+                throw new TwofoldException(reply.status(), requireNonNull(reply.error()));
+              }
+              return reply.results();
             });
   }
 

@@ -1,5 +1,6 @@
 package io.twofold.node.expiry;
 
+import io.twofold.replication.SweepCursor;
 import io.twofold.model.Catalog;
 import io.twofold.model.ExpiryPolicy;
 import io.twofold.model.Role;
@@ -52,7 +53,10 @@ final class ShardSweeper implements ShardExpiry {
         STATE_KEY,
         value -> {
           if (value != null) {
-            decodeState(new ByteReader(value));
+            StoredState state = StoredState.decode(new ByteReader(value), history);
+            catalogVersion = state.catalogVersion;
+            clock.setSlewedTimeMs(state.slewedTimeMs);
+            state.sweeps.forEach(sweep -> sweepsByStoreId.put(sweep.storeId(), new StoreSweep(this, sweep)));
           }
           store.loop().scheduleRepeating(TICK_MS, this::onTick);
           onLoaded.run();
@@ -98,6 +102,7 @@ final class ShardSweeper implements ShardExpiry {
     if (hasPolicy) {
       clock.slewTime();
       for (StoreSweep sweep : sweepsByStoreId.values()) {
+ sweep.slewTime();
         if (source != null) {
           sweep.continueIfDue(source);
         }
@@ -117,7 +122,8 @@ final class ShardSweeper implements ShardExpiry {
   private void saveState() {
     savedAtMs = store.loop().nowMs();
     hasIssuedWriteTime = false;
-    store.put(STATE_KEY, encodeState());
+    List<StoreSweep.Stored> sweeps = sweepsByStoreId.values().stream().map(StoreSweep::toStored).toList();
+    store.put(STATE_KEY, new StoredState(catalogVersion, clock.getSlewedTimeMs(), sweeps).encodeWith(history));
   }
 
   private void followCatalog(Catalog catalog) {
@@ -132,14 +138,14 @@ final class ShardSweeper implements ShardExpiry {
         StoreSweep sweep =
             sweepsByStoreId.computeIfAbsent(
                 policy.storeId(),
-                storeId -> new StoreSweep(this, storeId, hasDocuments() ? getWriteTimeMs() : 0));
+                storeId -> new StoreSweep(this, new StoreSweep.Stored(storeId, hasDocuments() ? getWriteTimeMs() : 0, 0, 0, new SweepCursor())));
         if (sweep.setPolicy(entry.getKey(), policy)) {
           changeTimeMs = Math.max(changeTimeMs, policy.changeTimeMs());
           changedCount++;
         }
       }
     }
-    // The sweeps share the clock, so a change of one policy must not move it for another.
+    // All sweeps follow the shard's clock, so a change of one policy must not move it for another.
     if (changedCount > 0 && changedCount == sweepsByStoreId.size()) {
       clock.setSlewedTimeMs(changeTimeMs);
     } else if (wasRemoved && sweepsByStoreId.isEmpty()) {
@@ -159,27 +165,57 @@ final class ShardSweeper implements ShardExpiry {
             sweepsByStoreId.values().stream().mapToLong(StoreSweep::getOverdueMs).max().orElse(0)));
   }
 
-  private byte[] encodeState() {
-    ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION);
-    history.encode(writer);
-    return writer
-        .writeVarint(catalogVersion)
-        .writeLong(clock.getSlewedTimeMs())
-        .writeList(List.copyOf(sweepsByStoreId.values()), StoreSweep::encode)
-        .toByteArray();
+  /** Returns the sweeps whose policies run in {@code catalog}, by the names of their stores. */
+  Map<String, StoreSweep> mapRunningSweeps(Catalog catalog) {
+    Map<String, StoreSweep> sweeps = new TreeMap<>();
+    catalog.mapExpiryPolicies().forEach(
+        (name, policy) -> {
+          StoreSweep sweep = sweepsByStoreId.get(policy.storeId());
+          if (sweep != null && sweep.isRunning(policy)) {
+            sweeps.put(name.name(), sweep);
+          }
+        });
+    return sweeps;
   }
 
-  private void decodeState(ByteReader reader) {
-    int formatVersion = reader.readByte();
-    if (formatVersion != FORMAT_VERSION) {
-      throw new DecodingException(
-          "expiry state has format version " + formatVersion + ", expected " + FORMAT_VERSION);
+  static void resetCounts(ReplicatedStore store, Runnable onWritten) {
+    if (store.shard().role() == Role.COORDINATOR) {
+      onWritten.run();
+      return;
     }
-    history.load(reader);
-    catalogVersion = reader.readVarint();
-    clock.setSlewedTimeMs(reader.readLong());
-    reader
-        .readList(input -> StoreSweep.decode(this, input))
-        .forEach(sweep -> sweepsByStoreId.put(sweep.storeId, sweep));
+    store.get(
+        STATE_KEY,
+        value -> {
+          if (value != null) {
+            WriteTimeHistory history = new WriteTimeHistory(store.loop());
+            StoredState state = StoredState.decode(new ByteReader(value), history);
+            List<StoreSweep.Stored> sweeps = state.sweeps.stream().map(StoreSweep.Stored::withoutCount).toList();
+            store.put(STATE_KEY, new StoredState(state.catalogVersion, state.slewedTimeMs, sweeps).encodeWith(history));
+          }
+          onWritten.run();
+        });
+  }
+
+  /** The stored record, apart from its {@link WriteTimeHistory}. */
+  private record StoredState(long catalogVersion, long slewedTimeMs, List<StoreSweep.Stored> sweeps) {
+    static StoredState decode(ByteReader reader, WriteTimeHistory emptyHistory) {
+      int formatVersion = reader.readByte();
+      if (formatVersion != FORMAT_VERSION) {
+        throw new DecodingException(
+            "expiry state has format version " + formatVersion + ", expected " + FORMAT_VERSION);
+      }
+      emptyHistory.load(reader);
+      return new StoredState(reader.readVarint(), reader.readLong(), reader.readList(StoreSweep.Stored::decode));
+    }
+
+    byte[] encodeWith(WriteTimeHistory history) {
+      ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION);
+      history.encode(writer);
+      return writer
+          .writeVarint(catalogVersion)
+          .writeLong(slewedTimeMs)
+          .writeList(sweeps, StoreSweep.Stored::encode)
+          .toByteArray();
+    }
   }
 }

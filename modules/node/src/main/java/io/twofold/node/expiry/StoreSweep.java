@@ -1,5 +1,12 @@
 package io.twofold.node.expiry;
 
+import io.twofold.model.Operation;
+import io.twofold.rowstore.RowCutoff;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.ArrayList;
+import java.util.TreeMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.Catalog;
@@ -25,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The passes over one shard's part of a table or collection. Each page's expired records are one
- * transaction. If a record makes that fail, each gets a transaction of its own. After any other
+ * transaction. If foreign keys make that fail, a {@link ReferenceSearch} chooses the rows. If a record does, each gets a transaction of its own. After any other
  * failure the page is scanned again at half the size.
  */
 final class StoreSweep {
@@ -44,6 +51,9 @@ final class StoreSweep {
    */
   private static final int MAX_RESCAN_COUNT = 10;
 
+  /** A search that has run out of rows is repeated from this fraction of its candidates. */
+  private static final int SEARCH_REDUCTION_FACTOR = 16;
+
   private static final long RESCAN_DELAY_MS = 20;
   private static final long RETRY_DELAY_MS = 200;
   private static final long FIRST_SCAN_TIMEOUT_MS = 1_000;
@@ -53,12 +63,15 @@ final class StoreSweep {
   private final ShardSweeper shard;
   private final EventLoop loop;
 
+  /** Starts when an operator last set or resumed the policy, and so may be ahead of the shard's. */
+  private final ExpiryClock clock;
+
   /** The shard's write time when it learned of the policy, or 0 on a row shard. */
   private final long firstWriteTimeMs;
 
   private @Nullable StoreName store;
   private @Nullable ExpiryPolicy policy;
-  private SweepCursor cursor = new SweepCursor();
+  private SweepCursor cursor;
   private long changeTimeMs;
   private long deletedCount;
 
@@ -70,25 +83,47 @@ final class StoreSweep {
   private boolean isBusy;
   private long answeredScanCount;
 
-  StoreSweep(ShardSweeper shard, int storeId, long firstWriteTimeMs) {
-    this.firstWriteTimeMs = firstWriteTimeMs;
+  /** What a shard stores of a sweep. */
+  record Stored(int storeId, long firstWriteTimeMs, long changeTimeMs, long deletedCount, SweepCursor cursor) {
+    static Stored decode(ByteReader reader) {
+      return new Stored(reader.readVarintAsInt(), reader.readLong(), reader.readLong(), reader.readVarint(), SweepCursor.decode(reader));
+    }
+
+    Stored withoutCount() {
+      return new Stored(storeId, firstWriteTimeMs, changeTimeMs, 0, cursor);
+    }
+
+    void encode(ByteWriter writer) {
+      writer.writeVarint(storeId).writeLong(firstWriteTimeMs);
+      cursor.encode(writer.writeLong(changeTimeMs).writeVarint(deletedCount));
+    }
+  }
+
+  StoreSweep(ShardSweeper shard, Stored stored) {
     this.shard = shard;
-    this.storeId = storeId;
+    this.storeId = stored.storeId;
+    this.firstWriteTimeMs = stored.firstWriteTimeMs;
+    this.changeTimeMs = stored.changeTimeMs;
+    this.deletedCount = stored.deletedCount;
+    this.cursor = stored.cursor;
     this.loop = shard.store.loop();
     this.pageSize = loop.getLimit(PAGE_SIZE);
+    this.clock = new ExpiryClock(loop, shard.service.medians);
+    clock.setSlewedTimeMs(Math.max(changeTimeMs, cursor.getPassStartMs()));
   }
 
-  static StoreSweep decode(ShardSweeper shard, ByteReader reader) {
-    StoreSweep sweep = new StoreSweep(shard, reader.readVarintAsInt(), reader.readLong());
-    sweep.changeTimeMs = reader.readLong();
-    sweep.deletedCount = reader.readVarint();
-    sweep.cursor = SweepCursor.decode(reader);
-    return sweep;
+  Stored toStored() {
+    return new Stored(storeId, firstWriteTimeMs, changeTimeMs, deletedCount, cursor);
   }
 
-  void encode(ByteWriter writer) {
-    writer.writeVarint(storeId).writeLong(firstWriteTimeMs);
-    cursor.encode(writer.writeLong(changeTimeMs).writeVarint(deletedCount));
+  void slewTime() {
+    if (changeTimeMs != 0) {
+      clock.slewTime();
+    }
+  }
+
+  boolean isRunning(ExpiryPolicy current) {
+    return current.equals(policy) && !current.isPaused();
   }
 
   boolean hasPolicy() {
@@ -103,7 +138,8 @@ final class StoreSweep {
       return false;
     }
     changeTimeMs = newPolicy.changeTimeMs();
-    cursor = new SweepCursor();
+ clock.setSlewedTimeMs(changeTimeMs);
+ cursor = new SweepCursor();
     return true;
   }
 
@@ -130,7 +166,7 @@ final class StoreSweep {
       return;
     }
     long intervalMs = current.getMaxDelayMs() * loop.getLimit(PASS_INTERVAL_PERCENT) / 100;
-    long delayMs = cursor.computeDelayMs(intervalMs, shard.clock.getSlewedTimeMs());
+    long delayMs = cursor.computeDelayMs(intervalMs, Math.max(shard.clock.getSlewedTimeMs(), clock.getSlewedTimeMs()));
     if (delayMs <= 0) {
       scanPage(source, current);
     } else if (delayMs < RETRY_DELAY_MS) {
@@ -139,10 +175,14 @@ final class StoreSweep {
     }
   }
 
+  private long getEarliestTimeMs() {
+    return Math.max(shard.clock.getEarliestTimeMs(), clock.getEarliestTimeMs());
+  }
+
   private void scanPage(ExpirySource source, ExpiryPolicy current) {
     ClusterContext context = shard.service.context;
     Catalog catalog = context.catalog().get();
-    long timeMs = shard.clock.getEarliestTimeMs();
+    long timeMs = getEarliestTimeMs();
     if (timeMs <= 0 || !catalog.expiryPolicies().contains(current)) {
       return;
     }
@@ -171,11 +211,14 @@ final class StoreSweep {
           }
           deleteRecords(
               page.candidates(),
-              current,
+              List.of(this),
+              List.of(current),
               reply -> {
                 Runnable onCompleted = () -> completePage(source, pageCursor, page);
                 if (reply.isCommitted()) {
                   onCompleted.run();
+                } else if (isReferenceAtFault(reply, query)) {
+                  deleteUnreferenced(source, query.catalog(), current, page.candidates(), onCompleted);
                 } else if (isRecordAtFault(reply)) {
                   deleteSeparately(page.candidates(), current, onCompleted);
                 } else {
@@ -219,36 +262,116 @@ final class StoreSweep {
         || requireNonNull(reply.error()).code() == ErrorCode.LOCK_TIMEOUT;
   }
 
+  private static boolean isReferenceAtFault(Reply reply, ExpirySource.Query query) {
+    return reply.status() == Status.ABORTED
+        && query.store().isTable()
+        && !query.catalog().getTable(query.store().name()).indexes().childTables().isEmpty();
+  }
+
+  /** Deletes those of {@code candidates} that only expired rows of their cycle reference. */
+  private void deleteUnreferenced(
+      ExpirySource source, Catalog catalog, ExpiryPolicy current, List<ExpirySource.Candidate> candidates, Runnable onCompleted) {
+    Map<String, StoreSweep> sweeps = shard.mapRunningSweeps(catalog);
+    if (!sweeps.containsValue(this)) {
+      continueAfter(RETRY_DELAY_MS, source);
+      return;
+    }
+    Map<String, RowCutoff> cutoffs = new TreeMap<>();
+    List<ExpiryPolicy> policies = new ArrayList<>();
+    sweeps.forEach(
+        (table, sweep) -> {
+          ExpiryPolicy running = requireNonNull(sweep.policy);
+          policies.add(running);
+          long cutoffMs = shard.computeCutoffMs(sweep.getEarliestTimeMs(), running.afterMs());
+          cutoffs.put(table, new RowCutoff(catalog.getTable(table).schema(), running, cutoffMs));
+        });
+    BiConsumer<ReferenceSearch.Deletion, Reply> onDeleted =
+        (deletion, reply) -> {
+          if (reply.isCommitted() && !deletion.isTruncated()) {
+            onCompleted.run();
+          } else if (reply.isCommitted() || rescanCount++ < MAX_RESCAN_COUNT) {
+            // The leader of another shard may have deleted some of the same cycles.
+            continueAfter(RESCAN_DELAY_MS, source);
+          } else {
+            deleteSeparately(candidates, current, onCompleted);
+          }
+        };
+    var _ =
+        searchReferences(catalog, cutoffs, candidates)
+            .whenComplete(
+                (deletion, failure) ->
+                    loop.execute(
+                        () -> {
+                          if (failure != null) {
+                            deleteSeparately(candidates, current, onCompleted);
+                          } else if (deletion.rows().isEmpty()) {
+                            onCompleted.run();
+                          } else {
+                            deleteRecords(deletion.rows(), List.copyOf(sweeps.values()), policies, reply -> onDeleted.accept(deletion, reply));
+                          }
+                        }));
+  }
+
+  private CompletableFuture<ReferenceSearch.Deletion> searchReferences(
+      Catalog catalog, Map<String, RowCutoff> cutoffs, List<ExpirySource.Candidate> candidates) {
+    return new ReferenceSearch(
+            catalog,
+            cutoffs,
+            reads -> shard.service.readRecords(reads).whenCompleteAsync((_, _) -> {}, loop),
+            loop.getLimit(ReferenceSearch.MAX_ROW_COUNT))
+        .findDeletion(candidates)
+        .thenCompose(
+            deletion -> {
+              if (!deletion.isTruncated() || !deletion.rows().isEmpty() || candidates.size() == 1) {
+                return CompletableFuture.completedFuture(deletion);
+              }
+              int count = Math.ceilDiv(candidates.size(), SEARCH_REDUCTION_FACTOR);
+              int start = loop.random().nextInt(candidates.size() - count + 1);
+              return searchReferences(catalog, cutoffs, candidates.subList(start, start + count))
+                  .thenApply(part -> new ReferenceSearch.Deletion(part.rows(), true));
+            });
+  }
+
   /** Leaves each record whose transaction fails to the next pass. */
   private void deleteSeparately(
       List<ExpirySource.Candidate> candidates, ExpiryPolicy current, Runnable onCompleted) {
     Countdown.runAll(
         candidates,
-        (candidate, onReplied) -> deleteRecords(List.of(candidate), current, _ -> onReplied.run()),
+        (candidate, onReplied) -> deleteRecords(List.of(candidate), List.of(this), List.of(current), _ -> onReplied.run()),
         onCompleted);
   }
 
   private void deleteRecords(
-      List<ExpirySource.Candidate> candidates, ExpiryPolicy current, Consumer<Reply> onReply) {
+      List<ExpirySource.Candidate> candidates, List<StoreSweep> sweeps, List<ExpiryPolicy> policies, Consumer<Reply> onReply) {
     String id =
         String.format(
             Locale.ROOT,
             "%s%s/%016x@%013d",
-            ExpiryService.ID_PREFIX,
+            ExpiryPolicy.ID_PREFIX,
             shard.store.shard(),
             loop.random().nextLong(),
             shard.clock.getWriteTimeMs());
     var _ =
         shard
             .service
-            .deleteRecords(id, candidates, current)
+            .deleteRecords(id, candidates, policies)
             .thenAccept(
                 reply ->
                     loop.execute(
                         () -> {
-                          deletedCount += reply.isCommitted() ? candidates.size() : 0;
+                          if (reply.isCommitted()) {
+                            sweeps.forEach(sweep -> sweep.countDeletions(candidates));
+                          }
                           onReply.accept(reply);
                         }));
+  }
+
+  private void countDeletions(List<ExpirySource.Candidate> candidates) {
+    String name = requireNonNull(store).name();
+    deletedCount +=
+        candidates.stream()
+            .filter(candidate -> !(candidate.deletion() instanceof Operation.RowDelete row) || row.table().equals(name))
+            .count();
   }
 
   private void completePage(ExpirySource source, SweepCursor pageCursor, ExpirySource.Page page) {

@@ -1,5 +1,6 @@
 package io.twofold.node.split;
 
+import io.twofold.node.expiry.ExpiryService;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.coordinator.CoordinatorInheritance;
@@ -121,8 +122,9 @@ public final class ShardSplitter {
     Runnable onWritten =
         () -> {
           LOG.info("{} has the state of its parent {}", store.shard(), parent);
+          ExpiryService.resetInheritedCounts(store, () -> {
           store.delete(Seal.createKey());
-          store.whenDurable(onDurable);
+          store.whenDurable(onDurable);});
         };
     FenceAccess fences = fencesByRole.get(parent.role());
     if (parent.role() == Role.COORDINATOR) {

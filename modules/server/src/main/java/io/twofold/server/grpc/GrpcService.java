@@ -133,8 +133,7 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
     respond(
         observer,
         session ->
-            session.changeSchema(
-                SchemaProtos.fromProto(request),
+            session.changeSchema(CallerClockCheck.decodeChange(request, System.currentTimeMillis()),
                 request.hasChangeToken() ? ChangeToken.parse(request.getChangeToken()) : null),
         SchemaProtos::toProto);
   }

@@ -1,5 +1,6 @@
 package io.twofold.simulator.scripted;
 
+import io.twofold.model.ExpiryPolicy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -60,7 +61,7 @@ final class RecordExpiryTest extends RestorableCluster {
 
     assertThat(countRecords(1_200)).isEqualTo(countRecords(1)).isOne();
     assertThat(call(new Request.ReadFeed(cursor, 100)).findFeedPage().transactions())
-        .allMatch(transaction -> transaction.id().startsWith(ExpiryService.ID_PREFIX))
+        .allMatch(transaction -> transaction.id().startsWith(ExpiryPolicy.ID_PREFIX))
         .flatMap(FeedTransaction::operations)
         .hasSize(1_199);
     assertThat(getStatus().deletedCount()).isEqualTo(1_199);
@@ -144,6 +145,42 @@ final class RecordExpiryTest extends RestorableCluster {
 
     setAllClockOffsets(0);
     world.runFor(PERIOD_MS);
+    assertThat(countRecords(1)).isZero();
+  }
+
+  @Test
+  void rowPolicyIsRefusedWhileAllClocksHaveJustJumpedAhead() {
+    startCluster(StoreKind.ROWS);
+    createStores();
+    commit(createPut(0));
+    setAllClockOffsets(YEAR_MS);
+    world.runFor(3_000);
+    SchemaChange change = SchemaChange.SetExpiry.ofTable(NAME, COLUMN, Duration.ofDays(1));
+
+    assertThatThrownBy(() -> waitFor(getService().changeSchema(change))).hasMessageContaining("jumped ahead");
+
+    setAllClockOffsets(0);
+    world.runFor(1_000);
+    cluster.changeSchema(change);
+    world.runFor(MAX_DELAY_MS);
+    assertThat(countRecords(1)).isOne();
+  }
+
+  @Test
+  void oneOfTwoRestoredPoliciesAcceptsThePresentTimeWhenItIsResumed() throws IOException {
+    startWithPolicy(StoreKind.ROWS);
+    cluster.changeSchema(new SchemaChange.CreateTable(new TableSchema("other", List.of(COLUMN), List.of(), List.of(Column.of(COLUMN, ColumnType.TIMESTAMP)))));
+    cluster.changeSchema(SchemaChange.SetExpiry.ofTable("other", COLUMN, Duration.ZERO));
+    world.runFor(60_000);
+    commit(createPut(0));
+    takeBackup("backup");
+    restoreWholeCluster();
+    world.runFor(1_000);
+
+    setPeriod(0);
+    restartNodes(Role.ROW);
+    world.runFor(MAX_DELAY_MS);
+
     assertThat(countRecords(1)).isZero();
   }
 

@@ -1,0 +1,13 @@
+# Expired rows that referenced each other were never deleted
+
+`user6-6`, found by a tester who acted as a new user.
+
+**Symptom.** A shift and its assignment had foreign keys to each other. Both had expired, and both stayed.
+
+**Cause.** A deletion held rows of one table and shard, or one row alone.
+
+**Fix.** `ReferenceSearch` follows references through expired rows of tables on a cycle. One transaction deletes those that nothing else references, under the checks and the fences of all their policies.
+
+**Tests.** `ReferencedRowExpiryTest.cycleIsDeletedOnceAllThatReferenceItHaveExpired`, `ringsOfOneTableAreDeleted`.
+
+**Cost.** A search reads up to 2,048 rows, and 99 children of each, so a larger cycle still stays.

@@ -1,5 +1,9 @@
 package io.twofold.cli;
 
+import io.twofold.configuration.DataDirectory;
+import io.twofold.cli.archive.RestoreMarker;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.twofold.cli.CommandRun.run;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNullElse;
@@ -111,6 +115,20 @@ class ArchiveCommandsTest {
         .assertFailure("2 row");
     run("restore", "--archive", refused, "--dir", refused).assertFailure("holds no archive");
     assertThat(refused).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--archive", "--backup"})
+  void nodeFoundsNoEmptyClusterAfterItsRestoreFoundNoSource(String option) throws IOException {
+    Path configFile = EmbeddedCluster.writeConfig(directory, new ShardCounts(1, 1, 1), Settings.DEFAULTS);
+    DataDirectory target = DataDirectory.locateFirst(configFile, ConfigFile.read(configFile));
+    target.requestBootstrapInPlace();
+
+    CommandRun restore = run("restore", option, directory.resolve("absent"), "--config", configFile, "--name", EmbeddedCluster.NODE_NAME);
+
+    assertThat(restore.exitStatus()).isOne();
+    assertThat(target.path()).isDirectoryNotContaining("glob:**request");
+    assertThat(Files.exists(target.path().resolve(RestoreMarker.FILE_NAME))).isEqualTo(option.equals("--archive"));
   }
 
   @Nested

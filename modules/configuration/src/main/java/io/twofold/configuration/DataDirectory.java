@@ -1,5 +1,6 @@
 package io.twofold.configuration;
 
+import io.twofold.storage.Directories;
 import io.twofold.backup.OutputDirectory;
 import io.twofold.node.Node;
 import io.twofold.runtime.Disk;
@@ -119,6 +120,15 @@ public record DataDirectory(Path path, ClusterConfig config, NodeConfig node) {
   public OutputDirectory claimForRestore() throws IOException {
     return OutputDirectory.claim(
         path, BootstrapRequest.FILE_NAME, LOCAL_REQUEST_FILE_NAME, SystemDisk.LOCK_FILE_NAME);
+  }
+
+  /** Keeps the node from founding an empty cluster, unless the directory already has data. */
+  public void withdrawBootstrapRequest() throws IOException {
+    if (Files.isDirectory(path) && !Files.exists(getCheckpointDirectory())) {
+      Files.deleteIfExists(path.resolve(BootstrapRequest.FILE_NAME));
+      Files.deleteIfExists(path.resolve(LOCAL_REQUEST_FILE_NAME));
+      Directories.sync(path);
+    }
   }
 
   public void recordRestore(String backupId) throws IOException {

@@ -1,5 +1,6 @@
 package io.twofold.simulator;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -64,6 +65,7 @@ class ArchiveTest {
   private SimulatedObjectStore store;
   private ArchiveTrial trial;
   private int nodeCount = 3;
+  private int pointIntervalMs = 200;
   private boolean runsVersion6;
 
   /** B1 and B2. */
@@ -625,15 +627,20 @@ class ArchiveTest {
     trial.checkArchive();
   }
 
-  @Test
-  void archiveContinuesWhileAllReplicasMove() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void archiveContinuesWhileAllReplicasMove(int replicaCount) {
+    nodeCount = replicaCount;
+    pointIntervalMs = replicaCount == 1 ? 2_000 : pointIntervalMs;
     startArchive("14d", "archive_base_interval", "1s");
+    // The new replicas then need a snapshot.
+    commitDocuments("early", replicaCount == 1 ? 1_500 : 0);
     RestorePoint before = trial.awaitNextPoint();
     List<String> oldNames = cluster.hosts().stream().map(Host::toString).toList();
     ClusterService service = cluster.hosts().getFirst().node().cluster();
     List<ClusterChange.NewNode> newNodes =
         Stream.generate(() -> cluster.startJoiningHost(ALL_ROLES).config().toNewNode())
-            .limit(3)
+            .limit(replicaCount)
             .toList();
     cluster.waitFor("the addition", service.changeCluster(new ClusterChange.AddNodes(newNodes)));
     cluster.waitFor("the drain", service.changeCluster(new ClusterChange.DrainNodes(oldNames)));
@@ -737,6 +744,30 @@ class ArchiveTest {
 
     assertThat(verifyArchive(true)).isEmpty();
     trial.checkRestore(findPoint(Long.MAX_VALUE));
+  }
+
+  /** B5. A restore that resumes after the segment could no longer tell that it was foreign. */
+  @Test
+  void segmentOfAnotherHistoryIsRefusedBeforeItIsApplied() {
+    startArchive("14d");
+    ChainEnd start = trial.awaitNextPoint().shards().getLast().end();
+    world.runFor(1_000);
+    RestorePoint.ShardState state = trial.awaitNextPoint().shards().getLast();
+    stopArchive();
+    String name = listObjects(state.shard() + "/log").stream().filter(other -> other.endsWith("-" + start.getIndex())).findAny().orElseThrow();
+    store.getObjects().remove(name);
+    int lastIndex = Integer.parseInt(name.replaceAll(".*/|-\\d+$", ""));
+    LogSegment foreign =
+        new LogSegment(start.position(), start.digest(),
+            Collections.nCopies(lastIndex - (int) start.getIndex(), new LogSegment.Entry(start.position().term(), new byte[1])));
+    trial.readArchive(archive -> archive.getShard(state.shard()).putSegment(start.chainId(), foreign));
+    List<LogPosition> applied = new ArrayList<>();
+
+    assertThatThrownBy(() -> trial.readArchive(archive -> {
+          archive.readLog(start.position(), state, (position, _) -> applied.add(position));
+          return applied;
+        })).hasMessageContaining("does not continue");
+    assertThat(applied).isEmpty();
   }
 
   /** B3. Disks that were rolled back to the last point do not contradict any point. */
@@ -854,7 +885,7 @@ class ArchiveTest {
       settings = settings.with(keysAndValues[index], keysAndValues[index + 1]);
     }
     world.setLimits(
-        limit -> limit.equals(ArchiveDriver.POINT_INTERVAL_MS) ? 200 : limit.defaultValue());
+        limit -> limit.equals(ArchiveDriver.POINT_INTERVAL_MS) ? pointIntervalMs : limit.defaultValue());
     cluster =
         new SimulatedCluster(
             world,

@@ -1,5 +1,6 @@
 package io.twofold.archive.format;
 
+import java.util.Iterator;
 import static java.util.Objects.requireNonNullElse;
 
 import io.twofold.archive.store.ObjectStore;
@@ -51,18 +52,27 @@ final class LogReader {
   }
 
   void readCommands() throws IOException {
-    OptionalLong digest = OptionalLong.empty();
-    for (NumberedObjects.Item item : chooseSegments()) {
+    Iterator<NumberedObjects.Item> items = chooseSegments().iterator();
+    LogSegment previous = null;
+    while (items.hasNext()) {
+      NumberedObjects.Item item = items.next();
       LogSegment segment = readSegment(item);
-      if (!segment.getPosition(position.index()).equals(position)
-          || (digest.isPresent() && digest.getAsLong() != segment.previousDigest())) {
-        throw DamagedArchiveException.ofDamaged(item.name(), "it does not continue " + position);
+      LogPosition start = previous == null ? position : previous.getPosition(previous.getLastIndex());
+      if (!segment.getPosition(start.index()).equals(start)
+          || (previous != null && previous.computeDigest(start.index()) != segment.previousDigest())) {
+        throw DamagedArchiveException.ofDamaged(item.name(), "it does not continue " + start);
       }
-      digest = OptionalLong.of(segment.computeDigest(item.number()));
-      if (item.number() == end.getIndex() && digest.getAsLong() != end.digest()) {
-        throw createHistoryError(item);
+      // A resumed restore cannot check what it has applied, so that needs its successor's digest first.
+      if (previous != null) {
+        applySegment(previous);
       }
-      applySegment(segment);
+      previous = segment;
+      if (!items.hasNext()) {
+        if (segment.computeDigest(item.number()) != end.digest()) {
+          throw createHistoryError(item);
+        }
+        applySegment(segment);
+      }
     }
     if (!position.equals(end.position())) {
       throw DamagedArchiveException.ofDamaged(

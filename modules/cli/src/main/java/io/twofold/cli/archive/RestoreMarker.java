@@ -1,5 +1,6 @@
 package io.twofold.cli.archive;
 
+import io.twofold.configuration.DataDirectory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -51,6 +52,11 @@ public final class RestoreMarker implements Closeable {
       throw new CommandException("another command is restoring to " + directory);
     }
     return new RestoreMarker(file, channel);
+  }
+
+  /** Marks {@code target} before the archive is read, which may fail too. */
+  public static void markDirectory(DataDirectory target) throws IOException {
+    acquire(target.path(), target::claimForRestore).close();
   }
 
   /** Returns the point that an interrupted restore chose for the same {@code request}. */

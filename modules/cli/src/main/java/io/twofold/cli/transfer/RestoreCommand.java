@@ -120,12 +120,18 @@ public final class RestoreCommand implements Callable<Integer> {
       throw new CommandException("give either --dir, or --config and --name");
     }
     if (backupDirectory != null && archiveLocation == null && time == null && pointNumber == null) {
+      withdrawBootstrapRequest();
       restoreBackup(backupDirectory);
     } else if (backupDirectory == null
         && archiveLocation != null
         && (pointNumber == null || (time == null && pointNumber > 0))) {
-      restoreArchive(
-          ArchiveStores.parseLocation(archiveLocation), time == null ? null : parseTime(time));
+      withdrawBootstrapRequest();
+      ArchiveUrl url = ArchiveStores.parseLocation(archiveLocation);
+      Instant maxTime = time == null ? null : parseTime(time);
+      if (node != null) {
+        RestoreMarker.markDirectory(locateDataDirectory(node));
+      }
+      restoreArchive(url, maxTime);
     } else {
       throw new CommandException(
           "give either --backup, or --archive with an optional --time or a positive --point");
@@ -134,6 +140,18 @@ public final class RestoreCommand implements Callable<Integer> {
       System.err.println("Restored. Start it with `twofold local start --dir " + directory + "`.");
     }
     return 0;
+  }
+
+  /** The request of {@code init} would let the node found an empty cluster after a failed restore. */
+  private void withdrawBootstrapRequest() throws IOException {
+    if (node != null) {
+      locateDataDirectory(node).withdrawBootstrapRequest();
+    }
+  }
+
+  private static DataDirectory locateDataDirectory(NodeOptions options) {
+    ClusterConfig config = options.readConfig();
+    return new DataDirectory(options.getDataDirectory(), config, ConfigFile.getNode(config, options.getName()));
   }
 
   private static Instant parseTime(String text) {
@@ -161,10 +179,7 @@ public final class RestoreCommand implements Callable<Integer> {
         ConfigFile.validate(config);
         restore.restoreLocalCluster(config, requireNonNull(directory));
       } else {
-        ClusterConfig config = node.readConfig();
-        restore.restoreNode(
-            new DataDirectory(
-                node.getDataDirectory(), config, ConfigFile.getNode(config, node.getName())));
+        restore.restoreNode(locateDataDirectory(node));
       }
       ExportDirectory.reportPausedExpiry(restore.readCatalog().mapExpiryPolicies().keySet());
       output.print(restore.describeRestore());

@@ -1,17 +1,15 @@
 package io.twofold.cli;
 
-import io.twofold.configuration.DataDirectory;
-import io.twofold.cli.archive.RestoreMarker;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.twofold.cli.CommandRun.run;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twofold.cli.archive.RestoreMarker;
 import io.twofold.cli.transfer.RestoreCommand;
 import io.twofold.configuration.ConfigFile;
+import io.twofold.configuration.DataDirectory;
 import io.twofold.model.Operation;
 import io.twofold.model.Result;
 import io.twofold.model.ShardCounts;
@@ -31,6 +29,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The archive of a real node, through the commands, HTTP and the Java client. */
 class ArchiveCommandsTest {
@@ -120,15 +120,25 @@ class ArchiveCommandsTest {
   @ParameterizedTest
   @ValueSource(strings = {"--archive", "--backup"})
   void nodeFoundsNoEmptyClusterAfterItsRestoreFoundNoSource(String option) throws IOException {
-    Path configFile = EmbeddedCluster.writeConfig(directory, new ShardCounts(1, 1, 1), Settings.DEFAULTS);
+    Path configFile =
+        EmbeddedCluster.writeConfig(directory, new ShardCounts(1, 1, 1), Settings.DEFAULTS);
     DataDirectory target = DataDirectory.locateFirst(configFile, ConfigFile.read(configFile));
     target.requestBootstrapInPlace();
 
-    CommandRun restore = run("restore", option, directory.resolve("absent"), "--config", configFile, "--name", EmbeddedCluster.NODE_NAME);
+    CommandRun restore =
+        run(
+            "restore",
+            option,
+            directory.resolve("absent"),
+            "--config",
+            configFile,
+            "--name",
+            EmbeddedCluster.NODE_NAME);
 
     assertThat(restore.exitStatus()).isOne();
     assertThat(target.path()).isDirectoryNotContaining("glob:**request");
-    assertThat(Files.exists(target.path().resolve(RestoreMarker.FILE_NAME))).isEqualTo(option.equals("--archive"));
+    assertThat(Files.exists(target.path().resolve(RestoreMarker.FILE_NAME)))
+        .isEqualTo(option.equals("--archive"));
   }
 
   @Nested

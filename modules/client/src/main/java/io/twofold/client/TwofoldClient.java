@@ -270,7 +270,10 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
   private CompletableFuture<Proto.Catalog> sendSchemaChange(
       SchemaChange change, ChangeToken token) {
     Proto.SchemaChange request =
-        SchemaProtos.toProto(change).toBuilder().setChangeToken(token.format()).setCallerTimeMs(System.currentTimeMillis()).build();
+        SchemaProtos.toProto(change).toBuilder()
+            .setChangeToken(token.format())
+            .setCallerTimeMs(System.currentTimeMillis())
+            .build();
     return change instanceof SchemaChange.SetBounds
             || change instanceof SchemaChange.AddIndex
             || change instanceof SchemaChange.AddCollectionIndex

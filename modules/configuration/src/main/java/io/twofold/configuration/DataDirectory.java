@@ -1,10 +1,10 @@
 package io.twofold.configuration;
 
-import io.twofold.storage.Directories;
 import io.twofold.backup.OutputDirectory;
 import io.twofold.node.Node;
 import io.twofold.runtime.Disk;
 import io.twofold.runtime.system.SystemDisk;
+import io.twofold.storage.Directories;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
 import io.twofold.topology.identity.BootstrapRequest;

@@ -1,12 +1,12 @@
 package io.twofold.coordinator;
 
-import io.twofold.model.ExpiryPolicy;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.coordinator.commit.CommitRecord;
 import io.twofold.coordinator.outcome.Fingerprints;
 import io.twofold.coordinator.outcome.Outcome;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.ExpiryPolicy;
 import io.twofold.model.Limits;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
@@ -324,7 +324,8 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     end();
     Runnable onAborted = () -> finishCall(CoordinatorReply.ofError(Status.ABORTED, error));
     // Expiry repeats a failed deletion in every pass, each time under a new id.
-    if (key == null || ExpiryPolicy.isDeletionId(requireNonNull(id))) { onAborted.run();
+    if (key == null || ExpiryPolicy.isDeletionId(requireNonNull(id))) {
+      onAborted.run();
     } else {
       coordinator.decisionLog.logOutcome(
           key,

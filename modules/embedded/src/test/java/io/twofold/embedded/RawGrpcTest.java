@@ -63,7 +63,8 @@ class RawGrpcTest {
             .setCallerTimeMs(System.currentTimeMillis() - 86_400_000)
             .build();
 
-    assertThatThrownBy(() -> stub.changeSchema(request)).hasMessageContaining("ahead of the caller's");
+    assertThatThrownBy(() -> stub.changeSchema(request))
+        .hasMessageContaining("ahead of the caller's");
   }
 
   @Test

@@ -22,7 +22,8 @@ public record ExpiryPolicy(
   /** Starts the id of each transaction that deletes expired records. */
   public static final String ID_PREFIX = "twofold-expiry/";
 
-  private static final Pattern DELETION_ID = Pattern.compile(ID_PREFIX + "[a-z]+-\\d+/[0-9a-f]{16}@\\d{13}");
+  private static final Pattern DELETION_ID =
+      Pattern.compile(ID_PREFIX + "[a-z]+-\\d+/[0-9a-f]{16}@\\d{13}");
   private static final long MIN_DELAY_MS = 10_000;
   private static final long MAX_DELAY_MS = 86_400_000;
 

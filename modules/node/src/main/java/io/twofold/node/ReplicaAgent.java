@@ -2,6 +2,8 @@ package io.twofold.node;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.archive.ArchiveConfig;
+import io.twofold.archive.driver.ArchiveDriver;
 import io.twofold.model.ShardId;
 import io.twofold.node.leadership.LeadershipPolicy;
 import io.twofold.raft.KnownPlacement;
@@ -14,6 +16,7 @@ import io.twofold.topology.Topology;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.placement.ShardPlacement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -44,6 +47,7 @@ final class ReplicaAgent {
   private Cancellable timer = () -> {};
   private long metadataVersion = -1;
   private int warmUpPolls;
+  private long archivePolls;
   private long fullQuorumPolls;
   private boolean reportingMove;
 
@@ -145,6 +149,7 @@ final class ReplicaAgent {
     requireNonNull(policy).poll(status, placement.move() != null);
     if (placement.move() == null) {
       warmUpPolls = 0;
+      archivePolls = 0;
     } else if (leads) {
       advanceMove(placement.move(), placement.replicas().size(), status);
     }
@@ -173,7 +178,7 @@ final class ReplicaAgent {
       } else {
         getRaft().changeMembership(move.version(), move.voters());
       }
-    } else if (!reportingMove && !isGrowthUnconfirmed) {
+    } else if (!reportingMove && !isGrowthUnconfirmed && !shouldWaitForArchive(move)) {
       reportingMove = true;
       topology
           .updateMetadata(
@@ -182,6 +187,19 @@ final class ReplicaAgent {
                       shard, placement -> placement.completeMove(move.version())))
           .whenComplete((_, _) -> loop.execute(() -> reportingMove = false));
     }
+  }
+
+  /**
+   * New replicas lack the log before their snapshot. If no old one stays, the archive gets two
+   * points' time to take that from them (B6).
+   */
+  private boolean shouldWaitForArchive(ShardPlacement.Move move) {
+    ClusterMetadata metadata = topology.getMetadata();
+    return !shard.equals(ShardId.METADATA)
+        && ArchiveConfig.findRunningTarget(metadata) != null
+        && Collections.disjoint(metadata.getReplicas(shard), move.voters())
+        && archivePolls++ * LeadershipPolicy.POLL_INTERVAL_MS
+            < 2L * loop.getLimit(ArchiveDriver.POINT_INTERVAL_MS);
   }
 
   /** Interpreted code would slow the shard down. A shard that lacks a replica does not wait. */

@@ -1,6 +1,5 @@
 package io.twofold.node;
 
-import io.twofold.topology.health.ClockJumpDetector;
 import static io.twofold.node.RecordedChanges.finishChange;
 
 import io.twofold.coordinator.gateway.Gateway;
@@ -19,6 +18,7 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Feature;
 import io.twofold.topology.Administration;
 import io.twofold.topology.Topology;
+import io.twofold.topology.health.ClockJumpDetector;
 import io.twofold.topology.metadata.ChangeSubject;
 import io.twofold.topology.metadata.ClusterMetadata;
 import java.util.ArrayList;
@@ -215,10 +215,7 @@ record SchemaChanger(
   private CompletableFuture<Catalog> changeExpiry(
       Administration.Change request, SchemaChange.ExpiryChange change) {
     return request
-        .applyOnce(
-            metadata ->
-                metadata.withCatalog(
-                    applyExpiryChange(metadata.catalog(), change)))
+        .applyOnce(metadata -> metadata.withCatalog(applyExpiryChange(metadata.catalog(), change)))
         .thenCompose(metadata -> finishChange(metadata.catalog(), this::activateCatalog));
   }
 
@@ -228,7 +225,11 @@ record SchemaChanger(
     long jumpMs = topology.measureClockJumpMs();
     if (jumpMs > 0
         && changed.expiryPolicies().stream()
-            .anyMatch(policy -> policy.column() != null && !policy.isPaused() && !catalog.expiryPolicies().contains(policy))) {
+            .anyMatch(
+                policy ->
+                    policy.column() != null
+                        && !policy.isPaused()
+                        && !catalog.expiryPolicies().contains(policy))) {
       throw TwofoldException.unavailable(
           "the nodes' clocks have jumped ahead by %d s, so rows could expire early; correct them, or wait until the jump is %d minutes old"
               .formatted(jumpMs / 1_000, ClockJumpDetector.CONFIRMATION_MS / 60_000));

@@ -15,7 +15,6 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Tells which rows of a table have reached a cutoff. A date counts from the end of its UTC day. */
@@ -45,9 +44,17 @@ public final class RowCutoff {
   public ExpirySource.Candidate createCandidate(Map<String, Value> row) {
     Map<String, Value> key = new LinkedHashMap<>();
     Stream.concat(schema.partitionKey().stream(), schema.clusteringKey().stream())
-        .forEach(name -> key.put(name, schema.getColumn(name).type().allowExtendedYear(requireNonNull(row.get(name)))));
+        .forEach(
+            name ->
+                key.put(
+                    name,
+                    schema
+                        .getColumn(name)
+                        .type()
+                        .allowExtendedYear(requireNonNull(row.get(name)))));
     // No write changes a key column.
-    Map<String, Value> max = key.containsKey(column.name()) ? Map.of() : Map.of(column.name(), maxValue);
+    Map<String, Value> max =
+        key.containsKey(column.name()) ? Map.of() : Map.of(column.name(), maxValue);
     return new ExpirySource.Candidate(
         new Operation.RowCheck(schema.name(), key, true, Map.of(), Map.of(), max),
         0,

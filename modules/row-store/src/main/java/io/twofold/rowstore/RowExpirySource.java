@@ -1,10 +1,5 @@
 package io.twofold.rowstore;
 
-import static java.util.Objects.requireNonNull;
-
-import io.twofold.model.Column;
-import io.twofold.model.ColumnType;
-import io.twofold.model.Operation;
 import io.twofold.model.Value;
 import io.twofold.replication.ExpirySource;
 import io.twofold.replication.ReplicatedStore;
@@ -14,18 +9,12 @@ import io.twofold.rowstore.format.TableLayouts;
 import io.twofold.runtime.ByteKey;
 import io.twofold.transaction.ScanPage;
 import io.twofold.transaction.lock.LockTable;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/**
- * Finds the rows whose column has reached the cutoff. 
- */
+/** Finds the rows whose column has reached the cutoff. */
 record RowExpirySource(ReplicatedStore store, TableLayouts layouts, LockTable lockTable)
     implements ExpirySource {
   private static final int MAX_PAGE_BYTES = 1 << 20;
@@ -45,11 +34,14 @@ record RowExpirySource(ReplicatedStore store, TableLayouts layouts, LockTable lo
 
   private ExpirySource.Page selectExpired(
       ExpirySource.Query query, TableLayout layout, List<ReplicatedStore.Entry> rows) {
-    RowCutoff cutoff = new RowCutoff(query.catalog().getTable(layout.getName()).schema(), query.policy(), query.cutoffMs());
+    RowCutoff cutoff =
+        new RowCutoff(
+            query.catalog().getTable(layout.getName()).schema(), query.policy(), query.cutoffMs());
     List<ExpirySource.Candidate> candidates = new ArrayList<>();
     int lockedCount = 0;
     for (ReplicatedStore.Entry row : rows) {
-      Map<String, Value> columns = layout.viewColumns(row.key(), row.value(), layout.getColumnCount());
+      Map<String, Value> columns =
+          layout.viewColumns(row.key(), row.value(), layout.getColumnCount());
       if (cutoff.isExpired(columns)
           && layout.locateKey(row.key(), query.shardMap()).equals(store.shard())) {
         if (lockTable.isLocked(row.key())) {

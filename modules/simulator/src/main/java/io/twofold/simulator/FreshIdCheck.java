@@ -30,7 +30,8 @@ record FreshIdCheck(SimulatedCluster cluster, SimulatedClient client, Timeline t
     }
     long retentionMs = cluster.config().settings().get(CoordinatorSettings.OUTCOME_RETENTION);
     if (retentionMs >= TimeUnit.HOURS.toMillis(1)) {
-      throw new AssertionError("a clock error shorter than outcome_retention has expired fresh ids");
+      throw new AssertionError(
+          "a clock error shorter than outcome_retention has expired fresh ids");
     }
     timeline.count("operator.unused_id_times");
     for (int count = 0; hasFutureWatermark(); count++) {
@@ -38,13 +39,18 @@ record FreshIdCheck(SimulatedCluster cluster, SimulatedClient client, Timeline t
         throw new AssertionError("fresh ids stay EXPIRED after unused_id_times was set");
       }
       TimeRange unused = new TimeRange(client.wallClockMs(), 2 * client.wallClockMs());
-      var _ = cluster.callGateway(service -> service.changeCluster(new ClusterChange.SetSetting(UnusedIdTimes.KEY, unused.toString())));
+      var _ =
+          cluster.callGateway(
+              service ->
+                  service.changeCluster(
+                      new ClusterChange.SetSetting(UnusedIdTimes.KEY, unused.toString())));
       cluster.world().runFor(RETRY_DELAY_MS);
     }
   }
 
   private boolean hasFutureWatermark() {
-    return cluster.getShardMap().listShards(Role.COORDINATOR).stream().anyMatch(this::isFreshIdExpired);
+    return cluster.getShardMap().listShards(Role.COORDINATOR).stream()
+        .anyMatch(this::isFreshIdExpired);
   }
 
   private boolean isFreshIdExpired(ShardId shard) {
@@ -56,7 +62,8 @@ record FreshIdCheck(SimulatedCluster cluster, SimulatedClient client, Timeline t
             .orElseThrow();
     for (int count = 0; count < MAX_ATTEMPT_COUNT; count++) {
       CompletableFuture<Reply> reply = client.submit(new Request.GetOutcome(id));
-      if (cluster.world().tryRunUntil(ID_LEAD_MS, reply::isDone) && !reply.isCompletedExceptionally()) {
+      if (cluster.world().tryRunUntil(ID_LEAD_MS, reply::isDone)
+          && !reply.isCompletedExceptionally()) {
         Status status = reply.join().status();
         if (status == Status.EXPIRED || status == Status.UNDECIDED) {
           return status == Status.EXPIRED;

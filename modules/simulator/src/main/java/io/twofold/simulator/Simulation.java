@@ -181,7 +181,7 @@ public final class Simulation {
     checkDetachments(cluster.waitFor("all is attached again and read", detachmentReport));
     cluster.waitUntilSettled();
     new FreshIdCheck(cluster, client, timeline).checkWatermarks();
- expiry.ifPresent(ExpiryTrial::checkDeletions);
+    expiry.ifPresent(ExpiryTrial::checkDeletions);
     archive.ifPresent(ArchiveTrial::checkArchive);
     upgrades.awaitRequestedFinalization();
     checkProgress();

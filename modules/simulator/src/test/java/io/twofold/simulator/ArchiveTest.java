@@ -1,6 +1,5 @@
 package io.twofold.simulator;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,6 +40,7 @@ import io.twofold.simulator.SimulatedObjectStore.Condition;
 import io.twofold.snapshot.cut.ShardRequest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -754,19 +754,33 @@ class ArchiveTest {
     world.runFor(1_000);
     RestorePoint.ShardState state = trial.awaitNextPoint().shards().getLast();
     stopArchive();
-    String name = listObjects(state.shard() + "/log").stream().filter(other -> other.endsWith("-" + start.getIndex())).findAny().orElseThrow();
+    String name =
+        listObjects(state.shard() + "/log").stream()
+            .filter(other -> other.endsWith("-" + start.getIndex()))
+            .findAny()
+            .orElseThrow();
     store.getObjects().remove(name);
     int lastIndex = Integer.parseInt(name.replaceAll(".*/|-\\d+$", ""));
     LogSegment foreign =
-        new LogSegment(start.position(), start.digest(),
-            Collections.nCopies(lastIndex - (int) start.getIndex(), new LogSegment.Entry(start.position().term(), new byte[1])));
-    trial.readArchive(archive -> archive.getShard(state.shard()).putSegment(start.chainId(), foreign));
+        new LogSegment(
+            start.position(),
+            start.digest(),
+            Collections.nCopies(
+                lastIndex - (int) start.getIndex(),
+                new LogSegment.Entry(start.position().term(), new byte[1])));
+    trial.readArchive(
+        archive -> archive.getShard(state.shard()).putSegment(start.chainId(), foreign));
     List<LogPosition> applied = new ArrayList<>();
 
-    assertThatThrownBy(() -> trial.readArchive(archive -> {
-          archive.readLog(start.position(), state, (position, _) -> applied.add(position));
-          return applied;
-        })).hasMessageContaining("does not continue");
+    assertThatThrownBy(
+            () ->
+                trial.readArchive(
+                    archive -> {
+                      archive.readLog(
+                          start.position(), state, (position, _) -> applied.add(position));
+                      return applied;
+                    }))
+        .hasMessageContaining("does not continue");
     assertThat(applied).isEmpty();
   }
 
@@ -777,13 +791,18 @@ class ArchiveTest {
     world.runFor(3_000);
     stopArchive();
     ChainEnd end =
-        findPoint(Long.MAX_VALUE).shards().stream().filter(state -> state.shard().equals(ROW_SHARD)).findAny().orElseThrow().end();
+        findPoint(Long.MAX_VALUE).shards().stream()
+            .filter(state -> state.shard().equals(ROW_SHARD))
+            .findAny()
+            .orElseThrow()
+            .end();
     trial.readArchive(
         archive -> {
           ShardArchive shard = archive.getShard(ROW_SHARD);
           Base base = shard.readBase(1);
           LogPosition position = new LogPosition(end.position().term(), end.getIndex() + 1);
-          Base.Summary summary = new Base.Summary(2, end.chainId(), position, base.summary().nodeId(), getTimeMs());
+          Base.Summary summary =
+              new Base.Summary(2, end.chainId(), position, base.summary().nodeId(), getTimeMs());
           shard.putBase(new Base(summary, List.of()));
           return base;
         });
@@ -885,7 +904,8 @@ class ArchiveTest {
       settings = settings.with(keysAndValues[index], keysAndValues[index + 1]);
     }
     world.setLimits(
-        limit -> limit.equals(ArchiveDriver.POINT_INTERVAL_MS) ? pointIntervalMs : limit.defaultValue());
+        limit ->
+            limit.equals(ArchiveDriver.POINT_INTERVAL_MS) ? pointIntervalMs : limit.defaultValue());
     cluster =
         new SimulatedCluster(
             world,

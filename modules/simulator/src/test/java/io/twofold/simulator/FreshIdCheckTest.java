@@ -28,7 +28,8 @@ class FreshIdCheckTest {
     cluster.hosts().getFirst().machine().setWallClockOffsetMs(86_400_000);
     world.runFor(2_000);
     cluster.hosts().getFirst().machine().setWallClockOffsetMs(0);
-    FreshIdCheck check = new FreshIdCheck(cluster, new SimulatedClient(cluster, timeline), timeline);
+    FreshIdCheck check =
+        new FreshIdCheck(cluster, new SimulatedClient(cluster, timeline), timeline);
 
     check.checkWatermarks();
     check.checkWatermarks();

@@ -1,6 +1,5 @@
 package io.twofold.topology;
 
-import io.twofold.topology.health.ClockJumpDetector;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ClusterStatus;
@@ -16,6 +15,7 @@ import io.twofold.replication.LeaderService;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.NodeRuntime;
+import io.twofold.topology.health.ClockJumpDetector;
 import io.twofold.topology.health.Heartbeat;
 import io.twofold.topology.health.HeartbeatExchange;
 import io.twofold.topology.health.LeaderDirectory;
@@ -270,7 +270,9 @@ public final class Topology {
 
   /** Returns by how much most clocks have jumped ahead in the last minutes, or 0. */
   public long measureClockJumpMs() {
-    return getClusterTimeMs() == 0 ? 0 : clockJumps.measureJumpMs(getLatestClusterTimeMs(), loop.nowMs());
+    return getClusterTimeMs() == 0
+        ? 0
+        : clockJumps.measureJumpMs(getLatestClusterTimeMs(), loop.nowMs());
   }
 
   public Administration getAdministration() {
@@ -312,7 +314,7 @@ public final class Topology {
 
   private void onHeartbeatInterval() {
     peers.onHeartbeatInterval();
- measureClockJumpMs();
+    measureClockJumpMs();
     cache.onHeartbeatInterval();
     directory.onHeartbeatInterval(peers.isInMinority(getMetadata().members()));
     directory.setFullShards(peers.hasFullNode() ? getStatus().listFullShards() : List.of());

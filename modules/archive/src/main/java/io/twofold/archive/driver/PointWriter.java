@@ -52,7 +52,10 @@ final class PointWriter {
       RestorePoint latest = search.findLatestPoint();
       Map<ShardId, ShardBases.Newest> bases = new TreeMap<>();
       for (ShardId shard : shards) {
-        bases.put(shard, ShardBases.Newest.readConfirmed(archive.getShard(shard), findState(latest, shard).orElse(null)));
+        bases.put(
+            shard,
+            ShardBases.Newest.readConfirmed(
+                archive.getShard(shard), findState(latest, shard).orElse(null)));
       }
       return new StoredState(lastNumber, search.findEarliestPoint(), latest, bases);
     }

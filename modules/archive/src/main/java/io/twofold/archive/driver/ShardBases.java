@@ -1,10 +1,10 @@
 package io.twofold.archive.driver;
 
-import io.twofold.archive.format.RestorePoint;
 import io.twofold.archive.ArchiveSettings;
 import io.twofold.archive.ArchiveTarget;
 import io.twofold.archive.BlockingTask;
 import io.twofold.archive.format.Base;
+import io.twofold.archive.format.RestorePoint;
 import io.twofold.archive.format.ShardArchive;
 import io.twofold.archive.upload.UploadRequest;
 import io.twofold.model.ShardId;
@@ -39,12 +39,15 @@ final class ShardBases {
     }
 
     /**
-     * Like {@link #read}, for a writer that continues from {@code latest}. No log confirms the history of a
-     * base beyond that point, so the point's own base takes its place (B3).
+     * Like {@link #read}, for a writer that continues from {@code latest}. No log confirms the
+     * history of a base beyond that point, so the point's own base takes its place (B3).
      */
-    static Newest readConfirmed(ShardArchive archive, RestorePoint.@Nullable ShardState latest) throws IOException {
+    static Newest readConfirmed(ShardArchive archive, RestorePoint.@Nullable ShardState latest)
+        throws IOException {
       Newest newest = read(archive, latest == null ? 0 : latest.baseNumber());
-      if (latest == null || newest.summary == null || newest.summary.position().index() <= latest.end().getIndex()) {
+      if (latest == null
+          || newest.summary == null
+          || newest.summary.position().index() <= latest.end().getIndex()) {
         return newest;
       }
       Base base = archive.findBase(latest.baseNumber());

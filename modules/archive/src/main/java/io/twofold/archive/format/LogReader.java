@@ -1,6 +1,5 @@
 package io.twofold.archive.format;
 
-import java.util.Iterator;
 import static java.util.Objects.requireNonNullElse;
 
 import io.twofold.archive.store.ObjectStore;
@@ -10,9 +9,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -57,12 +56,15 @@ final class LogReader {
     while (items.hasNext()) {
       NumberedObjects.Item item = items.next();
       LogSegment segment = readSegment(item);
-      LogPosition start = previous == null ? position : previous.getPosition(previous.getLastIndex());
+      LogPosition start =
+          previous == null ? position : previous.getPosition(previous.getLastIndex());
       if (!segment.getPosition(start.index()).equals(start)
-          || (previous != null && previous.computeDigest(start.index()) != segment.previousDigest())) {
+          || (previous != null
+              && previous.computeDigest(start.index()) != segment.previousDigest())) {
         throw DamagedArchiveException.ofDamaged(item.name(), "it does not continue " + start);
       }
-      // A resumed restore cannot check what it has applied, so that needs its successor's digest first.
+      // A resumed restore cannot check what it has applied, so that needs its successor's digest
+      // first.
       if (previous != null) {
         applySegment(previous);
       }

@@ -1,12 +1,12 @@
 package io.twofold.cli.archive;
 
-import io.twofold.configuration.DataDirectory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.archive.BlockingTask;
 import io.twofold.backup.OutputDirectory;
 import io.twofold.configuration.CommandException;
+import io.twofold.configuration.DataDirectory;
 import io.twofold.storage.Directories;
 import java.io.Closeable;
 import java.io.IOException;

@@ -142,7 +142,9 @@ public final class RestoreCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** The request of {@code init} would let the node found an empty cluster after a failed restore. */
+  /**
+   * The request of {@code init} would let the node found an empty cluster after a failed restore.
+   */
   private void withdrawBootstrapRequest() throws IOException {
     if (node != null) {
       locateDataDirectory(node).withdrawBootstrapRequest();
@@ -151,7 +153,8 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private static DataDirectory locateDataDirectory(NodeOptions options) {
     ClusterConfig config = options.readConfig();
-    return new DataDirectory(options.getDataDirectory(), config, ConfigFile.getNode(config, options.getName()));
+    return new DataDirectory(
+        options.getDataDirectory(), config, ConfigFile.getNode(config, options.getName()));
   }
 
   private static Instant parseTime(String text) {

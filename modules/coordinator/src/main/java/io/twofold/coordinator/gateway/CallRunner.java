@@ -143,7 +143,8 @@ final class CallRunner {
     call.setRequest(bound);
     String importRefusal = ImportLockCheck.findRefusal(request, call);
     String detachmentRefusal = detachmentCheck.findRefusal(request, call.catalog);
-    if (call.expiryPolicies != null && !call.catalog.expiryPolicies().containsAll(call.expiryPolicies)) {
+    if (call.expiryPolicies != null
+        && !call.catalog.expiryPolicies().containsAll(call.expiryPolicies)) {
       responder.refuseAsUnavailable(call, "the expiry policy has changed");
     } else if ((importRefusal != null || detachmentRefusal != null) && !call.isCatalogFetched) {
       // The import or detachment may have ended since this node's catalog.

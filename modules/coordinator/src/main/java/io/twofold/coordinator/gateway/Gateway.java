@@ -136,7 +136,9 @@ public final class Gateway implements CallService {
 
   /** Runs a transaction that commits only while the catalog has {@code policies}. */
   public CompletableFuture<Reply> submitExpiryBatch(
-      Request.OneShot batch, Map<Integer, InternalArgument> arguments, List<ExpiryPolicy> policies) {
+      Request.OneShot batch,
+      Map<Integer, InternalArgument> arguments,
+      List<ExpiryPolicy> policies) {
     return submitInternalBatch(batch, arguments, call -> call.expiryPolicies = policies);
   }
 

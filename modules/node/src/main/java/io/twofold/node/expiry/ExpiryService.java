@@ -1,8 +1,7 @@
 package io.twofold.node.expiry;
 
 import static java.util.Objects.requireNonNull;
-import io.twofold.model.TwofoldException;
-import io.twofold.model.Result;
+
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -11,7 +10,9 @@ import io.twofold.model.ExpiryPolicy;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
+import io.twofold.model.Result;
 import io.twofold.model.ShardId;
+import io.twofold.model.TwofoldException;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.ExpirySource;
 import io.twofold.replication.ReplicatedStore;
@@ -81,7 +82,8 @@ public final class ExpiryService {
       operations.add(candidate.deletion());
     }
     return gateway
-        .submitExpiryBatch(new Request.OneShot(id, operations, BATCH_TIMEOUT_MS), arguments, policies)
+        .submitExpiryBatch(
+            new Request.OneShot(id, operations, BATCH_TIMEOUT_MS), arguments, policies)
         .thenApply(
             reply -> {
               if (reply.isCommitted()) {

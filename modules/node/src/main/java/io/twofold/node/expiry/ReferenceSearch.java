@@ -83,15 +83,26 @@ final class ReferenceSearch {
     rowsByDeletion.put(candidate.deletion(), row);
     Operation.RowDelete deletion = (Operation.RowDelete) candidate.deletion();
     TableSchema schema = catalog.getTable(deletion.table()).schema();
-    List<String> keyNames = Stream.concat(schema.partitionKey().stream(), schema.clusteringKey().stream()).toList();
+    List<String> keyNames =
+        Stream.concat(schema.partitionKey().stream(), schema.clusteringKey().stream()).toList();
     for (String child : listChildTables(schema.name())) {
-      RowCutoff cutoff = isAncestor(child, schema.name(), new HashSet<>()) ? cutoffsByTable.get(child) : null;
-      for (TableIndexes.Index index : catalog.getTable(child).indexes().listForeignKeys(schema.name())) {
+      RowCutoff cutoff =
+          isAncestor(child, schema.name(), new HashSet<>()) ? cutoffsByTable.get(child) : null;
+      for (TableIndexes.Index index :
+          catalog.getTable(child).indexes().listForeignKeys(schema.name())) {
         if (!index.isPending()) {
           Map<String, Value> key = new LinkedHashMap<>();
-          keyNames.forEach(name -> key.put(index.columns().get(key.size()), requireNonNull(deletion.key().get(name))));
+          keyNames.forEach(
+              name ->
+                  key.put(
+                      index.columns().get(key.size()), requireNonNull(deletion.key().get(name))));
           int limit = cutoff == null ? 1 : MAX_CHILD_COUNT;
-          lookups.add(new Lookup(row, new Operation.RowScan(child, key, Map.of(), Map.of(), limit, null).withIndex(index.name()), cutoff));
+          lookups.add(
+              new Lookup(
+                  row,
+                  new Operation.RowScan(child, key, Map.of(), Map.of(), limit, null)
+                      .withIndex(index.name()),
+                  cutoff));
         }
       }
     }
@@ -106,7 +117,9 @@ final class ReferenceSearch {
 
   private boolean isAncestor(String table, String descendant, Set<String> visited) {
     return table.equals(descendant)
-        || (visited.add(table) && listChildTables(table).stream().anyMatch(child -> isAncestor(child, descendant, visited)));
+        || (visited.add(table)
+            && listChildTables(table).stream()
+                .anyMatch(child -> isAncestor(child, descendant, visited)));
   }
 
   private void readChildren() {
@@ -117,7 +130,10 @@ final class ReferenceSearch {
     if (batch.isEmpty()) {
       result.complete(
           new Deletion(
-              rowsByDeletion.values().stream().filter(row -> !row.isKept).map(row -> row.candidate).toList(),
+              rowsByDeletion.values().stream()
+                  .filter(row -> !row.isKept)
+                  .map(row -> row.candidate)
+                  .toList(),
               isTruncated));
       return;
     }
@@ -143,7 +159,9 @@ final class ReferenceSearch {
     if (children.rows().isEmpty() || lookup.parent.isKept) {
       return;
     }
-    if (cutoff == null || children.rows().size() == MAX_CHILD_COUNT || !children.rows().stream().allMatch(cutoff::isExpired)) {
+    if (cutoff == null
+        || children.rows().size() == MAX_CHILD_COUNT
+        || !children.rows().stream().allMatch(cutoff::isExpired)) {
       keepRow(lookup.parent);
       return;
     }

@@ -1,6 +1,5 @@
 package io.twofold.node.expiry;
 
-import io.twofold.replication.SweepCursor;
 import io.twofold.model.Catalog;
 import io.twofold.model.ExpiryPolicy;
 import io.twofold.model.Role;
@@ -8,6 +7,7 @@ import io.twofold.model.StoreName;
 import io.twofold.replication.ExpirySource;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardExpiry;
+import io.twofold.replication.SweepCursor;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
@@ -56,7 +56,8 @@ final class ShardSweeper implements ShardExpiry {
             StoredState state = StoredState.decode(new ByteReader(value), history);
             catalogVersion = state.catalogVersion;
             clock.setSlewedTimeMs(state.slewedTimeMs);
-            state.sweeps.forEach(sweep -> sweepsByStoreId.put(sweep.storeId(), new StoreSweep(this, sweep)));
+            state.sweeps.forEach(
+                sweep -> sweepsByStoreId.put(sweep.storeId(), new StoreSweep(this, sweep)));
           }
           store.loop().scheduleRepeating(TICK_MS, this::onTick);
           onLoaded.run();
@@ -102,7 +103,7 @@ final class ShardSweeper implements ShardExpiry {
     if (hasPolicy) {
       clock.slewTime();
       for (StoreSweep sweep : sweepsByStoreId.values()) {
- sweep.slewTime();
+        sweep.slewTime();
         if (source != null) {
           sweep.continueIfDue(source);
         }
@@ -122,8 +123,11 @@ final class ShardSweeper implements ShardExpiry {
   private void saveState() {
     savedAtMs = store.loop().nowMs();
     hasIssuedWriteTime = false;
-    List<StoreSweep.Stored> sweeps = sweepsByStoreId.values().stream().map(StoreSweep::toStored).toList();
-    store.put(STATE_KEY, new StoredState(catalogVersion, clock.getSlewedTimeMs(), sweeps).encodeWith(history));
+    List<StoreSweep.Stored> sweeps =
+        sweepsByStoreId.values().stream().map(StoreSweep::toStored).toList();
+    store.put(
+        STATE_KEY,
+        new StoredState(catalogVersion, clock.getSlewedTimeMs(), sweeps).encodeWith(history));
   }
 
   private void followCatalog(Catalog catalog) {
@@ -138,7 +142,15 @@ final class ShardSweeper implements ShardExpiry {
         StoreSweep sweep =
             sweepsByStoreId.computeIfAbsent(
                 policy.storeId(),
-                storeId -> new StoreSweep(this, new StoreSweep.Stored(storeId, hasDocuments() ? getWriteTimeMs() : 0, 0, 0, new SweepCursor())));
+                storeId ->
+                    new StoreSweep(
+                        this,
+                        new StoreSweep.Stored(
+                            storeId,
+                            hasDocuments() ? getWriteTimeMs() : 0,
+                            0,
+                            0,
+                            new SweepCursor())));
         if (sweep.setPolicy(entry.getKey(), policy)) {
           changeTimeMs = Math.max(changeTimeMs, policy.changeTimeMs());
           changedCount++;
@@ -168,13 +180,15 @@ final class ShardSweeper implements ShardExpiry {
   /** Returns the sweeps whose policies run in {@code catalog}, by the names of their stores. */
   Map<String, StoreSweep> mapRunningSweeps(Catalog catalog) {
     Map<String, StoreSweep> sweeps = new TreeMap<>();
-    catalog.mapExpiryPolicies().forEach(
-        (name, policy) -> {
-          StoreSweep sweep = sweepsByStoreId.get(policy.storeId());
-          if (sweep != null && sweep.isRunning(policy)) {
-            sweeps.put(name.name(), sweep);
-          }
-        });
+    catalog
+        .mapExpiryPolicies()
+        .forEach(
+            (name, policy) -> {
+              StoreSweep sweep = sweepsByStoreId.get(policy.storeId());
+              if (sweep != null && sweep.isRunning(policy)) {
+                sweeps.put(name.name(), sweep);
+              }
+            });
     return sweeps;
   }
 
@@ -189,15 +203,20 @@ final class ShardSweeper implements ShardExpiry {
           if (value != null) {
             WriteTimeHistory history = new WriteTimeHistory(store.loop());
             StoredState state = StoredState.decode(new ByteReader(value), history);
-            List<StoreSweep.Stored> sweeps = state.sweeps.stream().map(StoreSweep.Stored::withoutCount).toList();
-            store.put(STATE_KEY, new StoredState(state.catalogVersion, state.slewedTimeMs, sweeps).encodeWith(history));
+            List<StoreSweep.Stored> sweeps =
+                state.sweeps.stream().map(StoreSweep.Stored::withoutCount).toList();
+            store.put(
+                STATE_KEY,
+                new StoredState(state.catalogVersion, state.slewedTimeMs, sweeps)
+                    .encodeWith(history));
           }
           onWritten.run();
         });
   }
 
   /** The stored record, apart from its {@link WriteTimeHistory}. */
-  private record StoredState(long catalogVersion, long slewedTimeMs, List<StoreSweep.Stored> sweeps) {
+  private record StoredState(
+      long catalogVersion, long slewedTimeMs, List<StoreSweep.Stored> sweeps) {
     static StoredState decode(ByteReader reader, WriteTimeHistory emptyHistory) {
       int formatVersion = reader.readByte();
       if (formatVersion != FORMAT_VERSION) {
@@ -205,7 +224,8 @@ final class ShardSweeper implements ShardExpiry {
             "expiry state has format version " + formatVersion + ", expected " + FORMAT_VERSION);
       }
       emptyHistory.load(reader);
-      return new StoredState(reader.readVarint(), reader.readLong(), reader.readList(StoreSweep.Stored::decode));
+      return new StoredState(
+          reader.readVarint(), reader.readLong(), reader.readList(StoreSweep.Stored::decode));
     }
 
     byte[] encodeWith(WriteTimeHistory history) {

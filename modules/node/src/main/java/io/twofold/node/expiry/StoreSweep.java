@@ -1,23 +1,18 @@
 package io.twofold.node.expiry;
 
-import io.twofold.model.Operation;
-import io.twofold.rowstore.RowCutoff;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
-import java.util.ArrayList;
-import java.util.TreeMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ExpiryPolicy;
+import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Status;
 import io.twofold.model.StoreName;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.ExpirySource;
 import io.twofold.replication.SweepCursor;
+import io.twofold.rowstore.RowCutoff;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Cancellable;
@@ -25,15 +20,21 @@ import io.twofold.runtime.Countdown;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.topology.health.ExpiryProgress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The passes over one shard's part of a table or collection. Each page's expired records are one
- * transaction. If foreign keys make that fail, a {@link ReferenceSearch} chooses the rows. If a record does, each gets a transaction of its own. After any other
- * failure the page is scanned again at half the size.
+ * transaction. If foreign keys make that fail, a {@link ReferenceSearch} chooses the rows. If a
+ * record does, each gets a transaction of its own. After any other failure the page is scanned
+ * again at half the size.
  */
 final class StoreSweep {
   private static final InternalLimit PAGE_SIZE =
@@ -84,9 +85,19 @@ final class StoreSweep {
   private long answeredScanCount;
 
   /** What a shard stores of a sweep. */
-  record Stored(int storeId, long firstWriteTimeMs, long changeTimeMs, long deletedCount, SweepCursor cursor) {
+  record Stored(
+      int storeId,
+      long firstWriteTimeMs,
+      long changeTimeMs,
+      long deletedCount,
+      SweepCursor cursor) {
     static Stored decode(ByteReader reader) {
-      return new Stored(reader.readVarintAsInt(), reader.readLong(), reader.readLong(), reader.readVarint(), SweepCursor.decode(reader));
+      return new Stored(
+          reader.readVarintAsInt(),
+          reader.readLong(),
+          reader.readLong(),
+          reader.readVarint(),
+          SweepCursor.decode(reader));
     }
 
     Stored withoutCount() {
@@ -138,8 +149,8 @@ final class StoreSweep {
       return false;
     }
     changeTimeMs = newPolicy.changeTimeMs();
- clock.setSlewedTimeMs(changeTimeMs);
- cursor = new SweepCursor();
+    clock.setSlewedTimeMs(changeTimeMs);
+    cursor = new SweepCursor();
     return true;
   }
 
@@ -166,7 +177,9 @@ final class StoreSweep {
       return;
     }
     long intervalMs = current.getMaxDelayMs() * loop.getLimit(PASS_INTERVAL_PERCENT) / 100;
-    long delayMs = cursor.computeDelayMs(intervalMs, Math.max(shard.clock.getSlewedTimeMs(), clock.getSlewedTimeMs()));
+    long delayMs =
+        cursor.computeDelayMs(
+            intervalMs, Math.max(shard.clock.getSlewedTimeMs(), clock.getSlewedTimeMs()));
     if (delayMs <= 0) {
       scanPage(source, current);
     } else if (delayMs < RETRY_DELAY_MS) {
@@ -218,7 +231,8 @@ final class StoreSweep {
                 if (reply.isCommitted()) {
                   onCompleted.run();
                 } else if (isReferenceAtFault(reply, query)) {
-                  deleteUnreferenced(source, query.catalog(), current, page.candidates(), onCompleted);
+                  deleteUnreferenced(
+                      source, query.catalog(), current, page.candidates(), onCompleted);
                 } else if (isRecordAtFault(reply)) {
                   deleteSeparately(page.candidates(), current, onCompleted);
                 } else {
@@ -270,7 +284,11 @@ final class StoreSweep {
 
   /** Deletes those of {@code candidates} that only expired rows of their cycle reference. */
   private void deleteUnreferenced(
-      ExpirySource source, Catalog catalog, ExpiryPolicy current, List<ExpirySource.Candidate> candidates, Runnable onCompleted) {
+      ExpirySource source,
+      Catalog catalog,
+      ExpiryPolicy current,
+      List<ExpirySource.Candidate> candidates,
+      Runnable onCompleted) {
     Map<String, StoreSweep> sweeps = shard.mapRunningSweeps(catalog);
     if (!sweeps.containsValue(this)) {
       continueAfter(RETRY_DELAY_MS, source);
@@ -307,7 +325,11 @@ final class StoreSweep {
                           } else if (deletion.rows().isEmpty()) {
                             onCompleted.run();
                           } else {
-                            deleteRecords(deletion.rows(), List.copyOf(sweeps.values()), policies, reply -> onDeleted.accept(deletion, reply));
+                            deleteRecords(
+                                deletion.rows(),
+                                List.copyOf(sweeps.values()),
+                                policies,
+                                reply -> onDeleted.accept(deletion, reply));
                           }
                         }));
   }
@@ -337,12 +359,17 @@ final class StoreSweep {
       List<ExpirySource.Candidate> candidates, ExpiryPolicy current, Runnable onCompleted) {
     Countdown.runAll(
         candidates,
-        (candidate, onReplied) -> deleteRecords(List.of(candidate), List.of(this), List.of(current), _ -> onReplied.run()),
+        (candidate, onReplied) ->
+            deleteRecords(
+                List.of(candidate), List.of(this), List.of(current), _ -> onReplied.run()),
         onCompleted);
   }
 
   private void deleteRecords(
-      List<ExpirySource.Candidate> candidates, List<StoreSweep> sweeps, List<ExpiryPolicy> policies, Consumer<Reply> onReply) {
+      List<ExpirySource.Candidate> candidates,
+      List<StoreSweep> sweeps,
+      List<ExpiryPolicy> policies,
+      Consumer<Reply> onReply) {
     String id =
         String.format(
             Locale.ROOT,
@@ -370,7 +397,10 @@ final class StoreSweep {
     String name = requireNonNull(store).name();
     deletedCount +=
         candidates.stream()
-            .filter(candidate -> !(candidate.deletion() instanceof Operation.RowDelete row) || row.table().equals(name))
+            .filter(
+                candidate ->
+                    !(candidate.deletion() instanceof Operation.RowDelete row)
+                        || row.table().equals(name))
             .count();
   }
 

@@ -1,11 +1,11 @@
 package io.twofold.node.split;
 
-import io.twofold.node.expiry.ExpiryService;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.coordinator.CoordinatorInheritance;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
+import io.twofold.node.expiry.ExpiryService;
 import io.twofold.raft.RaftStatus;
 import io.twofold.raft.log.LogSettings;
 import io.twofold.replication.ClusterContext;
@@ -122,9 +122,12 @@ public final class ShardSplitter {
     Runnable onWritten =
         () -> {
           LOG.info("{} has the state of its parent {}", store.shard(), parent);
-          ExpiryService.resetInheritedCounts(store, () -> {
-          store.delete(Seal.createKey());
-          store.whenDurable(onDurable);});
+          ExpiryService.resetInheritedCounts(
+              store,
+              () -> {
+                store.delete(Seal.createKey());
+                store.whenDurable(onDurable);
+              });
         };
     FenceAccess fences = fencesByRole.get(parent.role());
     if (parent.role() == Role.COORDINATOR) {

@@ -1,7 +1,7 @@
 package io.twofold.server.grpc;
 
-import io.twofold.api.v1.Proto;
 import io.twofold.api.SchemaProtos;
+import io.twofold.api.v1.Proto;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TwofoldException;
@@ -17,8 +17,12 @@ final class CallerClockCheck {
     SchemaChange change = SchemaProtos.fromProto(request);
     boolean startsExpiry =
         change instanceof SchemaChange.ResumeExpiry
-            || (change instanceof SchemaChange.SetExpiry set && set.store().isTable() && !set.isPaused());
-    if (startsExpiry && request.hasCallerTimeMs() && request.getCallerTimeMs() < nodeTimeMs - MAX_LEAD_MS) {
+            || (change instanceof SchemaChange.SetExpiry set
+                && set.store().isTable()
+                && !set.isPaused());
+    if (startsExpiry
+        && request.hasCallerTimeMs()
+        && request.getCallerTimeMs() < nodeTimeMs - MAX_LEAD_MS) {
       throw TwofoldException.invalid(
           ErrorCode.MALFORMED,
           "the node's clock is over %d minutes ahead of the caller's, so rows could expire early; correct the wrong one"

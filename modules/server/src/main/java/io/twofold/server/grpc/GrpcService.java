@@ -133,7 +133,8 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
     respond(
         observer,
         session ->
-            session.changeSchema(CallerClockCheck.decodeChange(request, System.currentTimeMillis()),
+            session.changeSchema(
+                CallerClockCheck.decodeChange(request, System.currentTimeMillis()),
                 request.hasChangeToken() ? ChangeToken.parse(request.getChangeToken()) : null),
         SchemaProtos::toProto);
   }

@@ -1,6 +1,5 @@
 package io.twofold.simulator.scripted;
 
-import io.twofold.model.ExpiryPolicy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import io.twofold.model.ChangeToken;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.ExpiryPolicy;
 import io.twofold.model.ExpiryStatus;
 import io.twofold.model.FeedTransaction;
 import io.twofold.model.Operation;
@@ -21,7 +21,6 @@ import io.twofold.model.StoreName;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TransactionError;
 import io.twofold.model.Value;
-import io.twofold.node.expiry.ExpiryService;
 import io.twofold.replication.Endpoint;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulation.SimulatedWorld;
@@ -157,7 +156,8 @@ final class RecordExpiryTest extends RestorableCluster {
     world.runFor(3_000);
     SchemaChange change = SchemaChange.SetExpiry.ofTable(NAME, COLUMN, Duration.ofDays(1));
 
-    assertThatThrownBy(() -> waitFor(getService().changeSchema(change))).hasMessageContaining("jumped ahead");
+    assertThatThrownBy(() -> waitFor(getService().changeSchema(change)))
+        .hasMessageContaining("jumped ahead");
 
     setAllClockOffsets(0);
     world.runFor(1_000);
@@ -169,7 +169,13 @@ final class RecordExpiryTest extends RestorableCluster {
   @Test
   void oneOfTwoRestoredPoliciesAcceptsThePresentTimeWhenItIsResumed() throws IOException {
     startWithPolicy(StoreKind.ROWS);
-    cluster.changeSchema(new SchemaChange.CreateTable(new TableSchema("other", List.of(COLUMN), List.of(), List.of(Column.of(COLUMN, ColumnType.TIMESTAMP)))));
+    cluster.changeSchema(
+        new SchemaChange.CreateTable(
+            new TableSchema(
+                "other",
+                List.of(COLUMN),
+                List.of(),
+                List.of(Column.of(COLUMN, ColumnType.TIMESTAMP)))));
     cluster.changeSchema(SchemaChange.SetExpiry.ofTable("other", COLUMN, Duration.ZERO));
     world.runFor(60_000);
     commit(createPut(0));

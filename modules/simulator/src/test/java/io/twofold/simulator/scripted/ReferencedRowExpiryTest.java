@@ -27,12 +27,15 @@ final class ReferencedRowExpiryTest extends ConstrainedCluster {
   private static final String SHIFTS = "shifts";
   private static final String ASSIGNMENTS = "assignments";
   private static final long MAX_DELAY_MS = 10_000;
-  private static final Value PAST = Value.of(Instant.ofEpochMilli(SimulatedWorld.START_WALL_CLOCK_MS));
+  private static final Value PAST =
+      Value.of(Instant.ofEpochMilli(SimulatedWorld.START_WALL_CLOCK_MS));
 
   @Test
   void cycleIsDeletedOnceAllThatReferenceItHaveExpired() {
     createLinkedTables(SHIFTS, ASSIGNMENTS);
-    commit(createPuts(300, id -> List.of(putRow(SHIFTS, id, id, PAST), putRow(ASSIGNMENTS, id, id, PAST))));
+    commit(
+        createPuts(
+            300, id -> List.of(putRow(SHIFTS, id, id, PAST), putRow(ASSIGNMENTS, id, id, PAST))));
     commit(putRow(ASSIGNMENTS, 0, 0, Value.NULL), putRow(ASSIGNMENTS, 300, 1, Value.NULL));
     setPolicy(SHIFTS);
     world.runFor(MAX_DELAY_MS);
@@ -43,13 +46,16 @@ final class ReferencedRowExpiryTest extends ConstrainedCluster {
 
     assertThat(countRows(SHIFTS, 300)).isEqualTo(countRows(SHIFTS, 2)).isEqualTo(2);
     assertThat(countRows(ASSIGNMENTS, 301)).isEqualTo(3);
-    assertThat(waitFor(getService().getStatus()).expiry()).extracting(ExpiryStatus::deletedCount).containsExactly(298L, 298L);
+    assertThat(waitFor(getService().getStatus()).expiry())
+        .extracting(ExpiryStatus::deletedCount)
+        .containsExactly(298L, 298L);
   }
 
   @Test
   void ringsOfOneTableAreDeleted() {
     createLinkedTables(SHIFTS);
-    commit(createPuts(3_000, id -> List.of(putRow(SHIFTS, id, id / 30 * 30 + (id + 1) % 30, PAST))));
+    commit(
+        createPuts(3_000, id -> List.of(putRow(SHIFTS, id, id / 30 * 30 + (id + 1) % 30, PAST))));
 
     setPolicy(SHIFTS);
     world.runFor(MAX_DELAY_MS);
@@ -60,13 +66,18 @@ final class ReferencedRowExpiryTest extends ConstrainedCluster {
   @Test
   void rowsThatWaitForTheirChildrenStoreNoOutcomes() throws IOException {
     createLinkedTables(SHIFTS, ASSIGNMENTS);
-    commit(createPuts(100, id -> List.of(putRow(SHIFTS, id, 0, PAST), putRow(ASSIGNMENTS, id, id, Value.NULL))));
+    commit(
+        createPuts(
+            100,
+            id -> List.of(putRow(SHIFTS, id, 0, PAST), putRow(ASSIGNMENTS, id, id, Value.NULL))));
 
     setPolicy(SHIFTS);
     world.runFor(MAX_DELAY_MS);
 
     takeBackup("backup");
-    assertThat(Files.readString(directory.resolve("backup/" + COORDINATOR + ".data"), StandardCharsets.ISO_8859_1))
+    assertThat(
+            Files.readString(
+                directory.resolve("backup/" + COORDINATOR + ".data"), StandardCharsets.ISO_8859_1))
         .doesNotContain("twofold-expiry/");
     assertThat(world.getCounter("twofold.expiry.failed.batches")).isBetween(1L, 20L);
   }
@@ -93,11 +104,13 @@ final class ReferencedRowExpiryTest extends ConstrainedCluster {
             Column.of("other_id", ColumnType.INT64),
             Column.of("ended_at", ColumnType.TIMESTAMP).withNullable());
     for (String name : names) {
-      cluster.changeSchema(new SchemaChange.CreateTable(new TableSchema(name, List.of("id"), List.of(), columns)));
+      cluster.changeSchema(
+          new SchemaChange.CreateTable(new TableSchema(name, List.of("id"), List.of(), columns)));
     }
     for (int index = 0; index < names.length; index++) {
       cluster.changeSchema(
-          SchemaChange.AddIndex.ofForeignKey(names[index], "by_other", List.of("other_id"), names[(index + 1) % names.length]));
+          SchemaChange.AddIndex.ofForeignKey(
+              names[index], "by_other", List.of("other_id"), names[(index + 1) % names.length]));
     }
   }
 
@@ -110,12 +123,17 @@ final class ReferencedRowExpiryTest extends ConstrainedCluster {
   }
 
   private static Operation putRow(String table, int id, int otherId, Value endedAt) {
-    return new Operation.RowPut(table, createKey(id), Map.of("other_id", Value.of(otherId), "ended_at", endedAt));
+    return new Operation.RowPut(
+        table, createKey(id), Map.of("other_id", Value.of(otherId), "ended_at", endedAt));
   }
 
   private long countRows(String table, int endId) {
-    return commit(IntStream.range(0, endId).mapToObj(id -> new Operation.RowGet(table, createKey(id), false)).toArray(Operation[]::new))
-        .results().stream()
+    return commit(
+            IntStream.range(0, endId)
+                .mapToObj(id -> new Operation.RowGet(table, createKey(id), false))
+                .toArray(Operation[]::new))
+        .results()
+        .stream()
         .filter(result -> !result.equals(Result.NONE))
         .count();
   }

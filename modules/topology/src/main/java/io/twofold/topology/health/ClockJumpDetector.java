@@ -1,6 +1,7 @@
 package io.twofold.topology.health;
 
 import org.jspecify.annotations.Nullable;
+
 /** Compares the cluster's clock with this node's monotonic time. Thread-safe. */
 public final class ClockJumpDetector {
   /** A jump that lasts this long counts as the correction of a wrong clock. */
@@ -26,7 +27,8 @@ public final class ClockJumpDetector {
       lastJumpAtMs = nowMs;
     }
     lastOffsetMs = offsetMs;
-    if (Math.abs(offsetMs - confirmedOffsetMs) <= TOLERANCE_MS || nowMs - lastJumpAtMs >= CONFIRMATION_MS) {
+    if (Math.abs(offsetMs - confirmedOffsetMs) <= TOLERANCE_MS
+        || nowMs - lastJumpAtMs >= CONFIRMATION_MS) {
       confirmedOffsetMs = offsetMs;
     }
     return Math.max(0, offsetMs - confirmedOffsetMs);

@@ -7,6 +7,7 @@ import io.twofold.rowstore.format.TableLayout;
 import io.twofold.transaction.ScanPage;
 import io.twofold.transaction.ScannedRanges;
 import io.twofold.transaction.lock.LockMode;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,9 @@ final class ScanExecution {
   private final RowBranch branch;
   private final TableLayout layout;
   private final RowCommand.Scan scan;
+
+  /** The rows of an index scan that stay charged until their page is complete. */
+  private final List<RowHold> largeRowHolds = new ArrayList<>();
 
   /** Null until a range scan has found the end of its page. */
   private byte @Nullable [] lockKey;
@@ -71,12 +75,16 @@ final class ScanExecution {
         return null;
       }
     }
+    LockedRowMemory rowMemory = participant.getRowMemory();
     for (byte[] rowKey; (rowKey = rows.findNextRowKey()) != null; ) {
       RowHold hold = loader.lockAndLoadRow(branch, layout, rowKey, LockMode.SHARED);
       if (hold == null) {
         return null;
       }
       byte[] row = hold.readOwnRow(new RowEditor());
+      if (!hold.isWriting() && hold.measureOwnRow() > rowMemory.getMaxRetainedBytes()) {
+        largeRowHolds.add(hold);
+      }
       try {
         rows.addRow(row);
       } catch (RuntimeException e) {
@@ -84,6 +92,7 @@ final class ScanExecution {
       }
     }
     branch.loadedBytes -= rows.getEntryBytes();
+    largeRowHolds.forEach(hold -> rowMemory.unloadLargeRow(branch, hold));
     return rows.toScanPage();
   }
 

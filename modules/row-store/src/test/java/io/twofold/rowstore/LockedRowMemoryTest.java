@@ -9,6 +9,7 @@ import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.TableSchema;
 import io.twofold.rowstore.RowShardFixture.Transaction;
 import io.twofold.runtime.ByteBudget;
@@ -17,6 +18,7 @@ import io.twofold.runtime.MemoryPool;
 import io.twofold.runtime.Settings;
 import io.twofold.transaction.ParticipantRequest.Commit;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,6 +99,26 @@ class LockedRowMemoryTest {
     writer.commit();
 
     reader.execute(addStock(1, 1));
+
+    assertThat(countChargedRows()).isOne();
+  }
+
+  /** A transaction that kept them could page through only as many rows as the budget holds. */
+  @Test
+  void lookupUnloadsItsLargeRows() {
+    shard.catalog =
+        shard.catalog.apply(new SchemaChange.AddIndex("depots", "by_id", List.of("id")));
+    shard.world.runFor(1_000);
+    Transaction reader = shard.begin();
+
+    for (long id = 0; id < 2; id++) {
+      reader.execute(
+          new Operation.RowScan("depots", toColumns("id", id), Map.of(), Map.of(), 0, null)
+              .withIndex("by_id"));
+      shard.world.runFor(100);
+      assertThat(reader.getResults()).hasSize(1);
+    }
+    reader.execute(getDepot(2));
 
     assertThat(countChargedRows()).isOne();
   }

@@ -269,10 +269,10 @@ public final class PostgresDatabase implements RowDatabase {
 
   @Override
   public List<SchemaChange> alterAndAttachTables(
-      String foundingId, List<String> names, Map<Integer, Long> minFences)
+      String foundingId, List<String> names, Map<Integer, Long> minFences, int clusterVersion)
       throws DatabaseException {
     return runAttachment(
-        foundingId, minFences, attachment -> attachment.alterAndAttachTables(names));
+        foundingId, minFences, attachment -> attachment.alterAndAttachTables(names, clusterVersion));
   }
 
   @Override

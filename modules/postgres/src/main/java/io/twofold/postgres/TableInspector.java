@@ -141,6 +141,14 @@ final class TableInspector {
       WHERE NOT has_database_privilege(current_database(), 'TEMPORARY')
       """;
 
+  /** The index of a copy is in the tablespace of its original. */
+  private static final String MISSING_TABLESPACE_PRIVILEGES =
+      """
+      SELECT DISTINCT format('its dry runs need GRANT CREATE ON TABLESPACE %I TO %I', spcname, current_user)
+      FROM pg_index JOIN pg_class i ON i.oid = indexrelid JOIN pg_tablespace s ON s.oid = reltablespace
+      WHERE indrelid = ?::regclass AND NOT has_tablespace_privilege(s.oid, 'CREATE')
+      """;
+
   private static final String KEY_NAMES =
       """
       SELECT attname FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
@@ -188,8 +196,7 @@ final class TableInspector {
   TableSchema readSchema(int clusterVersion) throws SQLException {
     TableSchema schema = readSchema();
     if (Feature.COLUMN_TYPES.isEnabledAt(clusterVersion)) {
-      return schema;
-    }
+ return Feature.PRINTED_TYPES.isEnabledAt(clusterVersion) ? PrintedTypes.markColumns(schema) : schema; }
     TableSchema older = omitRequiredDefaults(schema);
     if (older.columns().stream().anyMatch(column -> !column.traits().equals(SqlTraits.NONE))
         || session.hasResult(HAS_NEWER_OBJECTS, qualifiedName)) {
@@ -200,7 +207,7 @@ final class TableInspector {
 
   /** Returns whether an attachment under any cluster version yields {@code schema}. */
   boolean hasSchema(TableSchema schema) throws SQLException {
-    return omitRequiredDefaults(readSchema()).equals(omitRequiredDefaults(schema));
+    return omitRequiredDefaults(PrintedTypes.markColumns(readSchema())).equals(omitRequiredDefaults(PrintedTypes.markColumns(schema)));
   }
 
   /** Makes each write give the NOT NULL columns that have a computed default. */
@@ -232,7 +239,7 @@ final class TableInspector {
       Column widest = remainingColumns.remove(column.name());
       if (widest == null
           || !widest.describeType().equals(column.describeType())
-          || !widest.traits().type().equals(column.traits().type())) {
+          || !widest.traits().type().equals(PrintedTypes.getUnmarkedType(column))) {
         violations.add(
             "column %s is missing or is no %s".formatted(column.name(), column.describeType()));
       } else if (column.nullable() && !widest.nullable()) {
@@ -379,6 +386,9 @@ final class TableInspector {
         .map(Column::traits)
         .anyMatch(traits -> traits.isChecked() || traits.isComputed())) {
       stored.violations.addAll(session.queryStrings(MISSING_TEMPORARY_PRIVILEGE));
+      if (includesDefaults) {
+        stored.violations.addAll(session.queryStrings(MISSING_TABLESPACE_PRIVILEGES, qualifiedName));
+      }
     }
     return stored;
   }

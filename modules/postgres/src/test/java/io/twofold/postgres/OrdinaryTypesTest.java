@@ -1,5 +1,10 @@
 package io.twofold.postgres;
 
+import io.twofold.rowstore.format.KeyCodec;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.rowstore.format.TableLayout;
+import io.twofold.rowstore.external.RowDatabase;
+import io.twofold.model.Catalog;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -86,7 +91,8 @@ class OrdinaryTypesTest extends TestServer {
         span | 36 hours 1 month | 1 mon 36:00:00
         span | -9223372036854775808 microseconds | TYPE_MISMATCH
         clock | 1:02:03.7 pm | 13:02:04
-        address | 192.0.2.1 | 192.0.2.1/32
+        address | 192.0.2.1/32 | 192.0.2.1
+        address | 192.0.2.1/24 | 192.0.2.1/24
         days | [2027-01-01,2027-01-02] | [2027-01-01,2027-01-03)
         padded | ab | ab
         padded | ab  | TYPE_MISMATCH
@@ -311,6 +317,22 @@ class OrdinaryTypesTest extends TestServer {
         assertThatThrownBy(() -> database.attachTable("founding", name, Map.of(), 5))
             .hasMessageContaining("needs cluster version 6");
       }
+    }
+  }
+
+  @Test
+  void addressThatVersion6AttachedKeepsItsNetmask() throws DatabaseException {
+    url = createDatabase();
+    runSql(url, "CREATE TABLE t (id int PRIMARY KEY, address inet); INSERT INTO t VALUES (1, '192.0.2.1')");
+    try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
+      Catalog catalog = Catalog.EMPTY.apply(new SchemaChange.CreateTable(database.attachTable("founding", "t", Map.of(), 6)));
+      applyCatalog(database, "founding", catalog);
+      TableLayout layout = new TableLayout(catalog.getTable("t"));
+      ByteWriter key = new ByteWriter().writeRaw(layout.getPrefix().bytes());
+      KeyCodec.encode(Value.of(1), key);
+
+      RowDatabase.Rows rows = database.read(new RowDatabase.Caller("founding", 0, catalog), List.of(key.toByteArray()));
+      assertThat(layout.decodeValues(rows.entries().getFirst().value())).containsExactly(Value.of("192.0.2.1/32"));
     }
   }
 

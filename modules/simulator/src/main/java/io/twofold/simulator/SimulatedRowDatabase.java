@@ -336,7 +336,7 @@ public final class SimulatedRowDatabase implements RowDatabase {
 
   @Override
   public List<SchemaChange> alterAndAttachTables(
-      String foundingId, List<String> names, Map<Integer, Long> minFences) {
+      String foundingId, List<String> names, Map<Integer, Long> minFences, int clusterVersion) {
     throw new UnsupportedOperationException("no simulated table needs DDL");
   }
 

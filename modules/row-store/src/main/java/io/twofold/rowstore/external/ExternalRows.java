@@ -247,7 +247,7 @@ public final class ExternalRows implements ExternalStore {
   public CompletableFuture<List<SchemaChange>> alterAndAttachTables(List<String> names) {
     return callAfterFenceCheck(
         names.getFirst(),
-        (database, minFences) -> database.alterAndAttachTables(foundingId.get(), names, minFences));
+        (database, minFences) -> database.alterAndAttachTables(foundingId.get(), names, minFences, timerLoop.getClusterVersion()));
   }
 
   public CompletableFuture<AttachmentPlan> planAttachment(List<String> names) {

@@ -26,13 +26,12 @@ final class ChangeDryRun {
 
   /**
    * Dry-runs a change, which the caller rolls back. It skips the pending changes of other tables,
-   * and those of a table that it drops. Returns whether the change excludes views.
-   */
-  boolean checkCatalog(Catalog current, Catalog next) throws SQLException {
+   * and those of a table that it drops. Returns whether the change has DDL.
+ */ boolean checkCatalog(Catalog current, Catalog next) throws SQLException {
     tables.recordVersion(tables.requireNoNewerCatalog(current), current);
     Predicate<String> isAffected =
         name -> !Objects.equals(current.tables().get(name), next.tables().get(name));
-    boolean excludesViews = applyChanges(current, isAffected.and(next.tables()::containsKey));
+    boolean hasDdl = applyChanges(current, isAffected.and(next.tables()::containsKey));
     Set<String> knownViolations = new HashSet<>();
     for (Catalog.Table table : current.tables().values()) {
       String name = table.schema().name();
@@ -59,7 +58,7 @@ final class ChangeDryRun {
         throw tables.createExistsError(name);
       }
     }
-    excludesViews |= applyChanges(next, isAffected);
+    hasDdl |= applyChanges(next, isAffected);
     for (Catalog.Table table : next.tables().values()) {
       String name = table.schema().name();
       if (!table.equals(current.tables().get(name))) {
@@ -70,22 +69,21 @@ final class ChangeDryRun {
         }
       }
     }
-    return excludesViews;
+    return hasDdl;
   }
 
-  /** Returns whether one of the changes excludes views. */
+  /** Returns whether there was a change. */
   private boolean applyChanges(Catalog catalog, Predicate<String> nameFilter) throws SQLException {
-    boolean excludesViews = false;
+    boolean hasDdl = false;
     for (TableChange change : tables.queryRecords().listChanges(catalog)) {
       if (nameFilter.test(change.name())) {
         if (change.stored() != null) {
-          ViewExclusion.requireNoViews(session, foundingId);
-          excludesViews = true;
-        }
+          ViewExclusion.requireNoViews(session, foundingId); }
+hasDdl = true;
         new TableChanges(tables).applyChange(change);
       }
     }
-    return excludesViews;
+    return hasDdl;
   }
 
   /**

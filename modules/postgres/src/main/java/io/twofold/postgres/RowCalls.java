@@ -207,7 +207,7 @@ final class RowCalls {
         (session, tables) -> {
           Collection<SqlTable> lockedTables = selectTables.apply(tables);
           SnapshotLocks locks =
-              SnapshotLocks.beginSnapshot(session, lockedTables, snapshotIdleTimeoutMs);
+              SnapshotLocks.beginSnapshot(session, lockedTables, snapshotIdleTimeoutMs, isView);
           if (isView && !ViewExclusion.tryRegisterView(session, caller.foundingId())) {
             throw DatabaseException.ofRunningChange(FencingToken.queryBatchNumber(session, caller));
           }

@@ -21,6 +21,8 @@ import org.postgresql.core.v3.QueryExecutorImpl;
  * transaction. Only a direct connection keeps them in its session.
  */
 final class SessionSettings {
+static final int LOCK_TIMEOUT_MS = 2_000;
+
   /**
    * Every statement of a shard is a loop of index lookups, so it is planned once, and as that even
    * if its table is still empty then. The idle timeout frees the locks of a paused node. The search
@@ -28,14 +30,14 @@ final class SessionSettings {
    */
   private static final String SETTINGS =
       """
-      statement_timeout = 0; lock_timeout = '2s'; idle_in_transaction_session_timeout = '5s';
+      statement_timeout = 0; lock_timeout = %d; idle_in_transaction_session_timeout = '5s';
       enable_seqscan = off; enable_bitmapscan = off; enable_hashjoin = off;
       enable_mergejoin = off; enable_material = off; enable_memoize = off; jit = off;
       max_parallel_workers_per_gather = 0; plan_cache_mode = force_generic_plan;
       timezone = 'UTC'; extra_float_digits = 3; standard_conforming_strings = on;
       row_security = off; client_min_messages = warning; quote_all_identifiers = off;
       intervalstyle = postgres; xmloption = content; bytea_output = hex; search_path = pg_catalog
-      """;
+      """.formatted(LOCK_TIMEOUT_MS);
 
   private static final List<String> DIRECT_SETTINGS =
       List.of(

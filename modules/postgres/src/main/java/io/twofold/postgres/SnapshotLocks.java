@@ -13,6 +13,7 @@ import java.util.Map;
  */
 record SnapshotLocks(SqlSession session, boolean holdsTableLocks) {
   private static final int MAX_LOCKED_TABLE_COUNT = 16;
+private static final int VIEW_LOCK_TIMEOUT_MS = 200;
 
   /** The system catalogs show the snapshot's state, and the functions the current one. */
   private static final String IS_UNCHANGED =
@@ -38,19 +39,35 @@ record SnapshotLocks(SqlSession session, boolean holdsTableLocks) {
 
   /**
    * Begins the snapshot's transaction, which the server ends after {@code idleTimeoutMs} without a
-   * statement.
+   * statement. A view does not wait long for a locked table, since its shard's flushes pause until
+   * it is open. It then locks for each read.
    */
   static SnapshotLocks beginSnapshot(
-      SqlSession session, Collection<SqlTable> tables, int idleTimeoutMs) throws SQLException {
-    boolean locksTables = tables.size() <= MAX_LOCKED_TABLE_COUNT;
-    session.begin();
-    session.execute(
+      SqlSession session, Collection<SqlTable> tables, int idleTimeoutMs, boolean isView)
+      throws SQLException {
+    String settings =
         "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY; SET LOCAL idle_in_transaction_session_timeout = %s; "
-                .formatted(idleTimeoutMs)
-            + (locksTables
-                ? tables.stream().map(SnapshotLocks::formatTableLock).collect(joining("; "))
-                : ""));
-    return new SnapshotLocks(session, locksTables);
+            .formatted(idleTimeoutMs);
+    session.begin();
+    if (tables.size() <= MAX_LOCKED_TABLE_COUNT) {
+      String locks = tables.stream().map(SnapshotLocks::formatTableLock).collect(joining("; "));
+      try {
+        session.execute(
+            isView
+                ? "%s SET LOCAL lock_timeout = %d; %s; SET LOCAL lock_timeout = %d"
+                    .formatted(settings, VIEW_LOCK_TIMEOUT_MS, locks, SessionSettings.LOCK_TIMEOUT_MS)
+                : settings + locks);
+        return new SnapshotLocks(session, true);
+      } catch (SQLException e) {
+        if (!isView || !SqlFailures.isLockTimeout(e)) {
+          throw e;
+        }
+        session.rollBack();
+        session.begin();
+      }
+    }
+    session.execute(settings);
+    return new SnapshotLocks(session, false);
   }
 
   void readTable(String foundingId, SqlTable table, SqlSession.Task read) throws SQLException {

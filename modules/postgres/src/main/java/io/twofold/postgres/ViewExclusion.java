@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A view holds the advisory view lock in shared mode, and opens only if nobody holds the change
  * lock. A dry run holds the view lock exclusively while it takes the shared change lock, which
  * lasts until the change ends. Neither side queues for a lock. The change lock also delays the scan
- * of an attachment.
+ * of an attachment, so a creation takes it too, without the view lock.
  */
 final class ViewExclusion {
   private static final int MAX_POLL_COUNT = 30;
@@ -86,19 +86,19 @@ final class ViewExclusion {
   }
 
   /**
-   * Runs {@code dry run}, which returns whether it called {@link #requireNoViews}, and rolls it
+   * Runs {@code dry run}, which returns whether the change has DDL, and rolls it
    * back. Returns whether {@code session} now holds the change lock.
    */
   static boolean dryRunChange(SqlSession session, String foundingId, Attempt<Boolean> dryRun)
       throws SQLException {
-    boolean excludesViews = retryWhileLockIsHeld(session, dryRun);
-    if (excludesViews) {
+    boolean hasDdl = retryWhileLockIsHeld(session, dryRun);
+    if (hasDdl) {
       // The transaction's idle timeout frees the change lock of a paused node.
       session.rollBackAndHoldLock(formatChangeKey(foundingId));
     } else {
       session.rollBack();
     }
-    return excludesViews;
+    return hasDdl;
   }
 
   /**

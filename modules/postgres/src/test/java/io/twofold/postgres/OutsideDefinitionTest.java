@@ -1,5 +1,9 @@
 package io.twofold.postgres;
 
+import io.twofold.model.ColumnType;
+import io.twofold.model.Column;
+import io.twofold.model.TableSchema;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -34,8 +38,8 @@ class OutsideDefinitionTest extends AttachedCluster {
   void partitionedTableKeepsItsRowsAfterItWasRenamedBack() {
     attachTables(PARTITIONED_TABLE);
     runSql(url, "ALTER TABLE t RENAME TO renamed");
-    cluster.restartNodes(() -> {});
-    cluster.world.runFor(10_000);
+cluster.waitForChange(new SchemaChange.CreateTable(new TableSchema("other", List.of("id"), List.of(), List.of(Column.of("id", ColumnType.INT64)))));
+cluster.world.runFor(2_000);
     runSql(url, "ALTER TABLE renamed RENAME TO t");
     cluster.world.runFor(2_000);
 

@@ -190,9 +190,7 @@ class OverlappingAttachmentTest extends TestServer {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a creation holds no change lock",
-      withExceptions = MultipleFailuresError.class)
+  
   void attachmentScansNoTableDuringACreation() {
     runSql(url, "CREATE TABLE other (id int8 PRIMARY KEY)");
     TableSchema created = new TableSchema("created", List.of("id"), List.of(), schema.columns());

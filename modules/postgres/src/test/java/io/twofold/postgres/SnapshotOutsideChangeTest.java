@@ -1,5 +1,7 @@
 package io.twofold.postgres;
 
+import org.junit.jupiter.api.Test;
+import java.sql.SQLException;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,6 +47,19 @@ class SnapshotOutsideChangeTest extends AttachedCluster {
         "CREATE TYPE state AS ENUM ('open'); CREATE TABLE t (id int PRIMARY KEY, state %s); INSERT INTO t VALUES (1)"
             .formatted(column),
         "ALTER TYPE state RENAME VALUE 'open' TO 'void'; ALTER TYPE state ADD VALUE 'open' BEFORE 'void'");
+  }
+
+  @Test
+  void snapshotOpensWhileAnotherTableIsLocked() throws SQLException {
+    attachTables("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE locked (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+    try (SqlSession blocker = SqlSession.open(new PostgresUrl(url))) {
+      blocker.begin();
+      blocker.execute("SET LOCAL idle_in_transaction_session_timeout = 0; LOCK public.locked");
+      String snapshot = cluster.submit(new Request.OpenSnapshot(0)).handle();
+
+      Reply reply = cluster.submit(new Request.ReadSnapshot(snapshot, List.of(createGet("t", 1)), 0));
+      assertThat(reply.results()).as("%s", reply).singleElement().isInstanceOf(Result.Row.class);
+    }
   }
 
   private void assertSnapshotLost(String schema, String change) {

@@ -1,5 +1,6 @@
 package io.twofold.postgres;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.ErrorCode;
@@ -115,7 +116,36 @@ class UserCodeTest extends AttachedCluster {
   }
 
   @Test
-  void currentSchemaIsThatOfTheTable() {
+  void triggerFiresForARoleThatActsAsAReplica() {
+    startCluster(TABLE + formatTrigger("RAISE 'closed'"));
+    runSql(url, "ALTER DATABASE %s SET session_replication_role = replica".formatted(getDatabaseName(url)));
+    attachAll();
+
+    assertFails(createPut("t", 1), ErrorCode.BOUND_VIOLATED, "closed");
+  }
+
+  @Test
+  void tableWhoseCopyTheRoleCannotCreateIsNotAttached() {
+    String adminUrl = createDatabase();
+    String name = getDatabaseName(adminUrl);
+    runSql(adminUrl, "ALTER DATABASE %s SET allow_in_place_tablespaces = on".formatted(name));
+    runSql(adminUrl, "CREATE TABLESPACE %s LOCATION ''".formatted(name));
+    runSql(
+        adminUrl,
+        """
+        CREATE ROLE %1$s LOGIN PASSWORD 'secret'; ALTER DATABASE %1$s OWNER TO %1$s;
+        CREATE TABLE t (id int PRIMARY KEY USING INDEX TABLESPACE %1$s, data jsonb); ALTER TABLE t OWNER TO %1$s
+        """
+            .formatted(name));
+    cluster = RowCluster.createOnPostgres(1, adminUrl.replaceFirst("//[^@]*@", "//" + name + ":secret@"));
+
+    assertThatThrownBy(this::attachAll).hasMessageContaining("GRANT CREATE ON TABLESPACE");
+    runSql(adminUrl, "GRANT CREATE ON TABLESPACE %1$s TO %1$s".formatted(name));
+    attachAll();
+    cluster.commit(createPut("t", 1, "data", "{}"));
+  }
+
+  @Test void currentSchemaIsThatOfTheTable() {
     attachTables("CREATE TABLE t (id int PRIMARY KEY, tenant text DEFAULT current_schema())");
     cluster.commit(createPut("t", 1));
 

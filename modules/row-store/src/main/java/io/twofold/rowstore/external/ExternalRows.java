@@ -131,8 +131,7 @@ public final class ExternalRows implements ExternalStore {
   @Override
   public CompletableFuture<?> applyCatalog(Catalog catalog) {
     return CompletableFuture.allOf(
-        servers.stream()
-            .map(server -> waitForCatalog(server, catalog.version()))
+        servers.stream().filter(server -> !listShardIndexes(server).isEmpty()).map(server -> waitForCatalog(server, catalog.version()))
             .toArray(CompletableFuture<?>[]::new));
   }
 
@@ -185,11 +184,12 @@ public final class ExternalRows implements ExternalStore {
   }
 
   private CompletableFuture<Map<Integer, Long>> confirmFences(DatabaseWorkers server) {
-    List<Integer> shardIndexes =
-        context
-            .getShardMap()
-            .listShardIndexesOnServer(Role.ROW, servers.indexOf(server), servers.size());
-    return new FenceConfirmation(server, foundingId.get(), shardIndexes, timerLoop).confirmFences();
+    return new FenceConfirmation(server, foundingId.get(), listShardIndexes(server), timerLoop).confirmFences();
+  }
+
+  /** Is empty for a server beyond the number of founding shards. */
+  private List<Integer> listShardIndexes(DatabaseWorkers server) {
+    return context.getShardMap().listShardIndexesOnServer(Role.ROW, servers.indexOf(server), servers.size());
   }
 
   /**

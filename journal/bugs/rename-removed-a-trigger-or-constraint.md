@@ -6,7 +6,7 @@
 
 **Cause.** Alterations name their objects, and a missing one counted as dropped.
 
-**Fix.** A missing trigger or foreign key counts as dropped only if its table has none that is switched off without a record. Otherwise its undo stays pending, and a trigger's table refuses writes. A detachment waits while its table has another name. A foreign key's record also has its relations, since one of them may be detached already. A skipped undo is logged. The OIDs of triggers and constraints were rejected: records of 0.6.0 lack them, and a dump changes them.
+**Fix.** A missing trigger or foreign key counts as dropped only if its table has none that is switched off without a record. Otherwise its undo stays pending, and a trigger's table refuses writes. A detachment is refused while its table or such a trigger has another name, and stays pending if that happens after its start. A foreign key's record also has its relations, since one of them may be detached already. A skipped undo is logged. The OIDs of triggers and constraints were rejected: records of 0.6.0 lack them, and a dump changes them.
 
 **Tests.** `OutsideDefinitionTest`: `renamedTriggerStopsTheWritesAndTheDetachment`, `renamedTableGetsItsUniqueConstraintBack`, `foreignKeyOfADetachedAndRenamedTableReturns`, `renamedForeignKeyIsEnforcedAgain`, and two for dropped objects.
 

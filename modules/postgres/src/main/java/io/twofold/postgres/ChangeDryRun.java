@@ -123,6 +123,7 @@ hasDdl = true;
         String relation = changes.findRelation(table);
         if (relation != null) {
           new TableSequences(session, relation).requirePrivileges();
+changes.requireOriginalNames(relation, table.name());
         }
       } else if (tables.hasRelation(table.name())
           && !tables.isNameOfOtherTable(table)

@@ -1,5 +1,6 @@
 package io.twofold.postgres;
 
+import io.twofold.model.ErrorCode;
 import io.twofold.model.Catalog;
 import io.twofold.model.TwofoldException;
 import io.twofold.postgres.RecordedCatalog.StoredTable;
@@ -129,7 +130,7 @@ final class TableChanges {
       if (relation != null) {
         actions.add((isDropped ? "dropped table " : "handed back table ") + table.name());
         if (!isDropped) {
-          requireOriginalName(relation, table.name());
+          requireOriginalNames(relation, table.name());
           new TableSequences(session, relation).advancePastStoredValues();
         }
       }
@@ -176,7 +177,7 @@ final class TableChanges {
     String relation =
         change.isDetachment() ? findRelation(Objects.requireNonNull(change.stored())) : null;
     if (relation != null) {
-      requireOriginalName(relation, change.name());
+      requireOriginalNames(relation, change.name());
       new TableSequences(session, relation).advancePastStoredValues();
     }
     applyChange(change);
@@ -185,14 +186,22 @@ final class TableChanges {
     }
   }
 
-  /** The undo of an alteration names its table, and another one may have that name now. */
-  private void requireOriginalName(String relation, String name) throws SQLException {
-    if (!tables.getAlterations().listAlterations(name).isEmpty()
-        && !session.hasResult(
-            "SELECT WHERE to_regclass(?) = to_regclass(?)", relation, tables.qualifyName(name))) {
-      throw new SQLException(
-          "cannot restore its constraints and triggers while it has the name %s; rename it back"
-              .formatted(relation));
+  /**
+   * Throws INVALID if an altered table, now {@code relation}, or one of its adopted triggers was
+   * renamed. An undo names them, and another object may have that name now.
+   */
+  void requireOriginalNames(String relation, String name) throws SQLException {
+    if (tables.getAlterations().listAlterations(name).isEmpty()) {
+      return;
+    }
+    List<String> problems =
+        session.hasResult("SELECT WHERE to_regclass(?) = to_regclass(?)", relation, tables.qualifyName(name))
+            ? RowTrigger.queryAdopted(session, foundingId, relation, name).violations()
+            : List.of("it has the name %s now; rename it back".formatted(relation));
+    if (!problems.isEmpty()) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED,
+          "cannot restore the constraints and triggers of table %s: %s".formatted(name, problems.getFirst()));
     }
   }
 

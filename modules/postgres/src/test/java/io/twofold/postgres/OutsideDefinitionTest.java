@@ -103,7 +103,7 @@ cluster.world.runFor(2_000);
     runSql(url, "ALTER TRIGGER rule ON t RENAME TO other_rule");
 
     assertFails(createPut("t", 1), ErrorCode.UNAVAILABLE, "may be trigger other_rule");
-    assertDetachmentWaitsFor("t", "ALTER TRIGGER other_rule ON t RENAME TO rule");
+    assertDetachmentNeeds("ALTER TRIGGER other_rule ON t RENAME TO rule");
     assertThatThrownBy(() -> runSql(url, "INSERT INTO t VALUES (1)"))
         .hasMessageContaining("closed");
   }
@@ -122,7 +122,7 @@ cluster.world.runFor(2_000);
     attachTables("CREATE TABLE t (id int PRIMARY KEY, email text UNIQUE)");
     runSql(url, "ALTER TABLE t RENAME TO members");
 
-    assertDetachmentWaitsFor("t", "ALTER TABLE members RENAME TO t");
+    assertDetachmentNeeds("ALTER TABLE members RENAME TO t");
     assertThatThrownBy(() -> runSql(url, "INSERT INTO t VALUES (1, 'a'), (2, 'a')"))
         .hasMessageContaining("unique");
   }
@@ -196,6 +196,13 @@ cluster.world.runFor(2_000);
     cluster.world.runFor(2_000);
 
     assertFails(createGet("t", 1), ErrorCode.UNAVAILABLE, "outside Twofold");
+  }
+
+  private void assertDetachmentNeeds(String repair) {
+    SchemaChange detachment = new SchemaChange.DetachTable("t");
+    assertThatThrownBy(() -> cluster.waitForChange(detachment)).hasMessageContainingAll("cannot restore", "rename it back");
+    runSql(url, repair);
+    cluster.waitForChange(detachment);
   }
 
   private void assertDetachmentWaitsFor(String table, String repair) {

@@ -1,5 +1,11 @@
 package io.twofold.postgres;
 
+import io.twofold.model.SchemaChange;
+import io.twofold.model.Catalog;
+import io.twofold.model.ClusterChange;
+import io.twofold.model.ClusterService;
+import io.twofold.model.ShardId;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.ErrorCode;
@@ -90,7 +96,39 @@ class RejectedFlushTest extends AttachedCluster {
   }
 
   @Test
-  void updateIsTriedAsItsFlushWritesIt() {
+  void splitOfAShardWithARejectedRowPausesNoWriteAndNamesTheRow() {
+    attachTables(ORDERS);
+    commitRejectedRow();
+    cluster.cluster.waitFor("the splits are queued", cluster.getService().changeCluster(new ClusterChange.SplitShard(findShard("t", 7))));
+
+    for (int round = 0; round < 100; round++) {
+      long startUs = cluster.world.nowUs();
+      cluster.commit(IntStream.range(0, 16).mapToObj(id -> createPut("other", id)).toArray(Operation[]::new));
+      assertThat(cluster.world.nowUs() - startUs).isLessThan(100_000);
+      cluster.world.runFor(50);
+    }
+    cluster.cluster.waitUntil(
+        "the split names its cause",
+        120_000,
+        () -> String.valueOf(cluster.getService().getStatus().join().splits()).contains("row (id=7) of table t"));
+  }
+
+  @Test
+  void detachmentThatARejectedRowDelaysNamesItsCancellation() {
+    attachTables(ORDERS);
+    commitRejectedRow();
+    SchemaChange detachment = new SchemaChange.DetachTable("t");
+    CompletableFuture<Catalog> reply = cluster.getService().changeSchema(detachment);
+    cluster.cluster.waitUntil("the request ends", 60_000, reply::isDone);
+
+    assertThatThrownBy(reply::join).hasMessageContainingAll("row (id=7)", "'table attach'");
+    cluster.waitForChange(new SchemaChange.AttachTable("t"));
+    cluster.commit(new Operation.RowDelete("t", createKey(7)));
+    cluster.waitForChange(detachment);
+    assertThat(runSql(url, "TABLE t")).hasSize(39);
+  }
+
+  @Test void updateIsTriedAsItsFlushWritesIt() {
     attachTables(PAGES + REVISION_TRIGGER);
     cluster.commit(
         new Operation.RowInsert(
@@ -213,6 +251,10 @@ class RejectedFlushTest extends AttachedCluster {
       assertThat(replies.get(index).resultNow().status())
           .isEqualTo(index % 2 == 0 ? Status.RETRY : Status.COMMITTED);
     }
+  }
+
+  private ShardId findShard(String table, int id) {
+    return cluster.cluster.waitFor("the row is located", cluster.getService().locate(new ClusterService.Target.Row(table, createKey(id)))).shard();
   }
 
   /** Commits 40 rows, and adds a check that rejects row 7 before their flush. */

@@ -1,5 +1,7 @@
 package io.twofold.node.split;
 
+import io.twofold.model.ClusterStatus;
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.Role;
@@ -44,6 +46,7 @@ final class SplitDriver {
   private static final int DRAIN_TIMEOUT_STEP_MS = 50;
 
   private static final int MAX_DRAIN_COUNT = 5;
+private static final int MIN_STALLED_FLUSH_LAG_MS = 2_000;
   private static final int FORK_TIMEOUT_MS = 1_000;
   private static final int RETRY_DELAY_MS = 1_000;
 
@@ -180,7 +183,11 @@ final class SplitDriver {
       if (store.shard().role() == Role.COORDINATOR) {
         logSeal();
       } else if (drainCount == MAX_DRAIN_COUNT) {
-        abandonAttempt("its prepared transactions did not end in time", false);
+        abandonAttempt(
+            Objects.requireNonNullElse(findFlushProblem(), "its prepared transactions did not end in time"), false);
+      } else if (findFlushProblem() != null) {
+        drainCount++;
+        nextDrainMs = loop.nowMs() + RETRY_DELAY_MS;
       } else if (participant != null) {
         LOG.info("{} drains for a split", store.shard());
         long drainTimeoutMs =
@@ -192,6 +199,17 @@ final class SplitDriver {
             Drain.start(store, participant, replica.getForks()::tryFlushDatabase, this::logSeal);
         loop.schedule(drainTimeoutMs, () -> cancelIfStalled(drain, drainTimeoutMs));
       }
+    }
+
+    /**
+     * Returns why the shard's database lacks commits that no drain would flush, or null. A drain
+     * would only pause the tables or collections that still serve.
+     */
+    private @Nullable String findFlushProblem() {
+      ClusterStatus.DatabaseState database = topology.getShardStatus(store.shard()).database();
+      return database == null || database.problem() == null || database.flushLagMs() < MIN_STALLED_FLUSH_LAG_MS
+          ? null
+          : "its commits cannot be flushed: " + database.problem();
     }
 
     /**

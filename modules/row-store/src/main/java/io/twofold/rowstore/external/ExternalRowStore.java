@@ -395,8 +395,14 @@ final class ExternalRowStore extends ForwardingStore
       return "a prepared transaction writes the table";
     }
     return dirtySet.hasRowOfTable(tableId)
+        ? describeUnflushedRows(tableId) : null; }
+
+  /** A detachment refuses every write, and so the repair of a rejected row too. */
+  private String describeUnflushedRows(int tableId) {
+    String rejection = flusher.getRejectedRows().findProblem(tableId);
+    return rejection == null
         ? Objects.requireNonNullElse(findWriteProblem(), "a flush is due")
-        : null;
+        : rejection + ". To write it, first cancel the detachment with 'table attach'";
   }
 
   private void logTimeline() {

@@ -27,7 +27,8 @@ final class ChangeDryRun {
   /**
    * Dry-runs a change, which the caller rolls back. It skips the pending changes of other tables,
    * and those of a table that it drops. Returns whether the change has DDL.
- */ boolean checkCatalog(Catalog current, Catalog next) throws SQLException {
+   */
+  boolean checkCatalog(Catalog current, Catalog next) throws SQLException {
     tables.recordVersion(tables.requireNoNewerCatalog(current), current);
     Predicate<String> isAffected =
         name -> !Objects.equals(current.tables().get(name), next.tables().get(name));
@@ -78,8 +79,9 @@ final class ChangeDryRun {
     for (TableChange change : tables.queryRecords().listChanges(catalog)) {
       if (nameFilter.test(change.name())) {
         if (change.stored() != null) {
-          ViewExclusion.requireNoViews(session, foundingId); }
-hasDdl = true;
+          ViewExclusion.requireNoViews(session, foundingId);
+        }
+        hasDdl = true;
         new TableChanges(tables).applyChange(change);
       }
     }
@@ -123,7 +125,7 @@ hasDdl = true;
         String relation = changes.findRelation(table);
         if (relation != null) {
           new TableSequences(session, relation).requirePrivileges();
-changes.requireOriginalNames(relation, table.name());
+          changes.requireOriginalNames(relation, table.name());
         }
       } else if (tables.hasRelation(table.name())
           && !tables.isNameOfOtherTable(table)

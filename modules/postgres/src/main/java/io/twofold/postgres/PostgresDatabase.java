@@ -272,7 +272,9 @@ public final class PostgresDatabase implements RowDatabase {
       String foundingId, List<String> names, Map<Integer, Long> minFences, int clusterVersion)
       throws DatabaseException {
     return runAttachment(
-        foundingId, minFences, attachment -> attachment.alterAndAttachTables(names, clusterVersion));
+        foundingId,
+        minFences,
+        attachment -> attachment.alterAndAttachTables(names, clusterVersion));
   }
 
   @Override

@@ -3,12 +3,11 @@ package io.twofold.postgres;
 import io.twofold.model.Column;
 import io.twofold.model.TableSchema;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 
 /**
- * The types whose cast to text differs from what PostgreSQL prints. Release 0.6.0 read the cast, and
- * the indexes of the tables that it attached hold that text. So an attachment marks a column that
- * is read as printed, by the qualified name of its type.
+ * The types whose cast to text differs from what PostgreSQL prints. Release 0.6.0 read the cast,
+ * and the indexes of the tables that it attached hold that text. So an attachment marks a column
+ * that is read as printed, by the qualified name of its type.
  */
 final class PrintedTypes {
   private static final Set<String> NAMES = Set.of("inet", "xml");
@@ -37,7 +36,8 @@ final class PrintedTypes {
             .map(
                 column ->
                     NAMES.contains(column.traits().type())
-                        ? column.withTraits(column.traits().withType(QUALIFIER + column.traits().type()))
+                        ? column.withTraits(
+                            column.traits().withType(QUALIFIER + column.traits().type()))
                         : column)
             .toList());
   }

@@ -21,7 +21,7 @@ import org.postgresql.core.v3.QueryExecutorImpl;
  * transaction. Only a direct connection keeps them in its session.
  */
 final class SessionSettings {
-static final int LOCK_TIMEOUT_MS = 2_000;
+  static final int LOCK_TIMEOUT_MS = 2_000;
 
   /**
    * Every statement of a shard is a loop of index lookups, so it is planned once, and as that even
@@ -37,7 +37,8 @@ static final int LOCK_TIMEOUT_MS = 2_000;
       timezone = 'UTC'; extra_float_digits = 3; standard_conforming_strings = on;
       row_security = off; client_min_messages = warning; quote_all_identifiers = off;
       intervalstyle = postgres; xmloption = content; bytea_output = hex; search_path = pg_catalog
-      """.formatted(LOCK_TIMEOUT_MS);
+      """
+          .formatted(LOCK_TIMEOUT_MS);
 
   private static final List<String> DIRECT_SETTINGS =
       List.of(

@@ -13,7 +13,7 @@ import java.util.Map;
  */
 record SnapshotLocks(SqlSession session, boolean holdsTableLocks) {
   private static final int MAX_LOCKED_TABLE_COUNT = 16;
-private static final int VIEW_LOCK_TIMEOUT_MS = 200;
+  private static final int VIEW_LOCK_TIMEOUT_MS = 200;
 
   /** The system catalogs show the snapshot's state, and the functions the current one. */
   private static final String IS_UNCHANGED =
@@ -55,7 +55,8 @@ private static final int VIEW_LOCK_TIMEOUT_MS = 200;
         session.execute(
             isView
                 ? "%s SET LOCAL lock_timeout = %d; %s; SET LOCAL lock_timeout = %d"
-                    .formatted(settings, VIEW_LOCK_TIMEOUT_MS, locks, SessionSettings.LOCK_TIMEOUT_MS)
+                    .formatted(
+                        settings, VIEW_LOCK_TIMEOUT_MS, locks, SessionSettings.LOCK_TIMEOUT_MS)
                 : settings + locks);
         return new SnapshotLocks(session, true);
       } catch (SQLException e) {

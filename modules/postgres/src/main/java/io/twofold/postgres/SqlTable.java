@@ -446,7 +446,8 @@ final class SqlTable {
 
   private static String formatOutput(Column column) {
     if (PrintedTypes.isMarked(column)) {
-      return "CASE WHEN t.%1$s NOTNULL THEN concat(t.%1$s) END AS %1$s".formatted(quoteName(column.name()));
+      return "CASE WHEN t.%1$s NOTNULL THEN concat(t.%1$s) END AS %1$s"
+          .formatted(quoteName(column.name()));
     }
     return "t.%s::%s".formatted(quoteName(column.name()), SqlType.getName(column));
   }

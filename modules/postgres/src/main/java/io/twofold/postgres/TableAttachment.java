@@ -61,7 +61,8 @@ final class TableAttachment {
   }
 
   /** Implements {@link io.twofold.rowstore.external.RowDatabase#alterAndAttachTables}. */
-  List<SchemaChange> alterAndAttachTables(List<String> names, int clusterVersion) throws SQLException {
+  List<SchemaChange> alterAndAttachTables(List<String> names, int clusterVersion)
+      throws SQLException {
     ViewExclusion.requireNoChange(session, foundingId);
     GroupPlan plan = new AttachmentPlanner(tables, names).planGroup(names);
     plan.requireNoRefusal();
@@ -70,7 +71,8 @@ final class TableAttachment {
     }
     List<SchemaChange> changes = new ArrayList<>();
     for (String name : names) {
-      TableSchema schema = guardTable(name, Math.max(clusterVersion, Feature.COLUMN_TYPES.getVersion()));
+      TableSchema schema =
+          guardTable(name, Math.max(clusterVersion, Feature.COLUMN_TYPES.getVersion()));
       for (SchemaChange.AddIndex index : plan.getIndexes()) {
         if (index.table().equals(name)) {
           tables

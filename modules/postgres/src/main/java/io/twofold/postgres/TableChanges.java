@@ -1,7 +1,7 @@
 package io.twofold.postgres;
 
-import io.twofold.model.ErrorCode;
 import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
 import io.twofold.postgres.RecordedCatalog.StoredTable;
 import io.twofold.postgres.RecordedCatalog.TableChange;
@@ -195,13 +195,15 @@ final class TableChanges {
       return;
     }
     List<String> problems =
-        session.hasResult("SELECT WHERE to_regclass(?) = to_regclass(?)", relation, tables.qualifyName(name))
+        session.hasResult(
+                "SELECT WHERE to_regclass(?) = to_regclass(?)", relation, tables.qualifyName(name))
             ? RowTrigger.queryAdopted(session, foundingId, relation, name).violations()
             : List.of("it has the name %s now; rename it back".formatted(relation));
     if (!problems.isEmpty()) {
       throw TwofoldException.invalid(
           ErrorCode.MALFORMED,
-          "cannot restore the constraints and triggers of table %s: %s".formatted(name, problems.getFirst()));
+          "cannot restore the constraints and triggers of table %s: %s"
+              .formatted(name, problems.getFirst()));
     }
   }
 

@@ -171,7 +171,8 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
     for (RowTrigger trigger : triggers) {
       statements.add(trigger.formatCopy(getCopyName()));
       // The role may have session_replication_role = replica.
-      statements.add("ALTER TABLE %s ENABLE ALWAYS TRIGGER %s".formatted(getCopyName(), trigger.quotedName()));
+      statements.add(
+          "ALTER TABLE %s ENABLE ALWAYS TRIGGER %s".formatted(getCopyName(), trigger.quotedName()));
     }
     session.execute(String.join("; ", statements));
     session.commitAndChain();

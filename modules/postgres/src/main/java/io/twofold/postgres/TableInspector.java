@@ -196,7 +196,10 @@ final class TableInspector {
   TableSchema readSchema(int clusterVersion) throws SQLException {
     TableSchema schema = readSchema();
     if (Feature.COLUMN_TYPES.isEnabledAt(clusterVersion)) {
- return Feature.PRINTED_TYPES.isEnabledAt(clusterVersion) ? PrintedTypes.markColumns(schema) : schema; }
+      return Feature.PRINTED_TYPES.isEnabledAt(clusterVersion)
+          ? PrintedTypes.markColumns(schema)
+          : schema;
+    }
     TableSchema older = omitRequiredDefaults(schema);
     if (older.columns().stream().anyMatch(column -> !column.traits().equals(SqlTraits.NONE))
         || session.hasResult(HAS_NEWER_OBJECTS, qualifiedName)) {
@@ -207,7 +210,8 @@ final class TableInspector {
 
   /** Returns whether an attachment under any cluster version yields {@code schema}. */
   boolean hasSchema(TableSchema schema) throws SQLException {
-    return omitRequiredDefaults(PrintedTypes.markColumns(readSchema())).equals(omitRequiredDefaults(PrintedTypes.markColumns(schema)));
+    return omitRequiredDefaults(PrintedTypes.markColumns(readSchema()))
+        .equals(omitRequiredDefaults(PrintedTypes.markColumns(schema)));
   }
 
   /** Makes each write give the NOT NULL columns that have a computed default. */
@@ -387,7 +391,8 @@ final class TableInspector {
         .anyMatch(traits -> traits.isChecked() || traits.isComputed())) {
       stored.violations.addAll(session.queryStrings(MISSING_TEMPORARY_PRIVILEGE));
       if (includesDefaults) {
-        stored.violations.addAll(session.queryStrings(MISSING_TABLESPACE_PRIVILEGES, qualifiedName));
+        stored.violations.addAll(
+            session.queryStrings(MISSING_TABLESPACE_PRIVILEGES, qualifiedName));
       }
     }
     return stored;

@@ -86,8 +86,8 @@ final class ViewExclusion {
   }
 
   /**
-   * Runs {@code dry run}, which returns whether the change has DDL, and rolls it
-   * back. Returns whether {@code session} now holds the change lock.
+   * Runs {@code dry run}, which returns whether the change has DDL, and rolls it back. Returns
+   * whether {@code session} now holds the change lock.
    */
   static boolean dryRunChange(SqlSession session, String foundingId, Attempt<Boolean> dryRun)
       throws SQLException {

@@ -1,15 +1,11 @@
 package io.twofold.postgres;
 
-import io.twofold.rowstore.format.KeyCodec;
-import io.twofold.runtime.ByteWriter;
-import io.twofold.rowstore.format.TableLayout;
-import io.twofold.rowstore.external.RowDatabase;
-import io.twofold.model.Catalog;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.backup.Backup;
+import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
@@ -22,6 +18,10 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
 import io.twofold.model.Value;
 import io.twofold.rowstore.external.DatabaseException;
+import io.twofold.rowstore.external.RowDatabase;
+import io.twofold.rowstore.format.KeyCodec;
+import io.twofold.rowstore.format.TableLayout;
+import io.twofold.runtime.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -323,16 +323,22 @@ class OrdinaryTypesTest extends TestServer {
   @Test
   void addressThatVersion6AttachedKeepsItsNetmask() throws DatabaseException {
     url = createDatabase();
-    runSql(url, "CREATE TABLE t (id int PRIMARY KEY, address inet); INSERT INTO t VALUES (1, '192.0.2.1')");
+    runSql(
+        url,
+        "CREATE TABLE t (id int PRIMARY KEY, address inet); INSERT INTO t VALUES (1, '192.0.2.1')");
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
-      Catalog catalog = Catalog.EMPTY.apply(new SchemaChange.CreateTable(database.attachTable("founding", "t", Map.of(), 6)));
+      Catalog catalog =
+          Catalog.EMPTY.apply(
+              new SchemaChange.CreateTable(database.attachTable("founding", "t", Map.of(), 6)));
       applyCatalog(database, "founding", catalog);
       TableLayout layout = new TableLayout(catalog.getTable("t"));
       ByteWriter key = new ByteWriter().writeRaw(layout.getPrefix().bytes());
       KeyCodec.encode(Value.of(1), key);
 
-      RowDatabase.Rows rows = database.read(new RowDatabase.Caller("founding", 0, catalog), List.of(key.toByteArray()));
-      assertThat(layout.decodeValues(rows.entries().getFirst().value())).containsExactly(Value.of("192.0.2.1/32"));
+      RowDatabase.Rows rows =
+          database.read(new RowDatabase.Caller("founding", 0, catalog), List.of(key.toByteArray()));
+      assertThat(layout.decodeValues(rows.entries().getFirst().value()))
+          .containsExactly(Value.of("192.0.2.1/32"));
     }
   }
 

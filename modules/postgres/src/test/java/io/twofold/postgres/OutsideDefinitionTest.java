@@ -1,15 +1,15 @@
 package io.twofold.postgres;
 
-import io.twofold.model.ColumnType;
-import io.twofold.model.Column;
-import io.twofold.model.TableSchema;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -38,8 +38,11 @@ class OutsideDefinitionTest extends AttachedCluster {
   void partitionedTableKeepsItsRowsAfterItWasRenamedBack() {
     attachTables(PARTITIONED_TABLE);
     runSql(url, "ALTER TABLE t RENAME TO renamed");
-cluster.waitForChange(new SchemaChange.CreateTable(new TableSchema("other", List.of("id"), List.of(), List.of(Column.of("id", ColumnType.INT64)))));
-cluster.world.runFor(2_000);
+    cluster.waitForChange(
+        new SchemaChange.CreateTable(
+            new TableSchema(
+                "other", List.of("id"), List.of(), List.of(Column.of("id", ColumnType.INT64)))));
+    cluster.world.runFor(2_000);
     runSql(url, "ALTER TABLE renamed RENAME TO t");
     cluster.world.runFor(2_000);
 
@@ -200,7 +203,8 @@ cluster.world.runFor(2_000);
 
   private void assertDetachmentNeeds(String repair) {
     SchemaChange detachment = new SchemaChange.DetachTable("t");
-    assertThatThrownBy(() -> cluster.waitForChange(detachment)).hasMessageContainingAll("cannot restore", "rename it back");
+    assertThatThrownBy(() -> cluster.waitForChange(detachment))
+        .hasMessageContainingAll("cannot restore", "rename it back");
     runSql(url, repair);
     cluster.waitForChange(detachment);
   }

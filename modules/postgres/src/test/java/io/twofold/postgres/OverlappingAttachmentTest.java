@@ -22,8 +22,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Attachments that are repeated, or that overlap other changes of their table. */
 class OverlappingAttachmentTest extends TestServer {
@@ -190,7 +188,6 @@ class OverlappingAttachmentTest extends TestServer {
   }
 
   @Test
-  
   void attachmentScansNoTableDuringACreation() {
     runSql(url, "CREATE TABLE other (id int8 PRIMARY KEY)");
     TableSchema created = new TableSchema("created", List.of("id"), List.of(), schema.columns());

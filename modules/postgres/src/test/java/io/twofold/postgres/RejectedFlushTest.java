@@ -1,17 +1,17 @@
 package io.twofold.postgres;
 
-import io.twofold.model.SchemaChange;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.twofold.model.Catalog;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
-import io.twofold.model.ShardId;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.Value;
 import java.util.ArrayList;
@@ -99,18 +99,23 @@ class RejectedFlushTest extends AttachedCluster {
   void splitOfAShardWithARejectedRowPausesNoWriteAndNamesTheRow() {
     attachTables(ORDERS);
     commitRejectedRow();
-    cluster.cluster.waitFor("the splits are queued", cluster.getService().changeCluster(new ClusterChange.SplitShard(findShard("t", 7))));
+    cluster.cluster.waitFor(
+        "the splits are queued",
+        cluster.getService().changeCluster(new ClusterChange.SplitShard(findShard("t", 7))));
 
     for (int round = 0; round < 100; round++) {
       long startUs = cluster.world.nowUs();
-      cluster.commit(IntStream.range(0, 16).mapToObj(id -> createPut("other", id)).toArray(Operation[]::new));
+      cluster.commit(
+          IntStream.range(0, 16).mapToObj(id -> createPut("other", id)).toArray(Operation[]::new));
       assertThat(cluster.world.nowUs() - startUs).isLessThan(100_000);
       cluster.world.runFor(50);
     }
     cluster.cluster.waitUntil(
         "the split names its cause",
         120_000,
-        () -> String.valueOf(cluster.getService().getStatus().join().splits()).contains("row (id=7) of table t"));
+        () ->
+            String.valueOf(cluster.getService().getStatus().join().splits())
+                .contains("row (id=7) of table t"));
   }
 
   @Test
@@ -128,7 +133,8 @@ class RejectedFlushTest extends AttachedCluster {
     assertThat(runSql(url, "TABLE t")).hasSize(39);
   }
 
-  @Test void updateIsTriedAsItsFlushWritesIt() {
+  @Test
+  void updateIsTriedAsItsFlushWritesIt() {
     attachTables(PAGES + REVISION_TRIGGER);
     cluster.commit(
         new Operation.RowInsert(
@@ -254,7 +260,12 @@ class RejectedFlushTest extends AttachedCluster {
   }
 
   private ShardId findShard(String table, int id) {
-    return cluster.cluster.waitFor("the row is located", cluster.getService().locate(new ClusterService.Target.Row(table, createKey(id)))).shard();
+    return cluster
+        .cluster
+        .waitFor(
+            "the row is located",
+            cluster.getService().locate(new ClusterService.Target.Row(table, createKey(id))))
+        .shard();
   }
 
   /** Commits 40 rows, and adds a check that rejects row 7 before their flush. */

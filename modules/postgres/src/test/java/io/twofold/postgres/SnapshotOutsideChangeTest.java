@@ -1,7 +1,5 @@
 package io.twofold.postgres;
 
-import org.junit.jupiter.api.Test;
-import java.sql.SQLException;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,8 +7,10 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,13 +51,15 @@ class SnapshotOutsideChangeTest extends AttachedCluster {
 
   @Test
   void snapshotOpensWhileAnotherTableIsLocked() throws SQLException {
-    attachTables("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE locked (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+    attachTables(
+        "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE locked (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
     try (SqlSession blocker = SqlSession.open(new PostgresUrl(url))) {
       blocker.begin();
       blocker.execute("SET LOCAL idle_in_transaction_session_timeout = 0; LOCK public.locked");
       String snapshot = cluster.submit(new Request.OpenSnapshot(0)).handle();
 
-      Reply reply = cluster.submit(new Request.ReadSnapshot(snapshot, List.of(createGet("t", 1)), 0));
+      Reply reply =
+          cluster.submit(new Request.ReadSnapshot(snapshot, List.of(createGet("t", 1)), 0));
       assertThat(reply.results()).as("%s", reply).singleElement().isInstanceOf(Result.Row.class);
     }
   }

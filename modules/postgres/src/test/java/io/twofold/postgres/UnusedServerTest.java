@@ -1,9 +1,6 @@
 package io.twofold.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import static java.util.stream.Collectors.joining;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
@@ -11,9 +8,8 @@ import io.twofold.model.ColumnType;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TableSchema;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 /** A cluster with more servers than row shards. */
 class UnusedServerTest {
@@ -22,9 +18,15 @@ class UnusedServerTest {
     try (RowCluster cluster = RowCluster.createSimulated(1, 4)) {
       cluster.cluster.waitUntilHealthy();
       CompletableFuture<Catalog> change =
-          cluster.getService().changeSchema(
-              new SchemaChange.CreateTable(
-                  new TableSchema("t", List.of("id"), List.of(), List.of(Column.of("id", ColumnType.INT64)))));
+          cluster
+              .getService()
+              .changeSchema(
+                  new SchemaChange.CreateTable(
+                      new TableSchema(
+                          "t",
+                          List.of("id"),
+                          List.of(),
+                          List.of(Column.of("id", ColumnType.INT64)))));
       cluster.world.runFor(2_000);
 
       assertThat(change).isCompleted();

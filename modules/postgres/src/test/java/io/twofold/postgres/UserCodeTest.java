@@ -1,7 +1,7 @@
 package io.twofold.postgres;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Value;
@@ -118,7 +118,9 @@ class UserCodeTest extends AttachedCluster {
   @Test
   void triggerFiresForARoleThatActsAsAReplica() {
     startCluster(TABLE + formatTrigger("RAISE 'closed'"));
-    runSql(url, "ALTER DATABASE %s SET session_replication_role = replica".formatted(getDatabaseName(url)));
+    runSql(
+        url,
+        "ALTER DATABASE %s SET session_replication_role = replica".formatted(getDatabaseName(url)));
     attachAll();
 
     assertFails(createPut("t", 1), ErrorCode.BOUND_VIOLATED, "closed");
@@ -137,7 +139,8 @@ class UserCodeTest extends AttachedCluster {
         CREATE TABLE t (id int PRIMARY KEY USING INDEX TABLESPACE %1$s, data jsonb); ALTER TABLE t OWNER TO %1$s
         """
             .formatted(name));
-    cluster = RowCluster.createOnPostgres(1, adminUrl.replaceFirst("//[^@]*@", "//" + name + ":secret@"));
+    cluster =
+        RowCluster.createOnPostgres(1, adminUrl.replaceFirst("//[^@]*@", "//" + name + ":secret@"));
 
     assertThatThrownBy(this::attachAll).hasMessageContaining("GRANT CREATE ON TABLESPACE");
     runSql(adminUrl, "GRANT CREATE ON TABLESPACE %1$s TO %1$s".formatted(name));
@@ -145,7 +148,8 @@ class UserCodeTest extends AttachedCluster {
     cluster.commit(createPut("t", 1, "data", "{}"));
   }
 
-  @Test void currentSchemaIsThatOfTheTable() {
+  @Test
+  void currentSchemaIsThatOfTheTable() {
     attachTables("CREATE TABLE t (id int PRIMARY KEY, tenant text DEFAULT current_schema())");
     cluster.commit(createPut("t", 1));
 

@@ -1,9 +1,8 @@
 package io.twofold.node.split;
 
-import io.twofold.model.ClusterStatus;
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.model.ClusterStatus;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.raft.LogPosition;
@@ -24,6 +23,7 @@ import io.twofold.topology.split.SplitQueue;
 import io.twofold.topology.split.SplitTransitions;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -46,7 +46,7 @@ final class SplitDriver {
   private static final int DRAIN_TIMEOUT_STEP_MS = 50;
 
   private static final int MAX_DRAIN_COUNT = 5;
-private static final int MIN_STALLED_FLUSH_LAG_MS = 2_000;
+  private static final int MIN_STALLED_FLUSH_LAG_MS = 2_000;
   private static final int FORK_TIMEOUT_MS = 1_000;
   private static final int RETRY_DELAY_MS = 1_000;
 
@@ -184,7 +184,9 @@ private static final int MIN_STALLED_FLUSH_LAG_MS = 2_000;
         logSeal();
       } else if (drainCount == MAX_DRAIN_COUNT) {
         abandonAttempt(
-            Objects.requireNonNullElse(findFlushProblem(), "its prepared transactions did not end in time"), false);
+            Objects.requireNonNullElse(
+                findFlushProblem(), "its prepared transactions did not end in time"),
+            false);
       } else if (findFlushProblem() != null) {
         drainCount++;
         nextDrainMs = loop.nowMs() + RETRY_DELAY_MS;
@@ -207,7 +209,9 @@ private static final int MIN_STALLED_FLUSH_LAG_MS = 2_000;
      */
     private @Nullable String findFlushProblem() {
       ClusterStatus.DatabaseState database = topology.getShardStatus(store.shard()).database();
-      return database == null || database.problem() == null || database.flushLagMs() < MIN_STALLED_FLUSH_LAG_MS
+      return database == null
+              || database.problem() == null
+              || database.flushLagMs() < MIN_STALLED_FLUSH_LAG_MS
           ? null
           : "its commits cannot be flushed: " + database.problem();
     }

@@ -394,8 +394,8 @@ final class ExternalRowStore extends ForwardingStore
     if (preparedWriteCheck.test(tableId)) {
       return "a prepared transaction writes the table";
     }
-    return dirtySet.hasRowOfTable(tableId)
-        ? describeUnflushedRows(tableId) : null; }
+    return dirtySet.hasRowOfTable(tableId) ? describeUnflushedRows(tableId) : null;
+  }
 
   /** A detachment refuses every write, and so the repair of a rejected row too. */
   private String describeUnflushedRows(int tableId) {

@@ -131,7 +131,9 @@ public final class ExternalRows implements ExternalStore {
   @Override
   public CompletableFuture<?> applyCatalog(Catalog catalog) {
     return CompletableFuture.allOf(
-        servers.stream().filter(server -> !listShardIndexes(server).isEmpty()).map(server -> waitForCatalog(server, catalog.version()))
+        servers.stream()
+            .filter(server -> !listShardIndexes(server).isEmpty())
+            .map(server -> waitForCatalog(server, catalog.version()))
             .toArray(CompletableFuture<?>[]::new));
   }
 
@@ -184,12 +186,15 @@ public final class ExternalRows implements ExternalStore {
   }
 
   private CompletableFuture<Map<Integer, Long>> confirmFences(DatabaseWorkers server) {
-    return new FenceConfirmation(server, foundingId.get(), listShardIndexes(server), timerLoop).confirmFences();
+    return new FenceConfirmation(server, foundingId.get(), listShardIndexes(server), timerLoop)
+        .confirmFences();
   }
 
   /** Is empty for a server beyond the number of founding shards. */
   private List<Integer> listShardIndexes(DatabaseWorkers server) {
-    return context.getShardMap().listShardIndexesOnServer(Role.ROW, servers.indexOf(server), servers.size());
+    return context
+        .getShardMap()
+        .listShardIndexesOnServer(Role.ROW, servers.indexOf(server), servers.size());
   }
 
   /**
@@ -247,7 +252,9 @@ public final class ExternalRows implements ExternalStore {
   public CompletableFuture<List<SchemaChange>> alterAndAttachTables(List<String> names) {
     return callAfterFenceCheck(
         names.getFirst(),
-        (database, minFences) -> database.alterAndAttachTables(foundingId.get(), names, minFences, timerLoop.getClusterVersion()));
+        (database, minFences) ->
+            database.alterAndAttachTables(
+                foundingId.get(), names, minFences, timerLoop.getClusterVersion()));
   }
 
   public CompletableFuture<AttachmentPlan> planAttachment(List<String> names) {

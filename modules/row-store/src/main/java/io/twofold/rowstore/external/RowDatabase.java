@@ -243,7 +243,8 @@ public interface RowDatabase extends AutoCloseable {
    * and records its statements. Returns the changes that one update of the catalog must apply.
    */
   List<SchemaChange> alterAndAttachTables(
-      String foundingId, List<String> names, Map<Integer, Long> minFences, int clusterVersion) throws DatabaseException;
+      String foundingId, List<String> names, Map<Integer, Long> minFences, int clusterVersion)
+      throws DatabaseException;
 
   /**
    * Reopens an attached table to other writers and reverts its DDL, unless a catalog has adopted

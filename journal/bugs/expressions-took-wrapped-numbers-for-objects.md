@@ -10,4 +10,4 @@
 
 **Tests.** `RuleWriteTest.wrappedNumberOrDateIsAScalarWhoseCopyKeepsItsType`.
 
-**Cost.** `size` no longer applies to these wrappers. A computed number is stored by its spelling, like any other.
+**Cost.** `size` no longer applies to these wrappers. The first version of this fix [lost BSON types](expression-results-lost-their-bson-type.md).

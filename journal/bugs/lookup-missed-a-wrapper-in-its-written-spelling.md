@@ -10,4 +10,4 @@
 
 **Tests.** `MongoRestrictionsTest.lookupFindsAWrapperInTheSpellingOfItsPut`.
 
-**Cost.** The fingerprint of a lookup with such a spelling changes, so its resend across the upgrade gets ID_CONFLICT with the first outcome.
+**Cost.** A lookup is encoded twice, since its fingerprint keeps the given spelling for resends across the upgrade (`ScanBinderTest.lookupKeepsTheFingerprintOfItsGivenSpelling`).

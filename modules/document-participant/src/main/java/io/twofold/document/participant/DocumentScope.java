@@ -29,8 +29,7 @@ final class DocumentScope implements Scope {
   private final JsonTree body;
   private final ValueMapping mapping;
 
-  /** The text of each operand that was read from a wrapper, so that a copy keeps its type. */
-  private final IdentityHashMap<Value, byte[]> wrappersByOperand = new IdentityHashMap<>();
+  private WrappedOperands wrappers;
 
   private record JsonStructure(byte[] text, ValueMapping mapping) implements Structure {
     @Override
@@ -57,7 +56,13 @@ final class DocumentScope implements Scope {
   DocumentScope(byte @Nullable [] text, ValueMapping mapping) {
     this.body = new JsonTree(text);
     this.mapping = mapping;
-  }
+this.wrappers = new WrappedOperands(mapping);
+}
+
+/** Separates an expression from its condition, whose operands do not affect the result's type. */
+void forgetOperands() {
+  wrappers = new WrappedOperands(mapping);
+}
 
   @Override
   public @Nullable Object readOperand(int slot, List<String> path) throws EvaluationException {
@@ -79,12 +84,8 @@ final class DocumentScope implements Scope {
 
   /** A number or date in a wrapper of Extended JSON is a scalar, as it is in an index. */
   private Object readObject(byte[] text) {
-    Value scalar = WrappedOperands.parseWrapper(text, mapping);
-    if (scalar == null) {
-      return new JsonStructure(text, mapping);
-    }
-    wrappersByOperand.put(scalar, text);
-    return scalar;
+    Value scalar = wrappers.readWrapper(text);
+return scalar != null ? scalar : new JsonStructure(text, mapping);
   }
 
   /** Returns the compact JSON text of an expression's result. */
@@ -92,7 +93,7 @@ final class DocumentScope implements Scope {
     if (operand instanceof JsonStructure structure) {
       return structure.text;
     }
-    byte[] wrapper = wrappersByOperand.get((Value) operand);
+    byte[] wrapper = wrappers.encodeResult((Value) operand);
     if (wrapper != null) {
       return wrapper;
     }

@@ -1,5 +1,7 @@
 package io.twofold.document.participant;
 
+import io.twofold.model.TwofoldException;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -68,7 +70,12 @@ final class ScanBinder {
           .writeByte(INDEX_FINGERPRINT_TAG)
           .writeVarint(collection.id())
           .writeString(index.definition().name());
-      // A rebuild or an import gives an index another id, and so another prefix.
+      ScanRange given = findGivenRange(requireNonNull(scan.index()), index, mapping);
+if (given != null) {
+  fromKey = scan.cursor() == null ? given.fromKey() : fromKey;
+  toKey = given.toKey();
+}
+// A rebuild or an import gives an index another id, and so another prefix.
       fromKey = removePrefix(fromKey, index);
       toKey = removePrefix(toKey, index);
     }
@@ -114,7 +121,19 @@ final class ScanBinder {
     return new DocumentIndex(collection.id(), collection.getIndex(range.name()));
   }
 
-  private static ByteKey removePrefix(ByteKey key, DocumentIndex index) {
+  /**
+ * Returns the range in the request's own spelling, which earlier releases have fingerprinted. Is
+ * null if that is the store's spelling, or if they have refused it.
+ */
+private static @Nullable ScanRange findGivenRange(Operation.DocumentIndexRange range, DocumentIndex index, ValueMapping mapping) {
+  try {
+    return mapping.equals(ValueMapping.VERBATIM) ? null : ScanRange.bindIndex(range, index, ValueMapping.VERBATIM);
+  } catch (TwofoldException _) {
+    return null;
+  }
+}
+
+private static ByteKey removePrefix(ByteKey key, DocumentIndex index) {
     return new ByteKey(
         Arrays.copyOfRange(key.bytes(), index.getPrefix().length, key.bytes().length));
   }

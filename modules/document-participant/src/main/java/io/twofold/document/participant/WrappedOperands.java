@@ -1,46 +1,87 @@
 package io.twofold.document.participant;
 
+import java.util.Arrays;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.twofold.transaction.expression.Operands;
 import static java.nio.charset.StandardCharsets.UTF_8;
-
+import io.twofold.model.Value;
 import io.twofold.document.json.ValueMapping;
 import io.twofold.document.store.index.WrappedScalar;
-import io.twofold.model.Value;
-import io.twofold.transaction.expression.Operands;
+
 import java.math.BigDecimal;
 import java.time.Instant;
-import org.jspecify.annotations.Nullable;
+import java.util.IdentityHashMap;
 
-/** Reads the numbers and dates of Extended JSON as operands of expressions. */
+/**
+ * The numbers and dates of Extended JSON that one expression has read as operands. Its result keeps
+ * their BSON type, since plain JSON would make a decimal a double, and a date a string.
+ */
 final class WrappedOperands {
   /** Exceeds the longest wrapper of a number or a date that MongoDB stores. */
   private static final int MAX_WRAPPER_BYTES = 512;
 
+  private static final int MAX_DECIMAL_DIGITS = 34;
   private static final long MIN_TIME_MS = Instant.parse("0001-01-01T00:00:00Z").toEpochMilli();
   private static final long MAX_TIME_MS = Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
 
-  private WrappedOperands() {}
+  private final ValueMapping mapping;
+  private final IdentityHashMap<Value, byte[]> wrappersByOperand = new IdentityHashMap<>();
+  private boolean hasDecimal;
+  private boolean hasDate;
 
-  /** Returns a new instance of the value that an object denotes, or null if it is no operand. */
-  static @Nullable Value parseWrapper(byte[] object, ValueMapping mapping) {
+  WrappedOperands(ValueMapping mapping) {
+    this.mapping = mapping;
+  }
+
+  /** Returns the value that an object denotes, or null if it is no such wrapper. */
+  @Nullable Value readWrapper(byte[] object) {
     // An escape in the name marks an ordinary object that has the form of a wrapper.
     String text = object.length > MAX_WRAPPER_BYTES ? "" : new String(object, UTF_8);
-    if (!text.startsWith("{\"$number") && !text.startsWith("{\"$date")) {
-      return null;
+    Value operand =
+        text.startsWith("{\"$number") || text.startsWith("{\"$date") ? parseWrapper(object, text.startsWith("{\"$numberD")) : null;
+    if (operand != null) {
+      wrappersByOperand.put(operand, object);
+      hasDecimal |= text.startsWith("{\"$numberDecimal");
+      hasDate |= operand instanceof Value.Timestamp;
     }
+    return operand;
+  }
+
+  /** Returns the wrapper of an expression's result, or null if that is plain JSON. */
+  byte @Nullable [] encodeResult(Value result) {
+    if (result instanceof Value.Int64) {
+      return wrappersByOperand.get(result);
+    }
+    byte[] copied =
+        wrappersByOperand.entrySet().stream()
+            .filter(entry -> entry.getKey().equals(result))
+            .map(Map.Entry::getValue)
+            .min(Arrays::compare)
+            .orElse(null);
+    if (copied != null) {
+      return copied;
+    }
+    return switch (result) {
+      // MongoDB would store the wrapper of a longer decimal as an object, and not refuse it.
+      case Value.Decimal decimal when hasDecimal && decimal.value().stripTrailingZeros().precision() <= MAX_DECIMAL_DIGITS ->
+          "{\"$numberDecimal\":\"%s\"}".formatted(decimal.format()).getBytes(UTF_8);
+      case Value.Timestamp(Instant time) when hasDate -> "{\"$date\":\"%s\"}".formatted(time).getBytes(UTF_8);
+      default -> null;
+    };
+  }
+
+  /** Returns a new instance, or null if the wrapper is malformed or its value is out of range. */
+  private @Nullable Value parseWrapper(byte[] object, boolean isDecimal) {
     byte[] stored = mapping.normalizeIfStorable(object);
     WrappedScalar scalar =
-        stored[0] == '{'
-            ? WrappedScalar.parseObject(stored)
-            : new WrappedScalar(WrappedScalar.Type.NUMBER, new String(stored, UTF_8));
+        stored[0] == '{' ? WrappedScalar.parseObject(stored) : new WrappedScalar(WrappedScalar.Type.NUMBER, new String(stored, UTF_8));
     Value parsed = scalar == null ? null : Operands.parseNumber(scalar.text());
     if (scalar == null || parsed == null) {
       return null;
     }
-    BigDecimal number =
-        parsed instanceof Value.Int64(long whole)
-            ? BigDecimal.valueOf(whole)
-            : ((Value.Decimal) parsed).value();
-    if (text.startsWith("{\"$numberD")) {
+    BigDecimal number = parsed instanceof Value.Int64(long whole) ? BigDecimal.valueOf(whole) : ((Value.Decimal) parsed).value();
+    if (isDecimal) {
       return new Value.Decimal(number);
     }
     long integer = number.longValue();
@@ -50,8 +91,6 @@ final class WrappedOperands {
     if (scalar.type() == WrappedScalar.Type.NUMBER) {
       return new Value.Int64(integer);
     }
-    return integer >= MIN_TIME_MS && integer <= MAX_TIME_MS
-        ? new Value.Timestamp(Instant.ofEpochMilli(integer))
-        : null;
+    return integer >= MIN_TIME_MS && integer <= MAX_TIME_MS ? new Value.Timestamp(Instant.ofEpochMilli(integer)) : null;
   }
 }

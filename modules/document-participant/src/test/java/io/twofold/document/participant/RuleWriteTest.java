@@ -43,9 +43,13 @@ final class RuleWriteTest extends ParticipantFixture {
       textBlock =
           """
           {"$numberLong":"7"}              | document.v / 2                                  | 3
-          {"$numberDecimal":"7"}           | document.v / 2                                  | 3.5
+          {"$numberDecimal":"7"}           | document.v / 2                                  | {"$numberDecimal":"3.5"}
+          {"$numberDecimal":"21"}          | document.v                                      | {"$numberDecimal":"21"}
+          {"$numberDecimal":"20.5"}        | document.v * 2                                  | {"$numberDecimal":"41.0"}
+          {"$numberDouble":"0.5"}          | document.v                                      | {"$numberDouble":"0.5"}
+          {"$date":"2027-01-08T05:00:00Z"} | math.greatest(document.v, '2027-01-09T02:00:00+02:00') | {"$date":"2027-01-09T00:00:00Z"}
           {"$numberDecimal":"12.34"}       | document.v >= 10                                | true
-          {"$numberDecimal":"12.34"}       | math.greatest(document.v, 1.0)                  | 12.34
+          {"$numberDecimal":"12.34"}       | math.greatest(document.v, 1.0)                  | {"$numberDecimal":"12.34"}
           {"$numberLong":"7"}              | document.v                                      | {"$numberLong":"7"}
           {"$date":"2027-01-08T05:00:00Z"} | document.v < timestamp('2027-01-09T00:00:00Z')  | true
           {"$date":{"$numberLong":"-1"}}   | document.v                                      | {"$date":{"$numberLong":"-1"}}

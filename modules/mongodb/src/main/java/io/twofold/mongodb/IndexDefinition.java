@@ -112,6 +112,13 @@ record IndexDefinition(BsonDocument description) {
         .toList();
   }
 
+  /**
+   * Returns the paths whose values the keys hold, if they are all in ascending or descending order.
+   */
+  List<String> listKeyPaths() {
+    return hasSpecialType() ? List.of() : List.copyOf(getKey().keySet());
+  }
+
   /** Returns the paths that decide whether a partial index has a document. */
   List<String> listFilterPaths() {
     return streamFilterPaths(description.getDocument(FILTER, new BsonDocument())).toList();

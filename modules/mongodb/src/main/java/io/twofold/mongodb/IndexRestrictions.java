@@ -65,6 +65,7 @@ record IndexRestrictions(List<Index> indexes, StructureRules structure) {
                           || (index.hasCollation && mayViolateCollation(push, index)));
     }
     structure.requireUniqueScalars((MongoPatch.Replacement) patch);
+    structure.requireBoundedKeys((MongoPatch.Replacement) patch);
     if (!indexes.isEmpty()) {
       RawBsonDocument fields = new RawBsonDocument(((MongoPatch.Replacement) patch).fields());
       indexes.forEach(index -> requireIndexable(summarizeKeys(fields, index), index));

@@ -20,7 +20,11 @@ final class StructureRules {
   static final StructureRules NONE = new StructureRules(List.of(), List.of());
 
   /** See {@link IndexDefinition#getSafeArrayCount}. */
-  private record DryRunIndex(List<String> paths, int safeArrayCount) {}
+  private record DryRunIndex(
+      String name, List<String> orderedPaths, List<String> paths, int safeArrayCount) {}
+
+  /** The keys of one document must fit the server's cache, as those of a wildcard index must. */
+  private static final long MAX_REPEATED_BYTES = 32 << 20;
 
   private final List<DryRunIndex> dryRunIndexes = new ArrayList<>();
   private final List<IndexDefinition> uniqueIndexes;
@@ -34,7 +38,12 @@ final class StructureRules {
     this.dependsOnId = indexes.stream().anyMatch(IndexDefinition::hasDryRunFilterOnId);
     for (IndexDefinition index : indexes) {
       if (index.needsDryRuns()) {
-        dryRunIndexes.add(new DryRunIndex(index.listDataPaths(), index.getSafeArrayCount()));
+        dryRunIndexes.add(
+            new DryRunIndex(
+                index.getName(),
+                index.listKeyPaths(),
+                index.listDataPaths(),
+                index.getSafeArrayCount()));
         Stream.ofNullable(index.findLanguageField()).forEach(languageFields::add);
       }
       if (index.needsDryRuns() || uniqueIndexes.contains(index)) {
@@ -104,6 +113,51 @@ final class StructureRules {
         }
       }
     }
+  }
+
+  /**
+   * Throws {@link EditException} if a compound index would repeat too much: the key of each array
+   * element has the values of the index's other paths.
+   */
+  void requireBoundedKeys(MongoPatch.Replacement body) {
+    for (DryRunIndex index : dryRunIndexes) {
+      RawBsonDocument fields = new RawBsonDocument(body.fields());
+      long scalarBytes = 0;
+      List<String> arrayPaths = new ArrayList<>();
+      for (String path : index.orderedPaths) {
+        BsonValue value = findValue(fields, path);
+        if (value instanceof BsonArray) {
+          arrayPaths.add(path);
+        } else if (value != null) {
+          scalarBytes += RecordFormat.toBytes(new BsonDocument("", value)).length;
+        }
+      }
+      // Each element takes at least three bytes.
+      if (scalarBytes * body.storedSize() / 3 <= MAX_REPEATED_BYTES) {
+        continue;
+      }
+      long keyCount =
+          arrayPaths.stream().mapToLong(path -> countKeys(fields, splitPath(path))).max().orElse(0);
+      if (scalarBytes * keyCount > MAX_REPEATED_BYTES) {
+        throw new EditException(
+            ErrorCode.TOO_LARGE,
+            "MongoDB's compound index %s would repeat %d bytes in each of %d keys, the limit is %d in total"
+                .formatted(index.name, scalarBytes, keyCount, MAX_REPEATED_BYTES));
+      }
+    }
+  }
+
+  private static long countKeys(@Nullable BsonValue value, List<String> names) {
+    if (value instanceof BsonArray elements) {
+      long count = 0;
+      for (BsonValue element : elements) {
+        count += element.isDocument() ? countKeys(element, names) : 1;
+      }
+      return count;
+    }
+    return value instanceof BsonDocument members && !names.isEmpty()
+        ? countKeys(members.get(names.getFirst()), names.subList(1, names.size()))
+        : 1;
   }
 
   /** Returns whether Twofold's indexes have an entry for {@code value} that can conflict. */

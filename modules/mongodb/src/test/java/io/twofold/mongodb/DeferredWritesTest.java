@@ -43,6 +43,7 @@ import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.replication.ShardView;
+import io.twofold.replication.external.FlushCheck;
 import io.twofold.replication.external.ReadCancellation;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.Feature;
@@ -58,6 +59,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
@@ -1199,6 +1202,8 @@ final class DeferredWritesTest extends MongoStoreContract {
     restartNode();
     awaitUnstorable("1234567/12");
     assertThat(read("/fare")).isEqualTo(number);
+    assertThat(external.findFlushProblem(new FlushCheck(1, 0)))
+        .contains("1234567/12", "collection attach");
     List<Object> pages = new ArrayList<>();
     scanBodies(external.openView(records.loop()), pages, new ArrayList<>());
     world.runFor(100);
@@ -1513,6 +1518,41 @@ final class DeferredWritesTest extends MongoStoreContract {
                     () -> true,
                     callback));
     assertThat(listing.isComplete()).isTrue();
+  }
+
+  /** Release 0.6.0 has voted for these edits if they had a condition. */
+  @Test
+  void committedEditInsideAWrapperThatItsPatchWroteIsApplied() {
+    writeAndFlushArray();
+    long version = compareAndSet(KEY, get(KEY, null).version(), ATTACHMENT);
+    compareAndSet(
+        KEY,
+        version,
+        DocumentStore.NO_ATTACHMENT,
+        new Edit.Assign("/fare", toBytes("{\"$numberInt\":\"5\"}")),
+        new Edit.Assign("/fare/currency", toBytes("1")));
+    awaitFlush();
+
+    assertThat(read("/fare")).isEqualTo("{\"$numberInt\":\"5\",\"currency\":1}");
+    assertThat(state.unflushedCount()).isZero();
+  }
+
+  @Test
+  void documentWhoseCompoundKeysRepeatTooMuchIsRejectedBeforeTheVote() {
+    writeAndFlushArray();
+    runCommand("{createIndexes: 'trips', indexes: [{name: 'i', key: {text: 1, 'a.id': 1}}]}");
+    world.runFor(3_000);
+    IntFunction<Edit> bodies =
+        count ->
+            replace(
+                IntStream.range(0, count)
+                    .mapToObj("{\"id\":%d,\"other\":[1,2]}"::formatted)
+                    .collect(
+                        Collectors.joining(
+                            ",", "{\"text\":\"" + "x".repeat(100_000) + "\",\"a\":[", "]}")));
+
+    assertThat(validate(bodies.apply(300))).isEmpty();
+    assertThat(validate(bodies.apply(400))).contains(ErrorCode.TOO_LARGE);
   }
 
   /** Waits for the report of an unstorable document, which must last and must stop nothing. */

@@ -17,7 +17,6 @@ import io.twofold.transaction.expression.Structure;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Base64;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -56,13 +55,13 @@ final class DocumentScope implements Scope {
   DocumentScope(byte @Nullable [] text, ValueMapping mapping) {
     this.body = new JsonTree(text);
     this.mapping = mapping;
-this.wrappers = new WrappedOperands(mapping);
-}
+    this.wrappers = new WrappedOperands(mapping);
+  }
 
-/** Separates an expression from its condition, whose operands do not affect the result's type. */
-void forgetOperands() {
-  wrappers = new WrappedOperands(mapping);
-}
+  /** Separates an expression from its condition, whose operands do not affect the result's type. */
+  void forgetOperands() {
+    wrappers = new WrappedOperands(mapping);
+  }
 
   @Override
   public @Nullable Object readOperand(int slot, List<String> path) throws EvaluationException {
@@ -85,7 +84,7 @@ void forgetOperands() {
   /** A number or date in a wrapper of Extended JSON is a scalar, as it is in an index. */
   private Object readObject(byte[] text) {
     Value scalar = wrappers.readWrapper(text);
-return scalar != null ? scalar : new JsonStructure(text, mapping);
+    return scalar != null ? scalar : new JsonStructure(text, mapping);
   }
 
   /** Returns the compact JSON text of an expression's result. */

@@ -136,7 +136,7 @@ record RuleWrite(ByteKey key, @Nullable BoundExpression condition, Change change
   private Accepted computeWrite(ComputedChange computed, Evaluator evaluator, DocumentScope scope)
       throws EvaluationException {
     scope.forgetOperands();
-byte[] value = scope.encodeOperand(evaluator.evaluateExpression(computed.expression));
+    byte[] value = scope.encodeOperand(evaluator.evaluateExpression(computed.expression));
     try {
       JsonValidator.validate(
           value, 0, value.length, JsonPointers.validate(computed.path), new ByteWriter());

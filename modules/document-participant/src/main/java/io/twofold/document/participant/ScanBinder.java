@@ -1,7 +1,5 @@
 package io.twofold.document.participant;
 
-import io.twofold.model.TwofoldException;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +11,7 @@ import io.twofold.document.store.index.EntryKeys;
 import io.twofold.model.Catalog;
 import io.twofold.model.Operation;
 import io.twofold.model.Result;
+import io.twofold.model.TwofoldException;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
@@ -71,11 +70,11 @@ final class ScanBinder {
           .writeVarint(collection.id())
           .writeString(index.definition().name());
       ScanRange given = findGivenRange(requireNonNull(scan.index()), index, mapping);
-if (given != null) {
-  fromKey = scan.cursor() == null ? given.fromKey() : fromKey;
-  toKey = given.toKey();
-}
-// A rebuild or an import gives an index another id, and so another prefix.
+      if (given != null) {
+        fromKey = scan.cursor() == null ? given.fromKey() : fromKey;
+        toKey = given.toKey();
+      }
+      // A rebuild or an import gives an index another id, and so another prefix.
       fromKey = removePrefix(fromKey, index);
       toKey = removePrefix(toKey, index);
     }
@@ -122,18 +121,21 @@ if (given != null) {
   }
 
   /**
- * Returns the range in the request's own spelling, which earlier releases have fingerprinted. Is
- * null if that is the store's spelling, or if they have refused it.
- */
-private static @Nullable ScanRange findGivenRange(Operation.DocumentIndexRange range, DocumentIndex index, ValueMapping mapping) {
-  try {
-    return mapping.equals(ValueMapping.VERBATIM) ? null : ScanRange.bindIndex(range, index, ValueMapping.VERBATIM);
-  } catch (TwofoldException _) {
-    return null;
+   * Returns the range in the request's own spelling, which earlier releases have fingerprinted. Is
+   * null if that is the store's spelling, or if they have refused it.
+   */
+  private static @Nullable ScanRange findGivenRange(
+      Operation.DocumentIndexRange range, DocumentIndex index, ValueMapping mapping) {
+    try {
+      return mapping.equals(ValueMapping.VERBATIM)
+          ? null
+          : ScanRange.bindIndex(range, index, ValueMapping.VERBATIM);
+    } catch (TwofoldException _) {
+      return null;
+    }
   }
-}
 
-private static ByteKey removePrefix(ByteKey key, DocumentIndex index) {
+  private static ByteKey removePrefix(ByteKey key, DocumentIndex index) {
     return new ByteKey(
         Arrays.copyOfRange(key.bytes(), index.getPrefix().length, key.bytes().length));
   }

@@ -1,17 +1,17 @@
 package io.twofold.document.participant;
 
-import java.util.Arrays;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.twofold.transaction.expression.Operands;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.twofold.model.Value;
+
 import io.twofold.document.json.ValueMapping;
 import io.twofold.document.store.index.WrappedScalar;
-
+import io.twofold.model.Value;
+import io.twofold.transaction.expression.Operands;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The numbers and dates of Extended JSON that one expression has read as operands. Its result keeps
@@ -39,7 +39,9 @@ final class WrappedOperands {
     // An escape in the name marks an ordinary object that has the form of a wrapper.
     String text = object.length > MAX_WRAPPER_BYTES ? "" : new String(object, UTF_8);
     Value operand =
-        text.startsWith("{\"$number") || text.startsWith("{\"$date") ? parseWrapper(object, text.startsWith("{\"$numberD")) : null;
+        text.startsWith("{\"$number") || text.startsWith("{\"$date")
+            ? parseWrapper(object, text.startsWith("{\"$numberD"))
+            : null;
     if (operand != null) {
       wrappersByOperand.put(operand, object);
       hasDecimal |= text.startsWith("{\"$numberDecimal");
@@ -64,9 +66,12 @@ final class WrappedOperands {
     }
     return switch (result) {
       // MongoDB would store the wrapper of a longer decimal as an object, and not refuse it.
-      case Value.Decimal decimal when hasDecimal && decimal.value().stripTrailingZeros().precision() <= MAX_DECIMAL_DIGITS ->
+      case Value.Decimal decimal
+          when hasDecimal
+              && decimal.value().stripTrailingZeros().precision() <= MAX_DECIMAL_DIGITS ->
           "{\"$numberDecimal\":\"%s\"}".formatted(decimal.format()).getBytes(UTF_8);
-      case Value.Timestamp(Instant time) when hasDate -> "{\"$date\":\"%s\"}".formatted(time).getBytes(UTF_8);
+      case Value.Timestamp(Instant time) when hasDate ->
+          "{\"$date\":\"%s\"}".formatted(time).getBytes(UTF_8);
       default -> null;
     };
   }
@@ -75,12 +80,17 @@ final class WrappedOperands {
   private @Nullable Value parseWrapper(byte[] object, boolean isDecimal) {
     byte[] stored = mapping.normalizeIfStorable(object);
     WrappedScalar scalar =
-        stored[0] == '{' ? WrappedScalar.parseObject(stored) : new WrappedScalar(WrappedScalar.Type.NUMBER, new String(stored, UTF_8));
+        stored[0] == '{'
+            ? WrappedScalar.parseObject(stored)
+            : new WrappedScalar(WrappedScalar.Type.NUMBER, new String(stored, UTF_8));
     Value parsed = scalar == null ? null : Operands.parseNumber(scalar.text());
     if (scalar == null || parsed == null) {
       return null;
     }
-    BigDecimal number = parsed instanceof Value.Int64(long whole) ? BigDecimal.valueOf(whole) : ((Value.Decimal) parsed).value();
+    BigDecimal number =
+        parsed instanceof Value.Int64(long whole)
+            ? BigDecimal.valueOf(whole)
+            : ((Value.Decimal) parsed).value();
     if (isDecimal) {
       return new Value.Decimal(number);
     }
@@ -91,6 +101,8 @@ final class WrappedOperands {
     if (scalar.type() == WrappedScalar.Type.NUMBER) {
       return new Value.Int64(integer);
     }
-    return integer >= MIN_TIME_MS && integer <= MAX_TIME_MS ? new Value.Timestamp(Instant.ofEpochMilli(integer)) : null;
+    return integer >= MIN_TIME_MS && integer <= MAX_TIME_MS
+        ? new Value.Timestamp(Instant.ofEpochMilli(integer))
+        : null;
   }
 }

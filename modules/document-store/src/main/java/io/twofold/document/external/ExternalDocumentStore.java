@@ -484,6 +484,10 @@ public final class ExternalDocumentStore
             findOutage(firstKey),
             problems.mapUnstorable(firstKey).values().stream()
                 .findFirst()
+                .map(
+                    problem ->
+                        problem
+                            + "; before such a write, cancel the detachment with `collection attach`")
                 .orElse("a write is prepared or unflushed"))
         : null;
   }

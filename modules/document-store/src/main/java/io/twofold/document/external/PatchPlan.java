@@ -65,6 +65,33 @@ sealed interface PatchPlan {
       List<Edit> patch,
       boolean isVote,
       BiPredicate<Draft, Edit> editor) {
+    PatchPlan plan =
+        computeWithMapping(
+            database,
+            state,
+            document,
+            unflushed,
+            patch,
+            isVote,
+            editor,
+            database.getValueMapping());
+    // An earlier release has voted for edits inside a value that the database respells as a scalar.
+    return plan instanceof Invalid && !isVote && patch.size() > 1
+        ? computeWithMapping(
+            database, state, document, unflushed, patch, false, editor, ValueMapping.VERBATIM)
+        : plan;
+  }
+
+  /** {@code editMapping} spells the value of each edit. The result has the database's spelling. */
+  private static PatchPlan computeWithMapping(
+      DocumentDatabase database,
+      RecordState state,
+      @Nullable StoredDocument document,
+      List<Edit> unflushed,
+      List<Edit> patch,
+      boolean isVote,
+      BiPredicate<Draft, Edit> editor,
+      ValueMapping editMapping) {
     ValueMapping mapping = database.getValueMapping();
     Draft draft = new Draft(state.outline(), Integer.MAX_VALUE);
     if (document != null) {
@@ -77,7 +104,7 @@ sealed interface PatchPlan {
       }
       List<Edit> edits = new ArrayList<>(patch.size());
       for (Edit given : patch) {
-        Edit edit = normalizeEdit(mapping, given, isVote);
+        Edit edit = normalizeEdit(editMapping, given, isVote);
         if ((isVote && !mapping.validateEdit(given, draft)) || !editor.test(draft, edit)) {
           return new NeedsBody();
         }

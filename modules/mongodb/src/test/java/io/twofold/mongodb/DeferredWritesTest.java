@@ -1202,6 +1202,9 @@ final class DeferredWritesTest extends MongoStoreContract {
     restartNode();
     awaitUnstorable("1234567/12");
     assertThat(read("/fare")).isEqualTo(number);
+    // A flush check waits for the first sweep of attachments.
+    store.scanKeys(DocumentKeys.MIN_KEY, DocumentStore.KeyFilter.WITH_ATTACHMENT, 1, _ -> {});
+    world.runFor(100);
     assertThat(external.findFlushProblem(new FlushCheck(1, 0)))
         .contains("1234567/12", "collection attach");
     List<Object> pages = new ArrayList<>();

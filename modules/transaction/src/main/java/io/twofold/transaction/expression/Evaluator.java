@@ -83,49 +83,50 @@ public final class Evaluator {
     return Operands.requireBoolean(operator, evaluateNode(node, bound));
   }
 
-  /** A number takes the wider type of both branches, so the condition does not decide its type. */
+  /** The result takes the common type of both branches, so the condition does not decide its type. */
   private Object evaluateConditional(Node.Conditional conditional, BoundExpression bound)
       throws EvaluationException {
     boolean isTrue = evaluateBoolean("?", conditional.condition(), bound);
     Object result = evaluateNode(isTrue ? conditional.whenTrue() : conditional.whenFalse(), bound);
-    if (!Arithmetic.isNumber(result)) {
+    if (!Arithmetic.isNumber(result) && !(result instanceof Value.Text)) {
       return result;
     }
-    Node skipped = isTrue ? conditional.whenFalse() : conditional.whenTrue();
-    return Arithmetic.requireFinite(
-        Arithmetic.widenNumber(result, inferNumberType(skipped, bound)));
+    ColumnType otherType = inferType(isTrue ? conditional.whenFalse() : conditional.whenTrue(), bound);
+    if (result instanceof Value.Text(String text)) {
+      Value parsed = otherType != null && Operands.isWrittenAsText(otherType) ? otherType.parseValue(text) : null;
+      return parsed == null ? result : parsed;
+    }
+    return Arithmetic.requireFinite(Arithmetic.widenNumber(result, otherType));
   }
 
-  /** Returns the type that {@code node} would have if it is a number, and otherwise int64. */
-  private ColumnType inferNumberType(Node node, BoundExpression bound) throws EvaluationException {
+  /** Returns the type that {@code node} would have, or null if no other type converts to it. */
+  private @Nullable ColumnType inferType(Node node, BoundExpression bound)
+      throws EvaluationException {
     return switch (node) {
-      case Node.Literal(Value value) -> toNumberType(Operands.findType(value));
-      case Node.Reference reference -> toNumberType(findReferenceType(reference, bound));
+      case Node.Literal(Value value) -> Operands.findType(value);
+      case Node.Reference reference -> findReferenceType(reference, bound);
       case Node.Conditional(Node _, Node whenTrue, Node whenFalse) ->
-          inferWidestType(List.of(whenTrue, whenFalse), bound);
+          inferCommonType(List.of(whenTrue, whenFalse), bound);
       case Node.Call(Operator operator, List<Node> arguments) ->
           switch (operator) {
             case ADD, SUBTRACT, MULTIPLY, DIVIDE, NEGATE, ABS, LEAST, GREATEST ->
-                inferWidestType(arguments, bound);
+                inferCommonType(arguments, bound);
             case TO_DECIMAL, ROUND, FLOOR, CEIL -> ColumnType.DECIMAL;
             case TO_DOUBLE -> ColumnType.FLOAT64;
-            default -> ColumnType.INT64;
+            case TO_TIMESTAMP -> ColumnType.TIMESTAMP;
+            default -> null;
           };
-      case Node.Logical _, Node.Membership _, Node.Presence _ -> ColumnType.INT64;
+      case Node.Logical _, Node.Membership _, Node.Presence _ -> null;
     };
   }
 
-  private ColumnType inferWidestType(List<Node> nodes, BoundExpression bound)
+  private @Nullable ColumnType inferCommonType(List<Node> nodes, BoundExpression bound)
       throws EvaluationException {
-    ColumnType widest = ColumnType.INT64;
+    ColumnType type = null;
     for (Node node : nodes) {
-      widest = toNumberType(Arithmetic.findWiderType(widest, inferNumberType(node, bound)));
+      type = Operands.findCommonType(type, inferType(node, bound));
     }
-    return widest;
-  }
-
-  private static ColumnType toNumberType(@Nullable ColumnType type) {
-    return type != null && type.isNumeric() ? type : ColumnType.INT64;
+    return type;
   }
 
   /** An error in a skipped branch is hidden, so an absent member has no type. */

@@ -100,12 +100,27 @@ public final class Operands {
     };
   }
 
+  /** Returns the type to which both convert, or else {@code first}. Null is an unknown type. */
+  static @Nullable ColumnType findCommonType(
+      @Nullable ColumnType first, @Nullable ColumnType second) {
+    return first == null || (first == ColumnType.STRING && second != null)
+        ? second
+        : Arithmetic.findWiderType(first, second);
+  }
+
+  /** Returns whether JSON can write {@code type} only as a string, although it is none. */
+  static boolean isWrittenAsText(ColumnType type) {
+    return switch (type) {
+      case BYTES, TIMESTAMP, DATE, UUID -> true;
+      case INT64, FLOAT64, DECIMAL, STRING, BOOL -> false;
+    };
+  }
+
   /** Converts {@code operands} to the one type in which all of them compare. */
   static Object[] convertToCommonType(Object[] operands) throws EvaluationException {
-    ColumnType type = ColumnType.STRING;
+    ColumnType type = null;
     for (Object operand : operands) {
-      ColumnType next = findType(operand);
-      type = type == ColumnType.STRING ? next : Arithmetic.findWiderType(type, next);
+      type = findCommonType(type, findType(operand));
     }
     Object[] converted = new Object[operands.length];
     for (int index = 0; index < operands.length; index++) {
@@ -139,12 +154,8 @@ public final class Operands {
   /** Parses a string as {@code type}, if JSON can write that type only as a string. */
   private static Object coerceText(Object operand, @Nullable ColumnType type)
       throws EvaluationException {
-    if (type == null || !(operand instanceof Value.Text(String text))) {
-      return operand;
-    }
-    return switch (type) {
-      case BYTES, TIMESTAMP, DATE, UUID -> parseText(type, text);
-      case INT64, FLOAT64, DECIMAL, STRING, BOOL -> operand;
-    };
+    return type != null && isWrittenAsText(type) && operand instanceof Value.Text(String text)
+        ? parseText(type, text)
+        : operand;
   }
 }

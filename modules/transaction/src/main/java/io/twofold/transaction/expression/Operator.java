@@ -85,8 +85,8 @@ enum Operator {
       case GREATER -> Value.of(Operands.compareOperands(this, first, last) > 0);
       case GREATER_OR_EQUAL -> Value.of(Operands.compareOperands(this, first, last) >= 0);
       case SIZE, SIZE_METHOD -> Value.of(measureSize(first));
-      case STARTS_WITH -> Value.of(requireText(first).startsWith(requireText(last)));
-      case ENDS_WITH -> Value.of(requireText(first).endsWith(requireText(last)));
+      case STARTS_WITH -> Value.of(hasPrefix(requireText(first), requireText(last)));
+      case ENDS_WITH -> Value.of(hasSuffix(requireText(first), requireText(last)));
       case TO_INT ->
           Arithmetic.truncateToInteger(Arithmetic.toRoundableDecimal(this, parseNumber(first)));
       case TO_DOUBLE ->
@@ -106,6 +106,18 @@ enum Operator {
       case FLOOR -> Arithmetic.roundNumber(this, operands, RoundingMode.FLOOR);
       case CEIL -> Arithmetic.roundNumber(this, operands, RoundingMode.CEILING);
     };
+  }
+
+  private static boolean hasPrefix(String text, String prefix) {
+    return text.startsWith(prefix) && isCodePointBoundary(text, prefix.length());
+  }
+
+  private static boolean hasSuffix(String text, String suffix) {
+    return text.endsWith(suffix) && isCodePointBoundary(text, text.length() - suffix.length());
+  }
+
+  private static boolean isCodePointBoundary(String text, int offset) {
+    return offset == 0 || !Character.isSupplementaryCodePoint(text.codePointAt(offset - 1));
   }
 
   private String requireText(Object operand) throws EvaluationException {

@@ -10,4 +10,4 @@
 
 **Test.** `JsonInputTest.parametersAreExact` and `parameterThatIsNoDecimalIsRefused`.
 
-**Cost.** A request with such a parameter that 0.6.0 decided gets ID_CONFLICT with its `outcome` when it is resent, since its meaning has changed.
+**Cost.** Some requests that 0.6.0 decided [conflict when they are resent](new-refusals-made-resends-conflict.md).

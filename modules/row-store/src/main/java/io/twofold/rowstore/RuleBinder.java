@@ -127,7 +127,9 @@ record RuleBinder(RowOperationView operation, TableLayout layout, BoundOperation
 
   /** Each expression has a copy of its parameters, so the size is checked after each. */
   private void encodeExpression(String source, Map<String, Value> parameters) {
-    BoundExpression.requireUnambiguous(source, name -> layout.findStoredIndex(name) >= 0);
+    if (!bound.isComparedOnly()) {
+      BoundExpression.validateSource(source, parameters, name -> layout.findStoredIndex(name) >= 0);
+    }
     BoundExpression.encodeSource(source, parameters, this::resolveVariable, bound.commandWriter());
     if (!layout.getDryRunColumns().isEmpty()) {
       requireOrderedVariables(source, parameters);

@@ -20,6 +20,7 @@ public final class BoundOperation {
   private int rowKeyHash;
   private byte @Nullable [] probeListCommand;
   private boolean reportsWrite;
+  private boolean isComparedOnly;
 
   /** How an operation locks a single row. */
   public enum RowAccess {
@@ -64,7 +65,17 @@ public final class BoundOperation {
     return reportsWrite;
   }
 
+  /** Marks an operation that never runs, so that a binder accepts what any release has accepted. */
+  public void setComparedOnly(boolean isCompared) {
+    isComparedOnly = isCompared;
+  }
+
+  public boolean isComparedOnly() {
+    return isComparedOnly;
+  }
+
   public void clear() {
+    isComparedOnly = false;
     probeListCommand = null;
     reportsWrite = false;
     rowAccess = RowAccess.NONE;

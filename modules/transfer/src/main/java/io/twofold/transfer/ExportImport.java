@@ -55,6 +55,7 @@ public record ExportImport(
         .map(ImportRecord::isUnfinished)
         .orElse(true)) {
       indexes.checkIndexes(plannedCatalog);
+      export.findOutcomes().ifPresent(outcomes -> outcomes.requireEnabled(clusterVersion));
       for (DataFile data : files) {
         if (data.target instanceof ImportTarget.Table table && table.mayChangeValues()) {
           FeatureGate.requireEnabled(Feature.EXPORTED_ROWS, clusterVersion);

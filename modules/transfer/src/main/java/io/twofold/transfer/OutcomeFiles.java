@@ -1,4 +1,5 @@
 package io.twofold.transfer;
+import io.twofold.runtime.Feature;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.twofold.backup.Backup;
@@ -103,6 +104,13 @@ public record OutcomeFiles(Path directory) {
               + " id(s) belong to an import that had not finished in the export's cluster, so their data may be incomplete. They stay UNKNOWN until the export of that import is imported here.");
     }
     return header;
+  }
+
+  /** Throws if an outcome needs a later version than {@code clusterVersion}. */
+  void requireEnabled(int clusterVersion) {
+    if (!Feature.STRONG_FINGERPRINTS.isEnabledAt(clusterVersion)) {
+      readEntries(entry -> OutcomeImport.requireEnabled(entry.outcome(), clusterVersion));
+    }
   }
 
   /** Stores the outcomes under an import's token, and names each id that keeps another outcome. */

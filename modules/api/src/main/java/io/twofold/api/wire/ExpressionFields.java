@@ -55,6 +55,20 @@ public final class ExpressionFields {
     return parameters.isChangedByConversion();
   }
 
+  /**
+   * Makes {@link #parameters} return the float64 -0.0 for each decimal zero, and returns whether
+   * there is one. Up to release 0.6.0, that is how the JSON parameter -0.0 was bound.
+   */
+  public boolean convertZerosToFloats() {
+    for (int position = 0; position < parameters.size(); position++) {
+      FieldView field = parameters.get(position);
+      if (field.getValue() instanceof Value.Decimal number && number.value().signum() == 0) {
+        field.setConvertedValue(Value.of(-0.0));
+      }
+    }
+    return parameters.isChangedByConversion();
+  }
+
   /** Returns the condition and all expressions. */
   public List<String> listSources() {
     return Stream.concat(Stream.of(condition, expression), columnExpressions.values().stream())

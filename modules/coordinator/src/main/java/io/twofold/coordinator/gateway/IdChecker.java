@@ -1,4 +1,8 @@
 package io.twofold.coordinator.gateway;
+import io.twofold.api.wire.OperationView;
+import io.twofold.model.Operation;
+import java.util.stream.IntStream;
+import java.util.ArrayList;
 
 import static java.util.Objects.requireNonNull;
 
@@ -93,7 +97,7 @@ record IdChecker(
                 conflict.message() + ", or for this one under earlier schemas: " + error.message()),
         reply -> {
           if (reply.status() == Status.ID_CONFLICT) {
-            timerLoop.execute(() -> compareWithOutcome(call, reply));
+            timerLoop.execute(() -> compareWithOutcome(call, call.decodeRequest(), reply));
           } else {
             responder.complete(call, reply);
           }
@@ -104,8 +108,9 @@ record IdChecker(
    * Answers a request that was valid before an upgrade or a restore, and any other with {@code
    * conflict}. The id's outcome is final, so the coordinator repeats it and runs nothing.
    */
-  private void compareWithOutcome(ClientCall call, Reply conflict) {
-    ClientCall resend = bindResend(call, conflict);
+  private void compareWithOutcome(ClientCall call, Request request, Reply conflict) {
+    ClientCall resend =
+        request instanceof Request.OneShot oneShot ? bindResend(call, oneShot, conflict) : null;
     if (resend == null || resend.id == null) {
       responder.complete(call, conflict);
     } else {
@@ -113,12 +118,37 @@ record IdChecker(
     }
   }
 
+  /**
+   * Returns whether it will answer a conflict, by a comparison with the meaning that a zero
+   * parameter may have had up to release 0.6.0. That meaning has no decimal zero, so this ends.
+   */
+  boolean tryCompareNegativeZeros(ClientCall call, CoordinatorReply reply) {
+    if (reply.status() != Status.ID_CONFLICT
+        || reply.importedOutcome() != null
+        || !(call.getRequest() instanceof CoordinatorRequest.OneShot)) {
+      return false;
+    }
+    RequestView view = call.openRequest();
+    if (IntStream.range(0, view.getOperationCount())
+        .noneMatch(index -> view.readOperation(index).expressions().convertZerosToFloats())) {
+      return false;
+    }
+    List<Operation> operations = new ArrayList<>();
+    for (int index = 0; index < view.getOperationCount(); index++) {
+      OperationView operation = view.readOperation(index);
+      operation.expressions().convertZerosToFloats();
+      operations.add(operation.toOperation());
+    }
+    Request request = new Request.OneShot(call.id, operations, view.timeoutMs());
+    Reply conflict =
+        new Reply(call.id, reply.status(), List.of(), reply.error(), false, false, null, reply.outcome());
+    timerLoop.execute(() -> compareWithOutcome(call, request, conflict));
+    return true;
+  }
+
   /** Returns a call that answers {@code call}, or null if no release or schema accepted that. */
-  private @Nullable ClientCall bindResend(ClientCall call, Reply conflict) {
+  private @Nullable ClientCall bindResend(ClientCall call, Request.OneShot request, Reply conflict) {
     try {
-      if (!(call.decodeRequest() instanceof Request.OneShot request)) {
-        return null;
-      }
       ClientCall resend =
           ClientCall.of(
               RequestWire.encode(ExtendedYears.convertRequest(request, call.catalog)),

@@ -49,12 +49,26 @@ public final class OperationCodec {
 
   private final OperationBinder<RowOperationView> rowBinder;
   private final OperationBinder<DocumentOperationView> documentBinder;
+  private final boolean isComparedOnly;
 
   public OperationCodec(
       OperationBinder<RowOperationView> rowBinder,
       OperationBinder<DocumentOperationView> documentBinder) {
+    this(rowBinder, documentBinder, false);
+  }
+
+  private OperationCodec(
+      OperationBinder<RowOperationView> rowBinder,
+      OperationBinder<DocumentOperationView> documentBinder,
+      boolean isComparedOnly) {
+    this.isComparedOnly = isComparedOnly;
     this.rowBinder = rowBinder;
     this.documentBinder = documentBinder;
+  }
+
+  /** Returns a codec for requests that never run; see {@link BoundOperation#setComparedOnly}. */
+  OperationCodec createComparingCodec() {
+    return new OperationCodec(rowBinder, documentBinder, true);
   }
 
   /** Binds reads that have no outcome, and so use no {@link Feature}. */
@@ -193,6 +207,7 @@ public final class OperationCodec {
       int index,
       Catalog catalog,
       BoundOperation bound) {
+    bound.setComparedOnly(isComparedOnly);
     try {
       switch (operation) {
         case RowOperationView row -> {

@@ -1,4 +1,6 @@
 package io.twofold.coordinator.gateway;
+import io.twofold.model.SqlTraits;
+import io.twofold.model.Column;
 
 import static io.twofold.model.Limits.DEFAULT_TIMEOUT_MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -75,8 +77,9 @@ final class RequestBinder {
   }
 
   /**
-   * Binds a request only to compare it with an outcome; the result must never run. An insert may
-   * omit any column, since a restore or an import removes the defaults that PostgreSQL computed.
+   * Binds a request only to compare it with an outcome; the result must never run. It may do what
+   * an earlier release allowed. An insert may omit any column, since a restore or an import removes
+   * the defaults that PostgreSQL computed.
    */
   CoordinatorRequest bindForComparison(RequestView request, Catalog catalog, ClientCall call) {
     try {
@@ -86,17 +89,17 @@ final class RequestBinder {
       for (int index = 0; index < request.getOperationCount(); index++) {
         if (request.readOperation(index) instanceof RowOperationView row) {
           tables.computeIfAbsent(
-              row.table().toString(), name -> makeValuesNullable(catalog.getTable(name)));
+              row.table().toString(), name -> relaxTable(catalog.getTable(name)));
         }
       }
-      return bind(
+      return new RequestBinder(codec.createComparingCodec(), foundingMap, router, loop).bind(
           request,
           new Catalog(catalog.version(), catalog.nextId(), tables, catalog.collections()),
           call);
     }
   }
 
-  private static Catalog.Table makeValuesNullable(Catalog.Table table) {
+  private static Catalog.Table relaxTable(Catalog.Table table) {
     TableSchema schema = table.schema();
     return table.withSchema(
         new TableSchema(
@@ -104,8 +107,15 @@ final class RequestBinder {
             schema.partitionKey(),
             schema.clusteringKey(),
             schema.columns().stream()
-                .map(column -> schema.isKeyColumn(column.name()) ? column : column.withNullable())
+                .map(column -> schema.isKeyColumn(column.name()) ? column : relaxColumn(column))
                 .toList()));
+  }
+
+  /** Of a column's traits, only the rounding of a {@code real} affects a fingerprint. */
+  private static Column relaxColumn(Column column) {
+    return column
+        .withNullable()
+        .withTraits(column.traits().isReal() ? SqlTraits.NONE.withType(SqlTraits.REAL) : SqlTraits.NONE);
   }
 
   /** Returns whether the handle of {@code request} names a shard that {@code catalog} lacks. */

@@ -33,12 +33,16 @@ public final class Fingerprints {
         : fingerprint;
   }
 
+  static boolean hasStrongHash(byte[] fingerprint) {
+    return fingerprint.length > HASH_BYTES;
+  }
+
   /** Compares the strong hashes if both have one, and otherwise the weak ones. */
   public static boolean areEqual(byte[] first, byte[] second) {
     if (first.length < HASH_BYTES || second.length < HASH_BYTES) {
       return Arrays.equals(first, second);
     }
-    if (first.length > HASH_BYTES && second.length > HASH_BYTES) {
+    if (hasStrongHash(first) && hasStrongHash(second)) {
       return Arrays.equals(
           first,
           first.length - HASH_BYTES,
@@ -51,9 +55,18 @@ public final class Fingerprints {
     return Arrays.equals(first, 0, length, second, 0, length);
   }
 
-  /** Returns 32 bits of a request's fingerprint that are equal at every cluster version. */
+  /** Returns 32 bits of the strongest hash in a request's fingerprint. */
   static int computeDigest(byte[] fingerprint) {
-    return Arrays.hashCode(Arrays.copyOf(fingerprint, Math.min(fingerprint.length, HASH_BYTES)));
+    return Arrays.hashCode(
+        Arrays.copyOfRange(
+            fingerprint, Math.max(0, fingerprint.length - HASH_BYTES), fingerprint.length));
+  }
+
+  /** Returns whether {@code digest} is that of a request's fingerprint at any cluster version. */
+  static boolean hasDigest(byte[] fingerprint, int digest) {
+    return digest == computeDigest(fingerprint)
+        || (hasStrongHash(fingerprint)
+            && digest == computeDigest(Arrays.copyOf(fingerprint, HASH_BYTES)));
   }
 
   private static int countWeakBytes(byte[] fingerprint) {

@@ -1,4 +1,6 @@
 package io.twofold.coordinator.outcome;
+import io.twofold.runtime.Feature;
+import io.twofold.replication.FeatureGate;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -71,6 +73,16 @@ public final class OutcomeImport {
     return origin != null && origin.isPending();
   }
 
+  /** Throws like {@link FeatureGate} unless every node of that version can compare the outcome. */
+  public static void requireEnabled(byte[] storedOutcome, int clusterVersion) {
+    Outcome outcome = decodeOutcome(storedOutcome);
+    if (Fingerprints.hasStrongHash(outcome.fingerprint())
+        || (outcome.results() != null
+            && Fingerprints.hasStrongHash(outcome.results().workFingerprint()))) {
+      FeatureGate.requireEnabled(Feature.STRONG_FINGERPRINTS, clusterVersion);
+    }
+  }
+
   /** Returns whether {@code id} carries a time below {@code watermarkMs}. */
   public static boolean isExpired(String id, long watermarkMs) {
     return TransactionIds.parseTimeMs(id) < watermarkMs;
@@ -78,8 +90,9 @@ public final class OutcomeImport {
 
   /** Throws an INVALID {@link TwofoldException} unless the outcome is from a {@link Source}. */
   public static CoordinatorRequest createOutcomeRequest(
-      long token, ImportStep.StoredOutcome entry) {
+      long token, ImportStep.StoredOutcome entry, int clusterVersion) {
     try {
+      requireEnabled(entry.outcome(), clusterVersion);
       Outcome outcome = decodeOutcome(entry.outcome());
       if (outcome.origin() == null) {
         throw new DecodingException("it has no origin");

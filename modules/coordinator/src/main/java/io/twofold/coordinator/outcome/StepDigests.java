@@ -53,7 +53,8 @@ public record StepDigests(List<Integer> values) {
   boolean containsStep(CoordinatorRequest.Step step) {
     return values
         .subList(hasHeader() ? HEADER_LENGTH : 0, values.size())
-        .contains(computeStepDigest(step.number(), step.work().fingerprint()));
+        .stream()
+        .anyMatch(digest -> Fingerprints.hasDigest(step.work().fingerprint(), digest - step.number()));
   }
 
   /** Returns whether a step with the number of {@code step} is known to have run. */
@@ -93,8 +94,7 @@ public record StepDigests(List<Integer> values) {
     boolean hasSameNumber = step.number() == 0 || step.number() == values.get(STEP_NUMBER_INDEX);
     boolean hasSameOperations =
         step.operationsChecksum() == values.get(CHECKSUM_INDEX)
-            || Fingerprints.computeDigest(request.work().fingerprint())
-                == values.get(FINGERPRINT_INDEX);
+            || Fingerprints.hasDigest(request.work().fingerprint(), values.get(FINGERPRINT_INDEX));
     return !(hasSameNumber && hasSameOperations);
   }
 }

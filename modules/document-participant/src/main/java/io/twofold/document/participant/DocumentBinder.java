@@ -205,6 +205,11 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
     ByteWriter command =
         bound.commandWriter().writeByte(DocumentCommand.RULE_WRITE).writeBytes(key);
     Map<String, Value> parameters = write.expressions().parameters();
+    if (!bound.isComparedOnly()) {
+      for (String source : write.expressions().listSources()) {
+        BoundExpression.validateSource(source, parameters, _ -> false);
+      }
+    }
     encodeExpression(write.expressions().condition(), parameters, command);
     encodeExpression(write.expressions().expression(), parameters, command);
     if (!write.isComputed()) {

@@ -233,7 +233,8 @@ public final class JsonInput {
 
   private Value asParameter() {
     Value value = asColumnValue();
-    Value exact = value instanceof Value.Float64 ? ColumnType.DECIMAL.parseValue(text) : value;
+    // An infinite parameter is refused only if an expression uses it.
+    Value exact = value instanceof Value.Float64(double number) && Double.isFinite(number) ? ColumnType.DECIMAL.parseValue(text) : value;
     if (exact == null) {
       throw TwofoldException.invalid(
           ErrorCode.TYPE_MISMATCH,

@@ -40,7 +40,7 @@ public final class BoundExpression {
   }
 
   /**
-   * Validates and encodes an expression, or throws an INVALID {@link TwofoldException}. A parameter
+   * Parses and encodes an expression, or throws an INVALID {@link TwofoldException}. A parameter
    * hides a stored name, so that adding a column changes the meaning of no request.
    *
    * @param resolver binds each variable that is not in {@code parameters}, or throws
@@ -50,14 +50,10 @@ public final class BoundExpression {
       Map<String, Value> parameters,
       Function<String, Binding> resolver,
       ByteWriter writer) {
-    requireUnambiguous(source, parameters::containsKey);
     List<String> variables = Expression.compileSource(source).variables();
     writer.writeString(source).writeVarint(variables.size());
     for (String name : variables) {
       Value parameter = parameters.get(name);
-      if (parameter != null) {
-        requireInRange(name, parameter);
-      }
       switch (parameter == null ? resolver.apply(name) : new Constant(parameter)) {
         case Slot(int number) -> writer.writeBoolean(true).writeVarint(number);
         case Constant(Value value) -> encodeConstant(value, writer.writeBoolean(false));
@@ -89,10 +85,18 @@ public final class BoundExpression {
     return Expression.compileSource(source).listOrderedVariables();
   }
 
-  /** Throws an INVALID {@link TwofoldException} if a subtraction spells a variable's name. */
-  public static void requireUnambiguous(String source, Predicate<String> isVariable) {
-    for (String name : Expression.compileSource(source).hyphenatedNames()) {
-      if (isVariable.test(name)) {
+  /**
+   * Throws an INVALID {@link TwofoldException} if {@code source} uses a parameter that is out of
+   * range, or has a subtraction that spells a name. Release 0.6.0 accepted both.
+   */
+  public static void validateSource(
+      String source, Map<String, Value> parameters, Predicate<String> isColumn) {
+    Expression expression = Expression.compileSource(source);
+    for (String name : expression.variables()) {
+      requireInRange(name, parameters.getOrDefault(name, Value.NULL));
+    }
+    for (String name : expression.hyphenatedNames()) {
+      if (parameters.containsKey(name) || isColumn.test(name)) {
         throw TwofoldException.invalid(
             ErrorCode.MALFORMED,
             "%1$s is ambiguous in %2$s; write `%1$s` for that name, or put spaces around a minus"

@@ -44,6 +44,8 @@ class EvaluatorTest {
         "(n > 0 ? n : 0.5) / 2 == 3.5 && (n > 0 ? n : 1.5 / 0) / 2 == 3.5",
         "(n > 0 ? n : f) / 2 == 3.5 && (n > 0 ? n : n.member) / 2 == 3",
         "string(math.greatest('2027-01-01T00:00:00Z', '2027-01-01T00:00:00.500Z', timestamp('2026-01-01T00:00:00Z'))) == '2027-01-01T00:00:00.500Z'",
+        "'2027-01-07T10:00:00.500Z' > (n > 0 ? '2027-01-07T10:00:00Z' : timestamp('2026-01-01T00:00:00Z'))",
+        "(n > 0 ? 'none' : day) == 'none'",
         "double(10.0 / 3) == 10.0 / 3 && double(0.1) in [0.10000000000000001]",
         "double(1152921504606846976) == 1152921504606846976 && f * -0.0 == -f * 0",
         "int(double(1152921504606846976)) == 1152921504606846976",
@@ -83,13 +85,7 @@ class EvaluatorTest {
   @ValueSource(strings = {"100e2147483647", "1e-401", "1e500"})
   void parameterOutOfRangeIsRefusedByTheGatewayAndTheShard(String number) {
     Value parameter = Value.of(new BigDecimal(number));
-    assertThatThrownBy(
-            () ->
-                BoundExpression.encodeSource(
-                    "p",
-                    Map.of("p", parameter),
-                    _ -> new BoundExpression.Slot(0),
-                    new ByteWriter()))
+    assertThatThrownBy(() -> BoundExpression.validateSource("p", Map.of("p", parameter), _ -> false))
         .hasMessageContaining("parameter p");
 
     // A gateway of release 0.6.0 binds any decimal.
@@ -105,6 +101,13 @@ class EvaluatorTest {
     Scope scope = (_, path) -> Value.of(path.equals(List.of("a")) ? "ok\ud83d" : "ok\ud83e");
     assertThat(evaluateSource("d.a != 'ok?' && d.a < d.b && d.b < 'ok\\ue000'", scope))
         .isEqualTo(Value.of(true));
+  }
+
+  @Test
+  void halfOfASurrogatePairIsNoPrefixOrSuffix() throws EvaluationException {
+    Scope scope = (_, path) -> Value.of(path.equals(List.of("a")) ? "\ud83d" : "\ude00");
+    assertThat(evaluateSource("'😀'.startsWith(d.a) || '😀'.endsWith(d.b)", scope))
+        .isEqualTo(Value.of(false));
   }
 
   @Test

@@ -1,0 +1,11 @@
+# New refusals made resends conflict
+
+**Name:** `values7-3`. **Found by** a tester of the fixes to values.
+
+**Symptom.** A request that 0.6.0 had committed got ID_CONFLICT after the upgrade, if it ordered a type that is held as text, added to a computed default, spelled a column by a subtraction, or had a parameter that is out of range.
+
+**Cause.** The binding for comparisons relaxed only NOT NULL, so each refusal of this release applied to it too.
+
+**Fix.** That binding skips these refusals. The digests of a committed transaction's steps now come from the strong hash, so they also match across interfaces. A conflicting request with a zero parameter is compared once more, with the `float64` that 0.6.0 made of `-0.0`. Still open: a request with a parameter of over 100 characters, or with both `-0.0` and `0.0`, gets ID_CONFLICT with the `outcome`, since the gateway no longer sees the spelling.
+
+**Test.** `ComparedRequestTest`.

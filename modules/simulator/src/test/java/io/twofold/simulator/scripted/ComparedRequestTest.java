@@ -1,0 +1,70 @@
+package io.twofold.simulator.scripted;
+import java.math.BigDecimal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.Status;
+import io.twofold.model.TableSchema;
+import io.twofold.model.Value;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A committed request that would now be refused is still compared with its outcome. */
+final class ComparedRequestTest extends ScriptedCluster {
+  private static final Map<String, Value> KEY = Map.of("id", Value.of(1));
+
+  @Test
+  void subtractionThatHasBecomeAmbiguousIsADuplicate() {
+    startCluster(StoreKind.ROWS);
+    List<Column> columns = Stream.of("id", "net", "total").map(this::createColumn).toList();
+    cluster.changeSchema(
+        new SchemaChange.CreateTable(new TableSchema("bills", List.of("id"), List.of(), columns)));
+    commit(new Operation.RowPut("bills", KEY, Map.of()));
+    assertThat(waitFor(submit(ID, createUpdate("net-total"))).isCommitted()).isTrue();
+    cluster.changeSchema(new SchemaChange.AddColumn("bills", createColumn("net-total")));
+
+    Reply resend = waitFor(submit(ID, createUpdate("net-total")));
+
+    assertThat(resend.status()).isEqualTo(Status.COMMITTED);
+    assertThat(resend.duplicate()).isTrue();
+    assertThat(waitFor(submit(ID, createUpdate("net-total-1"))).status())
+        .isEqualTo(Status.ID_CONFLICT);
+    assertThat(waitFor(submit(createId(), createUpdate("net-total"))).status())
+        .isEqualTo(Status.INVALID);
+  }
+
+  /** Release 0.6.0 bound the JSON parameter -0.0 as a float64, and this one binds a decimal. */
+  @Test
+  void zeroMatchesAnEarlierNegativeZero() {
+    startCluster(StoreKind.DOCUMENTS);
+    assertThat(waitFor(submit(ID, createSet("p", Value.of(-0.0)))).isCommitted()).isTrue();
+    Value zero = Value.of(new BigDecimal("0.0"));
+
+    assertThat(waitFor(submit(ID, createSet("p", zero))).duplicate()).isTrue();
+    Reply other = waitFor(submit(ID, createSet("p + 1", zero)));
+    assertThat(other.status()).isEqualTo(Status.ID_CONFLICT);
+    assertThat(other.outcome()).isEqualTo(Status.COMMITTED);
+  }
+
+  private static Operation createSet(String expression, Value parameter) {
+    return new Operation.DocumentExpressionSet(
+        StoreKind.COLLECTION, "k", "/a", expression, true, Map.of("p", parameter), null);
+  }
+
+  private Column createColumn(String name) {
+    Column column = Column.of(name, ColumnType.INT64);
+    return name.equals("id") ? column : column.withDefault(Value.of(0));
+  }
+
+  private static Operation createUpdate(String expression) {
+    return new Operation.RowExpressionUpdate(
+        "bills", KEY, Map.of(), Map.of("net", expression), Map.of(), null);
+  }
+}

@@ -1,5 +1,4 @@
 package io.twofold.transfer;
-import io.twofold.runtime.Feature;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.twofold.backup.Backup;
@@ -15,6 +14,7 @@ import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.DecodingException;
+import io.twofold.runtime.Feature;
 import io.twofold.runtime.Message;
 import io.twofold.server.json.JsonFields;
 import io.twofold.server.json.JsonInput;

@@ -1,16 +1,14 @@
 package io.twofold.coordinator.gateway;
-import io.twofold.api.wire.OperationView;
-import io.twofold.model.Operation;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.api.wire.OperationView;
 import io.twofold.api.wire.RequestView;
 import io.twofold.api.wire.RequestWire;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Role;
@@ -19,9 +17,11 @@ import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.ClusterContext;
 import io.twofold.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,13 +141,15 @@ record IdChecker(
     }
     Request request = new Request.OneShot(call.id, operations, view.timeoutMs());
     Reply conflict =
-        new Reply(call.id, reply.status(), List.of(), reply.error(), false, false, null, reply.outcome());
+        new Reply(
+            call.id, reply.status(), List.of(), reply.error(), false, false, null, reply.outcome());
     timerLoop.execute(() -> compareWithOutcome(call, request, conflict));
     return true;
   }
 
   /** Returns a call that answers {@code call}, or null if no release or schema accepted that. */
-  private @Nullable ClientCall bindResend(ClientCall call, Request.OneShot request, Reply conflict) {
+  private @Nullable ClientCall bindResend(
+      ClientCall call, Request.OneShot request, Reply conflict) {
     try {
       ClientCall resend =
           ClientCall.of(

@@ -1,6 +1,4 @@
 package io.twofold.coordinator.gateway;
-import io.twofold.model.SqlTraits;
-import io.twofold.model.Column;
 
 import static io.twofold.model.Limits.DEFAULT_TIMEOUT_MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -14,6 +12,7 @@ import io.twofold.coordinator.CoordinatorRequest.Action;
 import io.twofold.coordinator.OwnerIds;
 import io.twofold.coordinator.Work;
 import io.twofold.model.Catalog;
+import io.twofold.model.Column;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Handle;
 import io.twofold.model.Limits;
@@ -22,6 +21,7 @@ import io.twofold.model.Request;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
+import io.twofold.model.SqlTraits;
 import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TransactionError;
@@ -92,10 +92,11 @@ final class RequestBinder {
               row.table().toString(), name -> relaxTable(catalog.getTable(name)));
         }
       }
-      return new RequestBinder(codec.createComparingCodec(), foundingMap, router, loop).bind(
-          request,
-          new Catalog(catalog.version(), catalog.nextId(), tables, catalog.collections()),
-          call);
+      return new RequestBinder(codec.createComparingCodec(), foundingMap, router, loop)
+          .bind(
+              request,
+              new Catalog(catalog.version(), catalog.nextId(), tables, catalog.collections()),
+              call);
     }
   }
 
@@ -115,7 +116,8 @@ final class RequestBinder {
   private static Column relaxColumn(Column column) {
     return column
         .withNullable()
-        .withTraits(column.traits().isReal() ? SqlTraits.NONE.withType(SqlTraits.REAL) : SqlTraits.NONE);
+        .withTraits(
+            column.traits().isReal() ? SqlTraits.NONE.withType(SqlTraits.REAL) : SqlTraits.NONE);
   }
 
   /** Returns whether the handle of {@code request} names a shard that {@code catalog} lacks. */

@@ -1,6 +1,4 @@
 package io.twofold.coordinator.outcome;
-import io.twofold.runtime.Feature;
-import io.twofold.replication.FeatureGate;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -14,10 +12,12 @@ import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TransactionIds;
 import io.twofold.model.TwofoldException;
+import io.twofold.replication.FeatureGate;
 import io.twofold.replication.ValueCodec;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
+import io.twofold.runtime.Feature;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

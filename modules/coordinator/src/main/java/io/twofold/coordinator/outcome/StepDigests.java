@@ -51,10 +51,9 @@ public record StepDigests(List<Integer> values) {
 
   /** Returns whether {@code step} ran before the commit step. */
   boolean containsStep(CoordinatorRequest.Step step) {
-    return values
-        .subList(hasHeader() ? HEADER_LENGTH : 0, values.size())
-        .stream()
-        .anyMatch(digest -> Fingerprints.hasDigest(step.work().fingerprint(), digest - step.number()));
+    return values.subList(hasHeader() ? HEADER_LENGTH : 0, values.size()).stream()
+        .anyMatch(
+            digest -> Fingerprints.hasDigest(step.work().fingerprint(), digest - step.number()));
   }
 
   /** Returns whether a step with the number of {@code step} is known to have run. */

@@ -85,7 +85,10 @@ public final class ImportService {
               reserve.token(),
               holder ->
                   writer
-                      .reserveIds(holder.token(), reserve.outcomes(), topology.getMetadata().state().clusterVersion())
+                      .reserveIds(
+                          holder.token(),
+                          reserve.outcomes(),
+                          topology.getMetadata().state().clusterVersion())
                       .thenApply(
                           ids ->
                               new ImportStep.Response(holder.token(), holder.phase(), false, ids)));

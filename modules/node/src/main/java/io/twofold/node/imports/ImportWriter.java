@@ -119,7 +119,8 @@ record ImportWriter(Gateway gateway) {
    * Completes with the ids that keep another outcome. Fails with ID_CONFLICT if a commit is aborted
    * in this cluster, since its retry under a derived id would apply it twice.
    */
-  CompletableFuture<List<String>> reserveIds(long token, List<ImportStep.StoredOutcome> entries, int clusterVersion) {
+  CompletableFuture<List<String>> reserveIds(
+      long token, List<ImportStep.StoredOutcome> entries, int clusterVersion) {
     List<CompletableFuture<Boolean>> results =
         entries.stream().map(entry -> reserveId(token, entry, clusterVersion)).toList();
     return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
@@ -132,7 +133,8 @@ record ImportWriter(Gateway gateway) {
   }
 
   /** Completes with whether the id will have the entry's outcome, or has expired. */
-  private CompletableFuture<Boolean> reserveId(long token, ImportStep.StoredOutcome entry, int clusterVersion) {
+  private CompletableFuture<Boolean> reserveId(
+      long token, ImportStep.StoredOutcome entry, int clusterVersion) {
     CoordinatorRequest request = OutcomeImport.createOutcomeRequest(token, entry, clusterVersion);
     Status exported = OutcomeImport.decodeStatus(entry.outcome());
     return gateway

@@ -234,7 +234,10 @@ public final class JsonInput {
   private Value asParameter() {
     Value value = asColumnValue();
     // An infinite parameter is refused only if an expression uses it.
-    Value exact = value instanceof Value.Float64(double number) && Double.isFinite(number) ? ColumnType.DECIMAL.parseValue(text) : value;
+    Value exact =
+        value instanceof Value.Float64(double number) && Double.isFinite(number)
+            ? ColumnType.DECIMAL.parseValue(text)
+            : value;
     if (exact == null) {
       throw TwofoldException.invalid(
           ErrorCode.TYPE_MISMATCH,

@@ -1,5 +1,4 @@
 package io.twofold.simulator.scripted;
-import java.math.BigDecimal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;

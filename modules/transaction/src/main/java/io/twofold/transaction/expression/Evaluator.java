@@ -83,7 +83,9 @@ public final class Evaluator {
     return Operands.requireBoolean(operator, evaluateNode(node, bound));
   }
 
-  /** The result takes the common type of both branches, so the condition does not decide its type. */
+  /**
+   * The result takes the common type of both branches, so the condition does not decide its type.
+   */
   private Object evaluateConditional(Node.Conditional conditional, BoundExpression bound)
       throws EvaluationException {
     boolean isTrue = evaluateBoolean("?", conditional.condition(), bound);
@@ -91,9 +93,13 @@ public final class Evaluator {
     if (!Arithmetic.isNumber(result) && !(result instanceof Value.Text)) {
       return result;
     }
-    ColumnType otherType = inferType(isTrue ? conditional.whenFalse() : conditional.whenTrue(), bound);
+    ColumnType otherType =
+        inferType(isTrue ? conditional.whenFalse() : conditional.whenTrue(), bound);
     if (result instanceof Value.Text(String text)) {
-      Value parsed = otherType != null && Operands.isWrittenAsText(otherType) ? otherType.parseValue(text) : null;
+      Value parsed =
+          otherType != null && Operands.isWrittenAsText(otherType)
+              ? otherType.parseValue(text)
+              : null;
       return parsed == null ? result : parsed;
     }
     return Arithmetic.requireFinite(Arithmetic.widenNumber(result, otherType));

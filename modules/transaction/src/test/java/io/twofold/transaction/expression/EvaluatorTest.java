@@ -85,7 +85,8 @@ class EvaluatorTest {
   @ValueSource(strings = {"100e2147483647", "1e-401", "1e500"})
   void parameterOutOfRangeIsRefusedByTheGatewayAndTheShard(String number) {
     Value parameter = Value.of(new BigDecimal(number));
-    assertThatThrownBy(() -> BoundExpression.validateSource("p", Map.of("p", parameter), _ -> false))
+    assertThatThrownBy(
+            () -> BoundExpression.validateSource("p", Map.of("p", parameter), _ -> false))
         .hasMessageContaining("parameter p");
 
     // A gateway of release 0.6.0 binds any decimal.

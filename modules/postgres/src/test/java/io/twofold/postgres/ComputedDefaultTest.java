@@ -1,6 +1,7 @@
 package io.twofold.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
@@ -15,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Requests that rely on a default which only PostgreSQL computes. */
 class ComputedDefaultTest extends TestServer {
@@ -62,6 +65,29 @@ class ComputedDefaultTest extends TestServer {
       assertThat(cluster.scanTable("totals").getFirst())
           .containsEntry("amount", Value.of(new BigDecimal("0.00")))
           .containsEntry("credit", Value.of(1005));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "transfer6-7: a restored column no longer rounds to real",
+      withExceptions = MultipleFailuresError.class)
+  void resentValueThatWasRoundedIsADuplicateAfterARestore(@TempDir Path directory)
+      throws IOException {
+    String url = createDatabase();
+    runSql(url, "CREATE TABLE tanks (id int8 PRIMARY KEY, level real)");
+    Operation put = new Operation.RowPut("tanks", KEY, Map.of("level", Value.of(0.123456789012)));
+    Request request = new Request.OneShot("reading-1", List.of(put));
+    try (RowCluster source = RowCluster.createOnPostgres(1, url);
+        RowCluster target = RowCluster.createSimulated(2, 0)) {
+      source.changeSchema(new SchemaChange.AttachTable("tanks"));
+      assertThat(source.submit(request).isCommitted()).isTrue();
+      target.restore(source.takeBackup(directory, () -> {}));
+      target.cluster.waitUntilHealthy();
+
+      Reply resend = target.submit(request);
+
+      assertAll(() -> assertThat(resend.status()).isEqualTo(Status.COMMITTED));
     }
   }
 

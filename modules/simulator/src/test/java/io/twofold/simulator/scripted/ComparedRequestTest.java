@@ -1,11 +1,14 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
+import io.twofold.model.Limits;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
+import io.twofold.model.Request;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
@@ -15,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A committed request that would now be refused is still compared with its outcome. */
 final class ComparedRequestTest extends ScriptedCluster {
@@ -51,6 +56,36 @@ final class ComparedRequestTest extends ScriptedCluster {
     Reply other = waitFor(submit(ID, createSet("p + 1", zero)));
     assertThat(other.status()).isEqualTo(Status.ID_CONFLICT);
     assertThat(other.outcome()).isEqualTo(Status.COMMITTED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "values7-3: the gateway cannot tell which of two zeros was negative",
+      withExceptions = MultipleFailuresError.class)
+  void twoZerosMatchAnEarlierNegativeAndPositiveZero() {
+    startCluster(StoreKind.DOCUMENTS);
+    Value zero = Value.of(new BigDecimal("0.0"));
+    Operation positive = createSet("p", zero);
+    assertThat(waitFor(submit(ID, createSet("p", Value.of(-0.0)), positive)).isCommitted())
+        .isTrue();
+
+    Reply resend = waitFor(submit(ID, positive, positive));
+
+    assertAll(() -> assertThat(resend.status()).isEqualTo(Status.COMMITTED));
+  }
+
+  @Test
+  void requestThatALaterFeedWouldRefuseIsADuplicate() {
+    startCluster(StoreKind.DOCUMENTS);
+    String json = '"' + "x".repeat(Limits.MAX_FEED_TRANSACTION_BYTES / 2) + '"';
+    // The check keeps the test from storing the large value.
+    Operation put = new Operation.DocumentPut(StoreKind.COLLECTION, "large", json);
+    Operation check =
+        new Operation.DocumentCheck(StoreKind.COLLECTION, "absent", "", true, null, null);
+    assertThat(waitFor(submit(ID, check, put, put)).status()).isEqualTo(Status.ABORTED);
+    call(new Request.EnableFeed(null));
+
+    assertThat(waitFor(submit(ID, check, put, put)).duplicate()).isTrue();
   }
 
   private static Operation createSet(String expression, Value parameter) {

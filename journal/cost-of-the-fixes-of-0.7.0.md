@@ -1,0 +1,19 @@
+# What the fixes of 0.7.0 cost
+
+Each file in [bugs](bugs) records its fix's cost in availability, formats and protocol. This one has the measurements of the commit path.
+
+`bin/twofold bench checkin --rate RATE --duration 20` ran on a virtual machine with 32 AMD EPYC cores and nothing else, three times for each commit, alternating with 0.6.0 (`1feb9918`).
+Every run held its rate and passed its audit, without a failed check-in or an election.
+
+On the check-in's path, `3ffad938` has SHA-256 fingerprints, a reading of the clock for each request to a participant, and the limit on what a write group logs.
+
+| Rate | Commit | p50, ms | p99, ms | Cores | CPU for each commit, µs | Steal, core-seconds |
+|---|---|---|---|---|---|---|
+| 40,000 | 0.6.0 | 7.5, 6.4, 6.4 | 16.6, 12.6, 12.7 | 10.3, 9.0, 9.0 | 257, 224, 225 | 0.2, 0.1, 0.1 |
+| 40,000 | `3ffad938` | 8.0, 6.6, 7.0 | 14.8, 12.2, 13.4 | 9.8, 9.1, 9.3 | 245, 228, 231 | 0.1, 0.1, 0.1 |
+| 300,000 | 0.6.0 | 22.1, 22.0, 19.2 | 129.5, 51.2, 33.8 | 23.8, 21.4, 21.5 | 79, 71, 72 | 0.9, 0.3, 0.4 |
+| 300,000 | `3ffad938` | 19.6, 18.8, 23.7 | 36.1, 49.4, 45.3 | 21.0, 22.0, 22.9 | 70, 73, 76 | 0.2, 0.4, 0.9 |
+
+Each median of `3ffad938` lies within the range of 0.6.0. The median CPU time is 3% and 2% higher, which three runs cannot tell from noise.
+
+The fixes were timed only together. `exclusive`, the check-in on PostgreSQL and MongoDB, and later commits are not measured yet.

@@ -1,6 +1,7 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A node that does not lead a request's shard forwards it, over a network that loses messages. */
 final class ForwardingTest extends ScriptedCluster {
@@ -65,6 +68,27 @@ final class ForwardingTest extends ScriptedCluster {
     System.gc();
 
     assertThat(reference.get()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "core7-4: a leader does not recognize the copy of a request that it has refused",
+      withExceptions = MultipleFailuresError.class)
+  void copyOfARefusedRequestCommitsNothing() {
+    startCluster(StoreKind.ROWS);
+    Host rowLeader = getLeader(first.shard());
+    ByteBudget budget = rowLeader.node().budgets().participants();
+    budget.forceReserve(budget.getLimitBytes(ByteBudget.Priority.HIGH));
+    Interceptor forwarded =
+        network.record(envelope -> envelope.address() == Endpoint.FIRST_GATEWAY_NODE_ADDRESS);
+    Reply reply = waitFor(forward(createOneShot(ID, LONG_TIMEOUT_MS, first.increment())));
+    assertThat(reply.status()).isEqualTo(Status.RETRY);
+    budget.release(budget.getLimitBytes(ByteBudget.Priority.HIGH));
+
+    forwarded.replay();
+    world.runFor(1_000);
+
+    assertAll(() -> assertThat(readCounts(first)).containsExactly(0L));
   }
 
   @Test

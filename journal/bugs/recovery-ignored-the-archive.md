@@ -6,8 +6,8 @@
 
 **Cause.** The check read only an archive that the old metadata called running, and only a point of the old epoch.
 
-**Fix.** It reads the last archive unless that has diverged, and compares its latest point whatever the epoch.
+**Fix.** It reads the last archive unless that has diverged, and compares its latest point whatever the epoch. If it cannot read the archive, the command and the status say so.
 
-**Test.** `ArchiveTest.recoveryOfOldImagesIsRefusedByTheArchive`.
+**Tests.** `ArchiveTest.recoveryOfOldImagesIsRefusedByTheArchive`, `recoveryThatCannotReadTheArchiveSaysSo`.
 
 **Cost.** A recovery waits for a stopped archive's store too, up to its deadline.

@@ -16,6 +16,6 @@ would run deleted ids again. Release 0.6.0 also kept no record of the ids that i
 The simulator's seed 430018106 had a watermark in the future too, from one error that outlasted its retention of 300 ms. That needs the operator's step. `FreshIdCheck` now looks for such a watermark
 after every seed with a clock fault, takes that step, and demands that fresh ids run again.
 
-**Tests.** `ExpiryTest.twoClockErrorsOneRetentionApartExpireNoIdEarly`, `unusedIdTimesRunAgainAfterClocksWereAheadForLongerThanTheRetention`, `unusedIdTimesApplyOnceAndMustStartAtThePresentTime`.
+**Tests.** `ExpiryTest.twoClockErrorsOneRetentionApartExpireNoIdEarly`, `unusedIdTimesRunAgainAfterClocksWereAheadForLongerThanTheRetention`, `unusedIdTimesOfWrongClocksCanBeCorrected`, `unusedIdTimesApplyOnceAndMustStartAtThePresentTime`.
 
 **Cost.** A reading that is behind lowers the samples, which can delay expiry by up to one retention. The setting needs cluster version 7, and gives the watermark's record format 4.

@@ -37,6 +37,10 @@ public record ClusterStatus(
   public static final String LOSS_WARNING =
       "the cluster lacks commits that its archive has, as on old disks, so it serves no transaction. Restore the archive, or accept the loss with `twofold archive stop` or by starting an archive at another location";
 
+  /** A node's warning for some minutes after it has run a recovery without the archive's check. */
+  public static final String UNREAD_ARCHIVE_WARNING =
+      "`cluster recover` could not read the archive, so it did not check that the remaining nodes have every archived commit";
+
   /** The metadata shard's warning in the view of a removed node that hears no leader of it. */
   public static final String REMOVED_NODE_WARNING =
       "this status is outdated, because it comes from a removed node: connect to a member";

@@ -1,10 +1,11 @@
 package io.twofold.node;
 
 import io.twofold.coordinator.outcome.Retention;
-import io.twofold.model.TimeRange;
 import io.twofold.runtime.Setting;
 import io.twofold.topology.Topology;
+import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.metadata.UnusedIdTimes;
+import java.util.Optional;
 
 /** Takes a retention period from the cluster, never from this node's file or clock (R23). */
 record ClusterRetentionPolicy(Topology topology, Setting<Long> setting)
@@ -21,7 +22,10 @@ record ClusterRetentionPolicy(Topology topology, Setting<Long> setting)
   }
 
   @Override
-  public TimeRange getUnusedIdTimes() {
-    return UnusedIdTimes.getRange(topology.getMetadata());
+  public Optional<Retention.UnusedTimes> findUnusedTimesAfter(long order) {
+    ClusterMetadata metadata = topology.getMetadata();
+    return Optional.of(UnusedIdTimes.getOrder(metadata))
+        .filter(latest -> latest > order)
+        .map(latest -> new Retention.UnusedTimes(latest, UnusedIdTimes.getRange(metadata)));
   }
 }

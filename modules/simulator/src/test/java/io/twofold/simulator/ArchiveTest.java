@@ -541,6 +541,69 @@ class ArchiveTest {
         .hasMessageContaining("the archive has recorded");
   }
 
+  /** B9. */
+  @Test
+  void archiveResumesAfterAnOlderCopyOfItWasUsed() {
+    startArchive("14d", "log_retention_size", "64KiB");
+    trial.awaitNextPoint();
+    finishWorkload();
+    Map<String, byte[]> olderCopy = Map.copyOf(store.getObjects());
+    world.runFor(10_000);
+    stopArchive();
+    Map<String, byte[]> original = Map.copyOf(store.getObjects());
+    store.getObjects().keySet().retainAll(olderCopy.keySet());
+    callStart("/copy", null);
+    trial.awaitNextPoint();
+    stopArchive();
+    commitDocuments("unarchived", 1_000);
+    store.getObjects().clear();
+    store.getObjects().putAll(original);
+
+    callStart(ArchiveTrial.URL, null);
+    world.runFor(5_000);
+
+    assertThat(getStatus().state()).isEqualTo(State.CURRENT);
+  }
+
+  /** B7. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fastClocksExpireNoPoint(boolean areAllFast) {
+    startArchive("20s");
+    world.runFor(25_000);
+    List<Host> followers = listMetadataFollowers();
+    cluster.hosts().stream()
+        .filter(host -> areAllFast || !followers.contains(host))
+        .forEach(host -> host.machine().setWallClockOffsetMs(3_600_000));
+    followers.getLast().machine().crash(CrashMode.PROCESS_KILL);
+    world.runFor(6_000);
+
+    assertThat(getStatus().earliestTime().toEpochMilli()).isLessThan(getTimeMs() - 20_000);
+  }
+
+  /** R40. */
+  @Test
+  void recoveryThatCannotReadTheArchiveSaysSo() {
+    startArchive("14d");
+    trial.awaitNextPoint();
+    store.setCondition(Condition.UNREACHABLE);
+    Host lost = cluster.hosts().getLast();
+    lost.machine().crash(CrashMode.POWER_LOSS);
+    world.runFor(5_000);
+
+    ClusterStatus status =
+        cluster.waitFor(
+            "the recovery",
+            cluster
+                .hosts()
+                .getFirst()
+                .node()
+                .cluster()
+                .changeCluster(new ClusterChange.Recover(List.of(lost.toString()), false)));
+
+    assertThat(status.nodes().getFirst().warnings()).contains(ClusterStatus.UNREAD_ARCHIVE_WARNING);
+  }
+
   /** B7. */
   @Test
   void fullStoreIsPruned() {

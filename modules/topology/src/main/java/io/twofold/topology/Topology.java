@@ -301,6 +301,7 @@ public final class Topology {
   private Heartbeat createHeartbeat(long incarnation) {
     List<String> warnings = new ArrayList<>();
     recoveryMember.findWarning().ifPresent(warnings::add);
+    recoveryDriver.findWarning().ifPresent(warnings::add);
     addressCheck.findIgnoredEntry(getMetadata()).ifPresent(warnings::add);
     if (getMetadata().state().hasFoundingId()) {
       warnings.addAll(sharedSettings.listContradictions(config.settings(), getMetadata().state()));

@@ -307,7 +307,10 @@ public final class ArchiveDriver {
 
   private void startPruning(long latestNumber, long retentionMs) {
     isPruning = true;
-    long cutoffMs = requireNonNull(writer).getCutTimeMs() - retentionMs;
+    // The lower median, since a point's time follows one fast clock while a node is unreachable.
+    long minTimeMs =
+        context.topology().getClusterTimeMs() - context.topology().measureClockJumpMs();
+    long cutoffMs = Math.min(requireNonNull(writer).getCutTimeMs(), minTimeMs) - retentionMs;
     long pointCount = retentionMs / loop.getLimit(POINT_INTERVAL_MS);
     var _ =
         context

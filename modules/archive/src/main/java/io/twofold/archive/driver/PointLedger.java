@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records each point in the metadata shard before it is published, so that a cluster can tell an
@@ -25,7 +26,7 @@ public record PointLedger(ReplicatedStore store, EventLoop loop) {
    * The record of one archive.
    *
    * @param lastNumber this cluster has published no point with a higher number
-   * @param publishedTimeMs the time of the point before that one, or 0
+   * @param publishedTimeMs the time of the last point but one, or 0
    * @param incarnations those of the metadata shard's replicas, which had confirmed the archive
    */
   record Entry(long lastNumber, long publishedTimeMs, List<Long> incarnations) {
@@ -54,8 +55,7 @@ public record PointLedger(ReplicatedStore store, EventLoop loop) {
                 store.get(
                     encodeKey(target),
                     value -> {
-                      Entry entry =
-                          value == null ? Entry.NONE : Entry.decode(new ByteReader(value));
+                      Entry entry = decodeEntry(value);
                       store.confirmLeadership(() -> loop.execute(() -> result.complete(entry)));
                     }));
     return result;
@@ -68,10 +68,17 @@ public record PointLedger(ReplicatedStore store, EventLoop loop) {
         .loop()
         .execute(
             () -> {
-              ByteWriter value = new ByteWriter();
-              new Entry(number, publishedTimeMs, listIncarnations(replicaNodeIds)).encode(value);
-              store.put(encodeKey(target), value.toByteArray());
-              store.whenDurable(() -> loop.execute(() -> result.complete(true)));
+              store.get(
+                  encodeKey(target),
+                  stored -> {
+                    // An older copy of the archive has the same id, and lower numbers.
+                    long lastNumber = Math.max(number, decodeEntry(stored).lastNumber);
+                    ByteWriter value = new ByteWriter();
+                    new Entry(lastNumber, publishedTimeMs, listIncarnations(replicaNodeIds))
+                        .encode(value);
+                    store.put(encodeKey(target), value.toByteArray());
+                    store.whenDurable(() -> loop.execute(() -> result.complete(true)));
+                  });
             });
     return result;
   }
@@ -90,6 +97,10 @@ public record PointLedger(ReplicatedStore store, EventLoop loop) {
 
   private List<Long> listIncarnations(List<Integer> nodeIds) {
     return nodeIds.stream().map(store::getIncarnation).filter(number -> number != 0).toList();
+  }
+
+  private static Entry decodeEntry(byte @Nullable [] value) {
+    return value == null ? Entry.NONE : Entry.decode(new ByteReader(value));
   }
 
   private static byte[] encodeKey(ArchiveTarget target) {

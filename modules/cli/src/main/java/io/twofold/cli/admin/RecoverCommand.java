@@ -47,6 +47,10 @@ public final class RecoverCommand implements Runnable {
         new ClusterChange.Recover(
             expelledNames.stream().map(String::strip).toList(), allowsSalvage);
     ClusterStatus status = options.call(client -> client.changeCluster(change));
+    if (status.nodes().stream()
+        .anyMatch(node -> node.warnings().contains(ClusterStatus.UNREAD_ARCHIVE_WARNING))) {
+      spec.commandLine().getErr().println("WARNING " + ClusterStatus.UNREAD_ARCHIVE_WARNING);
+    }
     List<String> lines = new ArrayList<>(describeRecovery(status.recovery()));
     if (!status.recovery().isSalvaged()) {
       lines.add(

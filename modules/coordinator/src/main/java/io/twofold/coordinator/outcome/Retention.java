@@ -10,6 +10,7 @@ import io.twofold.runtime.Message;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,20 +44,23 @@ public final class Retention {
     }
   }
 
+  /** Times that no id has had, according to an operator. A later statement has a higher order. */
+  public record UnusedTimes(long order, TimeRange range) {}
+
   /**
    * What remains of the lowerings of a watermark.
    *
-   * @param unusedFromMs the start of the last {@link Policy#getUnusedIdTimes} that was applied
+   * @param unusedOrder that of the last {@link UnusedTimes} that were applied
    * @param expiredTimes the times below a former watermark whose ids may have run
    */
-  public record Lowering(long unusedFromMs, TimeRange expiredTimes) {
+  public record Lowering(long unusedOrder, TimeRange expiredTimes) {
     static Lowering decode(ByteReader reader) {
       return new Lowering(reader.readLong(), new TimeRange(reader.readLong(), reader.readLong()));
     }
 
     void encode(ByteWriter writer) {
       writer
-          .writeLong(unusedFromMs)
+          .writeLong(unusedOrder)
           .writeLong(expiredTimes.fromMs())
           .writeLong(expiredTimes.untilMs());
     }
@@ -122,12 +126,12 @@ public final class Retention {
           lowering == null && other.lowering == null
               ? null
               : new Lowering(
-                  highest.getUnusedFromMs(),
+                  highest.getUnusedOrder(),
                   getExpiredTimes().computeSpan(other.getExpiredTimes())));
     }
 
-    private long getUnusedFromMs() {
-      return lowering == null ? 0 : lowering.unusedFromMs;
+    private long getUnusedOrder() {
+      return lowering == null ? 0 : lowering.unusedOrder;
     }
 
     private TimeRange getExpiredTimes() {
@@ -135,19 +139,20 @@ public final class Retention {
     }
 
     /** Lets the times of {@code unused} from {@code minTimeMs} on run, and no others. */
-    private State applyUnusedTimes(TimeRange unused, long minTimeMs) {
-      long fromMs = Math.max(unused.fromMs(), minTimeMs);
+    private State applyUnusedTimes(UnusedTimes unused, long minTimeMs) {
+      long fromMs = Math.max(unused.range.fromMs(), minTimeMs);
       long loweredMs = Math.min(watermarkMs, fromMs);
       TimeRange expired = new TimeRange(loweredMs, watermarkMs).computeSpan(getExpiredTimes());
       if (fromMs <= expired.fromMs()) {
-        expired = new TimeRange(Math.max(expired.fromMs(), unused.untilMs()), expired.untilMs());
+        expired =
+            new TimeRange(Math.max(expired.fromMs(), unused.range.untilMs()), expired.untilMs());
       }
       return new State(
           loweredMs,
           Math.min(deletedBelowMs, loweredMs),
           importedWatermarkMs,
           samples,
-          new Lowering(unused.fromMs(), expired));
+          new Lowering(unused.order, expired));
     }
 
     @Override
@@ -171,9 +176,8 @@ public final class Retention {
 
     long getRetentionMs();
 
-    /** Returns times that no id has had, according to an operator. Later ranges start later. */
-    default TimeRange getUnusedIdTimes() {
-      return TimeRange.EMPTY;
+    default Optional<UnusedTimes> findUnusedTimesAfter(long order) {
+      return Optional.empty();
     }
   }
 
@@ -247,13 +251,13 @@ public final class Retention {
 
   private void advanceIfDue() {
     long intervalMs = Math.min(policy.getRetentionMs() / 60, MAX_ADVANCE_INTERVAL_MS);
-    if (store.loop().nowMs() - advancedAtMs >= intervalMs || hasNewUnusedTimes()) {
+    if (store.loop().nowMs() - advancedAtMs >= intervalMs || findNewUnusedTimes().isPresent()) {
       advance();
     }
   }
 
-  private boolean hasNewUnusedTimes() {
-    return policy.getUnusedIdTimes().fromMs() > state.getUnusedFromMs();
+  private Optional<UnusedTimes> findNewUnusedTimes() {
+    return policy.findUnusedTimesAfter(state.getUnusedOrder());
   }
 
   private void advance() {
@@ -262,10 +266,9 @@ public final class Retention {
     long timeMs = policy.getTimeMs();
     if (timeMs != 0) {
       timeOffsetMs = timeMs - advancedAtMs;
-      if (hasNewUnusedTimes()) {
-        // Ids up to the present time have been answered EXPIRED, so they must not run.
-        state = state.applyUnusedTimes(policy.getUnusedIdTimes(), timeMs + MAX_READING_AGE_MS);
-      }
+      // Ids up to the present time have been answered EXPIRED, so they must not run.
+      findNewUnusedTimes()
+          .ifPresent(unused -> state = state.applyUnusedTimes(unused, timeMs + MAX_READING_AGE_MS));
     }
     long retentionMs = policy.getRetentionMs();
 

@@ -98,6 +98,9 @@ public final class StatusJson {
           if (status.recovery().isSalvaged()) {
             json.writeBooleanField("salvaged", true);
           }
+          if (status.hasUnacceptedLoss()) {
+            json.writeBooleanField(ClusterStatus.LOSS_KEY, true);
+          }
           if (!status.listDatabases().isEmpty()) {
             JsonOutput.writeStringsField(
                 json,

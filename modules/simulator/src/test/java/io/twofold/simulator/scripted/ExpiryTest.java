@@ -197,6 +197,22 @@ final class ExpiryTest extends ScriptedCluster {
   }
 
   @Test
+  void unusedIdTimesOfWrongClocksCanBeCorrected() {
+    startCluster(StoreKind.ROWS, "outcome_retention=2s");
+    setWallClockOffsetMs(YEAR_MS);
+    world.runFor(5_000);
+    setUnusedIdTimes(getTimeMs() + YEAR_MS, getTimeMs() + 2 * YEAR_MS);
+    world.runFor(1_000);
+    setWallClockOffsetMs(0);
+    world.runFor(1_000);
+
+    setUnusedIdTimes(getTimeMs(), getTimeMs() + 2 * YEAR_MS);
+    world.runFor(4_000);
+
+    assertThat(waitFor(submit(createTimedId(), first.increment())).isCommitted()).isTrue();
+  }
+
+  @Test
   void unusedIdTimesApplyOnceAndMustStartAtThePresentTime() {
     startCluster(StoreKind.ROWS, "outcome_retention=2s");
     assertThatThrownBy(() -> setUnusedIdTimes(getTimeMs() - 3_600_000, getTimeMs() + YEAR_MS))

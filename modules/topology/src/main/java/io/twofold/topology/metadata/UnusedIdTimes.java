@@ -14,6 +14,7 @@ import java.time.Instant;
 public final class UnusedIdTimes {
   public static final String KEY = "unused_id_times";
 
+  private static final String ORDER_KEY = KEY + "_order";
   private static final long MAX_START_OFFSET_MS = 600_000;
 
   private UnusedIdTimes() {}
@@ -22,6 +23,14 @@ public final class UnusedIdTimes {
   public static TimeRange getRange(ClusterMetadata metadata) {
     String value = metadata.state().settings().overrides().get(KEY);
     return value == null ? TimeRange.EMPTY : TimeRange.parse(value);
+  }
+
+  /**
+   * Returns a number that rises with each statement, or 0. It is at least the range's start, so
+   * that it also exceeds those of a cluster that this one was restored from.
+   */
+  public static long getOrder(ClusterMetadata metadata) {
+    return Long.parseLong(metadata.state().settings().overrides().getOrDefault(ORDER_KEY, "0"));
   }
 
   /** Records {@code value}, or throws an INVALID {@link TwofoldException}. */
@@ -41,11 +50,15 @@ public final class UnusedIdTimes {
           "it must start within 10 minutes of the nodes' clocks, which show "
               + Instant.ofEpochMilli(clusterTimeMs));
     }
-    TimeRange previous = getRange(metadata);
-    if (range.fromMs() <= previous.fromMs() && !range.equals(previous)) {
-      throw createError(value, "it must start later than the present value, " + previous);
+    if (range.equals(getRange(metadata))) {
+      return metadata;
     }
-    return metadata.withState(metadata.state().withSetting(KEY, range.toString()));
+    long order = Math.max(range.fromMs(), getOrder(metadata) + 1);
+    return metadata.withState(
+        metadata
+            .state()
+            .withSetting(KEY, range.toString())
+            .withSetting(ORDER_KEY, Long.toString(order)));
   }
 
   private static TwofoldException createError(String value, String problem) {

@@ -3,6 +3,7 @@ package io.twofold.topology.recovery;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ClusterChange;
+import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ShardId;
 import io.twofold.model.TwofoldException;
@@ -22,6 +23,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +45,8 @@ public final class RecoveryDriver {
   /** Bounds an error message, and the losses in each handshake of a salvaged cluster. */
   private static final int MAX_LISTED_LOSSES = 24;
 
+  private static final long ARCHIVE_WARNING_DURATION_MS = 600_000;
+
   private final EventLoop loop;
   private final ClusterConfig config;
   private final NodeIdentity identity;
@@ -51,6 +55,7 @@ public final class RecoveryDriver {
   private final RpcClient client;
   private @Nullable RecoverableReplicas replicas;
   private @Nullable Run run;
+  private long archiveWarningEndMs = Long.MIN_VALUE;
 
   /** The state of one request. */
   private static final class Run {
@@ -282,6 +287,11 @@ public final class RecoveryDriver {
     return isComplete;
   }
 
+  public Optional<String> findWarning() {
+    return Optional.of(ClusterStatus.UNREAD_ARCHIVE_WARNING)
+        .filter(_ -> loop.nowMs() < archiveWarningEndMs);
+  }
+
   /** An unreadable archive blocks nothing, since it cannot be stopped without a metadata leader. */
   private boolean readArchive(Run current) {
     if (current.archived == null) {
@@ -290,6 +300,7 @@ public final class RecoveryDriver {
     if (current.archived.isCompletedExceptionally()
         || (!current.archived.isDone() && loop.nowMs() >= current.deadlineMs)) {
       logger.warn("cluster recover cannot read the archive, and continues without its positions");
+      archiveWarningEndMs = loop.nowMs() + ARCHIVE_WARNING_DURATION_MS;
       current.archived = CompletableFuture.completedFuture(new Dependencies());
     }
     return current.archived.isDone();

@@ -6,8 +6,10 @@
 
 **Cause.** A holder took any lower or equal stored generation for the loss of a failover, and wrote its own.
 
-**Fix.** A holder renews only if no record exists, or the latest generation has its own or a peer's. Otherwise it gives the lease up and observes, as a new process does.
+**Fix.** A holder renews only if no record exists, or the latest generation has its own or a peer's. Otherwise it gives the lease up and observes, as a new process does. After each new connection to PostgreSQL it polls before its next call, so a shard replays nothing into a server whose lease it has not seen.
 
-**Tests.** `NodeLeaseTest.laterGenerationFromAnotherServerDisplacesNoHolder`.
+**Rejected.** Checking only at the renewals: the copy halted, but had replayed its row within that second.
 
-**Cost.** After a failover to a standby whose records predate the last reboot of all nodes, the cluster waits for the timeout.
+**Tests.** `NodeLeaseTest.laterGenerationFromAnotherServerDisplacesNoHolder` and `newConnectionIsNotUsedUntilItsServerHasShownTheLease`. A copy no longer takes its own server by itself, so the script needs `accept-move` in the copy.
+
+**Cost.** One poll for each new connection. After a failover to a standby whose records predate the last reboot of all nodes, the cluster waits for the timeout.

@@ -389,6 +389,10 @@ public final class PostgresDatabase implements RowDatabase {
     }
   }
 
+  long countPooledConnections() {
+    return pool.countConnections();
+  }
+
   <T> T runOnPooledSession(SchemaCall<T> call) throws DatabaseException {
     try {
       SqlSession session = pool.acquire();

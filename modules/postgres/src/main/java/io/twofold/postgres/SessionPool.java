@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ final class SessionPool {
 
   private static final int EXPIRY_POLL_INTERVAL_MS = 1_000;
 
+  private final AtomicLong connectionCount = new AtomicLong();
   private final PostgresUrl url;
   private final int maxAgeMs;
   private final BlockingDeque<IdleSession> idleSessions = new LinkedBlockingDeque<>();
@@ -62,7 +64,7 @@ final class SessionPool {
     }
     boolean hasSessions = countSharedSessions() > 0;
     try {
-      SqlSession session = SqlSession.open(url);
+      SqlSession session = openSession();
       sharedSessions.add(session);
       if (maxAgeMs > 0) {
         scheduleExpiry(session, maxAgeMs);
@@ -83,11 +85,11 @@ final class SessionPool {
   /** Returns a session that the caller may keep indefinitely. */
   synchronized SqlSession acquireForView() throws SQLException {
     for (int count = countSharedSessions(); count < RESERVED_COUNT; count++) {
-      release(SqlSession.open(url));
+      release(openSession());
     }
     SqlSession idle = countSharedSessions() > RESERVED_COUNT ? pollIdleSession(0) : null;
     if (idle == null) {
-      return SqlSession.open(url);
+      return openSession();
     }
     sharedSessions.remove(idle);
     return idle;
@@ -96,7 +98,7 @@ final class SessionPool {
   /** Returns a session whose state the caller may change, and that it must close. */
   SqlSession openDedicatedSession() throws SQLException {
     try {
-      return SqlSession.open(url);
+      return openSession();
     } catch (SQLException e) {
       SqlSession idle =
           SqlFailures.isConnectionLimit(e) && countSharedSessions() > 0
@@ -129,6 +131,17 @@ final class SessionPool {
     } catch (SQLException _) {
       session.close();
     }
+  }
+
+  /** Returns how many sessions the pool has opened so far. */
+  long countConnections() {
+    return connectionCount.get();
+  }
+
+  private SqlSession openSession() throws SQLException {
+    SqlSession session = SqlSession.open(url);
+    connectionCount.incrementAndGet();
+    return session;
   }
 
   void closeIdleSessions() {

@@ -72,6 +72,12 @@ record SqlNodeLeaseStore(PostgresDatabase database) implements NodeLease.Store {
         });
   }
 
+  /** A URL may list several servers, and a name may resolve to another. */
+  @Override
+  public long countConnections() {
+    return database.countPooledConnections();
+  }
+
   private static boolean hasTable(SqlSession session) throws SQLException {
     return session.hasResult(
         "SELECT FROM pg_tables WHERE schemaname = ? AND tablename = 'node_leases'",

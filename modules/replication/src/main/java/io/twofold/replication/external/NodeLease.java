@@ -65,6 +65,14 @@ public final class NodeLease {
 
     /** Returns false unless the record was {@code expected}, where null means absent. */
     boolean compareAndSet(String foundingId, int nodeId, @Nullable State expected, State next);
+
+    /**
+     * Returns a count that rises whenever calls may have begun to reach another server. Does not
+     * block.
+     */
+    default long countConnections() {
+      return 0;
+    }
   }
 
   /** Creates the leases of one process, and renews them. */
@@ -98,6 +106,10 @@ public final class NodeLease {
    */
   private volatile boolean isProvisional;
 
+  /** The {@link Store#countConnections} before the last poll that succeeded. */
+  private volatile long polledConnectionCount;
+
+  private boolean hasLastPollFailed;
   private volatile long pollCount;
   private int foreignRenewalCount;
   private @Nullable State newestForeignState;
@@ -123,19 +135,29 @@ public final class NodeLease {
    * nodes lacks.
    */
   public void requireHeld(String foundingId) {
-    if (isHeld() && !isProvisional) {
+    long connectionCount = store.countConnections();
+    if (isHeldOver(connectionCount) && !isProvisional) {
       return;
     }
     long previousPollCount = pollCount;
     synchronized (this) {
       // Concurrent callers share one poll, which lasts a whole timeout during an outage.
-      if ((!isHeld() || isProvisional) && pollCount == previousPollCount) {
+      boolean isUnpolled = pollCount == previousPollCount;
+      boolean needsPoll =
+          isHeld() && !isHeldOver(connectionCount)
+              ? isUnpolled || !hasLastPollFailed
+              : isUnpolled && (!isHeld() || isProvisional);
+      if (needsPoll) {
         pollStore(foundingId, Authority.QUORUM);
       }
-      if (!isHeld()) {
+      if (!isHeldOver(connectionCount)) {
         throw problem;
       }
     }
+  }
+
+  private boolean isHeldOver(long connectionCount) {
+    return polledConnectionCount >= connectionCount && isHeld();
   }
 
   /** Renews this node's record, or tries to join the current generation. */
@@ -157,6 +179,7 @@ public final class NodeLease {
       return;
     }
     try {
+      long connectionCount = store.countConnections();
       probeWrites(foundingId, authority);
       long startNanos = nanoClock.getAsLong();
       Map<Integer, State> states = store.readStates(foundingId);
@@ -176,7 +199,10 @@ public final class NodeLease {
       } else if (authority != Authority.NONE && startNanos - observedNanos >= timeout.toNanos()) {
         writeRecords(foundingId, states, generation + 1);
       }
+      polledConnectionCount = connectionCount;
+      hasLastPollFailed = false;
     } catch (TwofoldException e) {
+      hasLastPollFailed = true;
       observedStates = null;
       timeout = TIMEOUT_AFTER_FAILURE;
       problem = e;

@@ -26,9 +26,15 @@ class NodeLeaseTest {
   private static final class FakeStore implements NodeLease.Store {
     final Map<Integer, State> states = new TreeMap<>();
     boolean isDown;
+    long connectionCount;
     boolean isRegistered = true;
     Runnable onProbe = () -> {};
     Runnable beforeWrite = () -> {};
+
+    @Override
+    public long countConnections() {
+      return connectionCount;
+    }
 
     @Override
     public Map<Integer, State> readStates(String foundingId) {
@@ -245,6 +251,22 @@ class NodeLeaseTest {
 
     assertThat(store.states).isEqualTo(productionStates);
     assertRefused(other);
+  }
+
+  @Test
+  void newConnectionIsNotUsedUntilItsServerHasShownTheLease() {
+    original.requireHeld(FOUNDING_ID);
+    original.pollStore(FOUNDING_ID);
+    store.connectionCount++;
+    store.isDown = true;
+    assertRefused(original);
+    store.isDown = false;
+    original.requireHeld(FOUNDING_ID);
+
+    store.states.replaceAll((_, _) -> new State(formatHolder("copy"), 1, 1));
+    store.connectionCount++;
+
+    assertRefused(original);
   }
 
   @Test

@@ -144,8 +144,7 @@ public final class NodeLease {
       // Concurrent callers share one poll, which lasts a whole timeout during an outage.
       boolean isUnpolled = pollCount == previousPollCount;
       boolean needsPoll =
-          isHeld() && !isHeldOver(connectionCount)
-              ? isUnpolled || !hasLastPollFailed
+          (isHeld() && !isHeldOver(connectionCount)) ? isUnpolled || !hasLastPollFailed
               : isUnpolled && (!isHeld() || isProvisional);
       if (needsPoll) {
         pollStore(foundingId, Authority.QUORUM);

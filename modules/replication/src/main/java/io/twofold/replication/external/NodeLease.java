@@ -243,15 +243,18 @@ public final class NodeLease {
     return remaining;
   }
 
-  /** Returns whether a holder of the latest generation matches this process or a peer. */
-  private boolean hasOwnOrPeerRecord(
-      Map<Integer, State> states, BiPredicate<String, String> matcher) {
+  /**
+   * Returns whether a holder of the latest generation matches this process or a peer. The
+   * generation's own record is never renewed, so it may name a directory that its node has left.
+   */
+  private boolean hasOwnOrPeerRecord(Map<Integer, State> states, BiPredicate<String, String> matcher) {
     long generation = findGeneration(states);
-    List<String> holders =
-        states.values().stream()
-            .filter(state -> state.generation() == generation)
-            .map(State::holder)
-            .toList();
+    Map<Integer, State> latest = new TreeMap<>(states);
+    latest.values().removeIf(state -> state.generation() != generation);
+    if (latest.size() > 1 && heldGeneration != generation) {
+      latest.remove(GENERATION_RECORD_ID);
+    }
+    List<String> holders = latest.values().stream().map(State::holder).toList();
     Predicate<String> isRecorded =
         known -> holders.stream().anyMatch(holder -> matcher.test(holder, known));
     return isRecorded.test(claimant.holder())
@@ -275,7 +278,17 @@ public final class NodeLease {
       observedStates = null;
       foreignRenewalCount = 0;
       timeout = TIMEOUT;
+      revokeFormerMembers(foundingId, states);
     }
+  }
+
+  /** An old image of a removed node does not know of its removal, and would join by its record. */
+  private void revokeFormerMembers(String foundingId, Map<Integer, State> states) {
+    states.forEach((nodeId, state) -> {
+          if (nodeId != claimant.nodeId() && state.generation() != NO_GENERATION && claimant.formerMemberCheck().test(nodeId)) {
+            store.compareAndSet(foundingId, nodeId, state, new State(state.holder(), NO_GENERATION, state.renewalCount() + 1));
+          }
+        });
   }
 
   private boolean tryWriteRecord(

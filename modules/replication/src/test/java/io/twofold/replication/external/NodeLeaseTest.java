@@ -19,7 +19,8 @@ class NodeLeaseTest {
 
   private final FakeStore store = new FakeStore();
   private final List<String> haltCauses = new ArrayList<>();
-  private final NodeLease original = createLease("original");
+  private final List<Integer> removedIds = new ArrayList<>();
+private final NodeLease original = createLease("original");
   private final NodeLease other = createLease("other");
   private long nowNanos;
 
@@ -200,6 +201,29 @@ class NodeLeaseTest {
   }
 
   @Test
+  void directoryThatStartedTheGenerationIsKeptOutOnceItsNodeHasMoved() {
+    original.requireHeld(FOUNDING_ID);
+    createLease(7, "copy", "original").requireHeld(FOUNDING_ID);
+
+    for (NodeLease former : List.of(createLease("original"), createLease("rebooted"))) {
+      assertRefused(former);
+      nowNanos += NodeLease.TIMEOUT.toNanos();
+      assertRefused(former);
+    }
+  }
+
+  @Test
+  void imageOfARemovedNodeIsKeptOut() {
+    original.requireHeld(FOUNDING_ID);
+    NodeLease successor = createLease(8, "copy", "original");
+    removedIds.add(7);
+    successor.requireHeld(FOUNDING_ID);
+    removedIds.clear();
+
+    assertRefused(createLease("original"));
+  }
+
+  @Test
   void nodeOnANewDiskTakesOverWithARebootedPeer() {
     original.requireHeld(FOUNDING_ID);
     NodeLease replaced = createLease(8, "copy", "rebooted");
@@ -297,8 +321,7 @@ class NodeLeaseTest {
             nodeId,
             formatHolder(holder),
             () -> Stream.of(peerHolders).map(NodeLeaseTest::formatHolder).toList(),
-            _ -> false,
-            haltCauses::add);
+            removedIds::contains, haltCauses::add);
     return new NodeLease("db", store, claimant, () -> nowNanos);
   }
 

@@ -1,5 +1,6 @@
 package io.twofold.storage;
 
+import java.util.stream.IntStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -22,6 +23,7 @@ final class ManifestFile {
   private static final int BLOCK_BYTES = 32 << 10;
   private static final int HEADER_BYTES = 7;
   private static final int LENGTH_OFFSET = 4;
+private static final int MAX_RECORD_TYPE = 4;
   private static final int CHECKSUM_MASK_DELTA = 0xa282ead8;
 
   private ManifestFile() {}
@@ -29,8 +31,8 @@ final class ManifestFile {
   /**
    * Throws {@link DamagedDataException} if a manifest in {@code directory} is damaged.
    *
-   * @param mayBeTorn whether a crash may have interrupted a write, which leaves only a record's
-   *     length to check: RocksDB reports all other damage when it opens the file
+   * @param mayBeTorn whether a crash may have interrupted a write, which leaves a last record
+   *     that is short or consists of zeros
    */
   static void verifyRecords(Path directory, boolean mayBeTorn) throws IOException {
     for (Path file : Directories.list(directory)) {
@@ -41,7 +43,7 @@ final class ManifestFile {
               block = input.readNBytes(BLOCK_BYTES)) {
             if (isBlockDamaged(block, mayBeTorn)) {
               throw new DamagedDataException(
-                  "a record of " + file + " has a wrong length or checksum");
+                  "a record of " + file + " has a wrong length, type or checksum");
             }
           }
         }
@@ -57,16 +59,24 @@ final class ManifestFile {
       int start = offset + HEADER_BYTES;
       int end = start + Short.toUnsignedInt(fields.getShort(offset + LENGTH_OFFSET));
       if (end > block.length || !hasChecksum(block, start, end, end, checksum)) {
-        // The checksum does not cover the length, so a complete record matches at another one.
-        return !mayBeTorn || hasChecksum(block, start, start, block.length, checksum);
+        return !mayBeTorn || !isTorn(block, offset, end, checksum);
       }
       offset = end;
     }
     return !mayBeTorn && offset < block.length && block.length < BLOCK_BYTES;
   }
 
-  /**
-   * Returns whether a payload from {@code start} to an end within the bounds has {@code expected}.
+  /** RocksDB's reader never returns from a record of an unexpected type. */
+  private static boolean isTorn(byte[] block, int offset, int end, int checksum) {
+    int start = offset + HEADER_BYTES;
+    if (end <= block.length) {
+      return IntStream.range(offset, block.length).allMatch(index -> block[index] == 0);
+    }
+    // The checksum does not cover the length, so a complete record matches at another one.
+    return Byte.toUnsignedInt(block[start - 1]) <= MAX_RECORD_TYPE && !hasChecksum(block, start, start, block.length, checksum);
+  }
+
+  /** Returns whether a payload from {@code start} to an end within the bounds has {@code expected}.
    */
   private static boolean hasChecksum(
       byte[] block, int start, int minEnd, int maxEnd, int expected) {

@@ -1,5 +1,6 @@
 package io.twofold.storage;
 
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -119,6 +120,16 @@ class RocksExportTest {
   }
 
   @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void manifestWithARecyclableRecordTypeDoesNotOpen() throws IOException {
+    commitKey(SECOND_KEY);
+    database.close();
+    flipBitsOfLastRecord(6, 0x04);
+
+    assertThatThrownBy(() -> engine.openDatabase("source")).isInstanceOf(DamagedDataException.class);
+  }
+
+  @Test
   void manifestWithATornLastRecordOpens() throws IOException {
     commitKey(SECOND_KEY);
     database.close();
@@ -136,13 +147,17 @@ class RocksExportTest {
   }
 
   private void damageLastRecordLength() throws IOException {
+    flipBitsOfLastRecord(5, 0x40);
+  }
+
+  private void flipBitsOfLastRecord(int headerOffset, int mask) throws IOException {
     ByteBuffer bytes =
         ByteBuffer.wrap(Files.readAllBytes(findManifest())).order(ByteOrder.LITTLE_ENDIAN);
     int lastOffset = 0;
     for (int offset = 0; offset < bytes.limit(); offset += 7 + bytes.getShort(offset + 4)) {
       lastOffset = offset;
     }
-    bytes.array()[lastOffset + 5] ^= 0x40;
+    bytes.array()[lastOffset + headerOffset] ^= (byte) mask;
     Files.write(findManifest(), bytes.array(), StandardOpenOption.WRITE);
   }
 

@@ -79,7 +79,11 @@ final class DatabaseWorker {
     submit("delete", name, () -> engine.deleteQuarantinedDatabase(name));
   }
 
-  void delete(String name, Runnable onDeleted) {
+  void deleteUnlistedFiles(String name) {
+ submit("delete", name, () -> engine.deleteUnlistedFiles(name));
+}
+
+void delete(String name, Runnable onDeleted) {
     submit(
         "delete",
         name,

@@ -208,6 +208,10 @@ final class HostedReplica {
     try {
       LocalStore store = new LocalStore(name, database, loop, resources, this::onStoreFailed);
       running = groupFactory.startGroup(store);
+      if (!running.raft().describeLog().isEmpty() && !isSalvaged.getAsBoolean()) {
+        // The log continues the checkpoint, and a full disk may need the space.
+        databases.deleteUnlistedFiles(name);
+      }
       if (isSuspended) {
         running.raft().close();
       } else if (damagedIndex > 0 && hasPeers.getAsBoolean()) {

@@ -36,7 +36,7 @@ private static final int MAX_RECORD_TYPE = 4;
    */
   static void verifyRecords(Path directory, boolean mayBeTorn) throws IOException {
     for (Path file : Directories.list(directory)) {
-      if (String.valueOf(file.getFileName()).startsWith("MANIFEST-")) {
+      if (isManifest(file)) {
         try (InputStream input = Files.newInputStream(file)) {
           for (byte[] block = input.readNBytes(BLOCK_BYTES);
               block.length > 0;
@@ -51,7 +51,11 @@ private static final int MAX_RECORD_TYPE = 4;
     }
   }
 
-  private static boolean isBlockDamaged(byte[] block, boolean mayBeTorn) {
+  static boolean isManifest(Path file) {
+ return String.valueOf(file.getFileName()).startsWith("MANIFEST-");
+}
+
+private static boolean isBlockDamaged(byte[] block, boolean mayBeTorn) {
     ByteBuffer fields = ByteBuffer.wrap(block).order(ByteOrder.LITTLE_ENDIAN);
     int offset = 0;
     while (block.length - offset >= HEADER_BYTES) {

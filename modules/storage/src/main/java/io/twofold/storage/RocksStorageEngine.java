@@ -72,13 +72,18 @@ public final class RocksStorageEngine implements StorageEngine {
 
   @Override
   public Database openDatabase(String name) throws IOException {
+    UnlistedFiles unlistedFiles = getUnlistedFiles(name);
     try {
-      RocksDatabase database =
+      RocksDatabase database;
+      try {
+      unlistedFiles.linkFiles();
+      database =
           new RocksDatabase(
               directory.resolve(name),
               options,
               replacementSpace,
               () -> quarantinedNames.contains(name) ? findLargestSizeBytes() : 0);
+ } finally { unlistedFiles.unlinkListedFiles(); }
       if (Files.exists(getQuarantineDirectory(name))) {
         quarantinedNames.add(name);
       }
@@ -124,6 +129,16 @@ public final class RocksStorageEngine implements StorageEngine {
   public void deleteQuarantinedDatabase(String name) throws IOException {
     Directories.deleteRecursively(getQuarantineDirectory(name));
     quarantinedNames.remove(name);
+    deleteUnlistedFiles(name);
+  }
+
+  @Override
+  public void deleteUnlistedFiles(String name) throws IOException {
+    getUnlistedFiles(name).delete();
+  }
+
+  private UnlistedFiles getUnlistedFiles(String name) {
+    return new UnlistedFiles(directory.resolve(name + ".unlisted"), directory.resolve(name));
   }
 
   private Path getQuarantineDirectory(String name) {

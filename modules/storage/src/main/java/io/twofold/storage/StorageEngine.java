@@ -26,8 +26,14 @@ public interface StorageEngine extends AutoCloseable {
    */
   void quarantineDatabase(String name) throws IOException;
 
-  /** Deletes the quarantined database of this name, if there is one. */
+  /** Deletes the quarantined database of this name, if there is one, and its unlisted files. */
   void deleteQuarantinedDatabase(String name) throws IOException;
+
+  /**
+   * Deletes the files that openings have found beside a database's state. They may be a later state,
+   * so the caller must know that the database has lost nothing.
+   */
+  void deleteUnlistedFiles(String name) throws IOException;
 
   /** Returns the temporary disk space that compacting any one database needs. Does not block. */
   long getCompactionWorkspaceBytes();

@@ -141,6 +141,24 @@ class RocksExportTest {
     }
   }
 
+  @Test
+  void tableThatACutManifestOmitsIsKeptUntilItIsReleased() throws IOException {
+    long manifestBytes = Files.size(findManifest());
+    List<Path> earlierFiles = Directories.list(findManifest().getParent());
+    commitKey(SECOND_KEY);
+    database.close();
+    Path table = Directories.list(findManifest().getParent()).stream().filter(file -> file.toString().endsWith(".sst") && !earlierFiles.contains(file)).findAny().orElseThrow();
+    byte[] tableBytes = Files.readAllBytes(table);
+    Files.write(findManifest(), Arrays.copyOf(Files.readAllBytes(findManifest()), (int) manifestBytes));
+
+    engine.openDatabase("source").close();
+    engine.openDatabase("source");
+
+    assertThat(directory.resolve("source.unlisted").resolve(directory.resolve("source").relativize(table))).hasBinaryContent(tableBytes);
+    engine.deleteUnlistedFiles("source");
+    assertThat(Directories.list(directory)).containsExactly(directory.resolve("source"));
+  }
+
   private Path findManifest() throws IOException {
     Path generation = RocksDatabase.getGenerationDirectory(directory.resolve("source"), 1);
     return generation.resolve(Files.readString(generation.resolve("CURRENT")).strip());

@@ -181,7 +181,10 @@ public final class MemoryStorageEngine implements StorageEngine {
   }
 
   @Override
-  public long getCompactionWorkspaceBytes() {
+public void deleteUnlistedFiles(String name) {}
+
+@Override
+ public long getCompactionWorkspaceBytes() {
     return 0;
   }
 

@@ -32,7 +32,8 @@ sealed interface RaftMessage extends Message {
     PROBE(reader -> new Probe(reader.readLong())),
     PROBE_REPLY(reader -> ProbeReply.decode(reader, false)),
     SUPERSEDED(_ -> new Superseded()),
-    DAMAGED_PROBE_REPLY(reader -> ProbeReply.decode(reader, true));
+    DAMAGED_PROBE_REPLY(reader -> ProbeReply.decode(reader, true)),
+    GAP_NOTICE(reader -> new GapNotice(reader.readVarint(), TermGaps.decode(reader)));
 
     private static final Kind[] VALUES = values();
 
@@ -320,6 +321,14 @@ sealed interface RaftMessage extends Message {
       if (discarded != null) {
         discarded.encode(writer);
       }
+    }
+  }
+
+  /** Gives a peer the leader's gaps, which a snapshot would skip. */
+  record GapNotice(long term, TermGaps gaps) implements TermMessage {
+    @Override
+    public void encode(ByteWriter writer) {
+      gaps.encode(writer.writeEnum(Kind.GAP_NOTICE).writeVarint(term));
     }
   }
 }

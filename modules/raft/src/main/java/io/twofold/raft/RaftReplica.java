@@ -3,6 +3,7 @@ package io.twofold.raft;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.raft.RaftMessage.Append;
 import io.twofold.raft.RaftMessage.AppendReply;
+import io.twofold.raft.RaftMessage.GapNotice;
 import io.twofold.raft.RaftMessage.Probe;
 import io.twofold.raft.RaftMessage.ProbeReply;
 import io.twofold.raft.RaftMessage.SnapshotChunk;
@@ -401,6 +402,7 @@ public final class RaftReplica implements RaftGroup {
         followLeader(senderNodeId);
         snapshotReceiver.onChunk(senderNodeId, chunk);
       }
+      case GapNotice notice -> state.saveTermGaps(state.getTermGaps().withGapsOf(notice.gaps()));
       case VoteRequest request -> onVoteRequest(senderNodeId, request);
       case TimeoutNow _ when canCampaign() -> {
         state.logInfo("campaigning because leader " + senderNodeId + " is handing over");

@@ -2,9 +2,11 @@ package io.twofold.raft;
 
 import io.twofold.raft.RaftMessage.Append;
 import io.twofold.raft.RaftMessage.AppendReply;
+import io.twofold.raft.RaftMessage.GapNotice;
 import io.twofold.raft.RaftMessage.Rejection;
 import io.twofold.raft.RaftMessage.SnapshotReply;
 import io.twofold.raft.log.LogEntry;
+import io.twofold.runtime.Feature;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
 import java.util.ArrayList;
@@ -203,6 +205,7 @@ final class Replicator {
       offerSnapshot();
     }
     if (snapshotSender != null) {
+      sendTermGaps();
       snapshotSender.onTick();
     }
     if (window.getPositionBeforeFragments() != null
@@ -315,7 +318,15 @@ final class Replicator {
   }
 
   /** If the transfer must wait, the rejection of each later heartbeat tries again. */
+  private void sendTermGaps() {
+    if (!state.getTermGaps().isEmpty()
+        && Feature.TERM_GAPS.isEnabledAt(state.loop.getClusterVersion())) {
+      state.send(nodeId, new GapNotice(state.getTerm(), state.getTermGaps()));
+    }
+  }
+
   private void tryStartSnapshot() {
+    sendTermGaps();
     SnapshotSender sender =
         SnapshotSender.tryStart(state, stateMachine, nodeId, throttle, catchUp != null);
     enterMode(sender == null ? Mode.SEARCHING : Mode.SENDING_SNAPSHOT);

@@ -61,6 +61,14 @@ record TermGaps(List<Gap> gaps, @Nullable LogPosition lostPosition) {
     return new TermGaps(List.copyOf(extended), lostPosition);
   }
 
+  TermGaps withGapsOf(TermGaps other) {
+    TermGaps merged = this;
+    for (Gap gap : other.gaps) {
+      merged = merged.withTerm(gap.last, gap.nextTerm);
+    }
+    return merged;
+  }
+
   /** Returns the term that follows the latest skipped ones, or 0. */
   long findResumedTerm() {
     return gaps.stream().filter(Gap::skipsTerms).mapToLong(Gap::nextTerm).max().orElse(0);

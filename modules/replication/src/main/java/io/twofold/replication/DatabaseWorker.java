@@ -80,10 +80,10 @@ final class DatabaseWorker {
   }
 
   void deleteUnlistedFiles(String name) {
- submit("delete", name, () -> engine.deleteUnlistedFiles(name));
-}
+    submit("delete", name, () -> engine.deleteUnlistedFiles(name));
+  }
 
-void delete(String name, Runnable onDeleted) {
+  void delete(String name, Runnable onDeleted) {
     submit(
         "delete",
         name,

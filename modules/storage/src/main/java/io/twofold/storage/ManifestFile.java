@@ -1,12 +1,12 @@
 package io.twofold.storage;
 
-import java.util.stream.IntStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -23,7 +23,7 @@ final class ManifestFile {
   private static final int BLOCK_BYTES = 32 << 10;
   private static final int HEADER_BYTES = 7;
   private static final int LENGTH_OFFSET = 4;
-private static final int MAX_RECORD_TYPE = 4;
+  private static final int MAX_RECORD_TYPE = 4;
   private static final int CHECKSUM_MASK_DELTA = 0xa282ead8;
 
   private ManifestFile() {}
@@ -31,8 +31,8 @@ private static final int MAX_RECORD_TYPE = 4;
   /**
    * Throws {@link DamagedDataException} if a manifest in {@code directory} is damaged.
    *
-   * @param mayBeTorn whether a crash may have interrupted a write, which leaves a last record
-   *     that is short or consists of zeros
+   * @param mayBeTorn whether a crash may have interrupted a write, which leaves a last record that
+   *     is short or consists of zeros
    */
   static void verifyRecords(Path directory, boolean mayBeTorn) throws IOException {
     for (Path file : Directories.list(directory)) {
@@ -52,10 +52,10 @@ private static final int MAX_RECORD_TYPE = 4;
   }
 
   static boolean isManifest(Path file) {
- return String.valueOf(file.getFileName()).startsWith("MANIFEST-");
-}
+    return String.valueOf(file.getFileName()).startsWith("MANIFEST-");
+  }
 
-private static boolean isBlockDamaged(byte[] block, boolean mayBeTorn) {
+  private static boolean isBlockDamaged(byte[] block, boolean mayBeTorn) {
     ByteBuffer fields = ByteBuffer.wrap(block).order(ByteOrder.LITTLE_ENDIAN);
     int offset = 0;
     while (block.length - offset >= HEADER_BYTES) {
@@ -77,10 +77,12 @@ private static boolean isBlockDamaged(byte[] block, boolean mayBeTorn) {
       return IntStream.range(offset, block.length).allMatch(index -> block[index] == 0);
     }
     // The checksum does not cover the length, so a complete record matches at another one.
-    return Byte.toUnsignedInt(block[start - 1]) <= MAX_RECORD_TYPE && !hasChecksum(block, start, start, block.length, checksum);
+    return Byte.toUnsignedInt(block[start - 1]) <= MAX_RECORD_TYPE
+        && !hasChecksum(block, start, start, block.length, checksum);
   }
 
-  /** Returns whether a payload from {@code start} to an end within the bounds has {@code expected}.
+  /**
+   * Returns whether a payload from {@code start} to an end within the bounds has {@code expected}.
    */
   private static boolean hasChecksum(
       byte[] block, int start, int minEnd, int maxEnd, int expected) {

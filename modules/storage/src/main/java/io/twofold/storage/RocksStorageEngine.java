@@ -76,14 +76,16 @@ public final class RocksStorageEngine implements StorageEngine {
     try {
       RocksDatabase database;
       try {
-      unlistedFiles.linkFiles();
-      database =
-          new RocksDatabase(
-              directory.resolve(name),
-              options,
-              replacementSpace,
-              () -> quarantinedNames.contains(name) ? findLargestSizeBytes() : 0);
- } finally { unlistedFiles.unlinkListedFiles(); }
+        unlistedFiles.linkFiles();
+        database =
+            new RocksDatabase(
+                directory.resolve(name),
+                options,
+                replacementSpace,
+                () -> quarantinedNames.contains(name) ? findLargestSizeBytes() : 0);
+      } finally {
+        unlistedFiles.unlinkListedFiles();
+      }
       if (Files.exists(getQuarantineDirectory(name))) {
         quarantinedNames.add(name);
       }

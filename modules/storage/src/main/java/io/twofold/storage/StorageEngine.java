@@ -30,8 +30,8 @@ public interface StorageEngine extends AutoCloseable {
   void deleteQuarantinedDatabase(String name) throws IOException;
 
   /**
-   * Deletes the files that openings have found beside a database's state. They may be a later state,
-   * so the caller must know that the database has lost nothing.
+   * Deletes the files that openings have found beside a database's state. They may be a later
+   * state, so the caller must know that the database has lost nothing.
    */
   void deleteUnlistedFiles(String name) throws IOException;
 

@@ -1,16 +1,15 @@
 package io.twofold.storage;
 
-import java.nio.file.NoSuchFileException;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.ArrayList;
 
 /**
  * Keeps the table files that an opening deletes because the MANIFEST does not list them. They are
- * usually the remains of a crash, but hold acknowledged data if that file has lost its end. Only the
- * replica's log can tell.
+ * usually the remains of a crash, but hold acknowledged data if that file has lost its end. Only
+ * the replica's log can tell.
  */
 record UnlistedFiles(Path directory, Path databaseDirectory) {
   /** Links the table files and manifests of each generation. Called before the opening. */

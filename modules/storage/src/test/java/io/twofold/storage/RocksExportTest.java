@@ -1,6 +1,5 @@
 package io.twofold.storage;
 
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class RocksExportTest {
@@ -126,7 +126,8 @@ class RocksExportTest {
     database.close();
     flipBitsOfLastRecord(6, 0x04);
 
-    assertThatThrownBy(() -> engine.openDatabase("source")).isInstanceOf(DamagedDataException.class);
+    assertThatThrownBy(() -> engine.openDatabase("source"))
+        .isInstanceOf(DamagedDataException.class);
   }
 
   @Test
@@ -147,14 +148,23 @@ class RocksExportTest {
     List<Path> earlierFiles = Directories.list(findManifest().getParent());
     commitKey(SECOND_KEY);
     database.close();
-    Path table = Directories.list(findManifest().getParent()).stream().filter(file -> file.toString().endsWith(".sst") && !earlierFiles.contains(file)).findAny().orElseThrow();
+    Path table =
+        Directories.list(findManifest().getParent()).stream()
+            .filter(file -> file.toString().endsWith(".sst") && !earlierFiles.contains(file))
+            .findAny()
+            .orElseThrow();
     byte[] tableBytes = Files.readAllBytes(table);
-    Files.write(findManifest(), Arrays.copyOf(Files.readAllBytes(findManifest()), (int) manifestBytes));
+    Files.write(
+        findManifest(), Arrays.copyOf(Files.readAllBytes(findManifest()), (int) manifestBytes));
 
     engine.openDatabase("source").close();
     engine.openDatabase("source");
 
-    assertThat(directory.resolve("source.unlisted").resolve(directory.resolve("source").relativize(table))).hasBinaryContent(tableBytes);
+    assertThat(
+            directory
+                .resolve("source.unlisted")
+                .resolve(directory.resolve("source").relativize(table)))
+        .hasBinaryContent(tableBytes);
     engine.deleteUnlistedFiles("source");
     assertThat(Directories.list(directory)).containsExactly(directory.resolve("source"));
   }

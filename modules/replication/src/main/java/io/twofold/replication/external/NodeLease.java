@@ -144,7 +144,8 @@ public final class NodeLease {
       // Concurrent callers share one poll, which lasts a whole timeout during an outage.
       boolean isUnpolled = pollCount == previousPollCount;
       boolean needsPoll =
-          (isHeld() && !isHeldOver(connectionCount)) ? isUnpolled || !hasLastPollFailed
+          (isHeld() && !isHeldOver(connectionCount))
+              ? isUnpolled || !hasLastPollFailed
               : isUnpolled && (!isHeld() || isProvisional);
       if (needsPoll) {
         pollStore(foundingId, Authority.QUORUM);
@@ -247,7 +248,8 @@ public final class NodeLease {
    * Returns whether a holder of the latest generation matches this process or a peer. The
    * generation's own record is never renewed, so it may name a directory that its node has left.
    */
-  private boolean hasOwnOrPeerRecord(Map<Integer, State> states, BiPredicate<String, String> matcher) {
+  private boolean hasOwnOrPeerRecord(
+      Map<Integer, State> states, BiPredicate<String, String> matcher) {
     long generation = findGeneration(states);
     Map<Integer, State> latest = new TreeMap<>(states);
     latest.values().removeIf(state -> state.generation() != generation);
@@ -284,9 +286,16 @@ public final class NodeLease {
 
   /** An old image of a removed node does not know of its removal, and would join by its record. */
   private void revokeFormerMembers(String foundingId, Map<Integer, State> states) {
-    states.forEach((nodeId, state) -> {
-          if (nodeId != claimant.nodeId() && state.generation() != NO_GENERATION && claimant.formerMemberCheck().test(nodeId)) {
-            store.compareAndSet(foundingId, nodeId, state, new State(state.holder(), NO_GENERATION, state.renewalCount() + 1));
+    states.forEach(
+        (nodeId, state) -> {
+          if (nodeId != claimant.nodeId()
+              && state.generation() != NO_GENERATION
+              && claimant.formerMemberCheck().test(nodeId)) {
+            store.compareAndSet(
+                foundingId,
+                nodeId,
+                state,
+                new State(state.holder(), NO_GENERATION, state.renewalCount() + 1));
           }
         });
   }

@@ -20,7 +20,7 @@ class NodeLeaseTest {
   private final FakeStore store = new FakeStore();
   private final List<String> haltCauses = new ArrayList<>();
   private final List<Integer> removedIds = new ArrayList<>();
-private final NodeLease original = createLease("original");
+  private final NodeLease original = createLease("original");
   private final NodeLease other = createLease("other");
   private long nowNanos;
 
@@ -321,7 +321,8 @@ private final NodeLease original = createLease("original");
             nodeId,
             formatHolder(holder),
             () -> Stream.of(peerHolders).map(NodeLeaseTest::formatHolder).toList(),
-            removedIds::contains, haltCauses::add);
+            removedIds::contains,
+            haltCauses::add);
     return new NodeLease("db", store, claimant, () -> nowNanos);
   }
 

@@ -175,6 +175,33 @@ final class LastCopyTest extends RecoverableCluster {
   }
 
   @Test
+  void replicasThatWereCopiedBySnapshotAlsoStopOnceAnotherShardReturns() {
+    nodeRoles = new ArrayList<>(Collections.nCopies(3, List.of(Role.COORDINATOR, Role.ROW)));
+    nodeRoles.addAll(Collections.nCopies(3, List.of(Role.DOCUMENT)));
+    startCluster(StoreKind.ROWS);
+    Tally document = createTallyInOtherStore();
+    List<Host> hosts = cluster.hosts().subList(0, 3);
+    List<Host.Image> images = hosts.stream().map(Host::takeImage).toList();
+    commit(first.increment(), document.increment());
+    world.runFor(300);
+    stopAllNodes();
+    hosts.forEach(host -> rebootOnImage(host, images.get(host.id())));
+    commitIncrements(COMMIT_COUNT);
+    for (Host host : hosts.subList(0, 2)) {
+      rebootOnEmptyDisk(host);
+      world.runFor(10_000);
+    }
+    assertThat(world.getCounter("twofold.raft.snapshots.installed")).isPositive();
+
+    startAllNodes();
+    world.runFor(5_000);
+
+    assertThat(tryReadCounts(first, document)).isEmpty();
+    assertThat(getWarnings(getGateway(), COORDINATOR))
+        .contains("node-0: stopped", "node-1: stopped");
+  }
+
+  @Test
   void intactShardsThatStartFirstServeEachNodeThatReturnsLater() {
     startCluster(StoreKind.ROWS);
     Tally document = createTallyInOtherStore();

@@ -181,10 +181,10 @@ public final class MemoryStorageEngine implements StorageEngine {
   }
 
   @Override
-public void deleteUnlistedFiles(String name) {}
+  public void deleteUnlistedFiles(String name) {}
 
-@Override
- public long getCompactionWorkspaceBytes() {
+  @Override
+  public long getCompactionWorkspaceBytes() {
     return 0;
   }
 

@@ -108,7 +108,7 @@ final class MongoAttachmentTest {
             .toList();
     documents.insertMany(
         ids.stream().map(id -> new BsonDocument("_id", new BsonInt64(id))).toList());
-    runCollectionCommand("attach", "c").assertSuccess();
+    runCollectionCommand("attach", "c", "--key-type", "integer").assertSuccess();
     assertThat(runCollectionCommand("list").output()).contains("integer");
 
     for (String key : List.of("07", "+7", "-0", "7.0", "k", "9223372036854775808")) {

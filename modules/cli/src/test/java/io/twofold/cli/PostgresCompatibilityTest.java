@@ -3,6 +3,7 @@ package io.twofold.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twofold.configuration.ConfigFile;
 import io.twofold.configuration.credentials.DatabaseUrls;
 import io.twofold.databases.PostgresServer;
 import io.twofold.localcluster.LocalCluster;
@@ -10,6 +11,7 @@ import io.twofold.model.Operation;
 import io.twofold.model.Result;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.Value;
+import io.twofold.replication.external.NodeLease;
 import io.twofold.runtime.Settings;
 import java.io.IOException;
 import java.net.URI;
@@ -60,6 +62,10 @@ class PostgresCompatibilityTest {
     sql.execute(Files.readString(directory.resolve("dump.sql")));
     Path configFile = directory.resolve(LocalCluster.CONFIG_FILE_NAME);
     new DatabaseUrls(List.of(server.getUrl()), List.of()).writeBeside(configFile);
+    // The fixture's lease names the machine and directory where it was written.
+    Files.createFile(
+        ConfigFile.getDataDirectory(configFile, EmbeddedCluster.NODE_NAME)
+            .resolve(NodeLease.ACCEPT_MOVE_FILE_NAME));
 
     resendTransactions(configFile, COMMITTED_COUNT);
     assertThatThrownBy(() -> sql.execute("ALTER TABLE public.bills ALTER id TYPE int8"))

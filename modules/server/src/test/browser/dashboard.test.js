@@ -99,7 +99,7 @@ test("the page says so when its node stops answering", async () => {
   await page.goto(url);
   await page.getByText("shards have a leader").waitFor();
   await page.route("**/v1/**", (route) => route.abort());
-  await page.getByText("No current data").waitFor();
+  await page.getByText(/No current data.*does not answer.*data below is .* old/).waitFor();
 });
 
 /** Opens the dashboard of a node that seems to require a token, and enters that token. */
@@ -299,6 +299,21 @@ test("a deadlock shows both of its keys of 128 bytes", async (context) => {
   }
 });
 
+test("each queued writer names its key, whose joined emoji stays whole", async (context) => {
+  const key = "\u{1f469}\u200d\u{1f692}";
+  await beginTransaction(context, [createLock(key)]);
+  const ids = Array.from({ length: 8 }, () => randomUUID());
+  for (const id of ids) {
+    post("/v1/transactions", { id, timeout_ms: 60_000, operations: [{ op: "document.put", collection: "browser", key, value: 1 }] });
+  }
+  const page = await openDashboard();
+  for (const id of ids) {
+    const row = page.locator("#transactions tr", { hasText: id }).filter({ hasText: key });
+    await row.waitFor();
+    assert.equal(await row.locator(".escape").count(), 0);
+  }
+});
+
 test("a key keeps its repeated spaces", async (context) => {
   await beginTransaction(context, [createLock("a  b")]);
   const page = await openDashboard();
@@ -400,9 +415,10 @@ test("the archive, zones, splits and an unfinished upgrade are shown", async () 
     "/v1/archive": (archive) => Object.assign(archive, { state: "behind", url: "s3://bucket", problem: HOSTILE_TEXT }),
   });
   await page.locator("#maintenance .bad").getByText("The archive is behind: ").waitFor();
+  await page.locator("#summary.bad").getByText("the archive's state is behind").waitFor();
   const text = await page.locator("#maintenance").textContent();
   assert.ok(text.includes(HOSTILE_TEXT));
-  assert.match(text, /Splitting row-0.*Upgrade: run cluster finalize/s);
+  assert.match(text, /Pending splits: row-0.*Upgrade: run cluster finalize/s);
   assert.match(await page.locator("#shards").textContent(), /north/);
   await page.close();
 });

@@ -15,6 +15,7 @@ const MAX_LIST_LENGTH = 50;
 let token = "";
 let latestLookupNumber = 0;
 let archive = null;
+let lastRefreshTimeMs = null;
 
 function createShardBadge(shard, nodeName) {
   const state = shard.leader === null ? "bad" : shard.leader === nodeName ? "leader" : "";
@@ -59,12 +60,14 @@ function describeArchive(archive) {
   return archive.url === null ? "No archive is running" : `The archive is ${archive.state}${range}${archive.problem === null ? "" : `: ${archive.problem}`}`;
 }
 
+const hasArchiveProblem = () => archive !== null && !["current", "stopped"].includes(archive.state);
+
 /** Shows the archive, the splits and an unfinished upgrade. */
 function renderMaintenance(status) {
   const advised = status.shards.filter((shard) => shard.split_advised).map(({ shard }) => shard);
   const lines = [
-    [["current", "stopped"].includes(archive?.state) ? "note" : "bad", archive && describeArchive(archive)],
-    ["", status.pending_splits.length > 0 && `Splitting ${status.pending_splits.join(", ")}`],
+    [hasArchiveProblem() ? "bad" : "note", archive && describeArchive(archive)],
+    ["", status.pending_splits.length > 0 && `Pending splits: ${status.pending_splits.join(", ")}`],
     ["bad", status.split_failure && `The last split failed: ${status.split_failure}`],
     ["", advised.length > 0 && `Large or busy enough to split: ${advised.join(", ")}`],
     ["", status.upgrade && `Upgrade: ${status.upgrade}`],
@@ -146,6 +149,13 @@ function renderInspection(inspection, status) {
     ...(isSaturated(lock) ? [createElement("p", "advice", SATURATION_ADVICE)] : []),
     ...listRequests(lock.waiters, lock.waiter_count, false),
   ];
+  const describeAwaited = ({ attempt, leader_attempt: leader, awaited_shards: shards }) => {
+    const hasRequest = (requests, requester) => requests.some((request) => request.attempt === requester);
+    const lock =
+      inspection.locks.find(({ waiters }) => hasRequest(waiters, leader ?? attempt)) ??
+      inspection.locks.find((candidate) => isBlocking(candidate) && hasRequest(candidate.holders, leader));
+    return [lock?.key, leader && `behind attempt ${leader}`, ...shards].filter(Boolean).join(", ") || null;
+  };
   const renderList = (id, headings, entries, createRow) => renderTable(id, headings, entries.map(createRow), entries.length >= MAX_LIST_LENGTH);
 
   renderList(
@@ -158,7 +168,7 @@ function renderInspection(inspection, status) {
     "transactions",
     ["Id", "Attempt", "State", "Age", "Awaits"],
     inspection.transactions.filter(isNotable),
-    (open) => [createId(open.id), open.attempt, open.state, formatDuration(open.age_ms), open.awaited_shards.join(", ") || null],
+    (open) => [createId(open.id), open.attempt, open.state, formatDuration(open.age_ms), describeAwaited(open)],
   );
   renderList(
     "in-doubt",
@@ -205,7 +215,8 @@ function summarizeCluster(status, inspection) {
     [inspection.unanswered_shards.length, " shard(s) did not answer and are missing from the lists"],
   ]
     .filter(([count]) => count > 0)
-    .map(([count, text]) => count + text);
+    .map(([count, text]) => count + text)
+    .concat(hasArchiveProblem() ? [`the archive's state is ${archive.state ?? "unknown"}`] : []);
   renderSummary(
     [`${upCount} of ${status.nodes.length} nodes up, ${ledCount} of ${status.shards.length} shards have a leader`, ...problems].join("; "),
     status.healthy && upCount === status.nodes.length && problems.length === 0 ? "good" : "bad",
@@ -215,7 +226,9 @@ function summarizeCluster(status, inspection) {
 
 async function fetchJson(path) {
   const headers = token === "" ? {} : { Authorization: `Bearer ${token}` };
-  const response = await fetch(path, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  const response = await fetch(path, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch(() => {
+    throw new Error("the node does not answer");
+  });
   const body = await response.json();
   getElement("login").hidden = response.status !== 401;
   if (!response.ok) {
@@ -245,8 +258,10 @@ async function refreshPage() {
     renderMaintenance(status);
     renderInspection(inspection, status);
     getElement("content").hidden = false;
+    lastRefreshTimeMs = Date.now();
   } catch (error) {
-    renderSummary(`No current data from this node: ${error.message}`, "bad", true);
+    const age = lastRefreshTimeMs === null ? "" : `. The data below is ${formatDuration(Date.now() - lastRefreshTimeMs)} old`;
+    renderSummary(`No current data from this node: ${error.message}${age}`, "bad", true);
   }
 }
 

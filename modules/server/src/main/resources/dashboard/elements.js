@@ -8,9 +8,12 @@ export const formatRate = (rate) => (rate > 0 && rate < 10 ? rate.toFixed(1) : f
 /** The no-break space keeps a number and its unit on one line. */
 export const formatDuration = (ms) => (ms < 1000 ? `${ms}\u00a0ms` : `${Number((ms / 1000).toFixed(ms < 10_000 ? 1 : 0))}\u00a0s`);
 
+/** Matches a control or format character, except a joiner between the parts of an emoji. */
+const ESCAPED_CHARACTER = /((?!(?<=\p{Extended_Pictographic}[\ufe0f\p{Emoji_Modifier}]?)\u200d\p{Extended_Pictographic})[\p{Cc}\p{Cf}])/u;
+
 /** Shows control and bidirectional characters as escapes, so that they cannot disguise a key. */
 function createText(text) {
-  return text.split(/([\p{Cc}\p{Cf}])/u).map((part, index) => {
+  return text.split(ESCAPED_CHARACTER).map((part, index) => {
     if (index % 2 === 0) {
       return part;
     }

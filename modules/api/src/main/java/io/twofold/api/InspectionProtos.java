@@ -1,5 +1,6 @@
 package io.twofold.api;
 
+import java.util.Objects;
 import io.twofold.api.v1.Proto;
 import io.twofold.model.Inspection;
 import java.util.List;
@@ -21,7 +22,7 @@ public final class InspectionProtos {
               .setState(open.state().name())
               .setAgeMs(open.ageMs())
               .setIdleMs(open.idleMs())
-              .setDependentCount(open.dependentCount())
+              .setDependentCount(open.dependentCount()).setLeaderAttempt(Objects.toString(open.leaderAttempt(), ""))
               .addAllAwaitedShards(open.awaitedShards());
       Optional.ofNullable(open.id()).ifPresent(entry::setId);
     }
@@ -109,7 +110,7 @@ public final class InspectionProtos {
         proto.getAgeMs(),
         List.copyOf(proto.getAwaitedShardsList()),
         proto.getIdleMs(),
-        proto.getDependentCount());
+        proto.getDependentCount(), proto.getLeaderAttempt().isEmpty() ? null : proto.getLeaderAttempt());
   }
 
   private static Inspection.LockedKey fromProto(Proto.Inspection.LockedKey proto) {

@@ -59,12 +59,13 @@ final class CoordinatorInspector {
 
   private Inspection inspect(Set<String> requestedAttempts) {
     Map<Transaction, Integer> dependentCounts = countDependents(requestedAttempts);
+    Map<Integer, String> leaderAttempts = mapLeaderAttempts();
     List<Inspection.OpenTransaction> all =
         Stream.concat(
                 coordinator
                     .table
                     .listAttempts()
-                    .map(attempt -> describe(attempt.transaction, dependentCounts)),
+                    .map(attempt -> describe(attempt.transaction, dependentCounts, leaderAttempts)),
                 coordinator.commitDelivery.describeDeliveries())
             .toList();
     List<Inspection.Deadlock> deadlocks =
@@ -116,8 +117,19 @@ final class CoordinatorInspector {
     return counts;
   }
 
+  /** Returns the attempt of the oldest leader for each group key. */
+  private Map<Integer, String> mapLeaderAttempts() {
+    Map<Integer, String> attempts = new HashMap<>();
+    for (Attempt attempt : coordinator.table.listAttempts().toList()) {
+      if (attempt.transaction instanceof OneShotTransaction leader && leader.isGroupLeader) {
+        attempts.putIfAbsent(leader.groupKey, attempt.attempt().toString());
+      }
+    }
+    return attempts;
+  }
+
   private Inspection.OpenTransaction describe(
-      Transaction transaction, Map<Transaction, Integer> dependentCounts) {
+      Transaction transaction, Map<Transaction, Integer> dependentCounts, Map<Integer, String> leaderAttempts) {
     Inspection.State state;
     if (transaction.hasEnded()) {
       state = Inspection.State.DECIDING;
@@ -131,7 +143,8 @@ final class CoordinatorInspector {
         Math.max(0, coordinator.loop.wallClockMs() - transaction.startTimeMs),
         listAwaitedShards(transaction.attempt.participants),
         transaction instanceof InteractiveTransaction interactive ? interactive.getIdleMs() : 0,
-        dependentCounts.getOrDefault(transaction, 0));
+        dependentCounts.getOrDefault(transaction, 0),
+ transaction instanceof OneShotTransaction oneShot && !oneShot.isGroupLeader && oneShot.attempt.participants.count() == 0 ? leaderAttempts.get(oneShot.groupKey) : null);
   }
 
   private static List<String> listAwaitedShards(Enlistments participants) {

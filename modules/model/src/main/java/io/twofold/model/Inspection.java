@@ -48,6 +48,7 @@ public record Inspection(
    * @param ageMs the time since it started, or for COMMITTING since its delivery started
    * @param awaitedShards the shards whose answer it needs
    * @param idleMs the time since the last call of an IDLE transaction, and otherwise 0
+   * @param leaderAttempt the attempt whose write group this one-shot transaction joins or awaits
    * @param dependentCount if another list names the attempt, the other one-shot transactions that
    *     share it or wait for it on its coordinator
    */
@@ -58,7 +59,7 @@ public record Inspection(
       long ageMs,
       List<String> awaitedShards,
       long idleMs,
-      int dependentCount) {}
+      int dependentCount, @Nullable String leaderAttempt) {}
 
   /** An attempt that a shard has prepared, and whose decision it has not applied yet. */
   public record InDoubtAttempt(String attempt, String shard, long ageMs) {}
@@ -67,8 +68,7 @@ public record Inspection(
    * A locked key, with its first few holders and waiters.
    *
    * @param waiterCount includes the dependents of each waiter
-   * @param refusalCount the attempts that the present holders have blocked, and that were refused
-   *     or stopped waiting without the lock
+   * @param refusalCount the attempts that were refused or stopped waiting without the lock, under the present holders or under successive ones in a series that has not paused for 2 s
    */
   public record LockedKey(
       String shard,

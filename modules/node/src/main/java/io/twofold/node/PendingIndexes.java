@@ -88,7 +88,7 @@ record PendingIndexes(
   /** Takes an index to its next phase, if it is built. A deposed leader does not ask again. */
   static CompletableFuture<?> advanceOnce(
       SchemaChanger changer, Catalog catalog, StoreName store, Index index) {
-    return new PendingIndexes(changer, changer.gateway(), store, store.getId(catalog), index, true)
+    return new PendingIndexes(changer, changer.gateway()::submitPoll, store, store.getId(catalog), index, true)
         .pollShards(catalog, 1);
   }
 
@@ -105,7 +105,7 @@ record PendingIndexes(
             && (parent == null || catalog.tables().containsKey(parent))
             && (stores.test(store) || (parent != null && stores.test(StoreName.ofTable(parent))))) {
           return new PendingIndexes(
-                  changer, changer.gateway(), store, store.getId(catalog), index, false)
+                  changer, changer.gateway()::submitPoll, store, store.getId(catalog), index, false)
               .settleIndex(catalog)
               .exceptionallyCompose(
                   failure ->

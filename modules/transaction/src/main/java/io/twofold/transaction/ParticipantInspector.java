@@ -91,8 +91,8 @@ final class ParticipantInspector {
                         lock,
                         shardName,
                         participant.describeKey(lock.getKey()),
-                        participant.isLeafKey(lock.getKey()),
-                        loop.nowMs())),
+                        participant.isLeafKey(lock.getKey()), lockTable.countRecentRefusals(lock, loop.nowMs()),
+ loop.nowMs())),
         InspectionOrder.LOCKS);
   }
 

@@ -161,8 +161,7 @@ public final class CommitDelivery {
                     Inspection.State.COMMITTING,
                     links.nowMs() - entry.getKey().sentAtMs,
                     entry.getValue(),
-                    0,
-                    0));
+0, 0, null));
   }
 
   private void encodeBatch() {

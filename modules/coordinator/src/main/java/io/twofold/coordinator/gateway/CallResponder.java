@@ -35,7 +35,7 @@ final class CallResponder {
 
   /** Answers a call whose coordinator has replied {@link CoordinatorReply#COMMITTED}. */
   void reportCommit(ClientCall call) {
-    getCounters(call).count(Status.COMMITTED, null);
+    if (!call.isPoll) { getCounters(call).count(Status.COMMITTED, null); }
     call.completeWithCommit();
   }
 
@@ -111,7 +111,7 @@ final class CallResponder {
     if (reply.status() == Status.UNKNOWN && !hasIdOrHandle(call.openRequest())) {
       reply = Reply.ofError(null, Status.RETRY, requireNonNull(latest.error()));
     }
-    counters.count(isRequestedAbort(call, reply) ? Status.ABORTED : reply.status(), reply.error());
+    if (!call.isPoll) { counters.count(isRequestedAbort(call, reply) ? Status.ABORTED : reply.status(), reply.error()); }
     call.complete(reply);
   }
 

@@ -78,6 +78,9 @@ public abstract class ClientCall extends RoutedCall {
   /** By operation index. */
   Map<Integer, InternalArgument> internalArguments = Map.of();
 
+  /** Whether it is a read of the node itself, whose refusal is no failure. */
+  boolean isPoll;
+
   /** {@code encodedRequest} is the message {@code Request}, which may be malformed. */
   protected ClientCall(byte[] encodedRequest) {
     this.encodedRequest = encodedRequest;

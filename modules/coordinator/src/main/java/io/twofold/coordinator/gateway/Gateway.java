@@ -131,7 +131,7 @@ public final class Gateway implements CallService {
   /** Runs a transaction that passes the lock of {@code holder} while that stays in its phase. */
   public CompletableFuture<Reply> submitImportBatch(
       Request.OneShot batch, Map<Integer, InternalArgument> arguments, ImportRecord holder) {
-    return submitInternalBatch(batch, arguments, call -> call.lockHolder = holder);
+    return submitInternalBatch(batch, arguments, call -> { call.lockHolder = holder; call.isPoll = batch.id() == null; });
   }
 
   /** Runs a transaction that commits only while the catalog has {@code policies}. */
@@ -140,6 +140,15 @@ public final class Gateway implements CallService {
       Map<Integer, InternalArgument> arguments,
       List<ExpiryPolicy> policies) {
     return submitInternalBatch(batch, arguments, call -> call.expiryPolicies = policies);
+  }
+
+  /** Runs a request by which the node awaits a state. The metrics of replies omit it. */
+  public CompletableFuture<Reply> submitPoll(Request request) {
+    CompletableFuture<Reply> future = new CompletableFuture<>();
+    ClientCall call = ClientCall.of(RequestWire.encode(request), future::complete);
+    call.isPoll = true;
+    start(call);
+    return future;
   }
 
   private CompletableFuture<Reply> submitInternalBatch(

@@ -187,7 +187,7 @@ public final class ImportService {
         .imports()
         .findLockHolder(store)
         .map(holder -> gateway.submitImportBatch((Request.OneShot) read, Map.of(), holder))
-        .orElseGet(() -> gateway.submit(read));
+        .orElseGet(() -> gateway.submitPoll(read));
   }
 
   private CompletableFuture<Catalog> sealImport(ImportStep.Publish publish) {

@@ -1,5 +1,7 @@
 package io.twofold.simulator.scripted;
 
+import java.util.function.Supplier;
+import io.twofold.model.SchemaChange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
@@ -56,6 +58,49 @@ final class DashboardDataTest extends ScriptedCluster {
     List<String> keys = inspectCluster().locks().stream().map(Inspection.LockedKey::key).toList();
 
     assertSoftly(softly -> softly.assertThat(keys).anyMatch(key -> key.contains("1599")));
+  }
+
+  @Test
+  void refusalsAreCountedAcrossHoldersUntilTheyPause() {
+    startCluster(StoreKind.ROWS);
+    for (int holderIndex = 0; holderIndex < 3; holderIndex++) {
+      String holder = beginWith(createId(), createPut("k"));
+      call(new Request.OneShot(createId(), List.of(createPut("k")), 300));
+      call(new Request.Rollback(holder));
+    }
+    beginWith(ID, createPut("k"));
+
+    assertThat(inspectCluster().locks().getFirst().refusalCount()).isEqualTo(3);
+    world.runFor(2_500);
+    assertThat(inspectCluster().locks().getFirst().refusalCount()).isZero();
+  }
+
+  @Test
+  void everyQueuedWriterIsAWaiterOrNamesOne() {
+    startCluster(StoreKind.ROWS);
+    beginWith(ID, createPut("k"));
+    List<CompletableFuture<Reply>> replies = Stream.generate(() -> submit(createId(), createPut("k"))).limit(8).toList();
+    world.runFor(500);
+    assertThat(replies).noneMatch(CompletableFuture::isDone);
+
+    Inspection inspection = inspectCluster();
+
+    List<String> waiters = inspection.locks().getFirst().waiters().stream().map(Inspection.LockRequest::attempt).toList();
+    assertThat(inspection.transactions())
+        .filteredOn(open -> open.state() == Inspection.State.RUNNING)
+        .hasSize(8)
+        .allMatch(open -> waiters.contains(open.attempt()) || waiters.contains(open.leaderAttempt()));
+  }
+
+  @Test
+  void additionOfAnIndexIsNotCountedAsReplies() {
+    startCluster(StoreKind.ROWS);
+    Supplier<List<Map<String, Long>>> replyCounts = () -> inspectCluster().traffic().stream().map(Inspection.Traffic::replies).toList();
+    List<Map<String, Long>> earlierCounts = replyCounts.get();
+
+    cluster.changeSchema(new SchemaChange.AddCollectionIndex(StoreKind.COLLECTION, "by_a", List.of("/a"), false));
+
+    assertThat(replyCounts.get()).isEqualTo(earlierCounts);
   }
 
   @Test

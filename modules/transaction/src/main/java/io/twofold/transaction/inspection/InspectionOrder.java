@@ -12,7 +12,7 @@ public final class InspectionOrder {
   public static final int MAX_ENTRIES = 50;
 
   /** The listed holders of a lock, and likewise its listed waiters. */
-  public static final int MAX_LOCK_REQUESTS = 5;
+  public static final int MAX_LOCK_REQUESTS = 10;
 
   /** A wait costs milliseconds, and a lock that is granted at once microseconds. */
   private static final int WAIT_WEIGHT = 100;

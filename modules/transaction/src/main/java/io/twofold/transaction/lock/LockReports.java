@@ -13,7 +13,7 @@ public final class LockReports {
 
   /** Lists every waiter, because the merge adds the dependents of each to the count. */
   public static Inspection.LockedKey describeLock(
-      Lock lock, String shardName, String keyDescription, boolean isLeafKey, long nowMs) {
+      Lock lock, String shardName, String keyDescription, boolean isLeafKey, int recentRefusalCount, long nowMs) {
     List<Inspection.LockRequest> holders = new ArrayList<>();
     int holderCount = 0;
     int refusalCount = 0;
@@ -29,7 +29,7 @@ public final class LockReports {
         keyDescription,
         holderCount,
         waiters.size(),
-        refusalCount,
+Math.max(refusalCount, recentRefusalCount),
         holders,
         waiters.stream()
             .sorted(Comparator.comparingLong(waiter -> waiter.sequence))

@@ -199,6 +199,11 @@ public final class LockTable {
     return Collections.unmodifiableSet(waits.refusingHolds);
   }
 
+  /** Returns the recent refusals on the key of {@code lock}, also under earlier holders. */
+  public int countRecentRefusals(Lock lock, long nowMs) {
+    return waits.refusalSeries.getCount(lock.getKey(), nowMs);
+  }
+
   /** Returns the keys for which requests have recently waited most often. */
   public FrequentKeys getAwaitedKeys() {
     return waits.awaitedKeys;

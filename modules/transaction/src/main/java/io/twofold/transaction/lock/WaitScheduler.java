@@ -39,6 +39,7 @@ final class WaitScheduler {
 
   final Set<Lock> contendedLocks = new LinkedHashSet<>();
   final Set<Hold> refusingHolds = new LinkedHashSet<>();
+  final RefusalSeries refusalSeries = new RefusalSeries();
   final FrequentKeys awaitedKeys = new FrequentKeys();
   final ProbeScheduler probes;
   private final EventLoop loop;
@@ -147,6 +148,7 @@ final class WaitScheduler {
   /** Notes, for inspections, that the request of {@code owner} ends without {@code lock}. */
   private void recordRefusal(Lock lock, LockOwner owner) {
     Hold hold = lock.findOldestHoldExcept(owner);
+    refusalSeries.recordRefusal(lock.getKey(), hold != null && hold.refusalCount == 0, loop.nowMs());
     if (hold != null && hold.refusalCount < Integer.MAX_VALUE && hold.refusalCount++ == 0) {
       refusingHolds.add(hold);
     }

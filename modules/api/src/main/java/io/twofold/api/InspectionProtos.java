@@ -1,9 +1,9 @@
 package io.twofold.api;
 
-import java.util.Objects;
 import io.twofold.api.v1.Proto;
 import io.twofold.model.Inspection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -22,7 +22,8 @@ public final class InspectionProtos {
               .setState(open.state().name())
               .setAgeMs(open.ageMs())
               .setIdleMs(open.idleMs())
-              .setDependentCount(open.dependentCount()).setLeaderAttempt(Objects.toString(open.leaderAttempt(), ""))
+              .setDependentCount(open.dependentCount())
+              .setLeaderAttempt(Objects.toString(open.leaderAttempt(), ""))
               .addAllAwaitedShards(open.awaitedShards());
       Optional.ofNullable(open.id()).ifPresent(entry::setId);
     }
@@ -110,7 +111,8 @@ public final class InspectionProtos {
         proto.getAgeMs(),
         List.copyOf(proto.getAwaitedShardsList()),
         proto.getIdleMs(),
-        proto.getDependentCount(), proto.getLeaderAttempt().isEmpty() ? null : proto.getLeaderAttempt());
+        proto.getDependentCount(),
+        proto.getLeaderAttempt().isEmpty() ? null : proto.getLeaderAttempt());
   }
 
   private static Inspection.LockedKey fromProto(Proto.Inspection.LockedKey proto) {

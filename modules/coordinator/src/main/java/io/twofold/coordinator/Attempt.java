@@ -13,6 +13,7 @@ import io.twofold.coordinator.admission.CreditGate;
 import io.twofold.coordinator.admission.CreditWindow;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
+import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ShardRouter.Availability;
 import io.twofold.runtime.ByteSlice;
@@ -697,11 +698,13 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
       long byteCount = phase == Phase.EXECUTING ? work.parts().length : resultBytes;
       roundMonitor = new RoundMonitor(coordinator.links, participants, stageStartMs, byteCount);
     }
-    TransactionError failure = roundMonitor.findFailure(this::getShardDeadlineMs);
-    if (failure != null) {
-      transaction.onRefused(failure);
-    } else {
+    RoundMonitor.Failure failure = roundMonitor.findFailure(this::getShardDeadlineMs);
+    if (failure == null) {
       roundMonitor.resendIfDue(this::createRequest, this::isQueued);
+    } else if (failure.isTimeout()) {
+      transaction.onTimedOut(ShardId.fromCode(failure.shardCode()), failure.error());
+    } else {
+      transaction.onRefused(failure.error());
     }
   }
 

@@ -129,7 +129,9 @@ final class CoordinatorInspector {
   }
 
   private Inspection.OpenTransaction describe(
-      Transaction transaction, Map<Transaction, Integer> dependentCounts, Map<Integer, String> leaderAttempts) {
+      Transaction transaction,
+      Map<Transaction, Integer> dependentCounts,
+      Map<Integer, String> leaderAttempts) {
     Inspection.State state;
     if (transaction.hasEnded()) {
       state = Inspection.State.DECIDING;
@@ -144,7 +146,11 @@ final class CoordinatorInspector {
         listAwaitedShards(transaction.attempt.participants),
         transaction instanceof InteractiveTransaction interactive ? interactive.getIdleMs() : 0,
         dependentCounts.getOrDefault(transaction, 0),
- transaction instanceof OneShotTransaction oneShot && !oneShot.isGroupLeader && oneShot.attempt.participants.count() == 0 ? leaderAttempts.get(oneShot.groupKey) : null);
+        transaction instanceof OneShotTransaction oneShot
+                && !oneShot.isGroupLeader
+                && oneShot.attempt.participants.count() == 0
+            ? leaderAttempts.get(oneShot.groupKey)
+            : null);
   }
 
   private static List<String> listAwaitedShards(Enlistments participants) {

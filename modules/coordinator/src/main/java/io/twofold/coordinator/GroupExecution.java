@@ -7,12 +7,16 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
+import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.transaction.MemberIndex;
 import io.twofold.transaction.MemberRejections;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * One attempt of a write group, which belongs to its first member. It decides how the members run
@@ -61,12 +65,12 @@ final class GroupExecution {
         isRowGroup() && coordinator.deadlockHistory.hasRecentDeadlock(leader.groupKey);
   }
 
-  /** The deadline is early, unless the wait is known to be for the document that all need. */
+  /** The deadline is early, unless the wait is known to be for a key that all need. */
   void startStep() {
     leader.attempt.runStep(
         Work.concatenate(listWorks()),
         !leader.preparesSeparately,
-        leader.hasGroupTimedOut ? deadlineMs : earlyDeadlineMs);
+        leader.hasGroupTimedOut || sharesAllKeys() ? deadlineMs : earlyDeadlineMs);
   }
 
   boolean isRowGroup() {
@@ -79,7 +83,13 @@ final class GroupExecution {
 
   /** Only some members may need a row. */
   long getShardDeadlineMs(int shardCode, long stepDeadlineMs) {
-    return ShardId.fromCode(shardCode).role() == Role.ROW ? earlyDeadlineMs : stepDeadlineMs;
+    return ShardId.fromCode(shardCode).role() == Role.ROW && !sharesAllKeys()
+        ? earlyDeadlineMs
+        : stepDeadlineMs;
+  }
+
+  private boolean sharesAllKeys() {
+    return leader.hasGroupTimedOutOnRow && (leader.groupKey & Work.MULTIPLE_DOCUMENTS_FLAG) == 0;
   }
 
   /**
@@ -172,18 +182,25 @@ final class GroupExecution {
     boolean isTimeout = error.code() == ErrorCode.LOCK_TIMEOUT;
     int memberIndex = MemberIndex.decodeMember(error.operationIndex());
     TransactionError cause = new TransactionError(error.code(), error.message());
-    if (isRowGroup()) {
-      if (isTimeout && memberIndex >= 0 && leader.failedGroupCount < MAX_FAILED_GROUP_COUNT) {
-        rerunWithoutMember(members.get(memberIndex));
-        return;
-      }
-    } else if (isTimeout && participant.role() == Role.ROW) {
-      members.forEach(member -> member.hasGroupTimedOutOnRow = true);
-    } else if (isTimeout && (leader.groupKey & Work.MULTIPLE_DOCUMENTS_FLAG) == 0) {
-      rerunAfterDocumentTimeout(cause);
-      return;
+    if (isTimeout && !isRowGroup()) {
+      onDocumentGroupTimedOut(participant, cause);
+    } else if (isTimeout && memberIndex >= 0 && leader.failedGroupCount < MAX_FAILED_GROUP_COUNT) {
+      rerunWithoutMember(members.get(memberIndex));
+    } else {
+      leader.onRefused(cause);
     }
-    leader.onRefused(cause);
+  }
+
+  void onDocumentGroupTimedOut(ShardId participant, TransactionError error) {
+    boolean isOnRow = participant.role() == Role.ROW;
+    if ((leader.groupKey & Work.MULTIPLE_DOCUMENTS_FLAG) != 0) {
+      members.forEach(member -> member.hasGroupTimedOutOnRow |= isOnRow);
+      leader.onRefused(error);
+    } else if (isOnRow && !sharesAllKeys()) {
+      rerunByRows();
+    } else {
+      rerunAfterSharedTimeout(error);
+    }
   }
 
   /** The other members may not need the key for which {@code waiter} has timed out (R104). */
@@ -195,8 +212,34 @@ final class GroupExecution {
     waiter.runAfter(REJECTED_MEMBER_DELAY_MS);
   }
 
+  /**
+   * Separates only the members that need different rows. Alone, each would need its own turn on the
+   * busy keys, and later groups would time out behind them too.
+   */
+  private void rerunByRows() {
+    Attempt refused = leader.attempt;
+    replaceAttempts();
+    Map<Set<ByteKey>, List<OneShotTransaction>> groupsByRowKeys = new LinkedHashMap<>();
+    for (OneShotTransaction member : members) {
+      if (!member.hasEnded()) {
+        member.hasGroupTimedOutOnRow = true;
+        member.attempt.inheritQueuePosition(refused, 0);
+        groupsByRowKeys
+            .computeIfAbsent(PartCursor.listRowKeys(member.getWork()), _ -> new ArrayList<>())
+            .add(member);
+      }
+    }
+    for (List<OneShotTransaction> group : groupsByRowKeys.values()) {
+      if (group.size() == 1) {
+        group.getFirst().runAfter(0);
+      } else {
+        coordinator.writeGroups.rerunTogether(group, 0);
+      }
+    }
+  }
+
   /** Alone, each member would need its own turn in the queue that was too slow for all together. */
-  private void rerunAfterDocumentTimeout(TransactionError error) {
+  private void rerunAfterSharedTimeout(TransactionError error) {
     long nowMs = coordinator.loop.nowMs();
     long refusedDeadlineMs = Math.max(leader.attempt.getDeadlineMs(), nowMs);
     replaceAttempts();

@@ -54,7 +54,10 @@ final class OneShotTransaction extends Transaction {
   /** Whether a group with this transaction has timed out in the lock queue of its document. */
   boolean hasGroupTimedOut;
 
-  /** Whether a group has timed out on a row, which must then be awaited without a document. */
+  /**
+   * Whether a group has timed out on a row, which must then be awaited without a document. All
+   * members of its later groups need the same rows.
+   */
   boolean hasGroupTimedOutOnRow;
 
   /** How often a group has rejected this transaction, or was refused for another member. */
@@ -293,6 +296,16 @@ final class OneShotTransaction extends Transaction {
       onRefused(error);
     } else {
       group.onRefusedBy(participant, error);
+    }
+  }
+
+  /** Over a slow link, this precedes the participant's own LOCK_TIMEOUT. */
+  @Override
+  void onTimedOut(ShardId participant, TransactionError error) {
+    if (group == null || group.isRowGroup()) {
+      onRefused(error);
+    } else {
+      group.onDocumentGroupTimedOut(participant, error);
     }
   }
 

@@ -1,7 +1,13 @@
 package io.twofold.coordinator;
 
+import io.twofold.model.Role;
+import io.twofold.model.ShardId;
+import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
+import io.twofold.transaction.Command;
+import java.util.HashSet;
+import java.util.Set;
 
 /** Walks the parts of a {@link Work} in place. It starts before the first one. */
 public final class PartCursor {
@@ -33,6 +39,17 @@ public final class PartCursor {
       }
     }
     return byteCount;
+  }
+
+  /** Returns the keys that the commands on row shards name. */
+  static Set<ByteKey> listRowKeys(Work work) {
+    Set<ByteKey> keys = new HashSet<>();
+    for (PartCursor part = new PartCursor(work); part.advance(); ) {
+      if (ShardId.fromCode(part.shardCode).role() == Role.ROW) {
+        Command.decodeList(part.readCommands()).forEach(command -> keys.add(command.readRowKey()));
+      }
+    }
+    return keys;
   }
 
   /** Moves to the next part, and returns whether there is one. */

@@ -20,6 +20,8 @@ final class RoundMonitor {
   private final Enlistments participants;
   private final ResendTimer resendTimer;
 
+  record Failure(int shardCode, TransactionError error, boolean isTimeout) {}
+
   /** {@code byteCount} is the size of the round's requests or replies. */
   RoundMonitor(ParticipantLinks links, Enlistments participants, long sentAtMs, long byteCount) {
     this.links = links;
@@ -32,16 +34,17 @@ final class RoundMonitor {
   }
 
   /** Returns why the round cannot end in time, or null. {@code deadlinesMs} takes a shard code. */
-  @Nullable TransactionError findFailure(IntToLongFunction deadlinesMs) {
+  @Nullable Failure findFailure(IntToLongFunction deadlinesMs) {
     for (int index = 0; index < participants.count(); index++) {
       if (participants.hasFlag(index, AWAITED)) {
         int shardCode = participants.getShardCode(index);
         if (links.getAvailability(shardCode) == Availability.UNAVAILABLE) {
-          return describeMissingLeader(shardCode);
+          return new Failure(shardCode, describeMissingLeader(shardCode), false);
         }
         if (links.nowMs()
             >= deadlinesMs.applyAsLong(shardCode) + ParticipantRequest.Execute.GRACE_MS) {
-          return createError(shardCode, "did not answer within the timeout");
+          return new Failure(
+              shardCode, createError(shardCode, "did not answer within the timeout"), true);
         }
       }
     }

@@ -84,6 +84,11 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     onRefused(error);
   }
 
+  /** Like {@link #onRefused}, for a participant that has not answered by its deadline. */
+  void onTimedOut(ShardId participant, TransactionError error) {
+    onRefused(error);
+  }
+
   /** Like {@link #onRefused}, for a lock that was granted out of turn and now blocks its queue. */
   void onPreempted(TransactionError error) {
     onRefused(error);

@@ -59,7 +59,8 @@ public record Inspection(
       long ageMs,
       List<String> awaitedShards,
       long idleMs,
-      int dependentCount, @Nullable String leaderAttempt) {}
+      int dependentCount,
+      @Nullable String leaderAttempt) {}
 
   /** An attempt that a shard has prepared, and whose decision it has not applied yet. */
   public record InDoubtAttempt(String attempt, String shard, long ageMs) {}
@@ -68,7 +69,8 @@ public record Inspection(
    * A locked key, with its first few holders and waiters.
    *
    * @param waiterCount includes the dependents of each waiter
-   * @param refusalCount the attempts that were refused or stopped waiting without the lock, under the present holders or under successive ones in a series that has not paused for 2 s
+   * @param refusalCount the attempts that were refused or stopped waiting without the lock, under
+   *     the present holders or under successive ones in a series that has not paused for 2 s
    */
   public record LockedKey(
       String shard,

@@ -88,7 +88,8 @@ record PendingIndexes(
   /** Takes an index to its next phase, if it is built. A deposed leader does not ask again. */
   static CompletableFuture<?> advanceOnce(
       SchemaChanger changer, Catalog catalog, StoreName store, Index index) {
-    return new PendingIndexes(changer, changer.gateway()::submitPoll, store, store.getId(catalog), index, true)
+    return new PendingIndexes(
+            changer, changer.gateway()::submitPoll, store, store.getId(catalog), index, true)
         .pollShards(catalog, 1);
   }
 

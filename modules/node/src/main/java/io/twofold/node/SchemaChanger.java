@@ -183,7 +183,9 @@ record SchemaChanger(
             recorded ->
                 finishChange(
                     recorded,
-                    active -> PendingIndexes.settleAddition(this, gateway::submitPoll, active, addition)));
+                    active ->
+                        PendingIndexes.settleAddition(
+                            this, gateway::submitPoll, active, addition)));
   }
 
   private static List<Feature> listFeatures(SchemaChange.AddIndex add) {

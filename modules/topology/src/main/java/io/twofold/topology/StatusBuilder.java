@@ -213,7 +213,10 @@ public final class StatusBuilder {
     boolean moving = placement.move() != null || placement.needsMove();
     List<String> warnings = new ArrayList<>(warningsByShard.getOrDefault(shard, List.of()));
     List<Integer> unreachableIds =
-        placement.replicas().stream().filter(nodeId -> !peers.isReachable(nodeId)).sorted().toList();
+        placement.replicas().stream()
+            .filter(nodeId -> !peers.isReachable(nodeId))
+            .sorted()
+            .toList();
     if (unreachableIds.size() > placement.replicas().size() / 2
         && !identity.getEpoch().isSalvaged()) {
       warnings.addFirst(

@@ -1,5 +1,6 @@
 package io.twofold.transaction;
 
+import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
@@ -31,6 +32,11 @@ public record Command(int operationIndex, byte[] bytes) implements Message {
       byteCount += commands.get(index).bytes.length;
     }
     return byteCount;
+  }
+
+  /** Returns the key of a row shard's command, each of which starts with a type and its key. */
+  public ByteKey readRowKey() {
+    return new ByteKey(new ByteReader(bytes, 1, bytes.length - 1).readBytes());
   }
 
   @Override

@@ -91,8 +91,9 @@ final class ParticipantInspector {
                         lock,
                         shardName,
                         participant.describeKey(lock.getKey()),
-                        participant.isLeafKey(lock.getKey()), lockTable.countRecentRefusals(lock, loop.nowMs()),
- loop.nowMs())),
+                        participant.isLeafKey(lock.getKey()),
+                        lockTable.countRecentRefusals(lock, loop.nowMs()),
+                        loop.nowMs())),
         InspectionOrder.LOCKS);
   }
 

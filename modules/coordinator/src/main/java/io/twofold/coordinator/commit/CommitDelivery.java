@@ -161,7 +161,9 @@ public final class CommitDelivery {
                     Inspection.State.COMMITTING,
                     links.nowMs() - entry.getKey().sentAtMs,
                     entry.getValue(),
-0, 0, null));
+                    0,
+                    0,
+                    null));
   }
 
   private void encodeBatch() {

@@ -35,7 +35,9 @@ final class CallResponder {
 
   /** Answers a call whose coordinator has replied {@link CoordinatorReply#COMMITTED}. */
   void reportCommit(ClientCall call) {
-    if (!call.isPoll) { getCounters(call).count(Status.COMMITTED, null); }
+    if (!call.isPoll) {
+      getCounters(call).count(Status.COMMITTED, null);
+    }
     call.completeWithCommit();
   }
 
@@ -111,7 +113,10 @@ final class CallResponder {
     if (reply.status() == Status.UNKNOWN && !hasIdOrHandle(call.openRequest())) {
       reply = Reply.ofError(null, Status.RETRY, requireNonNull(latest.error()));
     }
-    if (!call.isPoll) { counters.count(isRequestedAbort(call, reply) ? Status.ABORTED : reply.status(), reply.error()); }
+    if (!call.isPoll) {
+      counters.count(
+          isRequestedAbort(call, reply) ? Status.ABORTED : reply.status(), reply.error());
+    }
     call.complete(reply);
   }
 

@@ -131,7 +131,13 @@ public final class Gateway implements CallService {
   /** Runs a transaction that passes the lock of {@code holder} while that stays in its phase. */
   public CompletableFuture<Reply> submitImportBatch(
       Request.OneShot batch, Map<Integer, InternalArgument> arguments, ImportRecord holder) {
-    return submitInternalBatch(batch, arguments, call -> { call.lockHolder = holder; call.isPoll = batch.id() == null; });
+    return submitInternalBatch(
+        batch,
+        arguments,
+        call -> {
+          call.lockHolder = holder;
+          call.isPoll = batch.id() == null;
+        });
   }
 
   /** Runs a transaction that commits only while the catalog has {@code policies}. */

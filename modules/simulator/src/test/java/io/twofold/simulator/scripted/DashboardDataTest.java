@@ -1,7 +1,5 @@
 package io.twofold.simulator.scripted;
 
-import java.util.function.Supplier;
-import io.twofold.model.SchemaChange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
@@ -12,10 +10,12 @@ import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
 import io.twofold.simulation.CrashMode;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -79,26 +79,33 @@ final class DashboardDataTest extends ScriptedCluster {
   void everyQueuedWriterIsAWaiterOrNamesOne() {
     startCluster(StoreKind.ROWS);
     beginWith(ID, createPut("k"));
-    List<CompletableFuture<Reply>> replies = Stream.generate(() -> submit(createId(), createPut("k"))).limit(8).toList();
+    List<CompletableFuture<Reply>> replies =
+        Stream.generate(() -> submit(createId(), createPut("k"))).limit(8).toList();
     world.runFor(500);
     assertThat(replies).noneMatch(CompletableFuture::isDone);
 
     Inspection inspection = inspectCluster();
 
-    List<String> waiters = inspection.locks().getFirst().waiters().stream().map(Inspection.LockRequest::attempt).toList();
+    List<String> waiters =
+        inspection.locks().getFirst().waiters().stream()
+            .map(Inspection.LockRequest::attempt)
+            .toList();
     assertThat(inspection.transactions())
         .filteredOn(open -> open.state() == Inspection.State.RUNNING)
         .hasSize(8)
-        .allMatch(open -> waiters.contains(open.attempt()) || waiters.contains(open.leaderAttempt()));
+        .allMatch(
+            open -> waiters.contains(open.attempt()) || waiters.contains(open.leaderAttempt()));
   }
 
   @Test
   void additionOfAnIndexIsNotCountedAsReplies() {
     startCluster(StoreKind.ROWS);
-    Supplier<List<Map<String, Long>>> replyCounts = () -> inspectCluster().traffic().stream().map(Inspection.Traffic::replies).toList();
+    Supplier<List<Map<String, Long>>> replyCounts =
+        () -> inspectCluster().traffic().stream().map(Inspection.Traffic::replies).toList();
     List<Map<String, Long>> earlierCounts = replyCounts.get();
 
-    cluster.changeSchema(new SchemaChange.AddCollectionIndex(StoreKind.COLLECTION, "by_a", List.of("/a"), false));
+    cluster.changeSchema(
+        new SchemaChange.AddCollectionIndex(StoreKind.COLLECTION, "by_a", List.of("/a"), false));
 
     assertThat(replyCounts.get()).isEqualTo(earlierCounts);
   }

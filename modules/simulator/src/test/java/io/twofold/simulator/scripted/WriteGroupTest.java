@@ -355,6 +355,45 @@ class WriteGroupTest extends ScriptedCluster {
     assertThat(waitFor(blocked).error().code()).isEqualTo(ErrorCode.LOCK_TIMEOUT);
   }
 
+  @Test
+  void membersThatNeedTheSameLockedRowStayOneGroupAfterATimeout() {
+    startCluster(StoreKind.ROWS);
+    Operation append = createAppend("busy", 0);
+    String blocker = beginWith(ID, first.readForUpdate());
+    List<CompletableFuture<Reply>> replies =
+        Stream.generate(() -> submit(createOneShot(createId(), 10_000, append, first.increment())))
+            .limit(COUNT)
+            .toList();
+    // The group starts after 2 s, and its first deadline on the row is 4 s later.
+    world.runFor(7_000);
+    assertThat(world.getCounter("twofold.lock.waits")).isLessThan(COUNT / 2);
+
+    call(new Request.Rollback(blocker));
+
+    assertThat(waitForAll(replies)).containsOnly(Status.COMMITTED);
+    assertThat(readCounts(first)).containsExactly((long) COUNT);
+  }
+
+  @Test
+  void groupStaysTogetherIfItsLockTimeoutArrivesLate() {
+    startCluster(StoreKind.DOCUMENTS);
+    String blocker = beginWith(ID, first.read());
+    Interceptor refusals =
+        network.hold(matchResponses(ParticipantResponse.Refused.class, first.shard()));
+    List<CompletableFuture<Reply>> replies =
+        Stream.generate(() -> submit(createOneShot(createId(), 10_000, first.increment())))
+            .limit(COUNT)
+            .toList();
+    world.runFor(7_000);
+    assertThat(world.getCounter("twofold.lock.waits")).isLessThan(COUNT / 2);
+    refusals.release();
+
+    call(new Request.Rollback(blocker));
+
+    assertThat(waitForAll(replies)).containsOnly(Status.COMMITTED);
+    assertThat(readCounts(first)).containsExactly((long) COUNT);
+  }
+
   /** The two keys have the same {@link String#hashCode}. */
   @Test
   void queuedWriteHoldsNoWriteOfAnotherDocumentBack() {

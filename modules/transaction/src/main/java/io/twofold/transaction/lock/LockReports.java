@@ -13,7 +13,12 @@ public final class LockReports {
 
   /** Lists every waiter, because the merge adds the dependents of each to the count. */
   public static Inspection.LockedKey describeLock(
-      Lock lock, String shardName, String keyDescription, boolean isLeafKey, int recentRefusalCount, long nowMs) {
+      Lock lock,
+      String shardName,
+      String keyDescription,
+      boolean isLeafKey,
+      int recentRefusalCount,
+      long nowMs) {
     List<Inspection.LockRequest> holders = new ArrayList<>();
     int holderCount = 0;
     int refusalCount = 0;
@@ -29,7 +34,7 @@ public final class LockReports {
         keyDescription,
         holderCount,
         waiters.size(),
-Math.max(refusalCount, recentRefusalCount),
+        Math.max(refusalCount, recentRefusalCount),
         holders,
         waiters.stream()
             .sorted(Comparator.comparingLong(waiter -> waiter.sequence))

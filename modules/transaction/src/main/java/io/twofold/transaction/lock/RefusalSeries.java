@@ -1,8 +1,8 @@
 package io.twofold.transaction.lock;
 
+import io.twofold.runtime.ByteKey;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
-import io.twofold.runtime.ByteKey;
 
 /** Counts the refusals on a few keys across their holders, for as long as they do not pause. */
 final class RefusalSeries {
@@ -16,8 +16,12 @@ final class RefusalSeries {
 
   void recordRefusal(byte[] key, boolean isNewHolder, long nowMs) {
     Series series = getSeries(key, nowMs);
-    seriesByKey.putLast(new ByteKey(key),
-        new Series(Math.min(series.count, Integer.MAX_VALUE - 1) + 1, Math.min(series.holderCount + (isNewHolder ? 1 : 0), 2), nowMs));
+    seriesByKey.putLast(
+        new ByteKey(key),
+        new Series(
+            Math.min(series.count, Integer.MAX_VALUE - 1) + 1,
+            Math.min(series.holderCount + (isNewHolder ? 1 : 0), 2),
+            nowMs));
     if (seriesByKey.size() > MAX_KEY_COUNT) {
       seriesByKey.pollFirstEntry();
     }
@@ -31,6 +35,8 @@ final class RefusalSeries {
 
   private Series getSeries(byte[] key, long nowMs) {
     Series series = seriesByKey.get(new ByteKey(key));
-    return series == null || nowMs - series.lastTimeMs > MAX_PAUSE_MS ? new Series(0, 0, nowMs) : series;
+    return series == null || nowMs - series.lastTimeMs > MAX_PAUSE_MS
+        ? new Series(0, 0, nowMs)
+        : series;
   }
 }

@@ -148,7 +148,8 @@ final class WaitScheduler {
   /** Notes, for inspections, that the request of {@code owner} ends without {@code lock}. */
   private void recordRefusal(Lock lock, LockOwner owner) {
     Hold hold = lock.findOldestHoldExcept(owner);
-    refusalSeries.recordRefusal(lock.getKey(), hold != null && hold.refusalCount == 0, loop.nowMs());
+    refusalSeries.recordRefusal(
+        lock.getKey(), hold != null && hold.refusalCount == 0, loop.nowMs());
     if (hold != null && hold.refusalCount < Integer.MAX_VALUE && hold.refusalCount++ == 0) {
       refusingHolds.add(hold);
     }

@@ -6,7 +6,7 @@
 
 **Cause.** Those rows hold the label as text, and the acceptance checked only the rows in PostgreSQL.
 
-**Fix.** If a recorded label is missing or has moved, the acceptance waits until every shard has inspected the table and has no unflushed or prepared write to it. Otherwise it gets RETRY, which names the undo. Rows that 0.6.0 has released so [hold back only their table](one-rejected-row-stopped-its-shard.md).
+**Fix.** If a recorded label is missing or has moved, the acceptance waits until every shard has inspected the table and has no unflushed or prepared write to it. Otherwise it is INVALID, and names the undo. RETRY was tried first, and made the command resend for minutes without a word. Rows that 0.6.0 has released so [hold back only their table](one-rejected-row-stopped-its-shard.md).
 
 **Tests.** `OutsideDefinitionTest`: `renamedLabelIsAcceptedOnlyWithoutUnflushedRows`, `addedLabelIsAcceptedWithUnflushedRows`.
 

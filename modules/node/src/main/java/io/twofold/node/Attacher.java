@@ -1,5 +1,6 @@
 package io.twofold.node;
 
+import io.twofold.model.ErrorCode;
 import static io.twofold.node.RecordedChanges.finishChange;
 
 import io.twofold.model.Catalog;
@@ -165,9 +166,14 @@ record Attacher(
                     ? changer
                         .flushChecker()
                         .waitUntilFlushed(
-                            role, new FlushCheck(table.id(), catalog.version()), refusal)
-                        .thenAccept(_ -> {})
+                            role, new FlushCheck(table.id(), catalog.version()), refusal).thenAccept(_ -> {}).exceptionally(Attacher::refuseRequest)
                     : CompletableFuture.allOf());
+  }
+
+  /** A client resends after RETRY, but only the operator can remove this cause. */
+  private static Void refuseRequest(Throwable failure) {
+    throw TwofoldException.invalid(
+        ErrorCode.MALFORMED, String.valueOf(Objects.requireNonNullElse(failure.getCause(), failure).getMessage()));
   }
 
   /** Only shard leaders can check fences (R33). Each reports whether its latest check passed. */

@@ -1,5 +1,7 @@
 package io.twofold.postgres;
 
+import io.twofold.model.Status;
+import io.twofold.model.TwofoldException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -170,8 +172,8 @@ class OutsideDefinitionTest extends AttachedCluster {
     cluster.commit(createPut("t", 1, "state", "open"));
     runSql(url, "ALTER TYPE state RENAME VALUE 'open' TO 'new'");
 
-    assertThatThrownBy(() -> cluster.waitForChange(new SchemaChange.AttachTable("t")))
-        .hasMessageContaining("rename it back");
+    assertThatThrownBy(() -> cluster.waitForChange(new SchemaChange.AttachTable("t"))).hasMessageContaining("rename it back")
+.cause().isInstanceOfSatisfying(TwofoldException.class, error -> assertThat(error.getStatus()).isEqualTo(Status.INVALID));
     runSql(url, "ALTER TYPE state RENAME VALUE 'new' TO 'open'");
     cluster.waitUntilFlushed();
     runSql(url, "ALTER TYPE state RENAME VALUE 'open' TO 'new'");

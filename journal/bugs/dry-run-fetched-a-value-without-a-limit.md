@@ -6,8 +6,10 @@
 
 **Cause.** The dry run returned PostgreSQL's text of 52 MB, and the size was checked afterwards.
 
-**Fix.** The statement returns the size, and the values only if that is within 1 MiB. A node runs three dry runs at a time for each server.
+**Fix.** The statement returns the size, and the values only if that is within 1 MiB. The driver reads an error of any size, and that of a check or trigger can quote the value, so the given values are measured first. A node runs three dry runs at a time for each server.
 
 **Tests.** `UserCodeTest.valueThatPostgresPrintsPastTheRowLimitIsNotFetched`.
 
-**Remaining limit.** The driver has no limit for an error's text, so a trigger can still quote such a value in a `RAISE`.
+**Cost.** One more statement for a dry run that writes a column in text form.
+
+**Remaining limit.** A trigger that builds a huge message by itself is not limited.

@@ -68,6 +68,11 @@ final class SqlDryRun {
             && session.isPooled()
             && ThreadLocalRandom.current().nextInt(MEAN_POOLED_RUNS_PER_SESSION) == 0;
     applySettings();
+    try {
+      copy.requirePrintableValues(dryRun);
+    } catch (SQLException e) {
+      return toRejection(e);
+    }
     boolean isUpdate = hasTriggers && dryRun.oldRow() != null;
     RowDryRun.Outcome outcome = runsUserCode ? runUserCode(isUpdate) : insertRow();
     // An update keeps the stored form of the other columns, whereas a flush sets each afresh.

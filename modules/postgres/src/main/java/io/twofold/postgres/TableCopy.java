@@ -97,6 +97,28 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
         "SET LOCAL %s = on; DELETE FROM %s".formatted(RowTrigger.SKIP_SETTING, getCopyName()));
   }
 
+  /**
+   * Throws if PostgreSQL's text of the written values exceeds the size of a row. The error of a
+   * check or a trigger could quote that text, and the driver reads an error of any size.
+   */
+  void requirePrintableValues(RowDryRun dryRun) throws SQLException {
+    TableLayout layout = table.getLayout();
+    Value[] values = layout.decodeValues(dryRun.newRow().bytes());
+    List<String> sizes = new ArrayList<>();
+    List<@Nullable Object> parameters = new ArrayList<>();
+    for (int index : dryRun.writtenIndexes().stream().toArray()) {
+      Column column = layout.getValueColumns().get(index);
+      if (column.traits().isOpaque() && !layout.isDropped(index) && !column.traits().isGenerated()) {
+        sizes.add("coalesce(octet_length(%s::text), 0)::int8".formatted(SqlType.formatParameter(column)));
+        parameters.add(dryRun.omittedIndexes().get(index) ? null : SqlType.toJdbc(column.fromStored(values[index])));
+      }
+    }
+    if (!sizes.isEmpty()) {
+      requireRowSize(
+          session.query("SELECT " + String.join(" + ", sizes), row -> row.getLong(1), parameters.toArray()).getFirst());
+    }
+  }
+
   /** Returns the stored row, or none if a trigger skips it. */
   List<Entry> insertRow(ByteKey key, ByteKey newRow, BitSet omittedIndexes) throws SQLException {
     List<@Nullable Object> parameters = new ArrayList<>();
@@ -197,15 +219,18 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
                 table.formatValueBytes("written"),
                 Limits.MAX_ROW_BYTES),
         row -> {
-          if (row.getLong(1) > Limits.MAX_ROW_BYTES) {
-            throw new SQLException(
-                "its values take %d bytes as PostgreSQL prints them, the limit is %d"
-                    .formatted(row.getLong(1), Limits.MAX_ROW_BYTES),
-                LIMIT_EXCEEDED_STATE);
-          }
-          return table.readRow(row, 2);
+          requireRowSize(row.getLong(1));
+return table.readRow(row, 2);
         },
         parameters.toArray());
+  }
+
+  private static void requireRowSize(long byteCount) throws SQLException {
+    if (byteCount > Limits.MAX_ROW_BYTES) {
+      throw new SQLException(
+          "its values take %d bytes as PostgreSQL prints them, the limit is %d".formatted(byteCount, Limits.MAX_ROW_BYTES),
+          LIMIT_EXCEEDED_STATE);
+    }
   }
 
   private String formatInsert(

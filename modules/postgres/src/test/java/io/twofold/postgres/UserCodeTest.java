@@ -167,7 +167,18 @@ class UserCodeTest extends AttachedCluster {
 
   @Test
   void valueThatPostgresPrintsPastTheRowLimitIsNotFetched() {
-    attachTables("CREATE TABLE t (id int PRIMARY KEY, payload jsonb)");
+    attachTables(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, payload jsonb);
+        CREATE TABLE quoted (id int PRIMARY KEY, payload jsonb CHECK (payload::text::int > 0));
+        CREATE TABLE computed (id int PRIMARY KEY, payload text DEFAULT repeat('x', 2000000))
+        """);
+
+    assertFails(createPut("computed", 1), ErrorCode.TOO_LARGE, "as PostgreSQL prints them");
+    assertFails(
+        createPut("quoted", 1, "payload", "[" + "1e131071,".repeat(9) + "0]"),
+        ErrorCode.TOO_LARGE,
+        "as PostgreSQL prints them");
 
     assertFails(
         createPut("t", 1, "payload", "[" + "1e131071,".repeat(9) + "0]"),

@@ -103,8 +103,7 @@ final class RowCluster implements AutoCloseable {
             Object result = method.invoke(database, arguments);
             afterCall.accept(method.getName());
             if (method.getName().equals("checkCatalog")) {
-              afterNextDryRun.run();
-              afterNextDryRun = () -> {};
+              runAfterDryRun((Runnable) result);
             }
             return result;
           } catch (InvocationTargetException e) {
@@ -114,6 +113,17 @@ final class RowCluster implements AutoCloseable {
     return (RowDatabase)
         Proxy.newProxyInstance(
             getClass().getClassLoader(), new Class<?>[] {RowDatabase.class}, handler);
+  }
+
+  /** A dry run that throws holds no lock, since its caller gets no {@code endChange}. */
+  private void runAfterDryRun(Runnable endChange) {
+    try {
+      afterNextDryRun.run();
+    } catch (RuntimeException e) {
+      endChange.run();
+      throw e;
+    }
+    afterNextDryRun = () -> {};
   }
 
   /** Creates a cluster on PostgreSQL databases. It runs once its world does. */

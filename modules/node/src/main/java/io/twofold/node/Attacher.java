@@ -1,10 +1,10 @@
 package io.twofold.node;
 
-import io.twofold.model.ErrorCode;
 import static io.twofold.node.RecordedChanges.finishChange;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.ClusterStatus;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
@@ -166,14 +166,17 @@ record Attacher(
                     ? changer
                         .flushChecker()
                         .waitUntilFlushed(
-                            role, new FlushCheck(table.id(), catalog.version()), refusal).thenAccept(_ -> {}).exceptionally(Attacher::refuseRequest)
+                            role, new FlushCheck(table.id(), catalog.version()), refusal)
+                        .thenAccept(_ -> {})
+                        .exceptionally(Attacher::refuseRequest)
                     : CompletableFuture.allOf());
   }
 
   /** A client resends after RETRY, but only the operator can remove this cause. */
   private static Void refuseRequest(Throwable failure) {
     throw TwofoldException.invalid(
-        ErrorCode.MALFORMED, String.valueOf(Objects.requireNonNullElse(failure.getCause(), failure).getMessage()));
+        ErrorCode.MALFORMED,
+        String.valueOf(Objects.requireNonNullElse(failure.getCause(), failure).getMessage()));
   }
 
   /** Only shard leaders can check fences (R33). Each reports whether its latest check passed. */

@@ -12,11 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param initialCounts the accesses by table before that code has run
  */
 record TableAccesses(SqlSession session, List<Map.Entry<String, Long>> initialCounts) {
-  /** A table that the code has dropped has only its lock. */
+  /**
+   * A dropped relation shows in the counts of the system catalogs, unless the dry run dropped it
+   * first.
+   */
   private static final String LOCKED_TABLES =
       """
-      SELECT relation::regclass::text FROM pg_locks LEFT JOIN pg_class ON oid = relation
-      WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384 AND relpersistence IS DISTINCT FROM 't'
+      SELECT relation::regclass::text FROM pg_locks JOIN pg_class ON oid = relation
+      WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384 AND relpersistence <> 't'
       ORDER BY relation LIMIT 1
       """;
 

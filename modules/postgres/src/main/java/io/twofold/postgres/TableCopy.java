@@ -108,14 +108,25 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
     List<@Nullable Object> parameters = new ArrayList<>();
     for (int index : dryRun.writtenIndexes().stream().toArray()) {
       Column column = layout.getValueColumns().get(index);
-      if (column.traits().isOpaque() && !layout.isDropped(index) && !column.traits().isGenerated()) {
-        sizes.add("coalesce(octet_length(%s::text), 0)::int8".formatted(SqlType.formatParameter(column)));
-        parameters.add(dryRun.omittedIndexes().get(index) ? null : SqlType.toJdbc(column.fromStored(values[index])));
+      if (column.traits().isOpaque()
+          && !layout.isDropped(index)
+          && !column.traits().isGenerated()) {
+        sizes.add(
+            "coalesce(octet_length(%s::text), 0)::int8".formatted(SqlType.formatParameter(column)));
+        parameters.add(
+            dryRun.omittedIndexes().get(index)
+                ? null
+                : SqlType.toJdbc(column.fromStored(values[index])));
       }
     }
     if (!sizes.isEmpty()) {
       requireRowSize(
-          session.query("SELECT " + String.join(" + ", sizes), row -> row.getLong(1), parameters.toArray()).getFirst());
+          session
+              .query(
+                  "SELECT " + String.join(" + ", sizes),
+                  row -> row.getLong(1),
+                  parameters.toArray())
+              .getFirst());
     }
   }
 
@@ -220,7 +231,7 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
                 Limits.MAX_ROW_BYTES),
         row -> {
           requireRowSize(row.getLong(1));
-return table.readRow(row, 2);
+          return table.readRow(row, 2);
         },
         parameters.toArray());
   }
@@ -228,7 +239,8 @@ return table.readRow(row, 2);
   private static void requireRowSize(long byteCount) throws SQLException {
     if (byteCount > Limits.MAX_ROW_BYTES) {
       throw new SQLException(
-          "its values take %d bytes as PostgreSQL prints them, the limit is %d".formatted(byteCount, Limits.MAX_ROW_BYTES),
+          "its values take %d bytes as PostgreSQL prints them, the limit is %d"
+              .formatted(byteCount, Limits.MAX_ROW_BYTES),
           LIMIT_EXCEEDED_STATE);
     }
   }

@@ -1,7 +1,5 @@
 package io.twofold.postgres;
 
-import io.twofold.model.Status;
-import io.twofold.model.TwofoldException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,7 +7,9 @@ import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
+import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -172,8 +172,12 @@ class OutsideDefinitionTest extends AttachedCluster {
     cluster.commit(createPut("t", 1, "state", "open"));
     runSql(url, "ALTER TYPE state RENAME VALUE 'open' TO 'new'");
 
-    assertThatThrownBy(() -> cluster.waitForChange(new SchemaChange.AttachTable("t"))).hasMessageContaining("rename it back")
-.cause().isInstanceOfSatisfying(TwofoldException.class, error -> assertThat(error.getStatus()).isEqualTo(Status.INVALID));
+    assertThatThrownBy(() -> cluster.waitForChange(new SchemaChange.AttachTable("t")))
+        .hasMessageContaining("rename it back")
+        .cause()
+        .isInstanceOfSatisfying(
+            TwofoldException.class,
+            error -> assertThat(error.getStatus()).isEqualTo(Status.INVALID));
     runSql(url, "ALTER TYPE state RENAME VALUE 'new' TO 'open'");
     cluster.waitUntilFlushed();
     runSql(url, "ALTER TYPE state RENAME VALUE 'open' TO 'new'");

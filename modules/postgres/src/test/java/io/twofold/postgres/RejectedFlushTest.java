@@ -35,7 +35,7 @@ class RejectedFlushTest extends AttachedCluster {
   private static final String ORDERS =
       """
       CREATE TABLE t (id int PRIMARY KEY, state text CHECK (state <> ''), revision int NOT NULL DEFAULT 0);
-      CREATE TABLE other (id int PRIMARY KEY);
+      CREATE INDEX ON t (lower(state)); CREATE TABLE other (id int PRIMARY KEY);
       """;
   private static final String PAGES =
       """

@@ -10,4 +10,4 @@
 
 **Tests.** `ReferencedRowExpiryTest.cycleIsDeletedOnceAllThatReferenceItHaveExpired`, `ringsOfOneTableAreDeleted`.
 
-**Cost.** A search reads up to 2,048 rows, and 99 children of each, so a larger cycle still stays.
+**Cost.** A search reads up to 2,048 rows, and 99 children of each, so a larger cycle still stays. `ringBeyondTheLimitOfASearchIsDeleted` shows that, and is expected to fail.

@@ -21,6 +21,8 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Expiry of rows that foreign keys reference, and its counts. */
 final class ReferencedRowExpiryTest extends ConstrainedCluster {
@@ -61,6 +63,20 @@ final class ReferencedRowExpiryTest extends ConstrainedCluster {
     world.runFor(MAX_DELAY_MS);
 
     assertThat(countRows(SHIFTS, 3_000)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "user6-6: a search of references ends after 2,048 rows",
+      withExceptions = AssertionFailedError.class)
+  void ringBeyondTheLimitOfASearchIsDeleted() {
+    createLinkedTables(SHIFTS);
+    commit(createPuts(2_100, id -> List.of(putRow(SHIFTS, id, (id + 1) % 2_100, PAST))));
+
+    setPolicy(SHIFTS);
+    world.runFor(MAX_DELAY_MS);
+
+    assertThat(countRows(SHIFTS, 2_100)).isEqualTo(0);
   }
 
   @Test

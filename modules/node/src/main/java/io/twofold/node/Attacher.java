@@ -145,31 +145,29 @@ record Attacher(
             });
   }
 
-  /**
-   * An acceptance would release unflushed rows with labels that are missing or mean another value.
-   */
+  /** An acceptance would serve unflushed rows that differ from what their flush stores. */
   private CompletableFuture<?> requireFlushableRows(Catalog catalog) {
     ExternalStores stores = changer.externalStores();
     if (!stores.installsGuards(role)) {
       return CompletableFuture.allOf();
     }
     Catalog.Table table = catalog.getTable(name);
-    String refusal =
-        "cannot attach table %s: its unflushed rows may have an enum's label that was renamed; rename it back, and rename it again while nothing writes the table. That is possible"
-            .formatted(name);
     return stores
         .requireRows("attach table " + name)
-        .hasRenamedLabels(table)
+        .findOutdatingChange(table)
         .thenCompose(
-            hasRenamed ->
-                hasRenamed
-                    ? changer
+            change ->
+                change.isEmpty()
+                    ? CompletableFuture.allOf()
+                    : changer
                         .flushChecker()
                         .waitUntilFlushed(
-                            role, new FlushCheck(table.id(), catalog.version()), refusal)
+                            role,
+                            new FlushCheck(table.id(), catalog.version()),
+                            "cannot attach table %s: its unflushed rows may have %s. It attaches"
+                                .formatted(name, change.get()))
                         .thenAccept(_ -> {})
-                        .exceptionally(Attacher::refuseRequest)
-                    : CompletableFuture.allOf());
+                        .exceptionally(Attacher::refuseRequest));
   }
 
   /** A client resends after RETRY, but only the operator can remove this cause. */

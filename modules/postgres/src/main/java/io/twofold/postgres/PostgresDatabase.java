@@ -17,6 +17,7 @@ import io.twofold.rowstore.external.ServerTimeline;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -300,14 +301,17 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   @Override
-  public boolean hasRenamedLabels(String foundingId, Catalog.Table table) throws DatabaseException {
+  public @Nullable String findOutdatingChange(String foundingId, Catalog.Table table)
+      throws DatabaseException {
     requireLease(foundingId);
     return changeSchema(
-        session -> {
-          boolean hasRenamed = beginAttachment(session, foundingId).hasRenamedLabels(table);
-          session.rollBack();
-          return hasRenamed;
-        });
+            session -> {
+              Optional<String> change =
+                  beginAttachment(session, foundingId).findOutdatingChange(table);
+              session.rollBack();
+              return change;
+            })
+        .orElse(null);
   }
 
   @Override

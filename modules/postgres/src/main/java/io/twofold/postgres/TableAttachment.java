@@ -8,6 +8,7 @@ import io.twofold.runtime.Feature;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -110,8 +111,25 @@ final class TableAttachment {
     return !tables.isOwner(name) || !tables.isUnchanged(table.id(), name);
   }
 
-  /** Implements {@link io.twofold.rowstore.external.RowDatabase#hasRenamedLabels}. */
-  boolean hasRenamedLabels(Catalog.Table table) throws SQLException {
+  /** Implements {@link io.twofold.rowstore.external.RowDatabase#findOutdatingChange}. */
+  Optional<String> findOutdatingChange(Catalog.Table table) throws SQLException {
+    if (hasRenamedLabels(table)) {
+      return Optional.of(
+          "an enum's label that was renamed; rename it back, and rename it again while nothing writes the table");
+    }
+    // With other columns than the recorded ones, only the acceptance lets the rows be flushed.
+    boolean hasNewExpression =
+        table.schema().columns().stream().anyMatch(column -> column.traits().isGenerated())
+            && tables.hasRecord(
+                table.id(),
+                table.schema().name(),
+                TableGuard.HAS_RECORDED_COLUMNS + " AND " + TableGuard.HAS_OTHER_DETAILS);
+    return hasNewExpression
+        ? Optional.of("the value of an earlier generation expression")
+        : Optional.empty();
+  }
+
+  private boolean hasRenamedLabels(Catalog.Table table) throws SQLException {
     return session
         .query(
             "SELECT column_signature, (SELECT %s FROM to_regclass(?) relation) FROM twofold_internal.tables WHERE founding_id = ? AND table_id = ?"

@@ -110,6 +110,11 @@ public final class TableGuard {
       """
           .formatted(DETAILS_PREFIX);
 
+  /** Whether the guard of {@code relation} records {@link #DETAILS}, and they have changed. */
+  static final String HAS_OTHER_DETAILS =
+      "EXISTS (SELECT FROM unnest(ARRAY[%s]) recorded WHERE CASE WHEN recorded NOTNULL THEN recorded <> md5(%s) END)"
+          .formatted(RECORDED_DETAILS, DETAILS);
+
   /** Whether {@link #recordDetails} is due for {@code relation}. */
   public static final String LACKS_DETAILS =
       "(%s ISNULL AND %s <> '')".formatted(RECORDED_DETAILS, DETAILS);
@@ -158,9 +163,9 @@ public final class TableGuard {
       guard_version = %s AND CASE WHEN publication_entry ISNULL
         THEN (SELECT relfilenode = oid FROM pg_class WHERE oid = relation)
         ELSE (SELECT prrelid FROM pg_publication_rel WHERE oid = publication_entry) = relation END
-        AND NOT EXISTS (SELECT FROM unnest(ARRAY[%s]) recorded WHERE CASE WHEN recorded NOTNULL THEN recorded <> md5(%s) END)
+        AND NOT %s
       """
-          .formatted(VERSION, RECORDED_DETAILS, DETAILS);
+          .formatted(VERSION, HAS_OTHER_DETAILS);
 
   public static final String HAS_RECORDED_GUARD =
       "(guard_state = 'GUARDED' AND " + HAS_RECORDED_VERSION + ")";

@@ -36,6 +36,10 @@ class OutsideDefinitionTest extends AttachedCluster {
   private static final String ENUM =
       "CREATE TYPE state AS ENUM ('open', 'void'); CREATE TABLE t (id int PRIMARY KEY, state state)";
 
+  /** Does to the system catalogs what {@code SET EXPRESSION} does, on any version. */
+  private static final String REPLACE_EXPRESSION_RECORD =
+      "UPDATE pg_attrdef SET oid = pg_nextoid('pg_attrdef', 'oid', 'pg_attrdef_oid_index') WHERE adrelid = 't'::regclass";
+
   @Test
   void partitionedTableKeepsItsRowsAfterItWasRenamedBack() {
     attachTables(PARTITIONED_TABLE);
@@ -95,11 +99,26 @@ class OutsideDefinitionTest extends AttachedCluster {
     assertThat(readRow("t", 1)).containsEntry("next", Value.of(3));
   }
 
-  /** Does to the system catalogs what {@code SET EXPRESSION} does, on any version. */
   @Test
   void replacedRecordOfAnExpressionStopsTheTable() {
-    assertExpressionChangeStopsTheTable(
-        "UPDATE pg_attrdef SET oid = pg_nextoid('pg_attrdef', 'oid', 'pg_attrdef_oid_index') WHERE adrelid = 't'::regclass");
+    assertExpressionChangeStopsTheTable(REPLACE_EXPRESSION_RECORD);
+  }
+
+  @Test
+  void newExpressionIsAcceptedOnlyWithoutUnflushedRows() {
+    attachTables(
+        "CREATE TABLE t (id int PRIMARY KEY, next int GENERATED ALWAYS AS (id + 1) STORED)");
+    cluster.waitUntilFlushed();
+    cluster.commit(createPut("t", 1));
+    runSql(
+        url,
+        "ALTER TABLE t ADD CONSTRAINT blocker CHECK (next <> 2); " + REPLACE_EXPRESSION_RECORD);
+
+    assertThatThrownBy(() -> cluster.waitForChange(new SchemaChange.AttachTable("t")))
+        .hasMessageContaining("earlier generation expression");
+    runSql(url, "ALTER TABLE t DROP CONSTRAINT blocker");
+    cluster.waitForChange(new SchemaChange.AttachTable("t"));
+    assertThat(runSql(url, "SELECT id FROM t")).containsExactly("1");
   }
 
   @Test

@@ -25,6 +25,8 @@ import io.twofold.runtime.NodeRuntime;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -150,25 +152,23 @@ public final class ExternalRows implements ExternalStore {
   }
 
   /**
-   * See {@link RowDatabase#hasRenamedLabels}. Completes with true only once every shard has
+   * See {@link RowDatabase#findOutdatingChange}. Completes with a change only once every shard has
    * inspected the table, and so refuses its writes.
    */
-  public CompletableFuture<Boolean> hasRenamedLabels(Catalog.Table table) {
-    AtomicBoolean hasRenamed = new AtomicBoolean();
+  public CompletableFuture<Optional<String>> findOutdatingChange(Catalog.Table table) {
+    Set<String> changes = ConcurrentHashMap.newKeySet();
     return callServers(
-            database -> {
-              if (database.hasRenamedLabels(foundingId.get(), table)) {
-                hasRenamed.set(true);
-              }
-            })
+            database ->
+                Optional.ofNullable(database.findOutdatingChange(foundingId.get(), table))
+                    .ifPresent(changes::add))
         .thenCompose(
             _ ->
                 CompletableFuture.allOf(
                     servers.stream()
-                        .filter(_ -> hasRenamed.get())
+                        .filter(_ -> !changes.isEmpty())
                         .map(this::confirmFences)
                         .toArray(CompletableFuture<?>[]::new)))
-        .thenApply(_ -> hasRenamed.get());
+        .thenApply(_ -> changes.stream().sorted().findFirst());
   }
 
   /** If one server refuses the table as INVALID, the others reopen it to its owner. */

@@ -270,12 +270,12 @@ public interface RowDatabase extends AutoCloseable {
   void cancelReattachment(String foundingId, String name, long callId) throws DatabaseException;
 
   /**
-   * Returns whether the enums of a table lack a recorded label, or have them in another order. An
-   * unflushed row holds its label as text, so it cannot be flushed then. Changes nothing.
+   * Returns how a table has changed such that its unflushed rows would differ from the stored ones,
+   * or null. They hold their labels as text, and their generated values. Changes nothing.
    */
-  default boolean hasRenamedLabels(String foundingId, Catalog.Table table)
+  default @Nullable String findOutdatingChange(String foundingId, Catalog.Table table)
       throws DatabaseException {
-    return false;
+    return null;
   }
 
   /** Returns whether a table differs from its record, or has none. Changes nothing. */

@@ -10,6 +10,6 @@ Entry: `stress6-5`. Found by a tester of load.
 
 **Tried.** With the first change alone, the script still failed twice, with a backlog of 413 and 470 after 24 s. A simulation of ten vehicles recovered equally fast with and without the fix, so it was not kept.
 
-**Tests.** `WriteGroupTest.membersThatNeedTheSameLockedRowStayOneGroupAfterATimeout` and `groupStaysTogetherIfItsLockTimeoutArrivesLate`. The script passed in three runs of three, on four cores of a busy machine. The two that were read took 16 and 18 s, including the 5 s for which the backlog must stay low.
+**Tests.** `WriteGroupTest.membersThatNeedTheSameLockedRowStayOneGroupAfterATimeout` and `groupStaysTogetherIfItsLockTimeoutArrivesLate`. The script passed in three runs of three, on four cores of a busy machine. The two that were read took 16 and 18 s, including the 5 s for which the backlog must stay low. `history-7`, the same load on saturated cores, passed in its one run.
 
 **Cost.** None before a timeout. Members that need different rows still run alone after one.

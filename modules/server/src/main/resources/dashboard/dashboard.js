@@ -60,7 +60,8 @@ function describeArchive(archive) {
   return archive.url === null ? "No archive is running" : `The archive is ${archive.state}${range}${archive.problem === null ? "" : `: ${archive.problem}`}`;
 }
 
-const hasArchiveProblem = () => archive !== null && !["current", "stopped"].includes(archive.state);
+const hasArchiveProblem = () =>
+  archive !== null && !["current", "stopped"].includes(archive.state) && !(archive.state === "starting" && archive.problem === null);
 
 /** Shows the archive, the splits and an unfinished upgrade. */
 function renderMaintenance(status) {

@@ -138,6 +138,21 @@ class DatabaseExportImportTest {
     assertDocument("f23e4567-e89b-12d3-a456-426614174000", "{'empty':[]}");
   }
 
+  @Test
+  void mongoexportOfAManagedCollectionLoadsItsDocumentsAsWritten() throws IOException {
+    String lines =
+        """
+        {"_id":"managed-object","_twofold":{"version":2},"_twofold:_id":1,"a":2}
+        {"_id":"managed-array","_twofold":{"version":2},"_twofold_value":[1]}
+        """;
+
+    runImport("--collection", Files.writeString(directory.resolve("managed.json"), lines))
+        .assertSuccess();
+
+    assertDocument("managed-object", "{'_id':1,'a':2}");
+    assertDocument("managed-array", "[1]");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A token reads, ends and decides only its own work. */
 @Timeout(120)
@@ -203,15 +205,41 @@ class TokenIsolationTest {
   void fileIsImportedUnderTheTokensPrefix() throws Exception {
     Path file = Files.writeString(directory.resolve("depots.csv"), "id\n7\n");
 
-    CommandRun.run(
-            "import",
-            "--table=depots",
-            "--id-prefix=sensors/",
-            file,
-            "--connect=" + cluster.getGrpcAddress(HOST),
-            "--ca-file=" + cluster.getCaFile(),
-            "--token-file=" + directory.resolve("secrets/sensors.token"))
-        .assertSuccess();
+    runImport("--table=depots", "--id-prefix=sensors/", file).assertSuccess();
+  }
+
+  @Test
+  void scopedTokenIsToldThatItCannotAbortAnImport() {
+    runImport("--abort").assertFailure("ADMIN");
+  }
+
+  @Test
+  void catalogHasTheExpiryPoliciesOfTheScope() {
+    assertThat(clients.get("billing").getCatalog().join().expiryPolicies()).hasSize(1);
+    assertThat(clients.get("sensors").getCatalog().join().expiryPolicies()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "clients6-9: a token of release 0.6.0 has no id prefix",
+      withExceptions = AssertionError.class)
+  void tokenWithoutAPrefixCannotCommitTheIdOfATokenWithoutAScope() {
+    clients.get("earlier").runInTransaction("invoice-3", _ -> {});
+
+    assertThat(clients.get("write").call(new Request.Begin("invoice-3", 0, null)).status())
+        .isNotEqualTo(Status.COMMITTED);
+  }
+
+  private static CommandRun runImport(Object... arguments) {
+    return CommandRun.run(
+        Stream.concat(
+                Stream.of(
+                    "import",
+                    "--connect=" + cluster.getGrpcAddress(HOST),
+                    "--ca-file=" + cluster.getCaFile(),
+                    "--token-file=" + directory.resolve("secrets/sensors.token")),
+                Stream.of(arguments))
+            .toArray());
   }
 
   @Test

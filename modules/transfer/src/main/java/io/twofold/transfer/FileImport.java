@@ -110,7 +110,12 @@ public final class FileImport {
   /** Waits for earlier batches with a key of this one, so that a key's records apply in order. */
   private void sendBatch(String batchName, List<InputRecord> batch) {
     List<Object> keys = batch.stream().map(this::getKey).toList();
-    while (sentBatches.size() == MAX_BATCHES_IN_FLIGHT
+    // A row must not overtake the earlier row that it references.
+    int maxBatchCount =
+        target instanceof ImportTarget.Table table && table.referencesItself()
+            ? 1
+            : MAX_BATCHES_IN_FLIGHT;
+    while (sentBatches.size() == maxBatchCount
         || sentCharacterCount >= MAX_CHARACTERS_IN_FLIGHT
         || !Collections.disjoint(sentKeys, keys)) {
       awaitOldestBatch();

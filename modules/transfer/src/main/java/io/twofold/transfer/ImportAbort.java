@@ -27,6 +27,8 @@ public record ImportAbort(TwofoldClient client) {
    */
   public int abortImports(@Nullable ExportDirectory export, boolean deletesOtherData)
       throws IOException {
+    // This refuses a token below admin, whose catalog may show no import.
+    client.await(client.issueChangeToken());
     List<ImportRecord> records = new ArrayList<>(fetchImports().listUnfinished());
     if (export != null) {
       Set<StoreName> stores = export.listDataFiles().keySet();

@@ -109,6 +109,11 @@ public sealed interface ImportTarget {
           || columns.keySet().stream().anyMatch(this::isGenerated);
     }
 
+    boolean referencesItself() {
+      return table.indexes().definitions().stream()
+          .anyMatch(index -> table.schema().name().equals(index.parentTable()));
+    }
+
     Set<String> getKeyNames() {
       return keyNames;
     }

@@ -36,6 +36,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class MongoExportParser implements RecordParser {
   private static final String ID_FIELD = "_id";
+
+  /** Marks a document of a collection that Twofold manages. Its reserved names are escaped. */
+  private static final String METADATA_FIELD = "_twofold";
+
   private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?([eE][+-]?\\d+)?");
   private static final Set<String> UUID_SUBTYPES = Set.of("04", "4");
   private static final JsonFactory FACTORY =
@@ -77,7 +81,12 @@ final class MongoExportParser implements RecordParser {
       for (JsonToken token; (token = parser.nextToken()) != null; ) {
         lineNumber = parser.currentTokenLocation().getLineNr();
         if (token == JsonToken.START_OBJECT) {
-          String json = convertDocument(readDocument(parser));
+          Map<String, String> fields = readDocument(parser);
+          String metadata = fields.remove(METADATA_FIELD);
+          if (metadata != null && metadata.contains("\"absent\":")) {
+            continue;
+          }
+          String json = convertDocument(fields, metadata != null);
           consumer.accept(
               new InputRecord(
                   lineNumber,
@@ -101,7 +110,7 @@ final class MongoExportParser implements RecordParser {
   }
 
   /** Returns the record as a line of an export has it. The {@code _id} becomes the key. */
-  private String convertDocument(Map<String, String> fields) {
+  private String convertDocument(Map<String, String> fields, boolean isManaged) {
     String id = fields.remove(ID_FIELD);
     if (target instanceof ImportTarget.Table table) {
       if (id != null) {
@@ -116,8 +125,19 @@ final class MongoExportParser implements RecordParser {
     return "{\"key\":"
         + (id.startsWith("\"") ? id : quote(id))
         + ",\"value\":"
-        + formatObject(fields)
+        + (isManaged ? formatManagedBody(fields) : formatObject(fields))
         + "}";
+  }
+
+  private static String formatManagedBody(Map<String, String> fields) {
+    String value = fields.get(METADATA_FIELD + "_value");
+    if (value != null && fields.size() == 1) {
+      return value;
+    }
+    Map<String, String> members = new LinkedHashMap<>();
+    fields.forEach(
+        (name, json) -> putField(members, name.replaceFirst("^" + METADATA_FIELD + ":", ""), json));
+    return formatObject(members);
   }
 
   /** Returns the one key column that the document lacks, or else {@code _id}. */

@@ -4,20 +4,62 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.Catalog;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
+import io.twofold.model.TableSchema;
 import io.twofold.model.TransactionService;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FileImportTest {
+  @Test
+  void batchesOfATableThatReferencesItselfRunOneAtATime(@TempDir Path directory)
+      throws IOException {
+    TableSchema schema =
+        new TableSchema(
+            "t",
+            List.of("id"),
+            List.of(),
+            List.of(Column.of("id", ColumnType.INT64), Column.of("parent", ColumnType.INT64)));
+    Catalog catalog =
+        Catalog.EMPTY
+            .apply(new SchemaChange.CreateTable(schema))
+            .apply(new SchemaChange.AddIndex("t", "by_parent", List.of("parent"), false, "t"));
+    ImportTarget target =
+        new ImportTarget.Table(
+            catalog, "t", false, new FieldParser(null, false), ExternalLimits.NONE);
+    Path path =
+        Files.write(
+            directory.resolve("t.jsonl"),
+            IntStream.range(0, 600).mapToObj("{\"id\":%d,\"parent\":0}"::formatted).toList());
+    List<CompletableFuture<Boolean>> batches = new ArrayList<>();
+    BatchWriter writer =
+        (_, _, _) -> {
+          assertThat(batches).allMatch(CompletableFuture::isDone);
+          batches.add(
+              new CompletableFuture<Boolean>()
+                  .completeOnTimeout(false, 300, TimeUnit.MILLISECONDS));
+          return batches.getLast();
+        };
+
+    FileImport.writeRecords(
+        new InputFile(path, UTF_8, () -> new JsonLinesParser(target)), target, "", writer);
+
+    assertThat(batches).hasSize(3);
+  }
+
   @Test
   void batchThatTheClientResentCountsAsImported(@TempDir Path directory) throws IOException {
     Path path = Files.writeString(directory.resolve("a.jsonl"), "{\"key\":\"k\",\"value\":1}");

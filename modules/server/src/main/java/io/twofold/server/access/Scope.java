@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +68,25 @@ public record Scope(Set<StoreName> stores, IdPrefixes idPrefixes) {
     Map<String, Catalog.DocumentCollection> collections =
         new LinkedHashMap<>(catalog.collections());
     collections.keySet().removeIf(name -> !stores.contains(StoreName.ofCollection(name)));
-    return new Catalog(catalog.version(), catalog.nextId(), tables, collections);
+    Set<Integer> storeIds =
+        stores.stream()
+            .filter(store -> store.existsIn(catalog))
+            .map(store -> store.getId(catalog))
+            .collect(Collectors.toSet());
+    return new Catalog(
+        catalog.version(),
+        catalog.nextId(),
+        tables,
+        collections,
+        List.of(),
+        catalog.feedId(),
+        List.of(),
+        Catalog.EMPTY.imports(),
+        List.of(),
+        catalog.changedShardMap(),
+        catalog.expiryPolicies().stream()
+            .filter(policy -> storeIds.contains(policy.storeId()))
+            .toList());
   }
 
   /** A foreign key to another table appears as its plain index. */

@@ -35,6 +35,23 @@ class PreemptionTest extends ScriptedCluster {
   }
 
   @Test
+  void readersThatFillAQueueLeaveRoomForAWriter() {
+    startCluster(StoreKind.ROWS, "lock_queue_limit=8");
+    String holder = beginWith(createId(), first.readForUpdate());
+    for (int index = 0; index < 8; index++) {
+      String handle = call(new Request.Begin(null, Limits.MAX_TIMEOUT_MS, null, true)).handle();
+      var _ = submit(createStep(handle, 1, first.read()));
+    }
+    world.runFor(50);
+
+    CompletableFuture<Reply> write = submit(ID, first.increment());
+    world.runFor(50);
+    call(new Request.Rollback(holder));
+
+    assertThat(waitFor(write).status()).isEqualTo(Status.COMMITTED);
+  }
+
+  @Test
   void writerPreemptsATableScan() {
     startCluster(StoreKind.ROWS);
     beginPreemptible(

@@ -73,6 +73,8 @@ final class WaitQueue {
   /** The holder that waits to become the only one. A second would be a deadlock. */
   @Nullable Waiter upgrader;
 
+  private int preemptibleCount;
+
   /** When the {@link ProbeScheduler} last probed the key, and how long after that it repeats. */
   long probeTimeMs;
 
@@ -138,6 +140,7 @@ final class WaitQueue {
   void add(Waiter waiter) {
     (waiter.condition == null ? getWaiters(waiter.mode) : conditionWaiters).add(waiter);
     updateWaiterCount(waiter, 1);
+    preemptibleCount += waiter.owner.isPreemptible() ? 1 : 0;
   }
 
   /** Returns whether the waiter was in the queue. */
@@ -154,6 +157,7 @@ final class WaitQueue {
         (waiter.condition == null ? getWaiters(waiter.mode) : conditionWaiters).remove(waiter);
     if (wasQueued) {
       updateWaiterCount(waiter, -1);
+      preemptibleCount -= waiter.owner.isPreemptible() ? 1 : 0;
     }
     return wasQueued;
   }
@@ -164,6 +168,11 @@ final class WaitQueue {
       size += waiters.size();
     }
     return size;
+  }
+
+  /** Returns the size that limits {@code owner}. Preemptible readers take no room from others. */
+  int getSizeFor(LockOwner owner) {
+    return size() - (owner.isPreemptible() ? 0 : preemptibleCount);
   }
 
   List<Waiter> listWaiters() {

@@ -118,7 +118,7 @@ final class WaitScheduler {
       @Nullable BooleanSupplier condition,
       Runnable continuation) {
     WaitQueue queue = getOrCreateQueue(lock);
-    if (queue.size() >= getQueueLimit()) {
+    if (queue.getSizeFor(owner) >= getQueueLimit()) {
       recordRefusal(lock, owner);
       refuse(owner, queue.getError(Refusal.QUEUE_FULL));
       return false;

@@ -202,6 +202,28 @@ final class LastCopyTest extends RecoverableCluster {
   }
 
   @Test
+  void membersThatFirstReturnWithoutTheirVolumesConfirmNothing() {
+    nodeRoles = new ArrayList<>(Collections.nCopies(3, List.of(Role.COORDINATOR, Role.ROW)));
+    nodeRoles.addAll(Collections.nCopies(3, List.of(Role.DOCUMENT)));
+    startCluster(StoreKind.ROWS);
+    Tally document = createTallyInOtherStore();
+    List<Host> oldHosts = cluster.hosts().subList(0, 3);
+    List<Host> lateHosts = cluster.hosts().subList(3, 6);
+    List<Host.Image> images = new ArrayList<>(oldHosts.stream().map(Host::takeImage).toList());
+    commit(first.increment(), document.increment());
+    world.runFor(300);
+    stopAllNodes();
+    lateHosts.forEach(host -> images.add(host.takeImage()));
+    oldHosts.forEach(host -> rebootOnImage(host, images.get(host.id())));
+    lateHosts.forEach(this::rebootOnEmptyDisk);
+    world.runFor(5_000);
+
+    lateHosts.forEach(host -> rebootOnImage(host, images.get(host.id())));
+
+    assertThat(tryReadCounts(first, document)).isEmpty();
+  }
+
+  @Test
   void intactShardsThatStartFirstServeEachNodeThatReturnsLater() {
     startCluster(StoreKind.ROWS);
     Tally document = createTallyInOtherStore();

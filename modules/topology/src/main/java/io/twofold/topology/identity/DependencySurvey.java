@@ -1,5 +1,10 @@
 package io.twofold.topology.identity;
 
+import static java.util.Objects.requireNonNull;
+import java.util.function.IntPredicate;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Feature;
+import io.twofold.topology.recovery.ReplicaReport;
 import io.twofold.model.ShardId;
 import io.twofold.raft.LogPosition;
 import io.twofold.raft.RollbackCheck.Evidence;
@@ -37,7 +42,9 @@ final class DependencySurvey {
   /** The replicas that start or resume within this time share one answer of each member. */
   private static final int ANSWER_VALIDITY_MS = 5_000;
 
-  private final EventLoop loop;
+  private static final int PARTIAL_ANSWER_VALIDITY_MS = 1_000;
+
+private final EventLoop loop;
   private final PeerDirectory peers;
   private final RpcClient client;
   private final Map<Integer, Answer> answers = new TreeMap<>();
@@ -50,11 +57,24 @@ final class DependencySurvey {
   /** Valid for one heartbeat interval. Every replica asks at each tick while a member is down. */
   private final Map<List<Integer>, Coverage> coveragesByMissingIds = new HashMap<>();
 
-  private long uptimeMs;
+  /** Valid for as long as {@link #coveragesByMissingIds}. */
+private boolean areAnswersComplete;
+
+private long uptimeMs;
 
   private record Coverage(Set<Integer> nodeIds, boolean hasAllShards) {}
 
-  private record Answer(long requestTimeMs, RecordedPositions positions) {}
+  /** What a member has answered so far. */
+  private static final class Answer {
+    final RecordedPositions positions = new RecordedPositions();
+    long requestTimeMs = Long.MIN_VALUE;
+
+    /** That of the member's heartbeats when the request was sent. */
+    long incarnation;
+
+    /** Accepts the codes of the shards whose replica was not empty. */
+    IntPredicate hasShard = _ -> true;
+  }
 
   DependencySurvey(EventLoop loop, PeerDirectory peers) {
     this.loop = loop;
@@ -62,20 +82,18 @@ final class DependencySurvey {
     this.client = new RpcClient(loop, RESPONSE_ADDRESS);
   }
 
-  /** {@code reader} gives the encoded {@link Dependencies} of this node's replicas. */
-  void listen(Supplier<CompletableFuture<byte[]>> reader) {
-    RpcServer.register(
-        loop,
-        REQUEST_ADDRESS,
-        (_, responder) -> {
-          var _ =
-              reader
-                  .get()
-                  .thenAccept(
-                      chunks ->
-                          loop.execute(
-                              () -> responder.accept(writer -> writer.writeBytes(chunks))));
+  /** {@code reader} describes this node's replicas. */
+  void listen(Supplier<CompletableFuture<List<ReplicaReport>>> reader) {
+    RpcServer.register(loop, REQUEST_ADDRESS, (_, responder) -> {
+          var _ = reader.get().thenAcceptAsync(reports -> responder.accept(writer -> encodeAnswer(reports, writer)), loop);
         });
+  }
+
+  private void encodeAnswer(List<ReplicaReport> reports, ByteWriter writer) {
+    writer.writeBytes(RecordedPositions.of(reports).toBytes());
+    if (Feature.TERM_GAPS.isEnabledAt(loop.getClusterVersion())) {
+      writer.writeList(reports.stream().filter(report -> !report.log().isEmpty()).toList(), (report, output) -> output.writeVarint(report.shard().code()));
+    }
   }
 
   /** Called on the first loop. */
@@ -87,12 +105,13 @@ final class DependencySurvey {
     neededIds.removeIf(nodeId -> !peers.isReachable(nodeId));
     for (int nodeId : neededIds) {
       waitedMsByNodeId.merge(nodeId, (long) Heartbeat.INTERVAL_MS, Long::sum);
-      client.call(
+      long incarnation = getIncarnation(nodeId);
+ client.call(
           nodeId,
           REQUEST_ADDRESS,
           _ -> {},
           TIMEOUT_MS,
-          response -> onResponse(nodeId, requestTimeMs, response));
+          response -> onResponse(nodeId, requestTimeMs, incarnation, response));
     }
     neededIds.clear();
   }
@@ -121,8 +140,10 @@ final class DependencySurvey {
   /** See {@link io.twofold.raft.RollbackCheck#collectEvidence}. */
   synchronized Evidence collectEvidence(
       ShardId shard, long sinceMs, ClusterMetadata metadata, boolean isMetadataCurrent) {
-    List<Integer> missingIds = requestMissingAnswers(sinceMs, metadata);
-    Coverage coverage =
+    if (coveragesByMissingIds.isEmpty()) {
+      areAnswersComplete = renewPartialAnswers(metadata);
+    }
+    List<Integer> missingIds = requestMissingAnswers(sinceMs, metadata); Coverage coverage =
         coveragesByMissingIds.computeIfAbsent(
             missingIds, _ -> computeCoverage(missingIds, metadata));
     // Metadata that is not current may lack members and moves.
@@ -131,7 +152,7 @@ final class DependencySurvey {
         listPositions(shard),
         nodeId -> coversAllNodes || coverage.nodeIds.contains(nodeId),
         coverage.hasAllShards,
-        missingIds.isEmpty());
+        missingIds.isEmpty() && areAnswersComplete);
   }
 
   private Coverage computeCoverage(List<Integer> missingIds, ClusterMetadata metadata) {
@@ -139,9 +160,10 @@ final class DependencySurvey {
     answeredIds.removeIf(nodeId -> missingIds.contains(nodeId) && !hasTimedOut(nodeId));
     Set<Integer> coveredIds = new TreeSet<>(answeredIds);
     boolean coversAllShards = true;
-    for (ShardPlacement placement : metadata.placement().values()) {
-      if (!hasMajority(answeredIds, placement.replicas())
-          || !hasMajority(answeredIds, placement.getEventualReplicas())) {
+    for (ShardId shard : metadata.placement().keySet()) {
+ ShardPlacement placement = metadata.getPlacement(shard);
+      if (!hasMajority(placement.replicas(), nodeId -> answeredIds.contains(nodeId) && hasReportedShard(nodeId, shard))
+          || !hasMajority(placement.getEventualReplicas(), answeredIds::contains)) {
         coversAllShards = false;
         // A returning replica may pass its entries on to one that has answered without them.
         if (placement.getHolders().stream()
@@ -153,8 +175,8 @@ final class DependencySurvey {
     return new Coverage(coveredIds, coversAllShards);
   }
 
-  private static boolean hasMajority(Set<Integer> nodeIds, List<Integer> voters) {
-    return 2 * voters.stream().filter(nodeIds::contains).count() > voters.size();
+  private static boolean hasMajority(List<Integer> voters, IntPredicate isCounted) {
+    return 2 * voters.stream().filter(isCounted::test).count() > voters.size();
   }
 
   private List<LogPosition> listPositions(ShardId shard) {
@@ -163,18 +185,50 @@ final class DependencySurvey {
         .toList();
   }
 
-  private synchronized void onResponse(
-      int nodeId, long requestTimeMs, @Nullable ByteReader response) {
-    if (response != null) {
-      Answer earlier = answers.get(nodeId);
-      Answer answer =
-          earlier == null
-              ? new Answer(requestTimeMs, new RecordedPositions())
-              : new Answer(Math.max(requestTimeMs, earlier.requestTimeMs), earlier.positions);
-      answer.positions.mergeChunks(response.readBytes());
-      answers.put(nodeId, answer);
-      waitedMsByNodeId.remove(nodeId);
+  private synchronized void onResponse(int nodeId, long requestTimeMs, long incarnation, @Nullable ByteReader response) {
+    if (response == null) {
+      return;
     }
+    Answer answer = answers.computeIfAbsent(nodeId, _ -> new Answer());
+    answer.positions.mergeChunks(response.readBytes());
+    if (requestTimeMs > answer.requestTimeMs) {
+      answer.requestTimeMs = requestTimeMs;
+      answer.incarnation = incarnation;
+      answer.hasShard = response.hasRemaining() ? Set.copyOf(response.readList(ByteReader::readVarintAsInt))::contains : _ -> true;
+    }
+    waitedMsByNodeId.remove(nodeId);
+    coveragesByMissingIds.clear();
+  }
+
+  /**
+   * Asks again each member that has answered without one of its replicas, as on a volume that is
+   * not mounted, and returns whether there is none. Such an answer ends with its process.
+   */
+  private boolean renewPartialAnswers(ClusterMetadata metadata) {
+    Set<Integer> partialIds = new TreeSet<>();
+    metadata.placement().forEach((shard, placement) -> placement.replicas().stream().filter(nodeId -> !hasReportedShard(nodeId, shard)).forEach(partialIds::add));
+    partialIds.retainAll(metadata.listCurrentMemberIds());
+    for (int nodeId : partialIds) {
+      Answer answer = requireNonNull(answers.get(nodeId));
+      if (getIncarnation(nodeId) != answer.incarnation) {
+        answer.requestTimeMs = Long.MIN_VALUE;
+      } else if (answer.requestTimeMs < uptimeMs - PARTIAL_ANSWER_VALIDITY_MS) {
+        neededIds.add(nodeId);
+      }
+    }
+    return partialIds.isEmpty();
+  }
+
+  /** Is also true for a member that has never answered. */
+  private boolean hasReportedShard(int nodeId, ShardId shard) {
+    Answer answer = answers.get(nodeId);
+    return answer == null || answer.hasShard.test(shard.code());
+  }
+
+  /** Returns 0 for an unreachable node. */
+  private long getIncarnation(int nodeId) {
+    Heartbeat heartbeat = peers.findHeartbeat(nodeId);
+    return heartbeat == null ? 0 : heartbeat.incarnation();
   }
 
   /** Returns the members without an answer since {@code sinceMs}, and asks the reachable ones. */

@@ -1,5 +1,6 @@
 package io.twofold.topology.identity;
 
+import io.twofold.topology.recovery.ReplicaReport;
 import io.twofold.model.ShardId;
 import io.twofold.raft.LogPosition;
 import io.twofold.replication.Dependencies;
@@ -19,6 +20,12 @@ final class RecordedPositions implements Message {
   private static final int MAX_TERM_COUNT = 16;
 
   private final Map<Integer, NavigableMap<Long, LogPosition>> termsByShardCode = new TreeMap<>();
+
+  static RecordedPositions of(List<ReplicaReport> reports) {
+    RecordedPositions merged = new RecordedPositions();
+    reports.forEach(report -> merged.mergeChunks(report.dependencies()));
+    return merged;
+  }
 
   void mergeChunks(byte[] chunks) {
     Dependencies.forEachPosition(

@@ -1,5 +1,7 @@
 package io.twofold.topology.identity;
 
+import io.twofold.topology.recovery.ReplicaReport;
+import java.util.List;
 import io.twofold.model.ShardId;
 import io.twofold.raft.Expulsion;
 import io.twofold.raft.LogPosition;
@@ -35,7 +37,7 @@ public final class ReplicaBootstrap {
   private final OlderCopyDetector olderCopyDetector;
   private final RollbackDetector rollbackDetector;
   private final DependencySurvey dependencySurvey;
-  private CompletableFuture<byte[]> dependencyRead = CompletableFuture.completedFuture(new byte[0]);
+  private CompletableFuture<List<ReplicaReport>> reportRead = CompletableFuture.completedFuture(List.of());
 
   public ReplicaBootstrap(
       NodeRuntime runtime,
@@ -74,9 +76,8 @@ public final class ReplicaBootstrap {
                     && !identity.isRemoved(),
                 cache.getMetadata()),
         () ->
-            readDependencies(replicas)
-                .thenAccept(chunks -> watermarks.mergeDependencies(chunks, cache.getMetadata())));
-    dependencySurvey.listen(() -> readDependencies(replicas));
+            readReports(replicas).thenAccept(reports -> watermarks.mergeDependencies(RecordedPositions.of(reports).toBytes(), cache.getMetadata())));
+    dependencySurvey.listen(() -> readReports(replicas));
   }
 
   public void onHeartbeatInterval() {
@@ -222,18 +223,10 @@ public final class ReplicaBootstrap {
   }
 
   /** Reads the positions in this node's logs (R39). Concurrent surveys share a read. */
-  private CompletableFuture<byte[]> readDependencies(RecoverableReplicas replicas) {
-    if (dependencyRead.isDone()) {
-      dependencyRead =
-          replicas
-              .describeReplicas()
-              .thenApply(
-                  reports -> {
-                    RecordedPositions merged = new RecordedPositions();
-                    reports.forEach(report -> merged.mergeChunks(report.dependencies()));
-                    return merged.toBytes();
-                  });
+  private CompletableFuture<List<ReplicaReport>> readReports(RecoverableReplicas replicas) {
+    if (reportRead.isDone()) {
+      reportRead = replicas.describeReplicas();
     }
-    return dependencyRead;
+    return reportRead;
   }
 }

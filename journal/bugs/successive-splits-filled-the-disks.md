@@ -6,7 +6,7 @@
 
 **Cause.** Each split compared one shard with the space that was free then. A child consists of hard links, so every split passed before any compaction had made its copy.
 
-**Fix.** `SplitSpace` measures the files that the databases still share. While there are any, a split also needs their size, a second copy of its shard and `disk_reserve`.
+**Fix.** `SplitSpace` measures the files that the databases still share. While there are any, a split also needs their size, and a margin of twice that size, up to a second copy of its shard and `disk_reserve`.
 
 **Rejected.** Counting the shared files in the disk level: the compactions that separate them would make the node full. Waiting for the cleanup: a pending attempt pauses that of its parent.
 

@@ -30,7 +30,7 @@ final class SplitSpace {
     // splits run at once, and the originals stay until the last has ended.
     long earlierBytes = sharedBytes.join();
     long requiredBytes =
-        earlierBytes == 0 ? shardBytes : earlierBytes + 2 * shardBytes + diskReserveBytes;
+        shardBytes + earlierBytes + Math.min(2 * earlierBytes, shardBytes + diskReserveBytes);
     if (requiredBytes <= headroomBytes) {
       return null;
     }

@@ -1,23 +1,22 @@
 package io.twofold.topology.identity;
 
 import static java.util.Objects.requireNonNull;
-import java.util.function.IntPredicate;
-import io.twofold.runtime.ByteWriter;
-import io.twofold.runtime.Feature;
-import io.twofold.topology.recovery.ReplicaReport;
+
 import io.twofold.model.ShardId;
 import io.twofold.raft.LogPosition;
 import io.twofold.raft.RollbackCheck.Evidence;
-import io.twofold.replication.Dependencies;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Feature;
 import io.twofold.runtime.RpcClient;
 import io.twofold.runtime.RpcServer;
 import io.twofold.topology.health.Heartbeat;
 import io.twofold.topology.health.PeerDirectory;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.placement.ShardPlacement;
+import io.twofold.topology.recovery.ReplicaReport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,7 @@ final class DependencySurvey {
 
   private static final int PARTIAL_ANSWER_VALIDITY_MS = 1_000;
 
-private final EventLoop loop;
+  private final EventLoop loop;
   private final PeerDirectory peers;
   private final RpcClient client;
   private final Map<Integer, Answer> answers = new TreeMap<>();
@@ -58,9 +58,9 @@ private final EventLoop loop;
   private final Map<List<Integer>, Coverage> coveragesByMissingIds = new HashMap<>();
 
   /** Valid for as long as {@link #coveragesByMissingIds}. */
-private boolean areAnswersComplete;
+  private boolean areAnswersComplete;
 
-private long uptimeMs;
+  private long uptimeMs;
 
   private record Coverage(Set<Integer> nodeIds, boolean hasAllShards) {}
 
@@ -84,15 +84,24 @@ private long uptimeMs;
 
   /** {@code reader} describes this node's replicas. */
   void listen(Supplier<CompletableFuture<List<ReplicaReport>>> reader) {
-    RpcServer.register(loop, REQUEST_ADDRESS, (_, responder) -> {
-          var _ = reader.get().thenAcceptAsync(reports -> responder.accept(writer -> encodeAnswer(reports, writer)), loop);
+    RpcServer.register(
+        loop,
+        REQUEST_ADDRESS,
+        (_, responder) -> {
+          var _ =
+              reader
+                  .get()
+                  .thenAcceptAsync(
+                      reports -> responder.accept(writer -> encodeAnswer(reports, writer)), loop);
         });
   }
 
   private void encodeAnswer(List<ReplicaReport> reports, ByteWriter writer) {
     writer.writeBytes(RecordedPositions.of(reports).toBytes());
     if (Feature.TERM_GAPS.isEnabledAt(loop.getClusterVersion())) {
-      writer.writeList(reports.stream().filter(report -> !report.log().isEmpty()).toList(), (report, output) -> output.writeVarint(report.shard().code()));
+      writer.writeList(
+          reports.stream().filter(report -> !report.log().isEmpty()).toList(),
+          (report, output) -> output.writeVarint(report.shard().code()));
     }
   }
 
@@ -106,7 +115,7 @@ private long uptimeMs;
     for (int nodeId : neededIds) {
       waitedMsByNodeId.merge(nodeId, (long) Heartbeat.INTERVAL_MS, Long::sum);
       long incarnation = getIncarnation(nodeId);
- client.call(
+      client.call(
           nodeId,
           REQUEST_ADDRESS,
           _ -> {},
@@ -143,7 +152,8 @@ private long uptimeMs;
     if (coveragesByMissingIds.isEmpty()) {
       areAnswersComplete = renewPartialAnswers(metadata);
     }
-    List<Integer> missingIds = requestMissingAnswers(sinceMs, metadata); Coverage coverage =
+    List<Integer> missingIds = requestMissingAnswers(sinceMs, metadata);
+    Coverage coverage =
         coveragesByMissingIds.computeIfAbsent(
             missingIds, _ -> computeCoverage(missingIds, metadata));
     // Metadata that is not current may lack members and moves.
@@ -161,8 +171,10 @@ private long uptimeMs;
     Set<Integer> coveredIds = new TreeSet<>(answeredIds);
     boolean coversAllShards = true;
     for (ShardId shard : metadata.placement().keySet()) {
- ShardPlacement placement = metadata.getPlacement(shard);
-      if (!hasMajority(placement.replicas(), nodeId -> answeredIds.contains(nodeId) && hasReportedShard(nodeId, shard))
+      ShardPlacement placement = metadata.getPlacement(shard);
+      if (!hasMajority(
+              placement.replicas(),
+              nodeId -> answeredIds.contains(nodeId) && hasReportedShard(nodeId, shard))
           || !hasMajority(placement.getEventualReplicas(), answeredIds::contains)) {
         coversAllShards = false;
         // A returning replica may pass its entries on to one that has answered without them.
@@ -185,7 +197,8 @@ private long uptimeMs;
         .toList();
   }
 
-  private synchronized void onResponse(int nodeId, long requestTimeMs, long incarnation, @Nullable ByteReader response) {
+  private synchronized void onResponse(
+      int nodeId, long requestTimeMs, long incarnation, @Nullable ByteReader response) {
     if (response == null) {
       return;
     }
@@ -194,7 +207,10 @@ private long uptimeMs;
     if (requestTimeMs > answer.requestTimeMs) {
       answer.requestTimeMs = requestTimeMs;
       answer.incarnation = incarnation;
-      answer.hasShard = response.hasRemaining() ? Set.copyOf(response.readList(ByteReader::readVarintAsInt))::contains : _ -> true;
+      answer.hasShard =
+          response.hasRemaining()
+              ? Set.copyOf(response.readList(ByteReader::readVarintAsInt))::contains
+              : _ -> true;
     }
     waitedMsByNodeId.remove(nodeId);
     coveragesByMissingIds.clear();
@@ -206,7 +222,13 @@ private long uptimeMs;
    */
   private boolean renewPartialAnswers(ClusterMetadata metadata) {
     Set<Integer> partialIds = new TreeSet<>();
-    metadata.placement().forEach((shard, placement) -> placement.replicas().stream().filter(nodeId -> !hasReportedShard(nodeId, shard)).forEach(partialIds::add));
+    metadata
+        .placement()
+        .forEach(
+            (shard, placement) ->
+                placement.replicas().stream()
+                    .filter(nodeId -> !hasReportedShard(nodeId, shard))
+                    .forEach(partialIds::add));
     partialIds.retainAll(metadata.listCurrentMemberIds());
     for (int nodeId : partialIds) {
       Answer answer = requireNonNull(answers.get(nodeId));

@@ -1,11 +1,11 @@
 package io.twofold.topology.identity;
 
-import io.twofold.topology.recovery.ReplicaReport;
 import io.twofold.model.ShardId;
 import io.twofold.raft.LogPosition;
 import io.twofold.replication.Dependencies;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
+import io.twofold.topology.recovery.ReplicaReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

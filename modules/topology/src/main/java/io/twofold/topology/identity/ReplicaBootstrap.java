@@ -1,7 +1,5 @@
 package io.twofold.topology.identity;
 
-import io.twofold.topology.recovery.ReplicaReport;
-import java.util.List;
 import io.twofold.model.ShardId;
 import io.twofold.raft.Expulsion;
 import io.twofold.raft.LogPosition;
@@ -14,7 +12,9 @@ import io.twofold.topology.ProductVersions;
 import io.twofold.topology.health.PeerDirectory;
 import io.twofold.topology.metadata.MetadataCache;
 import io.twofold.topology.recovery.RecoverableReplicas;
+import io.twofold.topology.recovery.ReplicaReport;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -37,7 +37,8 @@ public final class ReplicaBootstrap {
   private final OlderCopyDetector olderCopyDetector;
   private final RollbackDetector rollbackDetector;
   private final DependencySurvey dependencySurvey;
-  private CompletableFuture<List<ReplicaReport>> reportRead = CompletableFuture.completedFuture(List.of());
+  private CompletableFuture<List<ReplicaReport>> reportRead =
+      CompletableFuture.completedFuture(List.of());
 
   public ReplicaBootstrap(
       NodeRuntime runtime,
@@ -76,7 +77,11 @@ public final class ReplicaBootstrap {
                     && !identity.isRemoved(),
                 cache.getMetadata()),
         () ->
-            readReports(replicas).thenAccept(reports -> watermarks.mergeDependencies(RecordedPositions.of(reports).toBytes(), cache.getMetadata())));
+            readReports(replicas)
+                .thenAccept(
+                    reports ->
+                        watermarks.mergeDependencies(
+                            RecordedPositions.of(reports).toBytes(), cache.getMetadata())));
     dependencySurvey.listen(() -> readReports(replicas));
   }
 

@@ -8,6 +8,8 @@
 
 **Fix.** `ReferenceSearch` follows references through expired rows of tables on a cycle. One transaction deletes those that nothing else references, under the checks and the fences of all their policies.
 
-**Tests.** `ReferencedRowExpiryTest.cycleIsDeletedOnceAllThatReferenceItHaveExpired`, `ringsOfOneTableAreDeleted`.
+The first fix read only one page of children, so a row with 100 of them kept its cycle (`stores7-2`, found by a tester of the stores). The search now follows the cursor.
 
-**Cost.** A search reads up to 2,048 rows, and 99 children of each, so a larger cycle still stays. `ringBeyondTheLimitOfASearchIsDeleted` shows that, and is expected to fail.
+**Tests.** `ReferencedRowExpiryTest.cycleIsDeletedOnceAllThatReferenceItHaveExpired`, `ringsOfOneTableAreDeleted`, `ringWhoseRowsAllReferenceOneOfThemIsDeleted`.
+
+**Cost.** A search reads up to 2,048 rows, so a larger cycle still stays. `ringBeyondTheLimitOfASearchIsDeleted` shows that, and is expected to fail.

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class ReferenceSearch {
   static final InternalLimit MAX_ROW_COUNT = new InternalLimit("expiry_search_row_count", 2_048, 8);
 
-  private static final int MAX_CHILD_COUNT = 100;
+  private static final int CHILD_PAGE_SIZE = 100;
   private static final int MAX_LOOKUPS_PER_READ = 256;
 
   /** With {@code isTruncated}, further rows may be deletable beyond {@link #MAX_ROW_COUNT}. */
@@ -96,7 +96,7 @@ final class ReferenceSearch {
               name ->
                   key.put(
                       index.columns().get(key.size()), requireNonNull(deletion.key().get(name))));
-          int limit = cutoff == null ? 1 : MAX_CHILD_COUNT;
+          int limit = cutoff == null ? 1 : CHILD_PAGE_SIZE;
           lookups.add(
               new Lookup(
                   row,
@@ -159,9 +159,8 @@ final class ReferenceSearch {
     if (children.rows().isEmpty() || lookup.parent.isKept) {
       return;
     }
-    if (cutoff == null
-        || children.rows().size() == MAX_CHILD_COUNT
-        || !children.rows().stream().allMatch(cutoff::isExpired)) {
+    if (cutoff == null || !children.rows().stream().allMatch(cutoff::isExpired)) {
+
       keepRow(lookup.parent);
       return;
     }
@@ -177,6 +176,9 @@ final class ReferenceSearch {
         return;
       }
       child.parents.add(lookup.parent);
+    }
+    if (children.cursor() != null) {
+      lookups.add(new Lookup(lookup.parent, lookup.scan.withCursor(children.cursor()), cutoff));
     }
   }
 

@@ -80,6 +80,22 @@ final class ReferencedRowExpiryTest extends ConstrainedCluster {
   }
 
   @Test
+  void ringWhoseRowsAllReferenceOneOfThemIsDeleted() {
+    createLinkedTables(SHIFTS);
+    cluster.changeSchema(
+        new SchemaChange.AddColumn(
+            SHIFTS, Column.of("first_id", ColumnType.INT64).withDefault(Value.of(0))));
+    cluster.changeSchema(
+        SchemaChange.AddIndex.ofForeignKey(SHIFTS, "by_first", List.of("first_id"), SHIFTS));
+    commit(createPuts(250, id -> List.of(putRow(SHIFTS, id, (id + 1) % 250, PAST))));
+
+    setPolicy(SHIFTS);
+    world.runFor(MAX_DELAY_MS);
+
+    assertThat(countRows(SHIFTS, 250)).isZero();
+  }
+
+  @Test
   void rowsThatWaitForTheirChildrenStoreNoOutcomes() throws IOException {
     createLinkedTables(SHIFTS, ASSIGNMENTS);
     commit(

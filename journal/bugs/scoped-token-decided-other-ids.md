@@ -10,4 +10,4 @@ Entry: `clients6-9`. Found by a tester of the clients.
 
 **Tests.** `TokenIsolationTest.scopedTokenCannotUseAnotherTokensIds`, for both kinds of token; `tokenWithoutAPrefixCannotCommitTheIdOfATokenWithoutAScope` is expected to fail. `AuthorizationTableTest` calls every route and RPC with every kind of token, and fails for one without a row. `TokenScopeTest` now removes its token's prefix, so that its checks still reach the outcomes of others.
 
-**Cost.** An application with a new scoped token must prefix its ids, so a bare UUIDv7 needs a prefix and `@TIME`. Release 0.6.0 refuses a `token-hashes` with a prefix.
+**Cost.** An application with a new scoped token must prefix its ids, so a bare UUIDv7 needs a prefix and `@TIME`. Nodes of 0.6.0 ignore prefixes.

@@ -60,7 +60,7 @@ class TokenIsolationTest {
           .assertSuccess();
     }
     Path hashFile = directory.resolve("token-hashes");
-    Files.writeString(hashFile, Files.readString(hashFile).replace(" ids:earlier/", ""));
+    Files.writeString(hashFile, Files.readString(hashFile).replace(" table:ids=earlier/", ""));
     cluster.startNodes();
     for (String name : List.of("admin", "write", "read", "billing", "sensors", "earlier")) {
       clients.put(name, cluster.connect(name));

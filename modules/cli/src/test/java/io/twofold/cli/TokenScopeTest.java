@@ -56,7 +56,7 @@ class TokenScopeTest {
         .assertSuccess();
     // Release 0.6.0 gave a token no id prefix, so this one reaches the outcomes of others.
     Path hashFile = directory.resolve("token-hashes");
-    Files.writeString(hashFile, Files.readString(hashFile).replace(" ids:telemetry/", ""));
+    Files.writeString(hashFile, Files.readString(hashFile).replace(" table:ids=telemetry/", ""));
     cluster.startNodes();
     admin = cluster.connect("admin");
     scoped = cluster.connect("telemetry");

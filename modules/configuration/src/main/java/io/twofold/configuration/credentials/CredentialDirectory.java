@@ -211,7 +211,7 @@ public record CredentialDirectory(Path directory) {
         tokens.add(token);
       } else if (!lines.get(index).isBlank()) {
         throw new CommandException(
-            "line %d of %s is not 'RIGHT SHA256 NAME', with any 'table:NAME' and 'collection:NAME' and then any 'ids:PREFIX', unless the right is admin"
+            "line %d of %s is not 'RIGHT SHA256 NAME', with any 'table:NAME' and 'collection:NAME' and then any 'table:ids=PREFIX', unless the right is admin"
                 .formatted(index + 1, getTokenHashFile()));
       }
     }

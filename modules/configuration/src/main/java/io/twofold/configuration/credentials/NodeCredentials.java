@@ -120,7 +120,7 @@ public final class NodeCredentials implements AutoCloseable {
     }
     if (!namesWithoutIdPrefix.isEmpty()) {
       warnings.add(
-          "the tokens %s have a scope but can decide any id; append ' ids:PREFIX' to their lines of token-hashes"
+          "the tokens %s have a scope but can decide any id; append ' table:ids=PREFIX' to their lines of token-hashes"
               .formatted(namesWithoutIdPrefix));
     }
     return warnings;

@@ -17,14 +17,21 @@ import java.util.stream.Stream;
 
 /**
  * A line of {@code token-hashes}: {@code RIGHT SHA256 NAME}, then {@code table:NAME} or {@code
- * collection:NAME} for each store of its scope, if it has one, and then {@code ids:PREFIX} for each
- * prefix of that scope's transaction ids.
+ * collection:NAME} for each store of its scope, if it has one, and then {@code table:ids=PREFIX}
+ * for each prefix of that scope's transaction ids.
  */
 record TokenRecord(
     Permission right, String hash, String name, List<StoreName> stores, List<String> idPrefixes) {
   private static final Pattern LINE =
       Pattern.compile(
-          "(read|write|admin) ([0-9a-f]{64}) (\\S+)((?: (?:table|collection):\\S+)*+)((?: ids:\\S+)*+)");
+          "(read|write|admin) ([0-9a-f]{64}) (\\S+)((?: (?:table:(?!ids=)|collection:)\\S+)*+)((?: table:ids=\\S+)*+)");
+
+  /**
+   * Release 0.6.0 refuses a file with an unknown field, and takes this for a table that cannot
+   * exist.
+   */
+  private static final String ID_PREFIX_TAG = " table:ids=";
+
   private static final Pattern STORE = Pattern.compile(" (table|collection):(\\S+)");
 
   /**
@@ -42,7 +49,7 @@ record TokenRecord(
             .results()
             .map(store -> new StoreName(store.group(1).equals("table"), store.group(2)))
             .toList();
-    List<String> idPrefixes = Stream.of(matcher.group(5).split(" ids:", -1)).skip(1).toList();
+    List<String> idPrefixes = Stream.of(matcher.group(5).split(ID_PREFIX_TAG, -1)).skip(1).toList();
     return (stores.isEmpty() ? !idPrefixes.isEmpty() : right == Permission.ADMIN)
         ? Optional.empty()
         : Optional.of(
@@ -58,7 +65,7 @@ record TokenRecord(
         + stores.stream()
             .map(store -> (store.isTable() ? " table:" : " collection:") + store.name())
             .collect(joining())
-        + idPrefixes.stream().map(prefix -> " ids:" + prefix).collect(joining());
+        + idPrefixes.stream().map(prefix -> ID_PREFIX_TAG + prefix).collect(joining());
   }
 
   /** Returns whether the token has a scope and can decide the ids of other tokens. */

@@ -48,26 +48,33 @@ final class ForeignKeyCheck {
 
   private static boolean maySetReference(
       RowOperationView write, TableSchema schema, List<String> columnNames) {
-    // A trigger or a generated column can set a column that the write does not name.
-    if (schema.columns().stream().anyMatch(column -> column.traits().isChecked())) {
-      return true;
+    List<Column> columns = columnNames.stream().map(schema::getColumn).toList();
+    // A reference with a null column is not checked.
+    if (columns.stream().anyMatch(column -> isSetToNull(write, column))) {
+      return false;
     }
-    if (write.kind() == Kind.INSERT || write.kind() == Kind.PUT) {
-      return columnNames.stream().noneMatch(name -> isNull(write, schema.getColumn(name)));
+    if (write.kind() == Kind.INSERT || write.kind() == Kind.PUT || write.create()) {
+      if (columns.stream().allMatch(column -> isWritten(write, column) || hasDefault(column))) {
+        return true;
+      }
     }
-    return write.create()
-        || columnNames.stream()
-            .anyMatch(
-                name ->
-                    write.values().find(name) != null
-                        || write.expressions().columnExpressions().containsKey(name));
+    return (write.kind() == Kind.UPDATE || write.kind() == Kind.ADD)
+        && columns.stream().anyMatch(column -> isWritten(write, column));
   }
 
-  /** Returns whether an insert or put leaves {@code column} null, so that it references no row. */
-  private static boolean isNull(RowOperationView write, Column column) {
+  private static boolean isSetToNull(RowOperationView write, Column column) {
     FieldView field = write.values().find(column.name());
-    return field == null
-        ? column.nullable() && column.defaultValue() == null && !column.traits().isComputed()
-        : field.getValue() instanceof Value.Null;
+    return field != null && field.getValue() instanceof Value.Null;
+  }
+
+  private static boolean isWritten(RowOperationView write, Column column) {
+    return write.values().find(column.name()) != null
+        || write.expressions().columnExpressions().containsKey(column.name())
+        || column.traits().isGenerated();
+  }
+
+  /** Returns whether a new row has a value in {@code column} even if its write names none. */
+  private static boolean hasDefault(Column column) {
+    return !column.nullable() || column.defaultValue() != null || column.traits().isComputed();
   }
 }

@@ -1,21 +1,32 @@
 package io.twofold.server.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.api.wire.RequestView;
+import io.twofold.api.wire.RequestWire;
+import io.twofold.model.Catalog;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.ClusterStatus.DatabaseState;
 import io.twofold.model.ClusterStatus.NodeStatus;
 import io.twofold.model.ClusterStatus.ShardStatus;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.NodeState;
+import io.twofold.model.Operation;
 import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.SplitStatus;
+import io.twofold.model.SqlTraits;
 import io.twofold.model.Status;
 import io.twofold.model.StoreName;
+import io.twofold.model.TableSchema;
 import io.twofold.model.TransactionError;
+import io.twofold.model.Value;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,6 +53,52 @@ class ScopeTest {
         assertThat(reply.toString()).doesNotContain(PROBLEM);
       }
     }
+  }
+
+  @Test
+  void onlyAWriteThatSetsAReferenceToAnotherTableIsRefused() {
+    Map<String, Value> key = Map.of("id", Value.of(1));
+    Map<String, Value> cents = Map.of("cents", Value.of(1));
+    Map<String, Value> depot = Map.of("depot", Value.of(1));
+
+    assertThat(
+            List.<Operation>of(
+                new Operation.RowAdd("trips", key, cents),
+                new Operation.RowBoundedAdd("trips", key, cents, true, Map.of(), Map.of()),
+                new Operation.RowPut("trips", key, cents),
+                new Operation.RowUpdate("trips", key, Map.of("depot", Value.NULL))))
+        .allSatisfy(ScopeTest::checkForeignKeys);
+    assertThat(
+            List.<Operation>of(
+                new Operation.RowAdd("trips", key, depot),
+                new Operation.RowPut("trips", key, depot),
+                new Operation.RowUpdate("trips", key, depot)))
+        .allSatisfy(
+            write ->
+                assertThatThrownBy(() -> checkForeignKeys(write))
+                    .hasMessageContaining("foreign key"));
+  }
+
+  private static void checkForeignKeys(Operation write) {
+    List<Column> columns =
+        List.of(
+            Column.of("id", ColumnType.INT64),
+            Column.of("depot", ColumnType.INT64).withNullable(),
+            Column.of("cents", ColumnType.INT64)
+                .withNullable()
+                .withTraits(SqlTraits.NONE.withCheck()));
+    Catalog catalog =
+        Catalog.EMPTY
+            .apply(
+                new SchemaChange.CreateTable(
+                    new TableSchema("depots", List.of("id"), List.of(), columns)))
+            .apply(
+                new SchemaChange.CreateTable(
+                    new TableSchema("trips", List.of("id"), List.of(), columns)))
+            .apply(
+                new SchemaChange.AddIndex("trips", "by_depot", List.of("depot"), false, "depots"));
+    byte[] request = RequestWire.encode(new Request.OneShot("own/a", List.of(write)));
+    ForeignKeyCheck.requireRelatedTables(SCOPE, RequestView.open(request), catalog);
   }
 
   @Test

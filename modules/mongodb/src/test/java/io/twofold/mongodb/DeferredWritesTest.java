@@ -1459,6 +1459,43 @@ final class DeferredWritesTest extends MongoStoreContract {
     assertThat(trips.find().first().getArray("a")).hasSize(1);
   }
 
+  @Test
+  void replayRepeatsTheOrderOfFlushesThatAUniqueIndexNeeds() {
+    ByteKey otherKey = DocumentKeys.encode(1, "other");
+    startRetaining();
+    write(otherKey, replace("{\"a\":2}"));
+    awaitFlush();
+    Runnable restoreOlder = copyDatabase();
+    for (Map.Entry<ByteKey, Integer> step :
+        List.of(Map.entry(otherKey, 3), Map.entry(KEY, 2), Map.entry(otherKey, 1))) {
+      write(step.getKey(), replace("{\"a\":" + step.getValue() + "}"));
+      awaitFlush();
+    }
+
+    restoreOlder.run();
+    runCommand("{createIndexes: 'trips', indexes: [{name: 'i', key: {a: 1}, unique: true}]}");
+    restartNode();
+    assertThat(read("/a")).isEqualTo("2");
+    assertThat(get(otherKey, "/a").value()).isEqualTo(toBytes("1"));
+  }
+
+  @Test
+  void olderStateFromTheStopOfOneCollectionIsRepairedForTheOthers() {
+    catalog = catalog.apply(new SchemaChange.CreateCollection("stopped"));
+    startRetaining();
+    runCommand("{insert: 'stopped', documents: [{_id: 'k'}], bypassDocumentValidation: true}");
+    world.runFor(4_000);
+    assertThat(state.problem()).contains("collection stopped");
+    Runnable restoreOlder = copyDatabase();
+    write(KEY, append("/a", "2"));
+    awaitFlush();
+
+    restoreOlder.run();
+    restartNode();
+    assertThat(read("/a")).isEqualTo("[1,2]");
+    assertThat(store.findOutage(DocumentKeys.encode(2, "k"))).contains("another program");
+  }
+
   private void startRetaining() {
     replayWindowMs = 16_000;
     String version = Integer.toString(Feature.DOCUMENT_REPLAY.getVersion());

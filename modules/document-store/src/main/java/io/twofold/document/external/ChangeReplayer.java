@@ -45,6 +45,12 @@ final class ChangeReplayer {
   /** The latest fence that the database has acknowledged to the running replay. */
   private long lastFence;
 
+  /**
+   * Whether a page has one flush. Merged ones are faster, but a unique index can reject their
+   * order.
+   */
+  private boolean isStepwise;
+
   ChangeReplayer(
       ReplicatedStore log,
       DocumentDatabase database,
@@ -100,7 +106,7 @@ final class ChangeReplayer {
   }
 
   private void replayNextPage() {
-    retained.readPage(this::replayPage);
+    retained.readPage(isStepwise ? 1 : Integer.MAX_VALUE, this::replayPage);
   }
 
   private void replayPage(List<FlushedChange> changes, @Nullable ByteKey cursor) {
@@ -207,6 +213,11 @@ final class ChangeReplayer {
                   switch (result) {
                     case WriteResult.Committed _ -> onWritten(newFence, onDurable);
                     case WriteResult.Fenced _ -> session.restart();
+                    case WriteResult.Rejected rejection
+                        when rejection.isUnstorable() && !isStepwise -> {
+                      isStepwise = true;
+                      session.restart();
+                    }
                     case WriteResult.Rejected rejection ->
                         failDocument(rejection.write().key(), rejection.problem());
                   }

@@ -36,6 +36,7 @@ final class DataProblems {
   /** How often a foreign write has stopped each collection, by its id. */
   private final Int2IntOpenHashMap foreignWriteCounts = new Int2IntOpenHashMap();
 
+  private Map<Integer, String> polledRefusals = Map.of();
   private int restartCount;
 
   DataProblems(CollectionDirectory collections) {
@@ -128,9 +129,16 @@ final class DataProblems {
     return updateForeignWrites(found.stopped());
   }
 
-  /** Returns whether a collection is stopped or resuming as a whole. */
-  boolean hasRefusal() {
-    return !refusals.isEmpty();
+  /**
+   * Returns whether a collection has stopped, or has changed its reason or resumed, since the last
+   * call.
+   */
+  boolean pollRefusalChange() {
+    if (refusals.equals(polledRefusals)) {
+      return false;
+    }
+    polledRefusals = Map.copyOf(refusals);
+    return true;
   }
 
   /** Returns a problem of any collection, or null. */

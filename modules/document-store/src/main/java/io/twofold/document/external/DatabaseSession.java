@@ -449,7 +449,7 @@ final class DatabaseSession {
     snapshotTime = commitTime;
     isVerified = true;
     isReplaying = false;
-    retained.recordFence(newFence, problems.hasRefusal());
+    retained.recordFence(newFence, problems.pollRefusalChange());
     isWriting = false;
     health.recordSuccess();
     scheduleCalls();

@@ -78,6 +78,7 @@ final class RetainedChanges {
   private @Nullable ByteWriter openRecord;
 
   private long openFence;
+  private @Nullable ByteKey lastKey;
   private long lastRecordNumber;
   private long lastTickMs;
 
@@ -118,7 +119,7 @@ final class RetainedChanges {
   /**
    * Precedes the logging of a fence that the database has acknowledged outside a replay.
    *
-   * @param isDisturbed whether a collection is stopped, resuming, or not yet created
+   * @param isDisturbed whether a collection has stopped or begun to resume since the last fence
    */
   void recordFence(long fence, boolean isDisturbed) {
     if (windowMs == 0
@@ -159,8 +160,13 @@ final class RetainedChanges {
 
   /** Is atomic with the removal of {@code change} from the unflushed ones. */
   void addChange(long fence, FlushedChange change) {
+    // The database may never have held, and may reject, the states between the changes of one
+    // flush.
+    boolean isSameDocument = change.key.equals(lastKey);
+    lastKey = change.key;
     if (openRecord != null
-        && (openFence != fence || openRecord.size() >= log.loop().getLimit(MAX_RECORD_BYTES))) {
+        && (openFence != fence
+            || (!isSameDocument && openRecord.size() >= log.loop().getLimit(MAX_RECORD_BYTES)))) {
       storeOpenRecord();
     }
     if (openRecord != null) {
@@ -253,11 +259,11 @@ final class RetainedChanges {
   }
 
   /** Passes the replay's next changes, oldest first, and the cursor after them: null at the end. */
-  void readPage(BiConsumer<List<FlushedChange>, @Nullable ByteKey> callback) {
+  void readPage(int maxRecordCount, BiConsumer<List<FlushedChange>, @Nullable ByteKey> callback) {
     log.scan(
         requireNonNull(findReplay()).cursor().bytes(),
         END_KEY,
-        Integer.MAX_VALUE,
+        maxRecordCount,
         log.loop().getLimit(MAX_RECORD_BYTES),
         records -> {
           List<FlushedChange> changes = new ArrayList<>();

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param state {@code tgenabled}
  * @param dependsOnItsTable whether its function could act differently on the copy: it names its
  *     table, or could swallow an error
- * @param rowTypeFunction a function of the table's row type that its function names, or null. The
+ * @param rowTypeFunction a function of the table's row type to which its function passes the row, or null. The
  *     copy has another row type.
  */
 record RowTrigger(
@@ -62,7 +62,8 @@ record RowTrigger(
           (SELECT prosrc ~* 'tg_table_|tg_relname|tg_relid|exception\\s+when' FROM pg_proc WHERE oid = tgfoid) OR %s,
           (SELECT min(p.oid::regprocedure::text) FROM pg_proc own, pg_class c JOIN pg_depend ON refobjid = reltype AND refclassid = 'pg_type'::regclass
             JOIN pg_proc p ON p.oid = objid AND classid = 'pg_proc'::regclass
-            WHERE own.oid = tgfoid AND c.oid = tgrelid AND reltype = ANY (p.proargtypes) AND strpos(lower(own.prosrc), lower(p.proname)) > 0)
+            WHERE own.oid = tgfoid AND c.oid = tgrelid AND reltype = ANY (p.proargtypes) AND lower(p.proname) IN (
+              SELECT names[1] FROM regexp_matches(lower(own.prosrc), '([\\w$]+)"?\\s*\\((?:[^()]*,)?\\s*(?:new|old)\\s*[,)]', 'g') called(names)))
         FROM pg_trigger
         WHERE tgrelid = ?::regclass AND NOT tgisinternal AND NOT starts_with(tgname, 'twofold_guard') ORDER BY tgname
         """

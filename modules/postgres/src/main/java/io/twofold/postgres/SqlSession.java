@@ -1,5 +1,7 @@
 package io.twofold.postgres;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import io.twofold.rowstore.external.ServerTimeline;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -99,17 +101,20 @@ public final class SqlSession implements AutoCloseable {
     }
   }
 
-  /** Returns the first existing schema of the role's search path, or of {@code currentSchema}. */
+  /** Returns the existing schemas of the role's search path, or of {@code currentSchema}. */
+  private List<String> queryRoleSchemas() throws SQLException {
+    return callInTransaction(
+        () -> {
+          queryStrings("SELECT set_config('search_path', ?, true)", roleSearchPath);
+          List<String> found = queryStrings("SELECT pg_catalog.unnest(pg_catalog.current_schemas(false))");
+          execute("SET LOCAL search_path = pg_catalog");
+          return found;
+        });
+  }
+
+  /** Returns the first of {@link #queryRoleSchemas}. */
   String queryDefaultSchema() throws SQLException {
-    List<String> names =
-        callInTransaction(
-            () -> {
-              queryStrings("SELECT set_config('search_path', ?, true)", roleSearchPath);
-              List<String> found =
-                  queryStrings("SELECT * FROM pg_catalog.current_schema() name WHERE name NOTNULL");
-              execute("SET LOCAL search_path = pg_catalog");
-              return found;
-            });
+    List<String> names = queryRoleSchemas();
     if (names.isEmpty()) {
       throw new SQLException(
           "no schema of the search path or of currentSchema exists for this role");
@@ -169,13 +174,18 @@ public final class SqlSession implements AutoCloseable {
   }
 
   /**
-   * Lets all later transactions find the objects of {@code schemaName}, after those of {@code
+   * Lets all later transactions find the objects of {@code schemaName} and of the role's search path, after those of {@code
    * pg_catalog}, which is implicit, and before temporary ones. A change in each transaction would
    * make the driver prepare every statement again.
    */
   void extendSearchPath(String schemaName) throws SQLException {
     if (!hasExtendedSearchPath) {
-      settings.apply(List.of("search_path = %s, pg_temp".formatted(quoteName(schemaName))));
+      String names =
+          Stream.concat(Stream.of(schemaName), queryRoleSchemas().stream().filter(name -> !name.startsWith("pg_")))
+              .distinct()
+              .map(SqlSession::quoteName)
+              .collect(Collectors.joining(", "));
+      settings.apply(List.of("search_path = %s, pg_temp".formatted(names)));
       hasExtendedSearchPath = true;
     }
   }

@@ -1,5 +1,6 @@
 package io.twofold.postgres;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +19,13 @@ import org.junit.jupiter.api.io.TempDir;
 class UserCodeTest extends AttachedCluster {
   private static final String TABLE =
       "CREATE TABLE t (id int PRIMARY KEY, action text, total int);";
+  private static final String AUDITED_TABLE =
+      """
+      CREATE SCHEMA logs; CREATE TABLE logs.audit (id int);
+      CREATE FUNCTION write_audit() RETURNS int LANGUAGE plpgsql AS
+        'BEGIN INSERT INTO audit VALUES (1); RETURN 1; EXCEPTION WHEN OTHERS THEN RETURN 0; END';
+      CREATE TABLE t (id int PRIMARY KEY, audited int DEFAULT write_audit())
+      """;
 
   @Test
   void writeThatAnExceptionHandlerGuardsAbortsTheTransaction() {
@@ -54,7 +62,34 @@ class UserCodeTest extends AttachedCluster {
   }
 
   @Test
-  void writeThatWaitsForALockIsNotDiscarded() throws SQLException {
+  void writeToAnotherSchemaOfTheRolesSearchPathIsNotDiscarded() {
+    startCluster(AUDITED_TABLE);
+    runSql(url, "ALTER DATABASE %s SET search_path = public, logs".formatted(getDatabaseName(url)));
+    attachAll();
+
+    assertFails(createPut("t", 1), ErrorCode.TYPE_MISMATCH, "writes table");
+  }
+
+  @Test
+  @ExpectedToFail(value = "tables7-1: a statement that fails before it opens a table leaves no evidence", withExceptions = AssertionError.class)
+  void writeThatOnlyTheApplicationsSearchPathFindsIsNotDiscarded() {
+    attachTables(AUDITED_TABLE);
+
+    assertThat(cluster.execute(List.of(createPut("t", 1))).isCommitted()).isFalse();
+  }
+
+  @Test
+  void functionOfTheRowTypeThatNoTriggerCallsPreventsNoAttachment() {
+    attachTables(
+        TABLE
+            + "CREATE FUNCTION total(item t) RETURNS int LANGUAGE sql AS 'SELECT 1'; CREATE FUNCTION total(int) RETURNS int LANGUAGE sql AS 'SELECT 2';"
+            + formatTrigger("NEW.total = total(NEW.id)"));
+    cluster.commit(createPut("t", 1));
+
+    assertThat(readRow("t", 1)).containsEntry("total", Value.of(2));
+  }
+
+  @Test void writeThatWaitsForALockIsNotDiscarded() throws SQLException {
     attachTables(
         """
         CREATE SCHEMA other; CREATE TABLE other.log (id int);

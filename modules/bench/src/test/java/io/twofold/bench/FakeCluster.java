@@ -181,7 +181,7 @@ final class FakeCluster implements TransactionService, ClusterService {
   }
 
   @Override
-  public CompletableFuture<Void> advanceSequence(
+  public CompletableFuture<List<Long>> advanceSequence(
       String table, String column, List<Long> usedValues) {
     throw new UnsupportedOperationException();
   }

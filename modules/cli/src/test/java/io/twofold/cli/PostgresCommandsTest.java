@@ -153,6 +153,14 @@ class PostgresCommandsTest {
       assertThat(cluster.getService().fetchNextValues("t", "id", 1).join()).containsExactly(91L);
       assertThat(cluster.getService().fetchNextValues("t", "ticket", 1).join())
           .containsExactly(72L);
+
+      sql.execute(
+          "CREATE SEQUENCE ids MINVALUE 1000 MAXVALUE 1999; CREATE SEQUENCE numbers; CREATE TABLE u (id int8 PRIMARY KEY DEFAULT nextval('ids'), number numeric NOT NULL DEFAULT nextval('numbers'))");
+      CommandRun.run("table", "attach", "u", "--connect", address).assertSuccess();
+      Files.writeString(file, "id,number\n1,1\n1001,2\n2000,NaN\n");
+      CommandRun.run("import", "--connect", address, "--table", "u", file).assertSuccess();
+      assertThat(cluster.getService().fetchNextValues("u", "id", 1).join()).containsExactly(1002L);
+      assertThat(cluster.getService().fetchNextValues("u", "number", 1).join()).containsExactly(3L);
     }
   }
 

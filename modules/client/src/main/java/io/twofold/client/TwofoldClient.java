@@ -311,7 +311,7 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
   }
 
   @Override
-  public CompletableFuture<Void> advanceSequence(
+  public CompletableFuture<List<Long>> advanceSequence(
       String table, String column, List<Long> usedValues) {
     return unaryCaller
         .call(
@@ -321,7 +321,7 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
                 .setColumn(column)
                 .addAllUsedValues(usedValues)
                 .build())
-        .thenAccept(reply -> {});
+        .thenApply(Proto.AdvanceSequenceReply::getRangeList);
   }
 
   @Override

@@ -103,7 +103,7 @@ final class NodeClusterService implements ClusterService {
   }
 
   @Override
-  public CompletableFuture<Void> advanceSequence(
+  public CompletableFuture<List<Long>> advanceSequence(
       String table, String column, List<Long> usedValues) {
     return getCatalog()
         .thenCompose(
@@ -119,9 +119,7 @@ final class NodeClusterService implements ClusterService {
               return stores.installsGuards(Role.ROW)
                   ? stores
                       .requireRows("advance a sequence")
-                      .fetchNextValues(new SequenceRequest(table, column, usedValues, 0))
-                      .thenAccept(_ -> {})
-                  : CompletableFuture.allOf();
+                      .fetchNextValues(new SequenceRequest(table, column, usedValues, 0)) : CompletableFuture.completedFuture(List.of());
             });
   }
 

@@ -233,7 +233,7 @@ final class StubCluster implements ClusterService, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Void> advanceSequence(
+  public CompletableFuture<List<Long>> advanceSequence(
       String table, String column, List<Long> usedValues) {
     throw new UnsupportedOperationException();
   }

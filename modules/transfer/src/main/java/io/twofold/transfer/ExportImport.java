@@ -40,7 +40,7 @@ public record ExportImport(
       plannedCatalog = plannedCatalog.apply(creation);
     }
     List<DataFile> files = openFiles(plannedCatalog, replaces);
-    SequenceImport sequences = new SequenceImport(plannedCatalog);
+    SequenceImport sequences = new SequenceImport(client, plannedCatalog);
     long recordCount =
         files.stream()
             .mapToLong(data -> FileImport.validateRecords(data.file, data.target, sequences))
@@ -62,7 +62,7 @@ public record ExportImport(
         }
       }
       TraitOmissions.listOmissions(source, plannedCatalog).forEach(System.err::println);
-      sequences.advanceSequences(client);
+      sequences.advanceSequences();
     }
     ImportStep.Response begun = beginImport(digest, files.stream().map(DataFile::store).toList());
     return switch (begun.phase()) {

@@ -1,5 +1,6 @@
 package io.twofold.transfer;
 
+import org.jspecify.annotations.Nullable;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
@@ -17,12 +18,23 @@ import java.util.Map;
  * application would otherwise draw an imported key, and overwrite its row.
  */
 public final class SequenceImport {
+  private final TwofoldClient client;
   private final Catalog catalog;
-  private final Map<ColumnName, LongSummaryStatistics> ranges = new LinkedHashMap<>();
+  private final Map<ColumnName, UsedRange> ranges = new LinkedHashMap<>();
 
   private record ColumnName(String table, String column) {}
 
-  public SequenceImport(Catalog catalog) {
+  /** The imported values between the two {@code limits} of a sequence. Without one, those are empty. */
+  private record UsedRange(List<BigDecimal> limits, LongSummaryStatistics values) {
+    void addValue(BigDecimal value) {
+      if (value.compareTo(limits.getFirst()) >= 0 && value.compareTo(limits.getLast()) <= 0) {
+        values.accept(value.longValue());
+      }
+    }
+  }
+
+  public SequenceImport(TwofoldClient client, Catalog catalog) {
+    this.client = client;
     this.catalog = catalog;
   }
 
@@ -35,12 +47,20 @@ public final class SequenceImport {
     }
   }
 
-  public void advanceSequences(TwofoldClient client) {
+  public void advanceSequences() {
     ranges.forEach(
-        (name, range) ->
-            client.await(
-                client.advanceSequence(
-                    name.table(), name.column(), List.of(range.getMin(), range.getMax()))));
+        (name, range) -> {
+          if (range.values().getCount() > 0) {
+            advanceSequence(name, List.of(range.values().getMin(), range.values().getMax()));
+          }
+        });
+  }
+
+  /** Returns the limits of the sequence. */
+  private List<BigDecimal> advanceSequence(ColumnName name, List<Long> usedValues) {
+    return client.await(client.advanceSequence(name.table(), name.column(), usedValues)).stream()
+        .map(BigDecimal::valueOf)
+        .toList();
   }
 
   private void addRow(String tableName, Map<String, Value> key, Map<String, Value> values) {
@@ -49,18 +69,33 @@ public final class SequenceImport {
       return;
     }
     for (Column column : table.schema().columns()) {
-      Value given = key.getOrDefault(column.name(), values.getOrDefault(column.name(), Value.NULL));
-      if (!(given instanceof Value.Null)
-          && (column.type() == ColumnType.INT64 || column.type() == ColumnType.DECIMAL)) {
-        Value value = column.convert(given);
-        ranges
-            .computeIfAbsent(
-                new ColumnName(tableName, column.name()), _ -> new LongSummaryStatistics())
-            .accept(
-                value instanceof Value.Decimal(BigDecimal number)
-                    ? number.longValue()
-                    : value.asLong());
+      BigDecimal number =
+          findNumber(column, key.getOrDefault(column.name(), values.getOrDefault(column.name(), Value.NULL)));
+      if (number != null) {
+        UsedRange range =
+            ranges.computeIfAbsent(
+                new ColumnName(tableName, column.name()),
+                name -> new UsedRange(advanceSequence(name, List.of()), new LongSummaryStatistics()));
+        if (!range.limits().isEmpty()) {
+          range.addValue(number);
+        }
       }
+    }
+  }
+
+  private static @Nullable BigDecimal findNumber(Column column, Value given) {
+    boolean isNumeric =
+        column.type() == ColumnType.INT64 || column.type() == ColumnType.DECIMAL || column.traits().type().equals("numeric");
+    try {
+      return switch (isNumeric && !(given instanceof Value.Null) ? column.convert(given) : Value.NULL) {
+        case Value.Int64(long number) -> BigDecimal.valueOf(number);
+        case Value.Decimal(BigDecimal number) -> number;
+        case Value.Text(String text) -> new BigDecimal(text.strip());
+        default -> null;
+      };
+    } catch (NumberFormatException _) {
+      // PostgreSQL's numeric also has NaN and infinities.
+      return null;
     }
   }
 }

@@ -154,12 +154,12 @@ public final class ImportCommand implements Callable<Integer> {
             : new ImportTarget.DocumentCollection(
                 catalog, requireNonNull(collection), replaces, false, limits);
     InputFile file = format.openFile(path, target);
-    SequenceImport sequences = new SequenceImport(catalog);
+    SequenceImport sequences = new SequenceImport(client, catalog);
     FileImport.validateRecords(file, target, sequences);
     String options = format.describe(path, replaces, runId);
     TransactionBatchWriter writer = new TransactionBatchWriter(client, idPrefix);
     new FileDryRun(client, writer, file).checkRecords(target, options);
-    sequences.advanceSequences(client);
+    sequences.advanceSequences();
     return FileImport.writeRecords(file, target, options, writer);
   }
 }

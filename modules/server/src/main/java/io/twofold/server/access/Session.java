@@ -257,12 +257,12 @@ public final class Session {
         services.cluster().fetchNextValues(table, column, count), (_, values) -> values);
   }
 
-  public CompletableFuture<Void> advanceSequence(
+  public CompletableFuture<List<Long>> advanceSequence(
       String table, String column, List<Long> usedValues) {
     requirePermission(Permission.WRITE);
     requireScope(new ClusterService.Target.Row(table, Map.of()));
     return filterByScope(
-        services.cluster().advanceSequence(table, column, usedValues), (_, _) -> null);
+        services.cluster().advanceSequence(table, column, usedValues), (_, range) -> range);
   }
 
   public CompletableFuture<byte[]> exchangeBackupMessage(byte[] message) {

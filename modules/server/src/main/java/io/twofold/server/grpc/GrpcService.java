@@ -166,7 +166,7 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
         session ->
             session.advanceSequence(
                 request.getTable(), request.getColumn(), request.getUsedValuesList()),
-        _ -> Proto.AdvanceSequenceReply.getDefaultInstance());
+        range -> Proto.AdvanceSequenceReply.newBuilder().addAllRange(range).build());
   }
 
   @Override

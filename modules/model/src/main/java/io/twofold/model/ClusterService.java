@@ -45,8 +45,9 @@ public interface ClusterService {
 
   /**
    * Moves the PostgreSQL sequence of a column, if it has one, past those of {@code usedValues} that
-   * are within its range. Completes with the two ends of that range, or with none without a sequence.
- */
+   * are within its range. Completes with the two ends of that range, or with none without a
+   * sequence.
+   */
   CompletableFuture<List<Long>> advanceSequence(String table, String column, List<Long> usedValues);
 
   CompletableFuture<ClusterStatus> getStatus();

@@ -119,7 +119,8 @@ final class NodeClusterService implements ClusterService {
               return stores.installsGuards(Role.ROW)
                   ? stores
                       .requireRows("advance a sequence")
-                      .fetchNextValues(new SequenceRequest(table, column, usedValues, 0)) : CompletableFuture.completedFuture(List.of());
+                      .fetchNextValues(new SequenceRequest(table, column, usedValues, 0))
+                  : CompletableFuture.completedFuture(List.of());
             });
   }
 

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param state {@code tgenabled}
  * @param dependsOnItsTable whether its function could act differently on the copy: it names its
  *     table, or could swallow an error
- * @param rowTypeFunction a function of the table's row type to which its function passes the row, or null. The
- *     copy has another row type.
+ * @param rowTypeFunction a function of the table's row type to which its function passes the row,
+ *     or null. The copy has another row type.
  */
 record RowTrigger(
     String quotedName,

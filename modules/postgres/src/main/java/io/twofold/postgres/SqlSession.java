@@ -1,7 +1,5 @@
 package io.twofold.postgres;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import io.twofold.rowstore.external.ServerTimeline;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -14,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One connection. For one thread at a time. */
@@ -106,7 +106,8 @@ public final class SqlSession implements AutoCloseable {
     return callInTransaction(
         () -> {
           queryStrings("SELECT set_config('search_path', ?, true)", roleSearchPath);
-          List<String> found = queryStrings("SELECT pg_catalog.unnest(pg_catalog.current_schemas(false))");
+          List<String> found =
+              queryStrings("SELECT pg_catalog.unnest(pg_catalog.current_schemas(false))");
           execute("SET LOCAL search_path = pg_catalog");
           return found;
         });
@@ -174,14 +175,16 @@ public final class SqlSession implements AutoCloseable {
   }
 
   /**
-   * Lets all later transactions find the objects of {@code schemaName} and of the role's search path, after those of {@code
-   * pg_catalog}, which is implicit, and before temporary ones. A change in each transaction would
-   * make the driver prepare every statement again.
+   * Lets all later transactions find the objects of {@code schemaName} and of the role's search
+   * path, after those of {@code pg_catalog}, which is implicit, and before temporary ones. A change
+   * in each transaction would make the driver prepare every statement again.
    */
   void extendSearchPath(String schemaName) throws SQLException {
     if (!hasExtendedSearchPath) {
       String names =
-          Stream.concat(Stream.of(schemaName), queryRoleSchemas().stream().filter(name -> !name.startsWith("pg_")))
+          Stream.concat(
+                  Stream.of(schemaName),
+                  queryRoleSchemas().stream().filter(name -> !name.startsWith("pg_")))
               .distinct()
               .map(SqlSession::quoteName)
               .collect(Collectors.joining(", "));

@@ -124,7 +124,9 @@ record TableSequences(SqlSession session, String qualifiedName) {
       }
     }
     lastValue = values.isEmpty() ? lastValue : values.getLast();
-    return new RowDatabase.Draw(request.count() == 0 ? List.of(sequence.minValue(), sequence.maxValue()) : values, lastValue == null || sequence.isCyclic() ? Map.of() : Map.of(sequence.getId(), lastValue));
+    return new RowDatabase.Draw(
+        request.count() == 0 ? List.of(sequence.minValue(), sequence.maxValue()) : values,
+        lastValue == null || sequence.isCyclic() ? Map.of() : Map.of(sequence.getId(), lastValue));
   }
 
   private List<Long> queryNextValues(Sequence sequence, int count) throws SQLException {

@@ -134,6 +134,40 @@ class RejectedFlushTest extends AttachedCluster {
   }
 
   @Test
+  void rowThatAPromotedStandbyRejectsHoldsBackOnlyItsTable() {
+    attachTables(
+        ORDERS
+            + "CREATE TABLE large (id int PRIMARY KEY, data text); ALTER TABLE t ADD CONSTRAINT early CHECK (state <> 'void')");
+    cluster.waitUntilFlushed();
+    cluster.close();
+    String standbyUrl = copyDatabase(url);
+    runSql(url, "ALTER TABLE t DROP CONSTRAINT early");
+    cluster.commit(createPut("t", 7, "state", "void"));
+    cluster.commit(
+        IntStream.range(0, 16).mapToObj(id -> createPut("other", id)).toArray(Operation[]::new));
+    cluster.commit(createPut("t", 8, "state", "void"));
+    cluster.waitUntilFlushed();
+    // These rows end the replay's first page, so that a later one replaces row 8.
+    for (int id = 100; id < 116; id++) {
+      cluster.commit(
+          new Operation.RowPut(
+              "large", createKey(id), Map.of("data", Value.of("x".repeat(300_000)))));
+    }
+    cluster.waitUntilFlushed();
+    cluster.commit(createPut("t", 8, "state", "paid"));
+    cluster.waitUntilFlushed();
+    cluster.restartNodes(() -> swapDatabases(url, standbyUrl));
+    cluster.world.runFor(10_000);
+
+    assertThat(cluster.scanTable("other")).hasSize(16);
+    assertThat(readRow("t", 7)).containsEntry("state", Value.of("void"));
+    assertThat(readRow("t", 8)).containsEntry("state", Value.of("paid"));
+    cluster.commit(createPut("t", 7, "state", "new"));
+    cluster.waitUntilFlushed();
+    assertThat(runSql(url, "SELECT state FROM t ORDER BY id")).containsExactly("new", "paid");
+  }
+
+  @Test
   void updateIsTriedAsItsFlushWritesIt() {
     attachTables(PAGES + REVISION_TRIGGER);
     cluster.commit(

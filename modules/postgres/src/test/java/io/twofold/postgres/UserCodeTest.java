@@ -1,6 +1,5 @@
 package io.twofold.postgres;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The triggers and defaults that dry runs execute (R170). */
 class UserCodeTest extends AttachedCluster {
@@ -71,7 +71,9 @@ class UserCodeTest extends AttachedCluster {
   }
 
   @Test
-  @ExpectedToFail(value = "tables7-1: a statement that fails before it opens a table leaves no evidence", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "tables7-1: a statement that fails before it opens a table leaves no evidence",
+      withExceptions = AssertionError.class)
   void writeThatOnlyTheApplicationsSearchPathFindsIsNotDiscarded() {
     attachTables(AUDITED_TABLE);
 
@@ -89,7 +91,8 @@ class UserCodeTest extends AttachedCluster {
     assertThat(readRow("t", 1)).containsEntry("total", Value.of(2));
   }
 
-  @Test void writeThatWaitsForALockIsNotDiscarded() throws SQLException {
+  @Test
+  void writeThatWaitsForALockIsNotDiscarded() throws SQLException {
     attachTables(
         """
         CREATE SCHEMA other; CREATE TABLE other.log (id int);

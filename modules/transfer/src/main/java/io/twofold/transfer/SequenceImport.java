@@ -1,6 +1,5 @@
 package io.twofold.transfer;
 
-import org.jspecify.annotations.Nullable;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
@@ -12,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves the sequences of attached tables past the values of an import, before it writes them. An
@@ -24,7 +24,9 @@ public final class SequenceImport {
 
   private record ColumnName(String table, String column) {}
 
-  /** The imported values between the two {@code limits} of a sequence. Without one, those are empty. */
+  /**
+   * The imported values between the two {@code limits} of a sequence. Without one, those are empty.
+   */
   private record UsedRange(List<BigDecimal> limits, LongSummaryStatistics values) {
     void addValue(BigDecimal value) {
       if (value.compareTo(limits.getFirst()) >= 0 && value.compareTo(limits.getLast()) <= 0) {
@@ -70,12 +72,15 @@ public final class SequenceImport {
     }
     for (Column column : table.schema().columns()) {
       BigDecimal number =
-          findNumber(column, key.getOrDefault(column.name(), values.getOrDefault(column.name(), Value.NULL)));
+          findNumber(
+              column,
+              key.getOrDefault(column.name(), values.getOrDefault(column.name(), Value.NULL)));
       if (number != null) {
         UsedRange range =
             ranges.computeIfAbsent(
                 new ColumnName(tableName, column.name()),
-                name -> new UsedRange(advanceSequence(name, List.of()), new LongSummaryStatistics()));
+                name ->
+                    new UsedRange(advanceSequence(name, List.of()), new LongSummaryStatistics()));
         if (!range.limits().isEmpty()) {
           range.addValue(number);
         }
@@ -85,9 +90,13 @@ public final class SequenceImport {
 
   private static @Nullable BigDecimal findNumber(Column column, Value given) {
     boolean isNumeric =
-        column.type() == ColumnType.INT64 || column.type() == ColumnType.DECIMAL || column.traits().type().equals("numeric");
+        column.type() == ColumnType.INT64
+            || column.type() == ColumnType.DECIMAL
+            || column.traits().type().equals("numeric");
     try {
-      return switch (isNumeric && !(given instanceof Value.Null) ? column.convert(given) : Value.NULL) {
+      return switch (isNumeric && !(given instanceof Value.Null)
+          ? column.convert(given)
+          : Value.NULL) {
         case Value.Int64(long number) -> BigDecimal.valueOf(number);
         case Value.Decimal(BigDecimal number) -> number;
         case Value.Text(String text) -> new BigDecimal(text.strip());

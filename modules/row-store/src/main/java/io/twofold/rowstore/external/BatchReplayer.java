@@ -4,11 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.Catalog;
 import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.replication.external.InheritedFence;
 import io.twofold.rowstore.format.RowKeys;
+import io.twofold.runtime.ByteKey;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
@@ -30,12 +34,18 @@ final class BatchReplayer {
   private final DatabaseLink link;
   private final Flusher flusher;
   private final RetainedBatches retainedBatches;
+  private final DirtySet dirtySet;
   private @Nullable InheritedFence inherited;
   private boolean isRunning;
   private @Nullable String failure;
 
   BatchReplayer(
-      ReplicatedStore store, DatabaseLink link, Flusher flusher, RetainedBatches retainedBatches) {
+      ReplicatedStore store,
+      DatabaseLink link,
+      Flusher flusher,
+      RetainedBatches retainedBatches,
+      DirtySet dirtySet) {
+    this.dirtySet = dirtySet;
     this.store = store;
     this.link = link;
     this.flusher = flusher;
@@ -165,7 +175,71 @@ final class BatchReplayer {
           failure = null;
           replayFrom(batch.number());
         },
-        this::onFailure);
+        cause -> onBatchFailure(batch, cause));
+  }
+
+  /** Rejected rows become dirty again, durably before the batch is written without them. */
+  private void onBatchFailure(RowDatabase.Batch batch, DatabaseException cause) {
+    Set<ByteKey> rejectedKeys =
+        cause.listRejectedKeys().stream().map(ByteKey::new).collect(Collectors.toSet());
+    if (rejectedKeys.isEmpty()) {
+      onFailure(cause);
+      return;
+    }
+    Map<ByteKey, Entry> rejectedRows = new LinkedHashMap<>();
+    List<Entry> otherRows = new ArrayList<>();
+    for (Entry row : batch.rows()) {
+      if (rejectedKeys.contains(new ByteKey(row.key()))) {
+        rejectedRows.put(new ByteKey(row.key()), row);
+      } else {
+        otherRows.add(row);
+      }
+    }
+    restoreDirtyRows(
+        rejectedRows,
+        batch.number(),
+        cause,
+        () -> sendBatch(new RowDatabase.Batch(batch.number(), batch.minFence(), otherRows)));
+  }
+
+  /** Omits those of {@code rows} that a batch after {@code fence} or a dirty row replaces. */
+  private void restoreDirtyRows(
+      Map<ByteKey, Entry> rows, long fence, DatabaseException cause, Runnable onDurable) {
+    if (fence < flusher.getMinFence()) {
+      retainedBatches.readMergedBatch(
+          fence,
+          flusher.getMinFence(),
+          later -> {
+            if (fence < retainedBatches.getMinReplayableFence()) {
+              isRunning = false;
+              return;
+            }
+            later.rows().forEach(row -> rows.remove(new ByteKey(row.key())));
+            store.whenDurable(() -> restoreDirtyRows(rows, later.number(), cause, onDurable));
+          });
+    } else if (rows.values().stream().allMatch(row -> canBeDirty(row.key()))) {
+      flusher.logCatalogVersion();
+      rows.forEach(
+          (key, row) -> {
+            if (dirtySet.find(key) == null) {
+              dirtySet.put(row.key(), row.value());
+            }
+          });
+      store.whenDurable(onDurable);
+    } else {
+      onFailure(
+          new DatabaseException(
+              cause.getMessage() + ". Only the latter helps during a replay", cause));
+    }
+  }
+
+  /** A detachment may have counted the row as flushed, and a split may have given it away. */
+  private boolean canBeDirty(byte[] key) {
+    Catalog catalog = link.getCatalog();
+    int tableId = RowKeys.decodeTableId(key);
+    return catalog.findDetachment(tableId).isEmpty()
+        && catalog.tables().values().stream()
+            .anyMatch(table -> table.id() == tableId && link.createKeyFilter(table).test(key));
   }
 
   /** The shard's next probe of the database requests the replay again. */

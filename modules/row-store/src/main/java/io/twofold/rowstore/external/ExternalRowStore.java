@@ -82,7 +82,7 @@ final class ExternalRowStore extends ForwardingStore
     this.flusher = new Flusher(store, link, dirtySet, retainedBatches, pendingTables, state);
     DatabaseHealth health =
         new DatabaseHealth(store.loop(), store.shard(), link.getDatabase().getName());
-    this.replayer = new BatchReplayer(store, link, flusher, retainedBatches);
+    this.replayer = new BatchReplayer(store, link, flusher, retainedBatches, dirtySet);
     this.reads =
         new DatabaseReads(store, link, flusher, replayer, dirtySet, cache, pendingTables, health);
     this.writeBehind = new WriteBehind(store, OPTIONS, this, dirtySet, flusher.getFence(), health);

@@ -9,7 +9,10 @@ import io.twofold.runtime.Message;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Moves the sequence of a column past {@code usedValues}, and then draws {@code count} values. For a count of 0 the answer has the sequence's minimum and maximum. */
+/**
+ * Moves the sequence of a column past {@code usedValues}, and then draws {@code count} values. For
+ * a count of 0 the answer has the sequence's minimum and maximum.
+ */
 public record SequenceRequest(String table, String column, List<Long> usedValues, int count)
     implements Message {
   /** {@code isInvalid} is whether a repetition would have the same {@code problem}. */

@@ -1,5 +1,6 @@
 package io.twofold.backup;
 
+import io.twofold.runtime.Feature;
 import io.twofold.coordinator.CoordinatorKeys;
 import io.twofold.coordinator.outcome.Retention;
 import io.twofold.document.store.DocumentFormat;
@@ -93,7 +94,8 @@ public final class BackupWriter {
     List<DataFile> files = copies.stream().map(copy -> copy.join().orElseThrow()).toList();
     Manifest manifest =
         new Manifest(
-            cut.timeMs(), catalog, retention, files, reader.getHistoryId(), reader.getSalvage());
+            cut.timeMs(), catalog, retention, files, reader.getHistoryId(), reader.getSalvage(),
+ Feature.VERSIONED_BACKUPS.isEnabledAt(reader.getClusterVersion()));
     manifest.write(directory);
     return manifest;
   }

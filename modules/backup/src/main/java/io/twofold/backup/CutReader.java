@@ -31,6 +31,7 @@ final class CutReader implements AutoCloseable {
   private final Cut cut;
   private final String historyId;
   private final @Nullable Salvage salvage;
+  private final int clusterVersion;
   private final Cancellable renewals;
 
   /** Shared by the pages in flight, and exclusive to a page that is repeated. */
@@ -43,6 +44,7 @@ final class CutReader implements AutoCloseable {
     this.cut = Cut.decode(response);
     this.historyId = response.readString();
     this.salvage = response.readOptional(Salvage::decode);
+    this.clusterVersion = response.hasRemaining() ? response.readVarintAsInt() : 0;
     this.renewals =
         timer.scheduleRepeating(
             cut.lease().getRenewalIntervalMs(), () -> broadcastRequest(Kind.RENEW));
@@ -55,6 +57,11 @@ final class CutReader implements AutoCloseable {
 
   String getHistoryId() {
     return historyId;
+  }
+
+  /** Returns the highest version whose formats the cut may hold, or 0 from release 0.6.0. */
+  int getClusterVersion() {
+    return clusterVersion;
   }
 
   Cut getCut() {

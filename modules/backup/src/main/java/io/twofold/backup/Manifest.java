@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param retention the expiry watermark of the backup's outcomes
  * @param historyId the history of the cluster; null before format version 3
  * @param salvage null unless the cluster had lost data
+ * @param hasVersion7Formats whether the data may have the encodings of cluster version 7
  */
 public record Manifest(
     long timeMs,
@@ -36,9 +37,13 @@ public record Manifest(
     Retention.State retention,
     List<DataFile> files,
     @Nullable String historyId,
-    @Nullable Salvage salvage) {
+    @Nullable Salvage salvage,
+    boolean hasVersion7Formats) {
   static final String FILE_NAME = "manifest";
   private static final int FORMAT_VERSION = 3;
+
+  /** Has the same fields, and makes release 0.6.0 refuse the backup. */
+  private static final int VERSION_7_FORMAT_VERSION = 4;
 
   /** Returns a text that tells this backup from every other. */
   public String computeId() {
@@ -78,10 +83,10 @@ public record Manifest(
     }
     ByteReader reader = new ByteReader(bytes, 0, length);
     int version = reader.readByte();
-    if (version < 1 || version > FORMAT_VERSION) {
+    if (version < 1 || version > VERSION_7_FORMAT_VERSION) {
       throw new BackupException(
           "backup %s has format version %d, and this release reads versions 1 to %d"
-              .formatted(directory, version, FORMAT_VERSION));
+              .formatted(directory, version, VERSION_7_FORMAT_VERSION));
     }
     return new Manifest(
         reader.readLong(),
@@ -89,11 +94,12 @@ public record Manifest(
         Retention.State.decode(reader.readBytes()),
         reader.readList(DataFile::decode),
         version < 3 ? null : reader.readString(),
-        version < 3 ? null : reader.readOptional(Salvage::decode));
+        version < 3 ? null : reader.readOptional(Salvage::decode),
+        version == VERSION_7_FORMAT_VERSION);
   }
 
   void write(Path directory) throws IOException {
-    ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION).writeLong(timeMs);
+    ByteWriter writer = new ByteWriter().writeByte(hasVersion7Formats ? VERSION_7_FORMAT_VERSION : FORMAT_VERSION).writeLong(timeMs);
     CatalogCodec.encode(catalog, writer);
     writer.writeBytes(retention.toBytes()).writeList(files, DataFile::encode);
     writer.writeString(requireNonNull(historyId));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import io.twofold.coordinator.CoordinatorKeys;
 import io.twofold.coordinator.outcome.Retention;
 import io.twofold.model.Column;
@@ -241,6 +242,20 @@ class BackupTest {
         assertThatThrownBy(() -> Backup.open(directory)).hasMessageContaining(name + " is damaged");
       }
     }
+  }
+
+  /** Release 0.6.0 reads the format versions 1 to 3. */
+  @ParameterizedTest
+  @CsvSource({"6, 3", "7, 4"})
+  void formatVersionFollowsTheClusterVersion(int clusterVersion, int formatVersion)
+      throws IOException {
+    cluster.clusterVersion = clusterVersion;
+
+    Manifest manifest = takeBackup().getManifest();
+
+    assertThat((int) Files.readAllBytes(directory.resolve(Manifest.FILE_NAME))[0])
+        .isEqualTo(formatVersion);
+    assertThat(manifest.hasVersion7Formats()).isEqualTo(clusterVersion == 7);
   }
 
   @Test

@@ -34,6 +34,7 @@ final class FakeCluster implements UnaryOperator<byte[]> {
   final Set<ShardId> openViews = new HashSet<>();
   final Set<ShardId> renewedViews = new HashSet<>();
   Catalog catalog = Catalog.EMPTY;
+  int clusterVersion = 6;
   @Nullable ShardId failingShard;
   private final Map<ShardId, NavigableMap<byte[], byte[]>> shards = new TreeMap<>();
 
@@ -60,6 +61,7 @@ final class FakeCluster implements UnaryOperator<byte[]> {
             .writeRaw(cut.toBytes())
             .writeString("history")
             .writeBoolean(false)
+            .writeVarint(clusterVersion)
             .toByteArray();
       }
       case DriverRequest.Call call -> answer(call.view().shard(), call.request()).toBytes();

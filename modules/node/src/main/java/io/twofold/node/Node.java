@@ -1,5 +1,6 @@
 package io.twofold.node;
 
+import io.twofold.topology.metadata.RequiredVersion;
 import io.twofold.api.wire.FeedWire;
 import io.twofold.archive.ArchiveSettings;
 import io.twofold.archive.ClusterArchive;
@@ -256,7 +257,8 @@ public final class Node implements AutoCloseable {
             () ->
                 Optional.of(topology.getEpoch())
                     .filter(Epoch::isSalvaged)
-                    .map(epoch -> new Salvage(config.clusterId(), epoch.losses())));
+                    .map(epoch -> new Salvage(config.clusterId(), epoch.losses())),
+            () -> Math.max(firstLoop.getClusterVersion(), RequiredVersion.getValue(topology.getMetadata().state())));
     schemaChanger =
         new SchemaChanger(
             topology,

@@ -68,6 +68,9 @@ public enum Feature {
   /** A request's fingerprint has a cryptographic hash. */
   STRONG_FINGERPRINTS(7),
 
+  /** A backup and its export have a format version that release 0.6.0 refuses. */
+  VERSIONED_BACKUPS(7),
+
   /** An expression may have a name in backticks. */
   QUOTED_NAMES(7),
 

@@ -37,6 +37,10 @@ import java.util.function.Function;
 public record OutcomeFiles(Path directory) {
   private static final int MIN_FORMAT_VERSION = 2;
   private static final int FORMAT_VERSION = 5;
+
+  /** Has the same fields, and makes release 0.6.0 refuse the export. */
+  private static final int VERSION_7_FORMAT_VERSION = 6;
+
   private static final int LINE_COUNTS_FORMAT_VERSION = 3;
   private static final int IMPORTED_WATERMARK_FORMAT_VERSION = 4;
   private static final int MAX_BATCH_ENTRIES = 1_000;
@@ -61,7 +65,7 @@ public record OutcomeFiles(Path directory) {
         getSourceFile(),
         JsonOutput.ofObject(
                 json -> {
-                  json.writeNumberField("format_version", FORMAT_VERSION);
+                  json.writeNumberField("format_version", manifest.hasVersion7Formats() ? VERSION_7_FORMAT_VERSION : FORMAT_VERSION);
                   json.writeStringField("backup_id", manifest.computeId());
                   json.writeNumberField("backup_time_ms", manifest.timeMs());
                   json.writeNumberField("expired_before_ms", manifest.retention().watermarkMs());
@@ -142,10 +146,10 @@ public record OutcomeFiles(Path directory) {
         getSourceFile(),
         fields -> {
           long version = Long.parseLong(fields.get("format_version").getSourceText());
-          if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
+          if (version < MIN_FORMAT_VERSION || version > VERSION_7_FORMAT_VERSION) {
             throw new DecodingException(
                 "format_version is %d, expected %d to %d"
-                    .formatted(version, MIN_FORMAT_VERSION, FORMAT_VERSION));
+                    .formatted(version, MIN_FORMAT_VERSION, VERSION_7_FORMAT_VERSION));
           }
           Catalog catalog =
               CatalogCodec.decode(

@@ -337,7 +337,12 @@ final class PointWriter {
     if (latest != null && latest.hasRun()) {
       return Math.max(latest.runStartNumber(), minNumber);
     }
-    return Feature.ARCHIVE_POINT_RUNS.isEnabledAt(context.loop().getClusterVersion())
+    // Other nodes may write the formats of a version before this one has stored it.
+    int clusterVersion =
+        Math.max(
+            context.loop().getClusterVersion(),
+            context.topology().getMetadata().state().clusterVersion());
+    return Feature.ARCHIVE_POINT_RUNS.isEnabledAt(clusterVersion)
         ? minNumber
         : 0;
   }

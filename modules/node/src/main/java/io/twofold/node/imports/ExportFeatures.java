@@ -24,12 +24,14 @@ public final class ExportFeatures {
       features.add(Feature.COLUMN_TYPES);
     }
     for (Catalog.Table table : catalog.tables().values()) {
+      addPhaseFeature(table.indexes(), features);
       if (table.indexes().hasConstraint()) {
         features.add(
             table.indexes().hasForeignKey() ? Feature.FOREIGN_KEYS : Feature.UNIQUE_INDEXES);
       }
     }
     for (Catalog.DocumentCollection collection : catalog.collections().values()) {
+      addPhaseFeature(collection.indexes(), features);
       if (!collection.indexes().equals(TableIndexes.NONE)) {
         features.add(Feature.DOCUMENT_INDEXES);
       }
@@ -42,5 +44,12 @@ public final class ExportFeatures {
     }
     catalog.importedCatalogs().forEach(imported -> features.addAll(listFeatures(imported)));
     return features;
+  }
+
+  private static void addPhaseFeature(TableIndexes indexes, Set<Feature> features) {
+    if (indexes.definitions().stream()
+        .anyMatch(index -> index.phase() == TableIndexes.Phase.REVALIDATING)) {
+      features.add(Feature.CONSTRAINT_REVALIDATION);
+    }
   }
 }

@@ -3,6 +3,9 @@ package io.twofold.simulator.scripted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twofold.model.ClusterService;
+import io.twofold.snapshot.cut.DriverRequest;
+import java.time.Duration;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterStatus;
@@ -61,6 +64,22 @@ class RollingUpgradeTest {
     assertThat(UpgradeStatus.findUpgrade(getStatus(gateway))).isEmpty();
     assertThat(startAndAwaitHalt(lastHost, OLD))
         .hasMessageContaining("requires cluster version " + NEW);
+  }
+
+  /** Release 0.6.0 sends no version, and would write a manifest that it restores itself. */
+  @Test
+  void backupByAReleaseThatMislabelsItIsRefused() {
+    requireCommit();
+    ClusterService service = gateway.node().cluster();
+
+    assertThat(service.exchangeBackupMessage(new DriverRequest.TakeCut().toBytes()))
+        .satisfies(cut -> world.runUntil("the cut is taken", 5_000, cut::isDone))
+        .isCompletedWithValueMatching(response -> response[response.length - 1] == OLD);
+    assertThat(service.exchangeBackupMessage(new DriverRequest.TakeCut(0).toBytes()))
+        .satisfies(cut -> world.runUntil("the cut is refused", 5_000, cut::isDone))
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withMessageContaining("run backup from the release of its nodes");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.twofold.snapshot.cut;
 
+import java.util.function.IntSupplier;
+import io.twofold.runtime.Feature;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteReader;
@@ -28,18 +30,25 @@ public final class BackupDriver {
   private final CutScheduler scheduler;
   private final Supplier<String> historyId;
   private final Supplier<Optional<Salvage>> salvage;
+  private final IntSupplier requiredVersion;
 
+  /**
+   * @param requiredVersion returns the cluster version that this node knows to be required. No node
+   *     writes the formats of a version before every member requires it (R76).
+   */
   public BackupDriver(
       EventLoop loop,
       ViewClient client,
       Supplier<String> historyId,
       CutScheduler scheduler,
-      Supplier<Optional<Salvage>> salvage) {
+      Supplier<Optional<Salvage>> salvage,
+      IntSupplier requiredVersion) {
     this.loop = loop;
     this.client = client;
     this.scheduler = scheduler;
     this.historyId = historyId;
     this.salvage = salvage;
+    this.requiredVersion = requiredVersion;
   }
 
   /** Answers an encoded {@link DriverRequest}. May be called from any thread. */
@@ -56,10 +65,12 @@ public final class BackupDriver {
 
   private CompletableFuture<byte[]> dispatch(DriverRequest request) {
     return switch (request) {
-      case DriverRequest.TakeCut _ ->
-          scheduler
-              .requestCut(new Lease(loop.random().nextLong(), loop.getLimit(LEASE_MS), true))
-              .thenApply(this::encodeCut);
+      case DriverRequest.TakeCut takeCut -> {
+        requireReadableVersion(takeCut);
+        yield scheduler
+            .requestCut(new Lease(loop.random().nextLong(), loop.getLimit(LEASE_MS), true))
+            .thenApply(cut -> encodeCut(cut, requireReadableVersion(takeCut)));
+      }
       case DriverRequest.Call call ->
           relayCall(appendCallId(call), loop.nowMs() + MAX_CALL_TIMEOUT_MS)
               .thenApply(body -> new ShardResponse(null, body.array()))
@@ -72,12 +83,25 @@ public final class BackupDriver {
     };
   }
 
-  private byte[] encodeCut(Cut cut) {
+  /** Returns the required version, unless the sender would label its formats as earlier ones. */
+  private int requireReadableVersion(DriverRequest.TakeCut request) {
+    int version = requiredVersion.getAsInt();
+    if (Feature.VERSIONED_BACKUPS.isEnabledAt(version) && request.maxClusterVersion() == 0) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED,
+          "the cluster requires cluster version %d; run backup from the release of its nodes"
+              .formatted(version));
+    }
+    return version;
+  }
+
+  private byte[] encodeCut(Cut cut, int clusterVersion) {
     ByteWriter writer = new ByteWriter();
     cut.encode(writer);
     return writer
         .writeString(historyId.get())
         .writeOptional(salvage.get().orElse(null), Salvage::encode)
+        .writeVarint(clusterVersion)
         .toByteArray();
   }
 

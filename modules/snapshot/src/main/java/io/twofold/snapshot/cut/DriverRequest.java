@@ -1,5 +1,6 @@
 package io.twofold.snapshot.cut;
 
+import io.twofold.runtime.VersionRange;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
@@ -11,8 +12,17 @@ public sealed interface DriverRequest extends Message {
   /** Both sides read stored records, so they must be of one format version. */
   int FORMAT_VERSION = 2;
 
-  /** Takes a cut, and is answered with a {@link Cut} and the id of the cluster's history. */
-  record TakeCut() implements DriverRequest {}
+  /**
+   * Takes a cut, and is answered with a {@link Cut}, the id of the cluster's history, the optional
+   * {@link Salvage} and, after release 0.6.0, the highest cluster version that the cut may hold.
+   *
+   * @param maxClusterVersion that of the sender's release, or 0 up to release 0.6.0
+   */
+  record TakeCut(int maxClusterVersion) implements DriverRequest {
+    public TakeCut() {
+      this(VersionRange.OF_BUILD.max());
+    }
+  }
 
   /** Is passed to the node of a view, and answered with its {@link ShardResponse}. */
   record Call(ViewAddress view, ShardRequest request) implements DriverRequest {}
@@ -27,7 +37,7 @@ public sealed interface DriverRequest extends Message {
     }
     int type = reader.readByte();
     return switch (type) {
-      case 0 -> new TakeCut();
+      case 0 -> new TakeCut(reader.hasRemaining() ? reader.readVarintAsInt() : 0);
       case 1 -> new Call(ViewAddress.decode(reader), decodeLeasedRequest(reader));
       case 2 -> new Broadcast(reader.readList(ViewAddress::decode), decodeLeasedRequest(reader));
       default -> throw new DecodingException("unknown request type " + type);
@@ -47,7 +57,12 @@ public sealed interface DriverRequest extends Message {
   default void encode(ByteWriter writer) {
     writer.writeByte(FORMAT_VERSION);
     switch (this) {
-      case TakeCut _ -> writer.writeByte(0);
+      case TakeCut(int maxClusterVersion) -> {
+        writer.writeByte(0);
+        if (maxClusterVersion != 0) {
+          writer.writeVarint(maxClusterVersion);
+        }
+      }
       case Call call -> {
         call.view.encode(writer.writeByte(1));
         call.request.encode(writer);

@@ -13,4 +13,4 @@ An archive of 0.6.0 with a point in the future is `behind` until the upgrade is 
 
 **Tests.** `ArchiveTest.pointsFollowTheClocksAfterAnErrorOfAll`, `archiveWithAPointInTheFutureIsBehindUntilTheUpgradeIsFinalized`, `lagGrowsWhileTheLatestPointIsInTheFuture`, `retentionPassesPointsOfTheFuture`; `PointSearchTest`.
 
-**Cost.** Points have format 2, which 0.6.0 refuses. A cut up to 1 s before the latest point's time gives no point.
+**Cost.** A point's catalog has format 2, which 0.6.0 refuses. A cut up to 1 s before the latest point's time gives no point.

@@ -309,7 +309,7 @@ final class PointWriter {
                               number,
                               timeMs,
                               epochId,
-                              archive.putCatalog(cut.catalog(), number, previous),
+                              archive.putCatalog(cut.catalog(), number, runStartNumber, previous),
                               cut.foundingCounts(),
                               states,
                               runStartNumber);

@@ -1,5 +1,6 @@
 package io.twofold.archive.format;
 
+import io.twofold.runtime.ByteWriter;
 import io.twofold.archive.store.ArchiveUrl;
 import io.twofold.archive.store.ObjectStore;
 import io.twofold.model.Catalog;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * twofold-archive                         {@link ArchiveHeader}
  * ID/points/NUMBER                        {@link RestorePoint}
- * ID/catalogs/POINT-HASH                  a catalog, and the first point that has it
+ * ID/catalogs/POINT-HASH[.RUN]            a catalog, and the first point that has it
  * ID/SHARD/bases/NUMBER                   {@link Base}
  * ID/SHARD/parts/BASE/KEY                 {@link Base.Part}
  * ID/SHARD/log/CHAIN/LAST_INDEX-PREVIOUS  {@link LogSegment}
@@ -83,22 +84,23 @@ public final class Archive {
   }
 
   /** Stores the catalog of a new point unless {@code previous} has the same. Returns its name. */
-  public String putCatalog(Catalog catalog, long pointNumber, @Nullable RestorePoint previous)
+  public String putCatalog(Catalog catalog, long pointNumber, long runStartNumber, @Nullable RestorePoint previous)
       throws IOException {
     Message body = writer -> CatalogCodec.encode(catalog, writer);
     String suffix = "-" + UUID.nameUUIDFromBytes(body.toBytes());
-    if (previous != null && previous.catalogName().endsWith(suffix)) {
+    if (previous != null && previous.runStartNumber() == runStartNumber && previous.catalogName().endsWith(suffix)) {
       return previous.catalogName();
     }
     String catalogName = NumberedObjects.formatNumber(pointNumber) + suffix;
-    String objectName = getCatalogObjectName(catalogName);
-    store.putObject(objectName, ObjectCodec.encodeObject(objectName, body));
+    String objectName = getCatalogObjectName(RestorePoint.formatStoredName(catalogName, runStartNumber));
+    int formatVersion = runStartNumber == 0 ? ObjectCodec.FORMAT_VERSION : ObjectCodec.POINT_RUN_FORMAT_VERSION;
+    store.putObject(objectName, ObjectCodec.encodeObject(formatVersion, objectName, body, new ByteWriter()));
     return catalogName;
   }
 
   public Catalog readCatalog(RestorePoint point) throws IOException {
     return ObjectCodec.readObject(
-        store, getCatalogObjectName(point.catalogName()), Archive::decodeCatalog);
+        store, getCatalogObjectName(RestorePoint.formatStoredName(point.catalogName(), point.runStartNumber())), Archive::decodeCatalog);
   }
 
   /** Deletes the points before {@code first}, and then the catalogs that only they have (B7). */
@@ -107,7 +109,7 @@ public final class Archive {
     String minName = first.catalogName().split("-", 2)[0];
     store.deleteObjects(
         store.listChildren(header.archiveId() + "/catalogs").stream()
-            .filter(name -> name.matches("\\d{16}-[0-9a-f-]{36}") && name.compareTo(minName) < 0)
+            .filter(name -> name.matches("\\d{16}-[0-9a-f-]{36}(\\.\\d+)?") && name.compareTo(minName) < 0)
             .map(this::getCatalogObjectName)
             .toList());
     store.deleteInterruptedWrites(header.archiveId());

@@ -20,10 +20,10 @@ import java.util.function.Function;
  * </pre>
  */
 final class ObjectCodec {
-  private static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 1;
 
-  /** That of a point with a {@link RestorePoint#runStartNumber}. */
-  private static final int POINT_RUN_FORMAT_VERSION = 2;
+  /** That of the catalog of a point of cluster version 7, which release 0.6.0 must not restore. */
+  static final int POINT_RUN_FORMAT_VERSION = 2;
 
   /** For all objects but segments. A longer one is foreign, and must not fill the heap. */
   private static final int MAX_OBJECT_BYTES = 64 << 20;
@@ -35,9 +35,11 @@ final class ObjectCodec {
   }
 
   static ByteWriter encodeObject(String name, Message body, ByteWriter writer) {
-    boolean hasRun = body instanceof RestorePoint point && point.hasRun();
-    body.encode(
-        writer.writeByte(hasRun ? POINT_RUN_FORMAT_VERSION : FORMAT_VERSION).writeString(name));
+    return encodeObject(FORMAT_VERSION, name, body, writer);
+  }
+
+  static ByteWriter encodeObject(int formatVersion, String name, Message body, ByteWriter writer) {
+    body.encode(writer.writeByte(formatVersion).writeString(name));
     return writer.writeInt(Checksums.computeCrc(writer.array(), 0, writer.size()));
   }
 

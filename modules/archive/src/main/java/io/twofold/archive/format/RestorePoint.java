@@ -1,5 +1,7 @@
 package io.twofold.archive.format;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.raft.LogPosition;
@@ -31,6 +33,7 @@ public record RestorePoint(
     List<ShardState> shards,
     long runStartNumber)
     implements Message {
+  private static final Pattern NAME_WITH_RUN = Pattern.compile("(.*)\\.([1-9]\\d{0,17})");
 
   /**
    * The state with which a split has started a shard: that of {@code parent}, whose log counts only
@@ -84,15 +87,29 @@ public record RestorePoint(
   }
 
   static RestorePoint decode(ByteReader reader) {
+    long number = reader.readVarint();
+    long timeMs = reader.readVarint();
+    long epochId = reader.readLong();
+    String storedName = ObjectCodec.readPathComponent(reader);
+    Matcher run = NAME_WITH_RUN.matcher(storedName);
+    boolean hasRun = run.matches();
     return new RestorePoint(
-        reader.readVarint(),
-        reader.readVarint(),
-        reader.readLong(),
-        ObjectCodec.readPathComponent(reader),
+        number,
+        timeMs,
+        epochId,
+        hasRun ? run.group(1) : storedName,
         new ShardCounts(
             reader.readVarintAsInt(), reader.readVarintAsInt(), reader.readVarintAsInt()),
         reader.readList(ShardState::decode),
-        reader.hasRemaining() ? reader.readVarint() : 0);
+        hasRun ? Long.parseLong(run.group(2)) : 0);
+  }
+
+  /**
+   * Returns the name of a catalog's object. It carries the run, so that release 0.6.0 can search
+   * past a later point for an earlier one, and refuses only that catalog.
+   */
+  static String formatStoredName(String catalogName, long runStartNumber) {
+    return runStartNumber == 0 ? catalogName : catalogName + "." + runStartNumber;
   }
 
   public boolean hasRun() {
@@ -109,13 +126,10 @@ public record RestorePoint(
         .writeVarint(number)
         .writeVarint(timeMs)
         .writeLong(epochId)
-        .writeString(catalogName)
+        .writeString(formatStoredName(catalogName, runStartNumber))
         .writeVarint(foundingCounts.coordinator())
         .writeVarint(foundingCounts.row())
         .writeVarint(foundingCounts.document())
         .writeList(shards, ShardState::encode);
-    if (hasRun()) {
-      writer.writeVarint(runStartNumber);
-    }
   }
 }

@@ -3,6 +3,10 @@ package io.twofold.archive.format;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import io.twofold.model.Catalog;
 import io.twofold.archive.store.ArchiveUrl;
 import io.twofold.archive.store.DirectoryObjectStore;
 import io.twofold.model.ShardCounts;
@@ -20,8 +24,10 @@ class PointSearchTest {
   private Archive archive;
   private long lastNumber;
 
+  @TempDir Path directory;
+
   @BeforeEach
-  void createArchive(@TempDir Path directory) throws IOException {
+  void createArchive() throws IOException {
     DirectoryObjectStore store = new DirectoryObjectStore(directory);
     ArchiveHeader.createIfAbsent(store, "history", 1);
     archive = Archive.open(store, ArchiveUrl.parse(directory.toString()));
@@ -79,6 +85,36 @@ class PointSearchTest {
 
     assertThat(new PointSearch(archive).findExpiredPoint(103_000, 6).number()).isEqualTo(2);
     assertThat(new PointSearch(archive).findExpiredPoint(105_000, 6).number()).isEqualTo(5);
+  }
+
+  /** Release 0.6.0 reads only format 1, and its search for an earlier point reads later ones. */
+  @Test
+  void onlyTheCatalogOfAPointWithARunHasALaterFormat() throws IOException {
+    RestorePoint previous = null;
+    for (long run : new long[] {NO_RUN, 1}) {
+      String name = archive.putCatalog(Catalog.EMPTY, ++lastNumber, run, previous);
+      previous =
+          new RestorePoint(lastNumber, lastNumber, 0, name, new ShardCounts(1, 1, 1), List.of(), run);
+      archive.putPoint(previous);
+
+      assertThat(archive.readPoint(lastNumber)).isEqualTo(previous);
+      assertThat(archive.readCatalog(previous)).isEqualTo(Catalog.EMPTY);
+    }
+
+    assertThat(listFormatVersions("points")).containsExactly(1, 1);
+    assertThat(listFormatVersions("catalogs")).containsExactly(1, 2);
+  }
+
+  private List<Integer> listFormatVersions(String kind) throws IOException {
+    List<Integer> versions = new ArrayList<>();
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.filter(Files::isRegularFile).sorted().toList()) {
+        if (path.toString().contains("/" + kind + "/")) {
+          versions.add((int) Files.readAllBytes(path)[0]);
+        }
+      }
+    }
+    return versions;
   }
 
   private void putPoints(long runStartNumber, long... timesMs) throws IOException {

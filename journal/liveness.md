@@ -44,7 +44,7 @@ A coordinator shard locked rows before documents only for a document on which it
 | Count only victims that await a document, to exclude cycles of rows | Dropped. In a scripted test all 100 victims awaited the row. |
 | Every member's shard learns, and not only the victim's | Without it the same test still had 100 victims of 100: the ordered side was always the younger, so the other never learned. With it a test of 200 keys has at most 50. |
 
-The first threshold was 4 deadlocks above one attempt in 200. After the loss of a site, the median then stayed one far round trip higher for 3 s, and with one in 50 it did not. The threshold is now 32 above one in 50.
+The first threshold was 4 deadlocks above one attempt in 200. After the loss of a site, the median then stayed one far round trip higher for 3 s, and with one in 50 it did not. The threshold then became 32 above one in 50, and later 20.
 
 **That did not cure the script.** At a load average of about 50 on 32 cores, it took 15 s once, and over 25 s three times. At a load average of about 40, in consecutive runs, 0.4.0 took 24 s and the final code 14 and 8 s. So the outside load matters more than the release.
 Victims were few in the slow runs. A second cause remains, which a simulation with hops of 40 ms reproduces:

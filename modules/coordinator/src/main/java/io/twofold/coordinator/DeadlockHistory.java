@@ -22,7 +22,7 @@ final class DeadlockHistory {
   private static final int ATTEMPTS_PER_DEADLOCK = 50;
 
   /** Deadlocks are found in bursts, and a few busy keys must not slow all others. */
-  private static final int MAX_EXCESS_DEADLOCK_COUNT = 32;
+  private static final int MAX_EXCESS_DEADLOCK_COUNT = 20;
 
   private static final int GENERAL_ORDER_MS = 3_000;
 

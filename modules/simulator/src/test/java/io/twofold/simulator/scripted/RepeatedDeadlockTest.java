@@ -2,6 +2,7 @@ package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Role;
@@ -10,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -18,7 +18,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class RepeatedDeadlockTest extends ScriptedCluster {
   private static final int STALL_MS = 1_000;
   private static final int DURATION_MS = 4_000;
-  private static final int KEY_COUNT = 200;
 
   /** Without the stall, or without the readers, about 20 transactions are pending on 3 shards. */
   private static final int MAX_PENDING_COUNT = 200;
@@ -52,13 +51,14 @@ final class RepeatedDeadlockTest extends ScriptedCluster {
   }
 
   /** Each pair of keys has a reader and a writer that reach the two stores in opposite orders. */
-  @Test
-  void backlogOnManyKeysNeedsNoVictimForEachKey() {
+  @ParameterizedTest
+  @ValueSource(ints = {100, 200})
+  void backlogOnManyKeysNeedsNoVictimForEachKey(int keyCount) {
     coordinatorShardCount = 3;
     startCluster(StoreKind.ROWS);
-    List<Tally> rows = Stream.generate(() -> createTally(first.shard())).limit(KEY_COUNT).toList();
+    List<Tally> rows = Stream.generate(() -> createTally(first.shard())).limit(keyCount).toList();
     List<Tally> documents =
-        Stream.generate(this::createTallyInOtherStore).limit(KEY_COUNT).toList();
+        Stream.generate(this::createTallyInOtherStore).limit(keyCount).toList();
     ShardId readerShard = ShardId.of(Role.COORDINATOR, 1);
     int readerNodeId = getLeader(readerShard).id();
     int rowNodeId = getLeader(first.shard()).id();
@@ -72,7 +72,7 @@ final class RepeatedDeadlockTest extends ScriptedCluster {
                 : 0);
 
     List<CompletableFuture<Reply>> replies = new ArrayList<>();
-    for (int index = 0; index < KEY_COUNT; index++) {
+    for (int index = 0; index < keyCount; index++) {
       Tally row = rows.get(index);
       Tally document = documents.get(index);
       replies.add(submit(createIdOn(readerShard), row.read(), document.read()));
@@ -81,7 +81,7 @@ final class RepeatedDeadlockTest extends ScriptedCluster {
     }
 
     assertThat(replies.stream().map(this::waitFor)).allMatch(Reply::isCommitted);
-    assertThat(world.getCounter("twofold.deadlock.wounds")).isBetween(1L, KEY_COUNT / 4L);
+    assertThat(world.getCounter("twofold.deadlock.wounds")).isBetween(1L, keyCount / 4L);
   }
 
   /** Locks the row in a first step, and writes the row and {@code document} in a second. */

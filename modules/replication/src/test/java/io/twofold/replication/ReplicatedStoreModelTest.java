@@ -45,19 +45,40 @@ class ReplicatedStoreModelTest {
   private SimulatedWorld world;
   private ScriptedReplica replica;
   private int pendingGetCount;
+  private boolean defersWrites;
+  private boolean copiesFiles;
+
+  /** The model without the writes since the log had {@link #proposedLogLength} entries. */
+  private Map<byte[], byte[]> proposedModel = Map.of();
+
+  private int proposedLogLength;
+  private int lostBatchCount;
+  private long receivedFileBytes;
   private ShardView view;
   private List<Entry> expectedViewEntries;
 
   @ParameterizedTest
-  @CsvSource({"MEMORY, 40", "ROCKSDB, 2"})
-  void storeMatchesSortedMap(EngineKind kind, int seedCount, @TempDir Path directory)
+  @CsvSource({
+    "MEMORY, 40, false, false",
+    "ROCKSDB, 2, false, false",
+    "MEMORY, 20, true, false",
+    "MEMORY, 20, true, true",
+    "ROCKSDB, 2, true, true"
+  })
+  void storeMatchesSortedMap(EngineKind kind, int seedCount, boolean defersWrites, boolean copiesFiles, @TempDir Path directory)
       throws IOException {
+    this.defersWrites = defersWrites;
+    this.copiesFiles = copiesFiles;
     for (int seed = 0; seed < seedCount; seed++) {
       try (StorageEngine engine = kind.open(directory.resolve("seed-" + seed))) {
         runSeed(seed, engine);
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError("seed " + seed + " failed", e);
       }
+    }
+    assertThat(receivedFileBytes > 0).isEqualTo(copiesFiles);
+    if (defersWrites && kind == EngineKind.MEMORY) {
+      assertThat(lostBatchCount).isPositive();
     }
   }
 
@@ -93,6 +114,10 @@ class ReplicatedStoreModelTest {
       world.setLimits(InternalLimit::smallValue);
     }
     replica = new ScriptedReplica(world, 0, engine, SETTINGS);
+    proposedLogLength = -1;
+    if (defersWrites) {
+      replica.deferWrites();
+    }
     replica.checkpointAll();
     for (int step = 0; step < STEP_COUNT; step++) {
       runStep();
@@ -101,6 +126,7 @@ class ReplicatedStoreModelTest {
     assertThat(describe(replica.scanAll())).isEqualTo(describe(scanModel(KeyRange.USER_KEYS)));
     assertThat(world.getCounter("twofold.storage.disk.reads")).isPositive();
     assertThat(world.getCounter("twofold.storage.filters.built")).isPositive();
+    receivedFileBytes += world.getCounter("twofold.storage.received.file.bytes");
     if (view != null) {
       replica.run(view::close);
     }
@@ -111,7 +137,7 @@ class ReplicatedStoreModelTest {
   private void runStep() {
     int choice = random.nextInt(200);
     if (choice < 70) {
-      replica.run(() -> IntStream.range(0, random.nextInt(1, 8)).forEach(_ -> writeRandomly()));
+      replica.run(this::writeBatch);
     } else if (choice < 110) {
       replica.run(() -> IntStream.range(0, 4).forEach(_ -> startGet()));
     } else if (choice < 175) {
@@ -127,12 +153,34 @@ class ReplicatedStoreModelTest {
     } else if (choice < 199) {
       pendingGetCount = 0;
       view = null;
+      discardDeferredWrites();
       replica.restart();
       cacheHints.clear();
     } else {
       awaitGets();
-      replica.copyFrom(replica);
+      if (copiesFiles) {
+        replica.copyFilesFrom(replica);
+      } else {
+        replica.copyFrom(replica);
+      }
       cacheHints.clear();
+    }
+  }
+
+  private void writeBatch() {
+    if (defersWrites && proposedLogLength != replica.getLogLength()) {
+      proposedLogLength = replica.getLogLength();
+      proposedModel = new TreeMap<>(model);
+    }
+    IntStream.range(0, random.nextInt(1, 8)).forEach(_ -> writeRandomly());
+  }
+
+  /** A crash loses exactly the writes that no entry holds. */
+  private void discardDeferredWrites() {
+    if (proposedLogLength == replica.getLogLength()) {
+      model.clear();
+      model.putAll(proposedModel);
+      lostBatchCount++;
     }
   }
 

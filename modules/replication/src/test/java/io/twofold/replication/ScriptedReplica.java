@@ -51,6 +51,7 @@ final class ScriptedReplica implements RaftGroup {
   private int appliedCount;
   private long term;
   private boolean checkpointInProgress;
+  private boolean defersWrites;
 
   ScriptedReplica(SimulatedWorld world, int nodeId, StorageEngine engine, Settings settings) {
     this.world = world;
@@ -96,8 +97,21 @@ final class ScriptedReplica implements RaftGroup {
     return log.size();
   }
 
-  /** Runs {@code task} in one loop iteration, at whose end its writes are proposed. */
+  /** Makes {@link #run} leave writes deferred, as when no caller awaits them. */
+  void deferWrites() {
+    defersWrites = true;
+  }
+
+  /** Runs {@code task} in one loop iteration, and proposes its writes unless they are deferred. */
   void run(Runnable task) {
+    if (defersWrites) {
+      runWithoutAwaiting(task);
+    } else {
+      runAndPropose(task);
+    }
+  }
+
+  private void runAndPropose(Runnable task) {
     runWithoutAwaiting(
         () -> {
           task.run();
@@ -146,8 +160,19 @@ final class ScriptedReplica implements RaftGroup {
   }
 
   void applyAll() {
+    proposeDeferredWrites();
+    applyLog();
+  }
+
+  private void applyLog() {
     while (appliedCount < log.size()) {
       applyNext();
+    }
+  }
+
+  private void proposeDeferredWrites() {
+    if (defersWrites) {
+      runAndPropose(() -> {});
     }
   }
 
@@ -188,7 +213,7 @@ final class ScriptedReplica implements RaftGroup {
     localStore.stop();
     database.close();
     node.start();
-    applyAll();
+    applyLog();
     acquireLeadership();
   }
 
@@ -200,6 +225,7 @@ final class ScriptedReplica implements RaftGroup {
   }
 
   void loseLeadership() {
+    proposeDeferredWrites();
     confirmations.clear();
     run(stateMachine::onLeadershipLost);
   }
@@ -224,10 +250,12 @@ final class ScriptedReplica implements RaftGroup {
   SnapshotSink writeSnapshotChunks(List<byte[]> chunks) {
     SnapshotSink sink =
         await(callback -> callback.accept(stateMachine.installSnapshot(Long.MAX_VALUE)));
-    for (byte[] chunk : chunks) {
-      await(callback -> sink.writeChunk(chunk, () -> callback.accept(true)));
-    }
+    chunks.forEach(chunk -> writeChunk(sink, chunk));
     return sink;
+  }
+
+  private void writeChunk(SnapshotSink sink, byte[] chunk) {
+    await(callback -> sink.writeChunk(chunk, () -> callback.accept(true)));
   }
 
   /** Returns whether the snapshot was installed. */
@@ -248,13 +276,30 @@ final class ScriptedReplica implements RaftGroup {
     adoptLog(source, metadata);
   }
 
+  /** Like {@link #copyFrom}, but lets the receiver answer the offer of files. */
+  void copyFilesFrom(ScriptedReplica source) {
+    awaitCheckpoint();
+    source.awaitCheckpoint();
+    SnapshotSource reader =
+        source.await(callback -> callback.accept(source.stateMachine.openSnapshot()));
+    SnapshotSink sink = writeSnapshotChunks(List.of(source.<byte[]>await(reader::readChunk)));
+    source.run(() -> reader.setResponse(sink.getResponse()));
+    for (byte[] chunk; (chunk = source.await(reader::readChunk)) != null; ) {
+      writeChunk(sink, chunk);
+    }
+    source.run(reader::close);
+    loseLeadership();
+    assertThat(finishSnapshot(sink, reader.getMetadata())).isTrue();
+    adoptLog(source, reader.getMetadata());
+  }
+
   /** Leads with the log of {@code source}, after installing its snapshot at {@code metadata}. */
   void adoptLog(ScriptedReplica source, byte[] metadata) {
     List<byte[]> sourceLog = List.copyOf(source.log);
     log.clear();
     log.addAll(sourceLog);
     appliedCount = new ByteReader(metadata).readInt();
-    applyAll();
+    applyLog();
     acquireLeadership();
   }
 

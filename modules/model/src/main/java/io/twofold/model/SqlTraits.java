@@ -43,6 +43,11 @@ public record SqlTraits(
     return !type.isEmpty() && !isReal() && !type.equals(CHAR);
   }
 
+  /** Returns whether the values are {@link NumericText}. */
+  public boolean isNumericText() {
+    return type.equals("numeric");
+  }
+
   /** Returns whether an insert or put may omit the column, which a dry run then computes. */
   public boolean isComputed() {
     return hasComputedDefault || isGenerated;

@@ -178,7 +178,11 @@ record SchemaChanger(
   private CompletableFuture<Catalog> addIndex(
       Administration.Change request, SchemaChange addition, List<Feature> features) {
     return requireFeatures(features)
-        .thenCompose(_ -> commitChange(request, addition))
+        .thenCompose(
+            _ ->
+                isUniqueOnOpaqueColumn(addition)
+                    ? recordChange(request, addition)
+                    : commitChange(request, addition))
         .thenCompose(
             recorded ->
                 finishChange(
@@ -186,6 +190,15 @@ record SchemaChanger(
                     active ->
                         PendingIndexes.settleAddition(
                             this, gateway::submitPoll, active, addition)));
+  }
+
+  /** Only the database knows whether such a column's text tells its values apart. */
+  private boolean isUniqueOnOpaqueColumn(SchemaChange addition) {
+    return addition instanceof SchemaChange.AddIndex add
+        && add.isUnique()
+        && topology.getMetadata().catalog().tables().get(add.table()) instanceof Catalog.Table table
+        && table.schema().columns().stream()
+            .anyMatch(column -> column.traits().isOpaque() && add.columns().contains(column.name()));
   }
 
   private static List<Feature> listFeatures(SchemaChange.AddIndex add) {

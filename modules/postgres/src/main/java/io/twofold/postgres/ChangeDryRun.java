@@ -45,6 +45,7 @@ final class ChangeDryRun {
               ErrorCode.MALFORMED, TableMonitor.describeForeignChange(name));
         }
         requireRevertible(table, changed, next);
+        UniqueIndexTypes.requireCanonicalText(tables, table, changed);
         knownViolations.addAll(tables.inspect(name).listFlushViolations(table.schema()));
       }
     }

@@ -73,6 +73,9 @@ final class SqlDryRun {
     } catch (SQLException e) {
       return toRejection(e);
     }
+    if (dryRun.computesOnlyDefaults()) {
+      copy.dropRules(dryRun.omittedIndexes());
+    }
     boolean isUpdate = hasTriggers && dryRun.oldRow() != null;
     RowDryRun.Outcome outcome = runsUserCode ? runUserCode(isUpdate) : insertRow();
     // An update keeps the stored form of the other columns, whereas a flush sets each afresh.
@@ -100,10 +103,16 @@ final class SqlDryRun {
 
   private RowDryRun.Outcome insertRow() throws SQLException {
     try {
-      return toOutcome(copy.insertRow(dryRun.key(), dryRun.newRow(), dryRun.omittedIndexes()));
+      return toOutcome(insertNewRow());
     } catch (SQLException e) {
       return toRejection(e);
     }
+  }
+
+  private List<Entry> insertNewRow() throws SQLException {
+    return dryRun.computesOnlyDefaults()
+        ? copy.insertDefaults(dryRun)
+        : copy.insertRow(dryRun.key(), dryRun.newRow(), dryRun.omittedIndexes());
   }
 
   /** Leaves the copy as it was. A verdict counts only if the code has used no other table. */
@@ -122,7 +131,7 @@ final class SqlDryRun {
       outcome =
           toOutcome(
               rowId == null
-                  ? copy.insertRow(dryRun.key(), dryRun.newRow(), dryRun.omittedIndexes())
+                  ? insertNewRow()
                   : copy.updateRow(rowId, dryRun));
     } catch (SQLException e) {
       outcome = toRejection(e);

@@ -3,6 +3,7 @@ package io.twofold.postgres;
 import static io.twofold.postgres.SqlSession.quoteName;
 import static io.twofold.postgres.SqlSession.quoteText;
 
+import io.twofold.rowstore.format.RowCodec;
 import io.twofold.model.Column;
 import io.twofold.model.Limits;
 import io.twofold.model.Value;
@@ -92,6 +93,18 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
     session.execute(String.join("; ", session.queryStrings(RULE_DROPS, getCopyName())));
   }
 
+  /** Also lets the columns of {@code valueIndexes} be null. The caller rolls this back. */
+  void dropRules(BitSet valueIndexes) throws SQLException {
+    List<String> statements = new ArrayList<>(session.queryStrings(RULE_DROPS, getCopyName()));
+    for (int index : valueIndexes.stream().toArray()) {
+      statements.add(
+          "ALTER TABLE %s ALTER %s DROP NOT NULL"
+              .formatted(
+                  getCopyName(), quoteName(table.getLayout().getValueColumns().get(index).name())));
+    }
+    session.execute(String.join("; ", statements));
+  }
+
   void deleteRowsAndSkipTriggers() throws SQLException {
     session.execute(
         "SET LOCAL %s = on; DELETE FROM %s".formatted(RowTrigger.SKIP_SETTING, getCopyName()));
@@ -134,6 +147,28 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
   List<Entry> insertRow(ByteKey key, ByteKey newRow, BitSet omittedIndexes) throws SQLException {
     List<@Nullable Object> parameters = new ArrayList<>();
     return runWrite(formatInsert(key, newRow, omittedIndexes, parameters), parameters);
+  }
+
+  /** Is {@link #insertRow} after {@link #dropRules}, and returns only the defaults of numbers. */
+  List<Entry> insertDefaults(RowDryRun dryRun) throws SQLException {
+    List<Column> columns = table.getLayout().getValueColumns();
+    List<Integer> indexes =
+        dryRun.omittedIndexes().stream().filter(index -> columns.get(index).type().isNumeric()).boxed().toList();
+    List<@Nullable Object> parameters = new ArrayList<>();
+    return session.query(
+        formatInsert(dryRun.key(), dryRun.newRow(), dryRun.omittedIndexes(), parameters)
+            + " RETURNING "
+            + String.join(", ", indexes.stream().map(index -> quoteName(columns.get(index).name())).toList()),
+        row -> {
+          Value[] values = table.getLayout().decodeValues(dryRun.newRow().bytes());
+          for (int position = 0; position < indexes.size(); position++) {
+            Column column = columns.get(indexes.get(position));
+            Value value = SqlType.readValue(row, position + 1, column);
+            values[indexes.get(position)] = value == null ? Value.NULL : column.toStored(value);
+          }
+          return new Entry(dryRun.key().bytes(), RowCodec.encode(values));
+        },
+        parameters.toArray());
   }
 
   /** Returns the id of the row, for {@link #updateRow}. */

@@ -45,25 +45,32 @@ class ComputedDefaultTest extends TestServer {
     }
   }
 
+  /** The default alone violates the check and the trigger, and the sum does not. */
   @Test
-  void addThatWouldCreateARowFromAComputedDefaultIsInvalid() {
+  void addCreatesARowFromAComputedDefault() {
     String url = createDatabase();
     runSql(
         url,
         """
-        CREATE TABLE totals (id int8 PRIMARY KEY, amount numeric(10, 2) NOT NULL DEFAULT 0::numeric,
-          credit int8 NOT NULL DEFAULT 1000)
+        CREATE TABLE totals (id int8 PRIMARY KEY, amount numeric(10, 2) NOT NULL DEFAULT 2::numeric,
+          credit int8 NOT NULL DEFAULT 1000, copy int8 NOT NULL, CHECK (amount > credit / 500));
+        CREATE FUNCTION copy_amount() RETURNS trigger LANGUAGE plpgsql AS $$
+          BEGIN ASSERT NEW.amount > 2; NEW.copy = NEW.amount; RETURN NEW; END $$;
+        CREATE TRIGGER copy_amount BEFORE INSERT ON totals FOR EACH ROW EXECUTE FUNCTION copy_amount()
         """);
     try (RowCluster cluster = RowCluster.createOnPostgres(1, url)) {
-      cluster.changeSchema(new SchemaChange.AttachTable("totals"));
+      cluster.changeSchema(new SchemaChange.AlterAndAttachTables(List.of("totals")));
 
-      Reply refusal = cluster.execute(List.of(createAdd("amount")));
-      cluster.commit(createAdd("credit"));
+      assertThat(cluster.execute(List.of(createAdd("amount", -1))).status())
+          .isEqualTo(Status.ABORTED);
+      assertThat(cluster.execute(List.of(createAdd("copy", 5))).error().message()).contains("null");
+      cluster.commit(createAdd("amount", 5));
+      cluster.commit(createAdd("amount", 5));
+      cluster.commit(createAdd("credit", 5));
 
-      assertThat(refusal.status()).isEqualTo(Status.INVALID);
-      assertThat(refusal.error().message()).contains("PostgreSQL computes", "amount");
       assertThat(cluster.scanTable("totals").getFirst())
-          .containsEntry("amount", Value.of(new BigDecimal("0.00")))
+          .containsEntry("amount", Value.of(new BigDecimal("12.00")))
+          .containsEntry("copy", Value.of(7))
           .containsEntry("credit", Value.of(1005));
     }
   }
@@ -91,9 +98,9 @@ class ComputedDefaultTest extends TestServer {
     }
   }
 
-  private static Operation createAdd(String column) {
+  private static Operation createAdd(String column, long delta) {
     return new Operation.RowBoundedAdd(
-        "totals", KEY, Map.of(column, Value.of(5)), true, Map.of(), Map.of());
+        "totals", KEY, Map.of(column, Value.of(delta)), true, Map.of(), Map.of());
   }
 
   private static Request createInsert(String id, long cents) {

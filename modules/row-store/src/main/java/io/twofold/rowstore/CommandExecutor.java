@@ -1,5 +1,6 @@
 package io.twofold.rowstore;
 
+import io.twofold.model.Value;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.TransactionError;
@@ -115,6 +116,7 @@ final class CommandExecutor {
   /** Returns false if the request was refused for lack of memory. */
   private boolean completeCommand(RowBranch branch, byte[] result) throws Rejection {
     branch.dryRunVerdict = null;
+    branch.defaultsVerdict = null;
     boolean isKept = branch.reserveResult(result.length);
     requireWithinLimit(branch.getResultBytes(), Limits.MAX_RESULT_BYTES, "results");
     requireWithinLimit(branch.writtenBytes, Limits.MAX_REQUEST_BYTES, "written rows");
@@ -272,7 +274,14 @@ final class CommandExecutor {
         yield finishRead(branch, hold, NO_RESULT);
       }
       case WRITE, ADD, EXPRESSION_UPDATE, BOUNDED_ADD -> {
-        RuleEvaluator.Effect effect = computeEffect(layout, row);
+        Map<Integer, Value> defaults =
+            row == null && !layout.getDryRunColumns().isEmpty() && ruleEvaluator.createsRow(command)
+                ? completer.findDefaults(branch, layout, command)
+                : Map.of();
+        if (defaults == null) {
+          yield null;
+        }
+        RuleEvaluator.Effect effect = computeEffect(layout, row, defaults);
         yield completeWrite(branch, layout, hold, row, effect.afterImage(), effect.feedWrite());
       }
       case DELETE -> {
@@ -286,14 +295,14 @@ final class CommandExecutor {
     };
   }
 
-  private RuleEvaluator.Effect computeEffect(TableLayout layout, byte @Nullable [] row)
+  private RuleEvaluator.Effect computeEffect(TableLayout layout, byte @Nullable [] row, Map<Integer, Value> defaults)
       throws Rejection {
     try {
       return switch (command.getType()) {
         case WRITE ->
             new RuleEvaluator.Effect(evaluator.applyWrite(layout, command, row), NO_RESULT);
         case ADD -> new RuleEvaluator.Effect(evaluator.applyAdd(layout, command, row), NO_RESULT);
-        default -> ruleEvaluator.applyCommand(layout, command, row);
+        default -> ruleEvaluator.applyCommand(layout, command, row, defaults);
       };
     } catch (RuntimeException e) {
       throw Rejection.ofDefect(store.loop(), e);

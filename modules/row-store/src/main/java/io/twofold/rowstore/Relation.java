@@ -1,5 +1,7 @@
 package io.twofold.rowstore;
 
+import io.twofold.model.NumericText;
+import io.twofold.model.Column;
 import io.twofold.model.Value;
 import io.twofold.rowstore.format.KeyCodec;
 
@@ -21,9 +23,12 @@ enum Relation {
   }
 
   /** Compares stored values of one column. Null equals null and is within no bound. */
-  boolean isSatisfied(Value actual, Value expected) {
+  boolean isSatisfied(Column column, Value actual, Value expected) {
     if (actual instanceof Value.Null || expected instanceof Value.Null) {
       return actual.equals(expected);
+    }
+    if (this == EQUAL && column.traits().isNumericText()) {
+      return NumericText.areEqual(((Value.Text) actual).value(), ((Value.Text) expected).value());
     }
     int order = KeyCodec.compareValues(actual, expected);
     return switch (this) {

@@ -56,6 +56,9 @@ final class RowBranch extends Branch implements Runnable {
   /** The last dry run of the running command, or null. */
   WriteCompleter.@Nullable Verdict dryRunVerdict;
 
+  /** Likewise, of the dry run that computes the defaults to which that command adds. */
+  WriteCompleter.@Nullable Verdict defaultsVerdict;
+
   /** The external tables that its commands have used, or null if there is none. */
   private @Nullable Set<Integer> tableIds;
 

@@ -21,6 +21,16 @@ public record RowDryRun(
     BitSet writtenIndexes,
     BitSet omittedIndexes,
     boolean skipsTriggers) {
+  /** Asks only for the defaults of {@code omittedIndexes}, without the table's checks or triggers. */
+  static RowDryRun ofDefaults(ByteKey key, ByteKey defaultRow, BitSet omittedIndexes) {
+    return new RowDryRun(key, null, defaultRow, new BitSet(), omittedIndexes, true);
+  }
+
+  /** Returns whether this is a run {@link #ofDefaults}. Any other insertion writes all columns. */
+  public boolean computesOnlyDefaults() {
+    return oldRow == null && writtenIndexes.isEmpty() && !omittedIndexes.isEmpty();
+  }
+
   public sealed interface Outcome {}
 
   /** The database can store {@code row}, which has the computed values. */

@@ -180,7 +180,7 @@ final class RowEvaluator {
       int index = conditions.getColumnIndex(position);
       Value actual = columns.decodeValue(index);
       Value expected = conditions.decodeValue(position);
-      if (!relation.isSatisfied(actual, expected)) {
+      if (!relation.isSatisfied(layout.getValueColumns().get(index), actual, expected)) {
         throw new Rejection(
             ErrorCode.CHECK_FAILED,
             "%s is %s, expected %s%s"

@@ -56,12 +56,6 @@ record RuleBinder(RowOperationView operation, TableLayout layout, BoundOperation
         throw createError(
             ErrorCode.MALFORMED, "create needs a default for the NOT NULL column " + column.name());
       }
-      if (column.traits().hasComputedDefault() && operation.values().find(column.name()) != null) {
-        throw createError(
-            ErrorCode.MALFORMED,
-            "create cannot add to the default that PostgreSQL computes for column %s; insert the row first, or attach the table with a plain literal as that default"
-                .formatted(column.name()));
-      }
     }
   }
 

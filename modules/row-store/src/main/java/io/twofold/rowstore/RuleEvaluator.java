@@ -1,5 +1,6 @@
 package io.twofold.rowstore;
 
+import io.twofold.rowstore.format.RowCodec;
 import io.twofold.api.wire.FeedWire;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
@@ -59,6 +60,11 @@ final class RuleEvaluator {
     public ColumnType findDeclaredType(int slot) {
       return layout.getValueColumns().get(slot).type();
     }
+
+    @Override
+    public boolean isNumericText(int slot) {
+      return layout.getValueColumns().get(slot).traits().isNumericText();
+    }
   }
 
   RuleEvaluator(RowEvaluator rowEvaluator, ExecutionBudget budget) {
@@ -66,11 +72,22 @@ final class RuleEvaluator {
     this.budget = budget;
   }
 
-  Effect applyCommand(TableLayout layout, RowCommand command, byte @Nullable [] row)
+  /** {@code defaults} are the stored values that the database has computed for a row that an add creates. */
+  Effect applyCommand(TableLayout layout, RowCommand command, byte @Nullable [] row, Map<Integer, Value> defaults)
       throws Rejection {
     return command.getType() == RowCommand.Type.BOUNDED_ADD
-        ? applyAdd(layout, command, row)
+        ? applyAdd(layout, command, row, defaults)
         : applyUpdate(layout, command, RowEvaluator.requirePresent(layout, command, row));
+  }
+
+  /** Returns whether {@code command} is an add that creates an absent row. */
+  boolean createsRow(RowCommand command) {
+    if (command.getType() != RowCommand.Type.BOUNDED_ADD) {
+      return false;
+    }
+    ByteReader arguments = command.openArguments();
+    limits.readList(arguments);
+    return arguments.readBoolean();
   }
 
   private Effect applyUpdate(TableLayout layout, RowCommand update, byte[] row) throws Rejection {
@@ -101,14 +118,14 @@ final class RuleEvaluator {
             : CommandResults.EMPTY);
   }
 
-  private Effect applyAdd(TableLayout layout, RowCommand add, byte @Nullable [] row)
+  private Effect applyAdd(TableLayout layout, RowCommand add, byte @Nullable [] row, Map<Integer, Value> defaults)
       throws Rejection {
     ByteReader arguments = add.openArguments();
     SortedMap<Integer, Value> values = decodeList(layout, limits.readList(arguments));
     boolean isCreated = arguments.readBoolean() && row == null;
     byte[] beforeImage =
         isCreated
-            ? applyValues(layout, add, RowCommand.WriteKind.INSERT, new TreeMap<>(), null)
+            ? createRow(layout, add, defaults)
             : row;
     byte[] afterImage = rowEvaluator.applyAdd(layout, add, beforeImage);
     columns.wrapRow(afterImage);
@@ -126,6 +143,18 @@ final class RuleEvaluator {
             ? new Operation.RowInsert(layout.getName(), key, mapByName(layout, values))
             : new Operation.RowAdd(layout.getName(), key, mapByName(layout, values));
     return new Effect(afterImage, encodeFeedWrite(write));
+  }
+
+  /** The column's bounds apply to the sum of an add, and not to its computed default. */
+  private byte[] createRow(TableLayout layout, RowCommand add, Map<Integer, Value> defaults)
+      throws Rejection {
+    byte[] row = applyValues(layout, add, RowCommand.WriteKind.INSERT, new TreeMap<>(), null);
+    if (defaults.isEmpty()) {
+      return row;
+    }
+    Value[] stored = layout.decodeValues(row);
+    defaults.forEach((index, value) -> stored[index] = value);
+    return RowCodec.encode(stored);
   }
 
   /** Checks {@link #columns} against the next list of {@code arguments}. */

@@ -38,10 +38,11 @@ final class ScanBinder {
     int limit = getLimit(scan, layout);
     String indexName = scan.index();
     IndexLayout index = indexName == null ? null : layout.getIndexes().getIndex(indexName);
-    ScanRange range =
+    ScanRange givenRange =
         index == null
             ? ScanRange.bindTable(scan, layout, shardMap)
             : ScanRange.bindIndex(scan, index, shardMap);
+    ScanRange range = index == null ? givenRange : givenRange.includeNumericSpellings(scan, index);
     byte[] fromKey = range.fromKey();
     byte[] toKey = range.toKey();
     String cursor = scan.cursor();
@@ -80,9 +81,9 @@ final class ScanBinder {
     }
     UnaryOperator<byte[]> trimmer = key -> Arrays.copyOfRange(key, omittedLength, key.length);
     new RowCommand.Scan(
-            trimmer.apply(range.key()),
-            trimmer.apply(fromKey),
-            trimmer.apply(toKey),
+            trimmer.apply(givenRange.key()),
+            trimmer.apply(cursor == null || scan.reverse() ? givenRange.fromKey() : fromKey),
+            trimmer.apply(cursor == null || !scan.reverse() ? givenRange.toKey() : toKey),
             limit,
             0,
             0,

@@ -1,5 +1,11 @@
 package io.twofold.rowstore;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.math.BigDecimal;
+import io.twofold.model.NumericText;
 import io.twofold.api.wire.ColumnsView;
 import io.twofold.api.wire.FieldView;
 import io.twofold.api.wire.RowOperationView;
@@ -63,13 +69,46 @@ record ScanRange(byte[] key, byte[] fromKey, byte[] toKey, List<ShardId> shards)
         locateValues(index.getTable(), scan.key(), shardMap));
   }
 
-  /** A null bound asks for the entries in their stored order, whatever the column's type. */
+  /**
+   * Returns this range of a lookup with all spellings of a number in the last column of its key.
+   * They are adjacent in the order of the text, as in 9, 9.0, 9.00, 9.001.
+   */
+  ScanRange includeNumericSpellings(RowOperationView scan, IndexLayout index) {
+    int keyCount = scan.key().size();
+    if (keyCount == 0 || !scan.lowerBound().isEmpty() || !scan.upperBound().isEmpty()) {
+      return this;
+    }
+    TableLayout layout = index.getTable();
+    List<String> names = index.getColumnNames().subList(0, keyCount);
+    if (!layout.getStoredColumn(layout.findStoredIndex(names.getLast())).traits().isNumericText()) {
+      return this;
+    }
+    List<Value> values = new ArrayList<>();
+    names.forEach(name -> values.add(bindNullableValue(layout, requireNonNull(scan.key().find(name)))));
+    BigDecimal number = values.removeLast() instanceof Value.Text(String text) ? NumericText.parseNumber(text) : null;
+    if (number == null || Math.abs((long) number.scale()) > Limits.MAX_INDEXED_BYTES) {
+      return this;
+    }
+    String shortest = number.stripTrailingZeros().toPlainString();
+    String afterLongest = shortest + (shortest.contains(".") ? "" : ".") + "0".repeat(Limits.MAX_INDEXED_BYTES);
+    return new ScanRange(index.getPrefix(), encodeBound(index, values, shortest), encodeBound(index, values, afterLongest), shards);
+  }
+
+  private static byte[] encodeBound(IndexLayout index, List<Value> firstValues, String lastValue) {
+    return index.encodeValueKey(Stream.concat(firstValues.stream(), Stream.of(Value.of(lastValue))).toList());
+  }
+
+  /**
+   * A null bound asks for the entries in their stored order, whatever the column's type. So does a
+   * forward lookup with a key, which selects its rows by equality.
+   */
   private static void requireOrderedRange(RowOperationView scan, IndexLayout index) {
     TableLayout layout = index.getTable();
     ColumnBinder.requireOrderedBounds(layout, "from", scan.lowerBound());
     ColumnBinder.requireOrderedBounds(layout, "to", scan.upperBound());
     int keyCount = scan.key().size();
     if (keyCount < index.getColumnNames().size()
+        && (keyCount == 0 || scan.reverse())
         && scan.lowerBound().isEmpty()
         && scan.upperBound().isEmpty()) {
       ColumnBinder.requireOrdered(

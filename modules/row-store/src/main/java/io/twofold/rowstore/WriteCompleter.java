@@ -1,6 +1,7 @@
 package io.twofold.rowstore;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 
 import io.twofold.api.wire.FeedWire;
 import io.twofold.model.Column;
@@ -81,28 +82,63 @@ final class WriteCompleter {
             : CommandResults.EMPTY);
   }
 
+  /**
+   * Returns the stored values of the computed defaults to which {@code add} adds in a new row, by
+   * value index. Returns null if the branch must wait or has ended.
+   */
+  @Nullable Map<Integer, Value> findDefaults(RowBranch branch, TableLayout layout, RowCommand add)
+      throws Rejection {
+    BitSet computedIndexes = layout.getDryRunColumns().listOmittedIndexes(new BitSet());
+    BitSet indexes = DryRunColumns.listIndexes(add.getValues());
+    indexes.and(computedIndexes);
+    if (indexes.isEmpty()) {
+      return Map.of();
+    }
+    RowDryRun dryRun =
+        RowDryRun.ofDefaults(
+            new ByteKey(add.getKey().toByteArray()),
+            new ByteKey(RowCodec.encode(layout.createDefaultValues())),
+            computedIndexes);
+    byte[] row = findAcceptedRow(branch, layout, add, dryRun);
+    if (row == null) {
+      return null;
+    }
+    Value[] values = layout.decodeValues(row);
+    return indexes.stream().boxed().collect(toMap(index -> index, index -> values[index]));
+  }
+
   private byte @Nullable [] findCheckedRow(
       RowBranch branch, TableLayout layout, RowCommand command, RowDryRun dryRun) throws Rejection {
-    Verdict verdict = branch.dryRunVerdict;
+    byte[] row = findAcceptedRow(branch, layout, command, dryRun);
+    if (row != null) {
+      requireAllowedChanges(layout, command, dryRun.newRow().bytes(), row);
+      if (command.isExported()) {
+        requireExportedValues(layout, command, dryRun.newRow().bytes(), row);
+      }
+    }
+    return row;
+  }
+
+  private byte @Nullable [] findAcceptedRow(
+      RowBranch branch, TableLayout layout, RowCommand command, RowDryRun dryRun) throws Rejection {
+    Verdict verdict = dryRun.computesOnlyDefaults() ? branch.defaultsVerdict : branch.dryRunVerdict;
     if (verdict == null || !verdict.layout().equals(layout) || !verdict.dryRun().equals(dryRun)) {
       requireValid(layout, dryRun.key().bytes(), dryRun.newRow().bytes());
       restrictions.startDryRun(
           dryRun,
           branch::isActive,
           outcome -> {
-            branch.dryRunVerdict = new Verdict(layout, dryRun, outcome);
+            if (dryRun.computesOnlyDefaults()) {
+              branch.defaultsVerdict = new Verdict(layout, dryRun, outcome);
+            } else {
+              branch.dryRunVerdict = new Verdict(layout, dryRun, outcome);
+            }
             branch.run();
           });
       return null;
     }
     return switch (verdict.outcome()) {
-      case RowDryRun.Accepted(ByteKey row) -> {
-        requireAllowedChanges(layout, command, dryRun.newRow().bytes(), row.bytes());
-        if (command.isExported()) {
-          requireExportedValues(layout, command, dryRun.newRow().bytes(), row.bytes());
-        }
-        yield row.bytes();
-      }
+      case RowDryRun.Accepted(ByteKey row) -> row.bytes();
       case RowDryRun.Rejected(ErrorCode code, String message) ->
           throw new Rejection(
               code,

@@ -31,9 +31,11 @@ class TextHeldTypeTest {
                       List.of(),
                       List.of(
                           Column.of("id", ColumnType.INT64),
+                          Column.of("owner", ColumnType.STRING).withNullable(),
                           Column.of("balance", ColumnType.STRING)
                               .withTraits(SqlTraits.NONE.withType("numeric").withCheck())))))
-          .apply(new SchemaChange.AddIndex("accounts", "by_balance", List.of("balance")));
+          .apply(new SchemaChange.AddIndex("accounts", "by_balance", List.of("balance")))
+          .apply(new SchemaChange.AddIndex("accounts", "by_owner", List.of("owner", "balance")));
   private static final Map<String, Value> KEY = toColumns("id", 1);
   private static final Map<String, Value> BALANCE = toColumns("balance", "50.00");
   private static final Map<String, Value> NONE = Map.of();
@@ -49,6 +51,7 @@ class TextHeldTypeTest {
         createLookup(NONE, BALANCE, NONE),
         createLookup(NONE, NONE, BALANCE),
         createLookup(NONE, NONE, NONE),
+        createOwnerLookup(true),
         createUpdate("balance >= '50.00'"),
         createUpdate("balance + '5' == '95'"),
         createUpdate("math.least(id > 0 ? balance : '0', '9') == '9'"));
@@ -59,6 +62,7 @@ class TextHeldTypeTest {
         new Operation.RowCheck("accounts", KEY, null, BALANCE, NONE, NONE),
         createFilteredScan(new Operation.RowFilter(BALANCE, NONE, NONE)),
         createLookup(BALANCE, NONE, NONE),
+        createOwnerLookup(false),
         createLookup(NONE, toColumns("balance", null), NONE),
         createUpdate("decimal(balance) >= 50 && string(balance) < 'a' && balance in ['9.00']"));
   }
@@ -83,6 +87,11 @@ class TextHeldTypeTest {
   private static Operation.RowOperation createLookup(
       Map<String, Value> key, Map<String, Value> from, Map<String, Value> to) {
     return new Operation.RowScan("accounts", key, from, to, 0, null).withIndex("by_balance");
+  }
+
+  private static Operation.RowScan createOwnerLookup(boolean isReversed) {
+    return new Operation.RowScan("accounts", toColumns("owner", "x"), NONE, NONE, 0, null, isReversed)
+        .withIndex("by_owner");
   }
 
   private static Operation.RowOperation createUpdate(String condition) {

@@ -1,5 +1,6 @@
 package io.twofold.transaction.expression;
 
+import io.twofold.model.NumericText;
 import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Value;
@@ -57,8 +58,7 @@ public final class Evaluator {
         switch (node) {
           case Node.Literal(Value value) -> value;
           case Node.Reference reference -> readReference(reference, bound);
-          case Node.Call(Operator operator, List<Node> arguments) ->
-              operator.applyTo(evaluateNodes(arguments, bound));
+          case Node.Call call -> evaluateCall(call, bound);
           case Node.Conditional conditional -> evaluateConditional(conditional, bound);
           case Node.Logical logical -> Value.of(evaluateLogical(logical, bound));
           case Node.Membership membership -> Value.of(evaluateMembership(membership, bound));
@@ -67,6 +67,40 @@ public final class Evaluator {
         };
     countOperand(result);
     return result;
+  }
+
+  private Object evaluateCall(Node.Call call, BoundExpression bound) throws EvaluationException {
+    Operator operator = call.operator();
+    Object[] operands = evaluateNodes(call.arguments(), bound);
+    if (operator != Operator.EQUAL && operator != Operator.NOT_EQUAL) {
+      return operator.applyTo(operands);
+    }
+    List<Node> arguments = call.arguments();
+    return isNumericText(arguments.get(0), bound) || isNumericText(arguments.get(1), bound)
+        ? Value.of(areEqual(operator, operands[0], operands[1], true) == (operator == Operator.EQUAL))
+        : operator.applyTo(operands);
+  }
+
+  private boolean isNumericText(Node node, BoundExpression bound) {
+    return switch (node) {
+      case Node.Reference reference ->
+          bound.bindings.get(reference.variableIndex()) instanceof BoundExpression.Slot(int number)
+              && scope.isNumericText(number);
+      case Node.Conditional(Node _, Node whenTrue, Node whenFalse) ->
+          isNumericText(whenTrue, bound) || isNumericText(whenFalse, bound);
+      default -> false;
+    };
+  }
+
+  private boolean areEqual(Operator operator, Object left, Object right, boolean isNumeric)
+      throws EvaluationException {
+    if (isNumeric
+        && left instanceof Value.Text(String first)
+        && right instanceof Value.Text(String second)) {
+      examinedBytes += DECIMAL_OPERAND_BYTES;
+      return NumericText.areEqual(first, second);
+    }
+    return Operands.areEqual(operator, left, right);
   }
 
   private Object[] evaluateNodes(List<Node> nodes, BoundExpression bound)
@@ -191,9 +225,13 @@ public final class Evaluator {
   private boolean evaluateMembership(Node.Membership membership, BoundExpression bound)
       throws EvaluationException {
     Object element = evaluateNode(membership.element(), bound);
-    for (Object candidate : evaluateNodes(membership.candidates(), bound)) {
+    boolean isNumericElement = isNumericText(membership.element(), bound);
+    Object[] candidates = evaluateNodes(membership.candidates(), bound);
+    for (int index = 0; index < candidates.length; index++) {
       countOperand(element);
-      if (Operands.areEqual(Operator.EQUAL, element, candidate)) {
+      boolean isNumeric =
+          isNumericElement || isNumericText(membership.candidates().get(index), bound);
+      if (areEqual(Operator.EQUAL, element, candidates[index], isNumeric)) {
         return true;
       }
     }

@@ -20,4 +20,9 @@ public interface Scope {
   default @Nullable ColumnType findDeclaredType(int slot) {
     return null;
   }
+
+  /** Returns whether a variable's strings spell numbers, which are equal by their values. */
+  default boolean isNumericText(int slot) {
+    return false;
+  }
 }

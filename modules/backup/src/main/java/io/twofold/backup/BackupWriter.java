@@ -1,6 +1,5 @@
 package io.twofold.backup;
 
-import io.twofold.runtime.Feature;
 import io.twofold.coordinator.CoordinatorKeys;
 import io.twofold.coordinator.outcome.Retention;
 import io.twofold.document.store.DocumentFormat;
@@ -9,6 +8,7 @@ import io.twofold.model.ClusterService;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.rowstore.format.RowKeys;
+import io.twofold.runtime.Feature;
 import io.twofold.snapshot.cut.Cut;
 import io.twofold.snapshot.cut.ViewAddress;
 import io.twofold.storage.KeyValue;
@@ -94,8 +94,13 @@ public final class BackupWriter {
     List<DataFile> files = copies.stream().map(copy -> copy.join().orElseThrow()).toList();
     Manifest manifest =
         new Manifest(
-            cut.timeMs(), catalog, retention, files, reader.getHistoryId(), reader.getSalvage(),
- Feature.VERSIONED_BACKUPS.isEnabledAt(reader.getClusterVersion()));
+            cut.timeMs(),
+            catalog,
+            retention,
+            files,
+            reader.getHistoryId(),
+            reader.getSalvage(),
+            Feature.VERSIONED_BACKUPS.isEnabledAt(reader.getClusterVersion()));
     manifest.write(directory);
     return manifest;
   }

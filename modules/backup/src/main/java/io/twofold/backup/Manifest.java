@@ -99,7 +99,10 @@ public record Manifest(
   }
 
   void write(Path directory) throws IOException {
-    ByteWriter writer = new ByteWriter().writeByte(hasVersion7Formats ? VERSION_7_FORMAT_VERSION : FORMAT_VERSION).writeLong(timeMs);
+    ByteWriter writer =
+        new ByteWriter()
+            .writeByte(hasVersion7Formats ? VERSION_7_FORMAT_VERSION : FORMAT_VERSION)
+            .writeLong(timeMs);
     CatalogCodec.encode(catalog, writer);
     writer.writeBytes(retention.toBytes()).writeList(files, DataFile::encode);
     writer.writeString(requireNonNull(historyId));

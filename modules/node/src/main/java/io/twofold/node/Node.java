@@ -1,6 +1,5 @@
 package io.twofold.node;
 
-import io.twofold.topology.metadata.RequiredVersion;
 import io.twofold.api.wire.FeedWire;
 import io.twofold.archive.ArchiveSettings;
 import io.twofold.archive.ClusterArchive;
@@ -70,6 +69,7 @@ import io.twofold.topology.TopologySettings;
 import io.twofold.topology.health.RelayingRuntime;
 import io.twofold.topology.identity.ClusterIdentity;
 import io.twofold.topology.metadata.ClusterMetadata;
+import io.twofold.topology.metadata.RequiredVersion;
 import io.twofold.topology.metadata.SharedSettings;
 import io.twofold.topology.placement.ShardCreations;
 import io.twofold.topology.recovery.Epoch;
@@ -258,7 +258,10 @@ public final class Node implements AutoCloseable {
                 Optional.of(topology.getEpoch())
                     .filter(Epoch::isSalvaged)
                     .map(epoch -> new Salvage(config.clusterId(), epoch.losses())),
-            () -> Math.max(firstLoop.getClusterVersion(), RequiredVersion.getValue(topology.getMetadata().state())));
+            () ->
+                Math.max(
+                    firstLoop.getClusterVersion(),
+                    RequiredVersion.getValue(topology.getMetadata().state())));
     schemaChanger =
         new SchemaChanger(
             topology,

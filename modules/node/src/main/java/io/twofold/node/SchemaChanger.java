@@ -194,11 +194,14 @@ record SchemaChanger(
 
   /** Only the database knows whether such a column's text tells its values apart. */
   private boolean isUniqueOnOpaqueColumn(SchemaChange addition) {
-    return addition instanceof SchemaChange.AddIndex add
-        && add.isUnique()
-        && topology.getMetadata().catalog().tables().get(add.table()) instanceof Catalog.Table table
+    if (!(addition instanceof SchemaChange.AddIndex add) || !add.isUnique()) {
+      return false;
+    }
+    Catalog.Table table = topology.getMetadata().catalog().tables().get(add.table());
+    return table != null
         && table.schema().columns().stream()
-            .anyMatch(column -> column.traits().isOpaque() && add.columns().contains(column.name()));
+            .anyMatch(
+                column -> column.traits().isOpaque() && add.columns().contains(column.name()));
   }
 
   private static List<Feature> listFeatures(SchemaChange.AddIndex add) {

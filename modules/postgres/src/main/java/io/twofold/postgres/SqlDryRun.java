@@ -128,11 +128,7 @@ final class SqlDryRun {
     long startNanos = System.nanoTime();
     RowDryRun.Outcome outcome;
     try {
-      outcome =
-          toOutcome(
-              rowId == null
-                  ? insertNewRow()
-                  : copy.updateRow(rowId, dryRun));
+      outcome = toOutcome(rowId == null ? insertNewRow() : copy.updateRow(rowId, dryRun));
     } catch (SQLException e) {
       outcome = toRejection(e);
       session.execute("ROLLBACK TO empty_copy");

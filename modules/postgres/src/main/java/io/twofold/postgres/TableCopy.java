@@ -3,12 +3,12 @@ package io.twofold.postgres;
 import static io.twofold.postgres.SqlSession.quoteName;
 import static io.twofold.postgres.SqlSession.quoteText;
 
-import io.twofold.rowstore.format.RowCodec;
 import io.twofold.model.Column;
 import io.twofold.model.Limits;
 import io.twofold.model.Value;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.rowstore.RowDryRun;
+import io.twofold.rowstore.format.RowCodec;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteKey;
 import java.sql.SQLException;
@@ -153,12 +153,16 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
   List<Entry> insertDefaults(RowDryRun dryRun) throws SQLException {
     List<Column> columns = table.getLayout().getValueColumns();
     List<Integer> indexes =
-        dryRun.omittedIndexes().stream().filter(index -> columns.get(index).type().isNumeric()).boxed().toList();
+        dryRun.omittedIndexes().stream()
+            .filter(index -> columns.get(index).type().isNumeric())
+            .boxed()
+            .toList();
     List<@Nullable Object> parameters = new ArrayList<>();
     return session.query(
         formatInsert(dryRun.key(), dryRun.newRow(), dryRun.omittedIndexes(), parameters)
             + " RETURNING "
-            + String.join(", ", indexes.stream().map(index -> quoteName(columns.get(index).name())).toList()),
+            + String.join(
+                ", ", indexes.stream().map(index -> quoteName(columns.get(index).name())).toList()),
         row -> {
           Value[] values = table.getLayout().decodeValues(dryRun.newRow().bytes());
           for (int position = 0; position < indexes.size(); position++) {

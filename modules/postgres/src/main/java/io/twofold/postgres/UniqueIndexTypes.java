@@ -31,11 +31,17 @@ final class UniqueIndexTypes {
       }
       for (String name : index.columns()) {
         if (changed.schema().getColumn(name).traits().isOpaque()
-            && !tables.session().hasResult(HAS_CANONICAL_TEXT, tables.qualifyName(tableName), name)) {
+            && !tables
+                .session()
+                .hasResult(HAS_CANONICAL_TEXT, tables.qualifyName(tableName), name)) {
           throw TwofoldException.invalid(
               ErrorCode.TYPE_MISMATCH,
               "table %s: unique index %s cannot have column %s, since equal values of its type %s can differ in their text; alter it to text, or give a numeric a scale"
-                  .formatted(tableName, index.name(), name, changed.schema().getColumn(name).traits().type()));
+                  .formatted(
+                      tableName,
+                      index.name(),
+                      name,
+                      changed.schema().getColumn(name).traits().type()));
         }
       }
     }

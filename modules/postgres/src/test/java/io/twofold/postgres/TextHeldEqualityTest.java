@@ -53,9 +53,16 @@ class TextHeldEqualityTest extends TestServer {
         () -> assertThat(runCheck("total", "9")).isEqualTo(Status.COMMITTED),
         () -> assertThat(runCheck("total", "9.001")).isEqualTo(Status.ABORTED),
         () -> assertThat(runCondition("total != '9'")).isEqualTo(Status.ABORTED),
-        () -> assertThat(runCondition("total == rate && total in ['1', '0.9e1'] && total != 'x'")).isEqualTo(Status.COMMITTED),
+        () ->
+            assertThat(runCondition("total == rate && total in ['1', '0.9e1'] && total != 'x'"))
+                .isEqualTo(Status.COMMITTED),
         () -> assertThat(runCondition("string(total) == '9'")).isEqualTo(Status.ABORTED),
-        () -> assertThat(listIds(scan.withFilter(new Operation.RowFilter(toValues("rate", "9.00"), NONE, NONE)))).containsExactlyInAnyOrder(1L, 2L, 3L));
+        () ->
+            assertThat(
+                    listIds(
+                        scan.withFilter(
+                            new Operation.RowFilter(toValues("rate", "9.00"), NONE, NONE))))
+                .containsExactlyInAnyOrder(1L, 2L, 3L));
   }
 
   @Test
@@ -90,7 +97,9 @@ class TextHeldEqualityTest extends TestServer {
     assertThat(cluster.execute(List.of(insert)).status()).isEqualTo(Status.ABORTED);
     for (String name : List.of("rate", "term")) {
       assertThatThrownBy(
-              () -> cluster.changeSchema(SchemaChange.AddIndex.ofUnique("bills", name, List.of(name))))
+              () ->
+                  cluster.changeSchema(
+                      SchemaChange.AddIndex.ofUnique("bills", name, List.of(name))))
           .hasMessageContaining("can differ in their text");
     }
   }
@@ -125,13 +134,17 @@ class TextHeldEqualityTest extends TestServer {
 
   private Status runCheck(String column, String text) {
     return cluster
-        .execute(List.of(new Operation.RowCheck("bills", KEY, null, toValues(column, text), NONE, NONE)))
+        .execute(
+            List.of(new Operation.RowCheck("bills", KEY, null, toValues(column, text), NONE, NONE)))
         .status();
   }
 
   private Status runCondition(String condition) {
     return cluster
-        .execute(List.of(new Operation.RowExpressionUpdate("bills", KEY, toValues("customer", "x"), Map.of(), NONE, condition)))
+        .execute(
+            List.of(
+                new Operation.RowExpressionUpdate(
+                    "bills", KEY, toValues("customer", "x"), Map.of(), NONE, condition)))
         .status();
   }
 

@@ -65,7 +65,12 @@ class ReplicatedStoreModelTest {
     "MEMORY, 20, true, true",
     "ROCKSDB, 2, true, true"
   })
-  void storeMatchesSortedMap(EngineKind kind, int seedCount, boolean defersWrites, boolean copiesFiles, @TempDir Path directory)
+  void storeMatchesSortedMap(
+      EngineKind kind,
+      int seedCount,
+      boolean defersWrites,
+      boolean copiesFiles,
+      @TempDir Path directory)
       throws IOException {
     this.defersWrites = defersWrites;
     this.copiesFiles = copiesFiles;

@@ -1,9 +1,9 @@
 package io.twofold.rowstore;
 
-import io.twofold.model.Value;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.TransactionError;
+import io.twofold.model.Value;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.rowstore.format.RowEditor;
 import io.twofold.rowstore.format.RowKeys;
@@ -295,8 +295,8 @@ final class CommandExecutor {
     };
   }
 
-  private RuleEvaluator.Effect computeEffect(TableLayout layout, byte @Nullable [] row, Map<Integer, Value> defaults)
-      throws Rejection {
+  private RuleEvaluator.Effect computeEffect(
+      TableLayout layout, byte @Nullable [] row, Map<Integer, Value> defaults) throws Rejection {
     try {
       return switch (command.getType()) {
         case WRITE ->

@@ -1,7 +1,7 @@
 package io.twofold.rowstore;
 
-import io.twofold.model.NumericText;
 import io.twofold.model.Column;
+import io.twofold.model.NumericText;
 import io.twofold.model.Value;
 import io.twofold.rowstore.format.KeyCodec;
 

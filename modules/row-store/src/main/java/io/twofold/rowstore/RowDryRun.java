@@ -21,7 +21,9 @@ public record RowDryRun(
     BitSet writtenIndexes,
     BitSet omittedIndexes,
     boolean skipsTriggers) {
-  /** Asks only for the defaults of {@code omittedIndexes}, without the table's checks or triggers. */
+  /**
+   * Asks only for the defaults of {@code omittedIndexes}, without the table's checks or triggers.
+   */
   static RowDryRun ofDefaults(ByteKey key, ByteKey defaultRow, BitSet omittedIndexes) {
     return new RowDryRun(key, null, defaultRow, new BitSet(), omittedIndexes, true);
   }

@@ -88,7 +88,8 @@ record RowFilter(boolean allowsRows, List<Condition> conditions) {
     IntFunction<Value> values = layout.viewStoredValues(row.key(), row.value());
     for (Condition condition : conditions) {
       Value actual = values.apply(condition.storedIndex);
-      if (!condition.relation.isSatisfied(layout.getStoredColumn(condition.storedIndex), actual, condition.expected)) {
+      if (!condition.relation.isSatisfied(
+          layout.getStoredColumn(condition.storedIndex), actual, condition.expected)) {
         return false;
       }
     }

@@ -1,6 +1,5 @@
 package io.twofold.rowstore;
 
-import io.twofold.rowstore.format.RowCodec;
 import io.twofold.api.wire.FeedWire;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
@@ -12,6 +11,7 @@ import io.twofold.model.Value;
 import io.twofold.replication.ValueCodec;
 import io.twofold.rowstore.format.EncodedValues;
 import io.twofold.rowstore.format.KeyCodec;
+import io.twofold.rowstore.format.RowCodec;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
@@ -72,8 +72,12 @@ final class RuleEvaluator {
     this.budget = budget;
   }
 
-  /** {@code defaults} are the stored values that the database has computed for a row that an add creates. */
-  Effect applyCommand(TableLayout layout, RowCommand command, byte @Nullable [] row, Map<Integer, Value> defaults)
+  /**
+   * {@code defaults} are the stored values that the database has computed for a row that an add
+   * creates.
+   */
+  Effect applyCommand(
+      TableLayout layout, RowCommand command, byte @Nullable [] row, Map<Integer, Value> defaults)
       throws Rejection {
     return command.getType() == RowCommand.Type.BOUNDED_ADD
         ? applyAdd(layout, command, row, defaults)
@@ -118,15 +122,13 @@ final class RuleEvaluator {
             : CommandResults.EMPTY);
   }
 
-  private Effect applyAdd(TableLayout layout, RowCommand add, byte @Nullable [] row, Map<Integer, Value> defaults)
+  private Effect applyAdd(
+      TableLayout layout, RowCommand add, byte @Nullable [] row, Map<Integer, Value> defaults)
       throws Rejection {
     ByteReader arguments = add.openArguments();
     SortedMap<Integer, Value> values = decodeList(layout, limits.readList(arguments));
     boolean isCreated = arguments.readBoolean() && row == null;
-    byte[] beforeImage =
-        isCreated
-            ? createRow(layout, add, defaults)
-            : row;
+    byte[] beforeImage = isCreated ? createRow(layout, add, defaults) : row;
     byte[] afterImage = rowEvaluator.applyAdd(layout, add, beforeImage);
     columns.wrapRow(afterImage);
     requireWithinLimits(layout, add, arguments, -1, "below the operation's min");

@@ -2,16 +2,13 @@ package io.twofold.rowstore;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import java.math.BigDecimal;
-import io.twofold.model.NumericText;
 import io.twofold.api.wire.ColumnsView;
 import io.twofold.api.wire.FieldView;
 import io.twofold.api.wire.RowOperationView;
 import io.twofold.model.Column;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
+import io.twofold.model.NumericText;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
@@ -21,9 +18,12 @@ import io.twofold.rowstore.format.IndexLayout;
 import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteWriter;
+import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The stored keys that a scan covers, before its cursor. Errors are INVALID.
@@ -84,18 +84,28 @@ record ScanRange(byte[] key, byte[] fromKey, byte[] toKey, List<ShardId> shards)
       return this;
     }
     List<Value> values = new ArrayList<>();
-    names.forEach(name -> values.add(bindNullableValue(layout, requireNonNull(scan.key().find(name)))));
-    BigDecimal number = values.removeLast() instanceof Value.Text(String text) ? NumericText.parseNumber(text) : null;
+    names.forEach(
+        name -> values.add(bindNullableValue(layout, requireNonNull(scan.key().find(name)))));
+    BigDecimal number =
+        values.removeLast() instanceof Value.Text(String text)
+            ? NumericText.parseNumber(text)
+            : null;
     if (number == null || Math.abs((long) number.scale()) > Limits.MAX_INDEXED_BYTES) {
       return this;
     }
     String shortest = number.stripTrailingZeros().toPlainString();
-    String afterLongest = shortest + (shortest.contains(".") ? "" : ".") + "0".repeat(Limits.MAX_INDEXED_BYTES);
-    return new ScanRange(index.getPrefix(), encodeBound(index, values, shortest), encodeBound(index, values, afterLongest), shards);
+    String afterLongest =
+        shortest + (shortest.contains(".") ? "" : ".") + "0".repeat(Limits.MAX_INDEXED_BYTES);
+    return new ScanRange(
+        index.getPrefix(),
+        encodeBound(index, values, shortest),
+        encodeBound(index, values, afterLongest),
+        shards);
   }
 
   private static byte[] encodeBound(IndexLayout index, List<Value> firstValues, String lastValue) {
-    return index.encodeValueKey(Stream.concat(firstValues.stream(), Stream.of(Value.of(lastValue))).toList());
+    return index.encodeValueKey(
+        Stream.concat(firstValues.stream(), Stream.of(Value.of(lastValue))).toList());
   }
 
   /**

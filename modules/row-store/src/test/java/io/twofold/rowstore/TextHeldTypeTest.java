@@ -90,7 +90,8 @@ class TextHeldTypeTest {
   }
 
   private static Operation.RowScan createOwnerLookup(boolean isReversed) {
-    return new Operation.RowScan("accounts", toColumns("owner", "x"), NONE, NONE, 0, null, isReversed)
+    return new Operation.RowScan(
+            "accounts", toColumns("owner", "x"), NONE, NONE, 0, null, isReversed)
         .withIndex("by_owner");
   }
 

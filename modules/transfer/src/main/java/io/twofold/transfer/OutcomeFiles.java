@@ -65,7 +65,9 @@ public record OutcomeFiles(Path directory) {
         getSourceFile(),
         JsonOutput.ofObject(
                 json -> {
-                  json.writeNumberField("format_version", manifest.hasVersion7Formats() ? VERSION_7_FORMAT_VERSION : FORMAT_VERSION);
+                  json.writeNumberField(
+                      "format_version",
+                      manifest.hasVersion7Formats() ? VERSION_7_FORMAT_VERSION : FORMAT_VERSION);
                   json.writeStringField("backup_id", manifest.computeId());
                   json.writeNumberField("backup_time_ms", manifest.timeMs());
                   json.writeNumberField("expired_before_ms", manifest.retention().watermarkMs());

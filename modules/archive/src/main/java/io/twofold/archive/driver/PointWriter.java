@@ -342,9 +342,7 @@ final class PointWriter {
         Math.max(
             context.loop().getClusterVersion(),
             context.topology().getMetadata().state().clusterVersion());
-    return Feature.ARCHIVE_POINT_RUNS.isEnabledAt(clusterVersion)
-        ? minNumber
-        : 0;
+    return Feature.ARCHIVE_POINT_RUNS.isEnabledAt(clusterVersion) ? minNumber : 0;
   }
 
   private ShardProgress getProgress(ShardId shard) {

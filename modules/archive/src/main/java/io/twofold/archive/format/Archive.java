@@ -1,12 +1,12 @@
 package io.twofold.archive.format;
 
-import io.twofold.runtime.ByteWriter;
 import io.twofold.archive.store.ArchiveUrl;
 import io.twofold.archive.store.ObjectStore;
 import io.twofold.model.Catalog;
 import io.twofold.model.ShardId;
 import io.twofold.raft.LogPosition;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Message;
 import io.twofold.topology.metadata.CatalogCodec;
@@ -84,23 +84,32 @@ public final class Archive {
   }
 
   /** Stores the catalog of a new point unless {@code previous} has the same. Returns its name. */
-  public String putCatalog(Catalog catalog, long pointNumber, long runStartNumber, @Nullable RestorePoint previous)
+  public String putCatalog(
+      Catalog catalog, long pointNumber, long runStartNumber, @Nullable RestorePoint previous)
       throws IOException {
     Message body = writer -> CatalogCodec.encode(catalog, writer);
     String suffix = "-" + UUID.nameUUIDFromBytes(body.toBytes());
-    if (previous != null && previous.runStartNumber() == runStartNumber && previous.catalogName().endsWith(suffix)) {
+    if (previous != null
+        && previous.runStartNumber() == runStartNumber
+        && previous.catalogName().endsWith(suffix)) {
       return previous.catalogName();
     }
     String catalogName = NumberedObjects.formatNumber(pointNumber) + suffix;
-    String objectName = getCatalogObjectName(RestorePoint.formatStoredName(catalogName, runStartNumber));
-    int formatVersion = runStartNumber == 0 ? ObjectCodec.FORMAT_VERSION : ObjectCodec.POINT_RUN_FORMAT_VERSION;
-    store.putObject(objectName, ObjectCodec.encodeObject(formatVersion, objectName, body, new ByteWriter()));
+    String objectName =
+        getCatalogObjectName(RestorePoint.formatStoredName(catalogName, runStartNumber));
+    int formatVersion =
+        runStartNumber == 0 ? ObjectCodec.FORMAT_VERSION : ObjectCodec.POINT_RUN_FORMAT_VERSION;
+    store.putObject(
+        objectName, ObjectCodec.encodeObject(formatVersion, objectName, body, new ByteWriter()));
     return catalogName;
   }
 
   public Catalog readCatalog(RestorePoint point) throws IOException {
     return ObjectCodec.readObject(
-        store, getCatalogObjectName(RestorePoint.formatStoredName(point.catalogName(), point.runStartNumber())), Archive::decodeCatalog);
+        store,
+        getCatalogObjectName(
+            RestorePoint.formatStoredName(point.catalogName(), point.runStartNumber())),
+        Archive::decodeCatalog);
   }
 
   /** Deletes the points before {@code first}, and then the catalogs that only they have (B7). */
@@ -109,7 +118,9 @@ public final class Archive {
     String minName = first.catalogName().split("-", 2)[0];
     store.deleteObjects(
         store.listChildren(header.archiveId() + "/catalogs").stream()
-            .filter(name -> name.matches("\\d{16}-[0-9a-f-]{36}(\\.\\d+)?") && name.compareTo(minName) < 0)
+            .filter(
+                name ->
+                    name.matches("\\d{16}-[0-9a-f-]{36}(\\.\\d+)?") && name.compareTo(minName) < 0)
             .map(this::getCatalogObjectName)
             .toList());
     store.deleteInterruptedWrites(header.archiveId());

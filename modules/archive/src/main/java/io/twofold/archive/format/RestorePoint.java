@@ -1,7 +1,5 @@
 package io.twofold.archive.format;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.raft.LogPosition;
@@ -10,6 +8,8 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
 import java.time.Instant;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -3,16 +3,16 @@ package io.twofold.archive.format;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.nio.file.Files;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import io.twofold.model.Catalog;
 import io.twofold.archive.store.ArchiveUrl;
 import io.twofold.archive.store.DirectoryObjectStore;
+import io.twofold.model.Catalog;
 import io.twofold.model.ShardCounts;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -94,7 +94,8 @@ class PointSearchTest {
     for (long run : new long[] {NO_RUN, 1}) {
       String name = archive.putCatalog(Catalog.EMPTY, ++lastNumber, run, previous);
       previous =
-          new RestorePoint(lastNumber, lastNumber, 0, name, new ShardCounts(1, 1, 1), List.of(), run);
+          new RestorePoint(
+              lastNumber, lastNumber, 0, name, new ShardCounts(1, 1, 1), List.of(), run);
       archive.putPoint(previous);
 
       assertThat(archive.readPoint(lastNumber)).isEqualTo(previous);

@@ -2,7 +2,6 @@ package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Role;
@@ -13,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Readers and writers of one row and one document, at about 1,000 transactions a second. */
 final class RepeatedDeadlockTest extends ScriptedCluster {
@@ -57,8 +57,7 @@ final class RepeatedDeadlockTest extends ScriptedCluster {
     coordinatorShardCount = 3;
     startCluster(StoreKind.ROWS);
     List<Tally> rows = Stream.generate(() -> createTally(first.shard())).limit(keyCount).toList();
-    List<Tally> documents =
-        Stream.generate(this::createTallyInOtherStore).limit(keyCount).toList();
+    List<Tally> documents = Stream.generate(this::createTallyInOtherStore).limit(keyCount).toList();
     ShardId readerShard = ShardId.of(Role.COORDINATOR, 1);
     int readerNodeId = getLeader(readerShard).id();
     int rowNodeId = getLeader(first.shard()).id();

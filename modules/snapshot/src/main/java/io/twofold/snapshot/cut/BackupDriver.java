@@ -1,19 +1,19 @@
 package io.twofold.snapshot.cut;
 
-import java.util.function.IntSupplier;
-import io.twofold.runtime.Feature;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Feature;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Message;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** Serves the {@code backup} command: opens its snapshot, and relays reads of the views. */

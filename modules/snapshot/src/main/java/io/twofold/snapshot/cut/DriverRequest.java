@@ -1,10 +1,10 @@
 package io.twofold.snapshot.cut;
 
-import io.twofold.runtime.VersionRange;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Message;
+import io.twofold.runtime.VersionRange;
 import java.util.List;
 
 /** A request from the operator's process to any node. The node keeps no state between them. */

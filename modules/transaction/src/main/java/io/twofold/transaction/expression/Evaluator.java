@@ -1,8 +1,8 @@
 package io.twofold.transaction.expression;
 
-import io.twofold.model.NumericText;
 import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.NumericText;
 import io.twofold.model.Value;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,7 +77,8 @@ public final class Evaluator {
     }
     List<Node> arguments = call.arguments();
     return isNumericText(arguments.get(0), bound) || isNumericText(arguments.get(1), bound)
-        ? Value.of(areEqual(operator, operands[0], operands[1], true) == (operator == Operator.EQUAL))
+        ? Value.of(
+            areEqual(operator, operands[0], operands[1], true) == (operator == Operator.EQUAL))
         : operator.applyTo(operands);
   }
 

@@ -2,6 +2,7 @@ package io.twofold.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.archive.driver.ArchiveDriver;
 import io.twofold.archive.format.ArchiveHeader;
@@ -53,6 +54,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The rules of the archive, each under the fault that it answers. */
 class ArchiveTest {
@@ -446,6 +449,19 @@ class ArchiveTest {
     assertThat(getStatus().state()).isEqualTo(State.DIVERGED);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "transfer6-11: a rebooted cluster serves until it first reads the archive's store",
+      withExceptions = MultipleFailuresError.class)
+  void clusterOnOldDisksServesNoStaleReadWhileTheStoreIsUnreachable() {
+    rollBackArchivedCluster();
+    world.runFor(5_000);
+
+    Reply reply = readRow();
+
+    assertAll(() -> assertThat(reply.isCommitted()).as("%s", reply).isFalse());
+  }
+
   /** B10. The last point is replaced by one that a copy of the cluster could have written. */
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
@@ -501,6 +517,32 @@ class ArchiveTest {
     store.failWrites(_ -> false);
 
     trial.checkArchive();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "operator7-4: new segments are listed only after a failed request",
+      withExceptions = MultipleFailuresError.class)
+  void storeThatHasLostASegmentOfTheCurrentRoundGetsItAgain() {
+    pointIntervalMs = 1_000;
+    startArchive("14d", "archive_base_interval", "1h");
+    trial.awaitNextPoint();
+    trial.awaitNextPoint();
+    trial.awaitNextPoint();
+    assertThat(verifyArchive(false)).isEmpty();
+    trial.awaitNextPoint();
+    Map<String, byte[]> standby = Map.copyOf(store.getObjects());
+    List<String> segments = listObjects("/log/");
+    List<String> points = listObjects("/points/");
+    cluster.waitUntil("a segment is stored", 5_000, () -> !listObjects("/log/").equals(segments));
+    assertThat(listObjects("/points/")).isEqualTo(points);
+
+    store.getObjects().keySet().retainAll(standby.keySet());
+    trial.awaitNextPoint();
+    trial.awaitNextPoint();
+
+    List<String> problems = verifyArchive(false);
+    assertAll(() -> assertThat(problems).isEmpty());
   }
 
   /** R40. The images predate either a recovery, or the resumption of their stopped archive. */

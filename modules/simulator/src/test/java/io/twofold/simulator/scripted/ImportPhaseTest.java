@@ -1,7 +1,9 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.model.ClusterService;
@@ -31,6 +33,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * An import's phase waits for a coordinator shard that still commits under the one before (R55).
@@ -73,6 +77,19 @@ final class ImportPhaseTest extends ScriptedCluster {
     world.runUntil("the step ends", 5_000, begin::isDone);
     assertThat(fetchRecord().phase()).isEqualTo(Phase.ABORTED);
     assertThat(readDocument()).isEqualTo(CLIENT_VALUE);
+  }
+
+  /** The first step leaves the stores that release 0.4.0 recorded for such an import. */
+  @Test
+  @ExpectedToFail(
+      value = "an import resumes only if it has locked all stores of its export",
+      withExceptions = MultipleFailuresError.class)
+  void importThatLockedOnlySomeStoresOfItsExportResumes() {
+    long token = runStep(BEGIN).token();
+    List<StoreName> stores = List.of(StoreName.ofCollection(NAME), StoreName.ofCollection("other"));
+    ImportStep rerun = new ImportStep.Begin(token, "export", stores, 0);
+
+    assertAll(() -> assertThatCode(() -> runStep(rerun)).doesNotThrowAnyException());
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.ChangeToken;
 import io.twofold.model.Column;
@@ -37,6 +38,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Rows and documents are deleted on time, and never early (R80 to R86). */
 final class RecordExpiryTest extends RestorableCluster {
@@ -164,6 +167,27 @@ final class RecordExpiryTest extends RestorableCluster {
     cluster.changeSchema(change);
     world.runFor(MAX_DELAY_MS);
     assertThat(countRecords(1)).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "transfer6-10: a jump of all clocks is evidence for only 10 minutes",
+      withExceptions = MultipleFailuresError.class)
+  void rowPolicyDeletesNoFreshRowAfterAllClocksWereAheadFor11Minutes() {
+    nodeRoles = List.of(List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT));
+    replicationFactor = 1;
+    startCluster(StoreKind.ROWS);
+    createStores();
+    commit(createPut(0));
+    setAllClockOffsets(YEAR_MS);
+    world.runFor(Duration.ofMinutes(11).toMillis());
+
+    cluster.changeSchema(SchemaChange.SetExpiry.ofTable(NAME, COLUMN, Duration.ofDays(1)));
+    world.runFor(MAX_DELAY_MS);
+    setAllClockOffsets(0);
+
+    long rowCount = countRecords(1);
+    assertAll(() -> assertThat(rowCount).isOne());
   }
 
   @Test

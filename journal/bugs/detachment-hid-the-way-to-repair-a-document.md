@@ -6,10 +6,10 @@
 
 **Cause.** A detachment refuses all writes, and its message did not say how to end it.
 
-**Fix.** The message names `collection attach`, which cancels the detachment. It still must wait, since MongoDB lacks a commit.
+**Fix.** A detachment is refused at its start if a shard reports such a document of its collection. If it meets one later, its message names `collection attach`, which cancels it.
 
-**Tests.** `DeferredWritesTest.committedValueThatBsonLacksIsReadableUntilAWriteRepairsIt` checks the message.
+**Tests.** `MongoRestrictionsTest.detachmentIsRefusedUntilARejectedDocumentIsRepaired`. `DeferredWritesTest.committedValueThatBsonLacksIsReadableUntilAWriteRepairsIt` checks the message.
 
 **Tried.** Admitting the repair would let a write follow another shard's flush check (R51).
 
-**Cost.** The collection refuses writes until that command.
+**Cost.** A shard reports one problem at a time, so another one can hide the document. The collection then refuses writes until that command.

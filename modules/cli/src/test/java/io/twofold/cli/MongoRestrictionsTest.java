@@ -111,6 +111,33 @@ final class MongoRestrictionsTest {
   }
 
   @Test
+  void detachmentIsRefusedUntilARejectedDocumentIsRepaired() throws IOException {
+    try (EmbeddedCluster cluster = startCluster(database.getName());
+        TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()))) {
+      String address = cluster.getGrpcAddress();
+      BooleanSupplier isReported =
+          () -> CommandRun.run("status", "--connect", address).output().contains("duplicate key");
+      client.createCollection("c");
+      database.runCommand(
+          Document.parse(
+              "{createIndexes: 'c', indexes: [{name: 'i', key: {v: 1}, unique: true}]}"));
+      client.transact(
+          "put",
+          Operations.putDocument("c", "a", "{\"v\":1}"),
+          Operations.putDocument("c", "b", "{\"v\":1}"));
+      waitUntil(isReported);
+
+      CommandRun.run("collection", "detach", "c", "--connect", address)
+          .assertFailure("MongoDB lacks a commit");
+      assertThat(client.transact("repair", Operations.putDocument("c", "b", "{\"v\":2}")).error())
+          .isNull();
+      waitUntil(
+          () -> database.getCollection("c").countDocuments() == 2 && !isReported.getAsBoolean());
+      CommandRun.run("collection", "detach", "c", "--connect", address).assertSuccess();
+    }
+  }
+
+  @Test
   void lookupFindsAWrapperInTheSpellingOfItsPut() throws IOException {
     try (EmbeddedCluster cluster = startCluster(database.getName());
         TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()))) {

@@ -4,12 +4,14 @@ import static io.twofold.node.RecordedChanges.finishChange;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
+import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardMap;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.LeaderService;
+import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.replication.external.ExternalStore;
 import io.twofold.replication.external.FlushCheck;
 import io.twofold.topology.Administration;
@@ -123,11 +125,26 @@ record Detacher(SchemaChanger changer) {
   private CompletableFuture<?> checkDetachment(
       Catalog catalog, SchemaChange change, Role role, List<String> names) {
     ExternalStore store = changer.externalStores().requireStore(role, "detach " + names.getFirst());
+    if (role == Role.DOCUMENT && !isDetaching(catalog, role, names.getFirst())) {
+      requireNoUnstorableDocument(names.getFirst());
+    }
     Catalog finished = catalog.apply(change);
     for (int storeId : listStoreIds(catalog, role, names)) {
       finished = finished.withDetached(storeId, List.of());
     }
     return store.checkCatalog(catalog, finished);
+  }
+
+  /** The detachment would wait for a write that repairs it, and refuse that write. */
+  private void requireNoUnstorableDocument(String name) {
+    for (ClusterStatus.ShardStatus shard : changer.topology().getStatus().shards()) {
+      String problem = shard.database() == null ? null : shard.database().problem();
+      if (problem != null && problem.contains(DatabaseMonitor.describeUnstorableIn(name))) {
+        throw TwofoldException.invalid(
+            ErrorCode.MALFORMED,
+            "cannot detach collection " + name + ": MongoDB lacks a commit: " + problem);
+      }
+    }
   }
 
   /** {@code storeIds} lacks the tables or collections that {@code catalog} has already removed. */

@@ -2,6 +2,7 @@ package io.twofold.document.external;
 
 import io.twofold.document.store.CollectionDirectory;
 import io.twofold.document.store.DocumentKeys;
+import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.runtime.ByteKey;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Map;
@@ -68,8 +69,12 @@ final class DataProblems {
     writeFailures.remove(key);
     unstorableDocuments.put(
         key,
-        "cannot write a commit to %s, which the shard keeps until it is replaced or deleted, or the cause is removed: %s"
-            .formatted(describeDocument(key), cause));
+        "cannot write a commit to document '%s'%s, or the cause is removed: %s"
+            .formatted(
+                DocumentKeys.getName(key),
+                DatabaseMonitor.describeUnstorableIn(
+                    collections.getName(DocumentKeys.getCollectionId(key))),
+                cause));
   }
 
   boolean isUnstorable(ByteKey key) {

@@ -20,6 +20,15 @@ public interface DatabaseMonitor {
   /** The problem of a shard that still waits for a call. */
   String SLOW_CALL = "no answer within " + SLOW_CALL_MS + " ms";
 
+  /**
+   * Returns the part of a problem that says that a collection has a document which awaits a repair.
+   */
+  static String describeUnstorableIn(String collection) {
+    return " of collection "
+        + collection
+        + ", which the shard keeps until it is replaced or deleted";
+  }
+
   /** Replaces the report of {@code shard}. Null withdraws it, at the end of a leadership. */
   void report(ShardId shard, ClusterStatus.@Nullable DatabaseState state);
 }

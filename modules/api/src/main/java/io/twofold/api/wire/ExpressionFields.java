@@ -1,5 +1,6 @@
 package io.twofold.api.wire;
 
+import java.util.function.BooleanSupplier;
 import io.twofold.api.v1.Proto;
 import io.twofold.model.ColumnType;
 import io.twofold.model.Value;
@@ -56,17 +57,18 @@ public final class ExpressionFields {
   }
 
   /**
-   * Makes {@link #parameters} return the float64 -0.0 for each decimal zero, and returns whether
-   * there is one. Up to release 0.6.0, that is how the JSON parameter -0.0 was bound.
+   * Asks {@code selector} for each decimal zero in turn whether {@link #parameters} must return the
+   * float64 -0.0 for it. Up to release 0.6.0, that is how the JSON parameter -0.0 was bound.
    */
-  public boolean convertZerosToFloats() {
+  public void convertZerosToFloats(BooleanSupplier selector) {
     for (int position = 0; position < parameters.size(); position++) {
       FieldView field = parameters.get(position);
-      if (field.getValue() instanceof Value.Decimal number && number.value().signum() == 0) {
+      if (field.getValue() instanceof Value.Decimal number
+          && number.value().signum() == 0
+          && selector.getAsBoolean()) {
         field.setConvertedValue(Value.of(-0.0));
       }
     }
-    return parameters.isChangedByConversion();
   }
 
   /** Returns the condition and all expressions. */

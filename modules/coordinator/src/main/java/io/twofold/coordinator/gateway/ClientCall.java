@@ -56,6 +56,10 @@ public abstract class ClientCall extends RoutedCall {
   Catalog catalog = Catalog.EMPTY;
   boolean isCatalogFetched;
 
+  /** Whether this call only compares an earlier meaning of another call with its outcome. */
+  boolean isComparison;
+
+
   /** Tells the copies that the gateway sends for this call from those of any other call. */
   int callId;
 
@@ -103,6 +107,7 @@ public abstract class ClientCall extends RoutedCall {
 
   /** Makes this new call send {@code bound} in place of {@code original}. */
   final void continueCall(ClientCall original, CoordinatorRequest bound) {
+    isComparison = true;
     ownerId = original.ownerId;
     isLimitedToOwnHandles = original.isLimitedToOwnHandles;
     queuedMs = original.queuedMs;

@@ -97,7 +97,7 @@ record IdChecker(
                 conflict.message() + ", or for this one under earlier schemas: " + error.message()),
         reply -> {
           if (reply.status() == Status.ID_CONFLICT) {
-            timerLoop.execute(() -> compareWithOutcome(call, call.decodeRequest(), reply));
+            timerLoop.execute(() -> compareWithOutcome(call, call.decodeRequest(), () -> compareVariants(call, new NegativeZeros(call), reply)));
           } else {
             responder.complete(call, reply);
           }
@@ -105,56 +105,58 @@ record IdChecker(
   }
 
   /**
-   * Answers a request that was valid before an upgrade or a restore, and any other with {@code
-   * conflict}. The id's outcome is final, so the coordinator repeats it and runs nothing.
+   * Answers a request that was valid before an upgrade or a restore, and otherwise runs {@code
+   * onConflict}. The id's outcome is final, so the coordinator repeats it and runs nothing.
    */
-  private void compareWithOutcome(ClientCall call, Request request, Reply conflict) {
+  private void compareWithOutcome(ClientCall call, Request request, Runnable onConflict) {
     ClientCall resend =
-        request instanceof Request.OneShot oneShot ? bindResend(call, oneShot, conflict) : null;
+        request instanceof Request.OneShot oneShot ? bindResend(call, oneShot, onConflict) : null;
     if (resend == null || resend.id == null) {
-      responder.complete(call, conflict);
+      onConflict.run();
     } else {
       router.deliver(resend);
     }
   }
 
   /**
-   * Returns whether it will answer a conflict, by a comparison with the meaning that a zero
-   * parameter may have had up to release 0.6.0. That meaning has no decimal zero, so this ends.
+   * Returns whether it will answer a conflict, by comparisons with the meanings that zero
+   * parameters may have had up to release 0.6.0.
    */
   boolean tryCompareNegativeZeros(ClientCall call, CoordinatorReply reply) {
     if (reply.status() != Status.ID_CONFLICT
         || reply.importedOutcome() != null
+        || call.isComparison
         || !(call.getRequest() instanceof CoordinatorRequest.OneShot)) {
       return false;
     }
-    RequestView view = call.openRequest();
-    if (IntStream.range(0, view.getOperationCount())
-        .noneMatch(index -> view.readOperation(index).expressions().convertZerosToFloats())) {
+    NegativeZeros variants = new NegativeZeros(call);
+    if (!variants.hasNext()) {
       return false;
     }
-    List<Operation> operations = new ArrayList<>();
-    for (int index = 0; index < view.getOperationCount(); index++) {
-      OperationView operation = view.readOperation(index);
-      operation.expressions().convertZerosToFloats();
-      operations.add(operation.toOperation());
-    }
-    Request request = new Request.OneShot(call.id, operations, view.timeoutMs());
     Reply conflict =
         new Reply(
             call.id, reply.status(), List.of(), reply.error(), false, false, null, reply.outcome());
-    timerLoop.execute(() -> compareWithOutcome(call, request, conflict));
+    timerLoop.execute(() -> compareVariants(call, variants, conflict));
     return true;
+  }
+
+  private void compareVariants(ClientCall call, NegativeZeros variants, Reply conflict) {
+    if (variants.hasNext()) {
+      compareWithOutcome(call, variants.next(), () -> compareVariants(call, variants, conflict));
+    } else {
+      responder.complete(call, conflict);
+    }
   }
 
   /** Returns a call that answers {@code call}, or null if no release or schema accepted that. */
   private @Nullable ClientCall bindResend(
-      ClientCall call, Request.OneShot request, Reply conflict) {
+      ClientCall call, Request.OneShot request, Runnable onConflict) {
     try {
       ClientCall resend =
           ClientCall.of(
               RequestWire.encode(ExtendedYears.convertRequest(request, call.catalog)),
-              reply -> call.complete(reply.status() == Status.ID_CONFLICT ? conflict : reply));
+              reply -> {
+ if (reply.status() == Status.ID_CONFLICT) { timerLoop.execute(onConflict); } else { call.complete(reply); } });
       resend.continueCall(call, binder.bindForComparison(resend.openRequest(), call.catalog, call));
       return resend;
     } catch (TwofoldException _) {

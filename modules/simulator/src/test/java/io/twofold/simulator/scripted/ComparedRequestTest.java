@@ -59,9 +59,6 @@ final class ComparedRequestTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "values7-3: the gateway cannot tell which of two zeros was negative",
-      withExceptions = MultipleFailuresError.class)
   void twoZerosMatchAnEarlierNegativeAndPositiveZero() {
     startCluster(StoreKind.DOCUMENTS);
     Value zero = Value.of(new BigDecimal("0.0"));
@@ -71,7 +68,9 @@ final class ComparedRequestTest extends ScriptedCluster {
 
     Reply resend = waitFor(submit(ID, positive, positive));
 
-    assertAll(() -> assertThat(resend.status()).isEqualTo(Status.COMMITTED));
+    assertThat(resend.status()).isEqualTo(Status.COMMITTED);
+    assertThat(resend.duplicate()).isTrue();
+    assertThat(waitFor(submit(ID, positive, createSet("p + 1", zero))).status()).isEqualTo(Status.ID_CONFLICT);
   }
 
   @Test

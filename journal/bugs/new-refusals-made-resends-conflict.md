@@ -6,6 +6,6 @@
 
 **Cause.** The binding for comparisons relaxed only NOT NULL, so each refusal of this release applied to it too.
 
-**Fix.** That binding skips these refusals. The digests of a committed transaction's steps now come from the strong hash, so they also match across interfaces. A conflicting request with a zero parameter is compared once more, with the `float64` that 0.6.0 made of `-0.0`. Still open: a request with a parameter of over 100 characters, or with both `-0.0` and `0.0`, gets ID_CONFLICT with the `outcome`, since the gateway no longer sees the spelling.
+**Fix.** That binding skips these refusals. The digests of a committed transaction's steps now come from the strong hash, so they also match across interfaces. A conflicting request with a zero parameter is compared again for each choice of the zeros that were `-0.0`, of which 0.6.0 made a `float64`. That takes up to 31 round trips, since zeros after the fifth take its sign. Still open: a request with a parameter of over 100 characters, or with both signs among its fifth and later zeros, gets ID_CONFLICT with the `outcome`, since the gateway no longer sees the spelling.
 
 **Test.** `ComparedRequestTest`.

@@ -1,6 +1,5 @@
 package io.twofold.api.wire;
 
-import java.util.function.BooleanSupplier;
 import io.twofold.api.v1.Proto;
 import io.twofold.model.ColumnType;
 import io.twofold.model.Value;
@@ -10,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -59,7 +59,6 @@ public abstract class ClientCall extends RoutedCall {
   /** Whether this call only compares an earlier meaning of another call with its outcome. */
   boolean isComparison;
 
-
   /** Tells the copies that the gateway sends for this call from those of any other call. */
   int callId;
 

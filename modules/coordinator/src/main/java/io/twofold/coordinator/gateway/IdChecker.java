@@ -2,13 +2,11 @@ package io.twofold.coordinator.gateway;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.api.wire.OperationView;
 import io.twofold.api.wire.RequestView;
 import io.twofold.api.wire.RequestWire;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.model.ErrorCode;
-import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Role;
@@ -17,11 +15,9 @@ import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.ClusterContext;
 import io.twofold.runtime.EventLoop;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,7 +93,12 @@ record IdChecker(
                 conflict.message() + ", or for this one under earlier schemas: " + error.message()),
         reply -> {
           if (reply.status() == Status.ID_CONFLICT) {
-            timerLoop.execute(() -> compareWithOutcome(call, call.decodeRequest(), () -> compareVariants(call, new NegativeZeros(call), reply)));
+            timerLoop.execute(
+                () ->
+                    compareWithOutcome(
+                        call,
+                        call.decodeRequest(),
+                        () -> compareVariants(call, new NegativeZeros(call), reply)));
           } else {
             responder.complete(call, reply);
           }
@@ -156,7 +157,12 @@ record IdChecker(
           ClientCall.of(
               RequestWire.encode(ExtendedYears.convertRequest(request, call.catalog)),
               reply -> {
- if (reply.status() == Status.ID_CONFLICT) { timerLoop.execute(onConflict); } else { call.complete(reply); } });
+                if (reply.status() == Status.ID_CONFLICT) {
+                  timerLoop.execute(onConflict);
+                } else {
+                  call.complete(reply);
+                }
+              });
       resend.continueCall(call, binder.bindForComparison(resend.openRequest(), call.catalog, call));
       return resend;
     } catch (TwofoldException _) {

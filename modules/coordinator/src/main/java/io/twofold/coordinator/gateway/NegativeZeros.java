@@ -29,7 +29,9 @@ final class NegativeZeros implements Iterator<Request> {
     AtomicInteger zeroCount = new AtomicInteger();
     if (view.kind() == RequestView.Kind.TRANSACT) {
       for (int index = 0; index < view.getOperationCount(); index++) {
-        view.readOperation(index).expressions().convertZerosToFloats(() -> zeroCount.incrementAndGet() > 0);
+        view.readOperation(index)
+            .expressions()
+            .convertZerosToFloats(() -> zeroCount.incrementAndGet() > 0);
       }
     }
     this.signMask = (1 << Math.min(zeroCount.get(), MAX_SIGN_COUNT)) - 1;

@@ -1,7 +1,6 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
@@ -18,8 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A committed request that would now be refused is still compared with its outcome. */
 final class ComparedRequestTest extends ScriptedCluster {
@@ -70,7 +67,8 @@ final class ComparedRequestTest extends ScriptedCluster {
 
     assertThat(resend.status()).isEqualTo(Status.COMMITTED);
     assertThat(resend.duplicate()).isTrue();
-    assertThat(waitFor(submit(ID, positive, createSet("p + 1", zero))).status()).isEqualTo(Status.ID_CONFLICT);
+    assertThat(waitFor(submit(ID, positive, createSet("p + 1", zero))).status())
+        .isEqualTo(Status.ID_CONFLICT);
   }
 
   @Test

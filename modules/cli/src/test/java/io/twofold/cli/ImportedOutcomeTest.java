@@ -9,10 +9,13 @@ import static io.twofold.cli.ImportFixtures.runImport;
 import static io.twofold.cli.ImportFixtures.startCluster;
 import static io.twofold.cli.ImportFixtures.submit;
 import static io.twofold.model.ColumnType.INT64;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.backup.Backup;
 import io.twofold.client.TwofoldClient;
+import io.twofold.coordinator.outcome.Retention;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ImportStep;
@@ -24,8 +27,10 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardMap;
 import io.twofold.model.Status;
+import io.twofold.model.TimeRange;
 import io.twofold.model.Value;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Checksums;
 import io.twofold.runtime.Settings;
 import io.twofold.storage.Directories;
 import java.io.IOException;
@@ -40,6 +45,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The source creates {@code stock} before {@code accounts}, so an import swaps their ids. */
 @Timeout(120)
@@ -242,6 +249,29 @@ class ImportedOutcomeTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "history6-2: an export has only the watermark, which unused_id_times has lowered",
+      withExceptions = MultipleFailuresError.class)
+  void idTimesThatStayedExpiredAfterALoweringAreExpiredAfterAnImport() throws IOException {
+    long idTimeMs = System.currentTimeMillis();
+    String id = "wrong-clock@" + idTimeMs;
+    Path backup = copyBackupWithExpiredTimes(new TimeRange(idTimeMs, idTimeMs + 1_000));
+    Path loweredExport;
+    try (EmbeddedCluster source =
+        ImportFixtures.restoreCluster(backup, directory.resolve("source"))) {
+      assertThat(source.submit(id, createPut("stock")).join().status()).isEqualTo(Status.EXPIRED);
+      loweredExport = exportCluster(source, directory);
+    }
+
+    try (EmbeddedCluster target = startCluster(directory.resolve("target"))) {
+      runImport(target, loweredExport).assertSuccess();
+
+      Status status = target.submit(id, createPut("stock")).join().status();
+      assertAll(() -> assertThat(status).isEqualTo(Status.EXPIRED));
+    }
+  }
+
+  @Test
   void exportWhoseCommitIsAbortedHereIsRefusedBeforeAnyChange() throws IOException {
     try (EmbeddedCluster cluster = startCluster(directory)) {
       assertThat(submit(cluster, new Request.Resolve("add")).status()).isEqualTo(Status.ABORTED);
@@ -280,6 +310,32 @@ class ImportedOutcomeTest {
       assertThat(cluster.commit("put", createPut("stock")).duplicate()).isTrue();
       assertResendsAreDuplicates(cluster);
     }
+  }
+
+  /** Edits the manifest, since only wrong clocks put an embedded cluster's watermark ahead. */
+  private Path copyBackupWithExpiredTimes(TimeRange expiredTimes) throws IOException {
+    Path backup = directory.resolve("lowered-backup");
+    Directories.copyRecursively(sharedDirectory.resolve("backup"), backup);
+    Retention.State stored = Backup.open(backup).getManifest().retention();
+    Retention.State lowered =
+        new Retention.State(0, 0, 0, List.of(), new Retention.Lowering(1, expiredTimes));
+    String manifest = Files.readString(backup.resolve("manifest"), ISO_8859_1);
+    byte[] contents =
+        manifest
+            .substring(0, manifest.length() - Integer.BYTES)
+            .replace(encodeManifestField(stored), encodeManifestField(lowered))
+            .getBytes(ISO_8859_1);
+    Files.write(
+        backup.resolve("manifest"),
+        new ByteWriter()
+            .writeRaw(contents)
+            .writeInt(Checksums.computeCrc(contents, 0, contents.length))
+            .toByteArray());
+    return backup;
+  }
+
+  private static String encodeManifestField(Retention.State retention) {
+    return new String(new ByteWriter().writeBytes(retention.toBytes()).toByteArray(), ISO_8859_1);
   }
 
   private static void assertOnlyUnseenIdIsExpired(EmbeddedCluster cluster, long idTimeMs) {

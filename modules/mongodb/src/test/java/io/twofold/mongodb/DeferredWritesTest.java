@@ -1,5 +1,6 @@
 package io.twofold.mongodb;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
@@ -34,9 +35,12 @@ import io.twofold.document.store.TreeModel;
 import io.twofold.document.store.WriteTimeStore;
 import io.twofold.document.store.index.DocumentIndex;
 import io.twofold.document.store.index.EntryKeys;
+import io.twofold.model.Acceptances;
 import io.twofold.model.Catalog;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.ExpiryChanges;
+import io.twofold.model.ExpiryPolicy;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
@@ -49,6 +53,7 @@ import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.Feature;
 import io.twofold.runtime.PeerIdentity;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -1364,6 +1369,36 @@ final class DeferredWritesTest extends MongoStoreContract {
     otherShard.findForeignWrites(catalog, Set.of(1)).join();
     world.runUntil("the problem ends", 5_000, () -> state.isServing());
     assertThat(publishedIds).containsExactly(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "stores7-6: another program's $set keeps the document's write time",
+      withExceptions = MultipleFailuresError.class)
+  void updatedDocumentCountsFromItsAcceptance() {
+    long writeTimeMs = 1_000_000;
+    long acceptanceTimeMs = writeTimeMs + 30_000;
+    write(KEY, new Edit.Replace("{\"a\":[1]}".getBytes(UTF_8), writeTimeMs));
+    awaitFlush();
+    setArrayWithBypass("[7]");
+    awaitProblem("collection trips");
+    acceptContents();
+    Catalog expiring =
+        ExpiryChanges.applyChange(
+            catalog,
+            SchemaChange.SetExpiry.ofCollection("trips", Duration.ofSeconds(40)),
+            () -> writeTimeMs);
+    ExpiryPolicy policy =
+        Acceptances.applyAcceptance(
+                expiring, expiring.getCollection("trips"), () -> acceptanceTimeMs)
+            .expiryPolicies()
+            .getFirst();
+
+    List<WriteTimeStore.Stamp> stamps =
+        await(callback -> external.scanWriteTimes(DocumentKeys.encode(1, ""), 10, callback));
+
+    long startTimeMs = policy.resolveWriteTimeMs(stamps.getFirst().writeTimeMs());
+    assertSoftly(softly -> softly.assertThat(startTimeMs).isGreaterThanOrEqualTo(acceptanceTimeMs));
   }
 
   @Test

@@ -22,6 +22,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Attachments that are repeated, or that overlap other changes of their table. */
 class OverlappingAttachmentTest extends TestServer {
@@ -204,6 +206,34 @@ class OverlappingAttachmentTest extends TestServer {
             });
 
     assertSoftly(softly -> softly.assertThat(guards).hasSize(1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "connectors4-5: the change lock, for which an attachment waits, is of one cluster",
+      withExceptions = MultipleFailuresError.class)
+  void attachmentOfAnotherClusterScansNoTableDuringACreation() throws DatabaseException {
+    runSql(url, "CREATE TABLE other (id int8 PRIMARY KEY)");
+    TableSchema created = new TableSchema("created", List.of("id"), List.of(), schema.columns());
+    List<String> guards = new ArrayList<>();
+
+    try (PostgresDatabase second = new PostgresDatabase(url, "second")) {
+      applyCatalog(second, "second", Catalog.EMPTY);
+      var _ =
+          cluster.changeSchemaWithPause(
+              new SchemaChange.CreateTable(created),
+              "checkCatalog",
+              () -> {
+                try {
+                  second.attachTable("second", "other", Map.of(), CLUSTER_VERSION);
+                } catch (DatabaseException e) {
+                  assertThat(e).hasMessageContaining("another schema change is in progress");
+                }
+                guards.addAll(runSql(url, SELECT_GUARDS + " AND tgrelid = 'other'::regclass"));
+              });
+    }
+
+    assertSoftly(softly -> softly.assertThat(guards).isEmpty());
   }
 
   @Test

@@ -12,4 +12,4 @@
 
 **Tests.** `LastCopyTest.oldImagesThatStartFirstStopOnceAnotherShardReturns`, with the other nodes stopped or cut off, and `intactShardsThatStartFirstServeEachNodeThatReturnsLater`.
 
-**Cost.** It needs cluster version 7, which extends the hard state. After such a start a shard ignores a returning member until its answer, which takes about two heartbeats. The gate works by node: a member that the leader cannot reach may pass its record to one that has answered, and a shard that is used before that member is heard can show half a transaction until then. A lost position is also missed if the shard draws the same term again and passes its index.
+**Cost.** It needs cluster version 7, which extends the hard state: `oldImagesStopBeforeTheUpgradeIsFinalized` is expected to fail. After such a start a shard ignores a returning member until its answer, which takes about two heartbeats. The gate works by node: a member that the leader cannot reach may pass its record to one that has answered, and a shard that is used before that member is heard can show half a transaction until then. A lost position is also missed if the shard draws the same term again and passes its index.

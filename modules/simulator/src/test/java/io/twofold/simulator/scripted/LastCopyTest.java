@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A repair, a start or a salvage destroys no log or checkpoint that may be the last copy. */
 final class LastCopyTest extends RecoverableCluster {
@@ -172,6 +173,33 @@ final class LastCopyTest extends RecoverableCluster {
     assertThat(tryReadCounts(first, document)).isEmpty();
     assertThat(salvageWithout()).anyMatch(loss -> loss.contains("lacks the committed"));
     assertThat(countBackedUpRows()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "history6-1: only cluster version 7 stores term gaps",
+      withExceptions = AssertionError.class)
+  void oldImagesStopBeforeTheUpgradeIsFinalized() {
+    bootCluster(StoreKind.ROWS);
+    for (Host host : cluster.hosts()) {
+      host.machine().installRelease(6);
+      host.machine().restart(CrashMode.PROCESS_KILL);
+    }
+    createTallies();
+    assertThat(getStatus(getGateway()).clusterVersion()).isEqualTo(6);
+    Tally document = createTallyInOtherStore();
+    List<Host> rowHosts = cluster.hosts().subList(3, 6);
+    List<Host.Image> images = rowHosts.stream().map(Host::takeImage).toList();
+    commit(first.increment(), document.increment());
+    world.runFor(300);
+    stopAllNodes();
+    cluster.hosts().forEach(host -> host.machine().installRelease(7));
+    rowHosts.forEach(host -> rebootOnImage(host, images.get(host.id() - 3)));
+
+    startAllNodes();
+    world.runFor(5_000);
+
+    assertThat(tryReadCounts(first, document)).isEmpty();
   }
 
   @Test

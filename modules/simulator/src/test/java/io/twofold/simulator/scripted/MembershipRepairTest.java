@@ -8,10 +8,12 @@ import io.twofold.runtime.Cancellable;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulator.Host;
 import io.twofold.simulator.NodeLayout;
+import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that join or return after others were removed or have lost their disks. */
 final class MembershipRepairTest extends SplittableCluster {
@@ -82,6 +84,27 @@ final class MembershipRepairTest extends SplittableCluster {
     getHost(1).machine().restart(CrashMode.POWER_LOSS);
     world.runFor(3_000);
     assertThat(getHost(0).node().countToleratedFailures()).isNegative();
+  }
+
+  @Test
+  @ExpectedToFail(value = "operator7-7 with one replica", withExceptions = AssertionError.class)
+  void repeatedRestoreWithOneReplicaRecoversFromAMissedNode() throws IOException {
+    nodeRoles = Collections.nCopies(2, ALL_ROLES);
+    replicationFactor = 1;
+    startCluster(StoreKind.ROWS);
+    takeBackup("first");
+    restoreWholeCluster();
+    commit(first.increment(), second.increment());
+    Host.Image earlier = getHost(1).takeImage();
+    restoreDisks(List.of());
+    Host.Image restored = getHost(1).takeImage();
+    getHost(1).restoreImage(earlier);
+    startAllNodes();
+    world.runFor(5_000);
+
+    rebootOnImage(getHost(1), restored);
+
+    assertThat(tryReadCounts(first, second)).containsExactly(0L, 0L);
   }
 
   private void removeNodes(Host... hosts) {

@@ -1,41 +1,54 @@
-# Names of the known issues
+# Names and tests of the known issues
 
-[The bug reports](bugs) have the cause of each named [known issue](../docs/known-issues.md), and the test that shows it, if there is one.
+[The bug reports](bugs) have the cause of each named [known issue](../docs/known-issues.md). The last column has its test that is expected to fail, or the reason why no quick, deterministic test shows it.
 Entry numbers refer to [the earlier issues](earlier-issues.md), which list some lesser open ones too.
 
-| Trigger | Name |
-|---|---|
-| A `WHEN OTHERS` handler discards a trigger's write. | [Journal](independent-check.md#release-060). A search of the text cannot find every call. Refusing triggers in any database with such a handler would be safe, but would refuse many schemas. |
-| MongoDB's cache is too small for one document's index keys, or an index that rejects a document is created around its commit. | `reports-4` |
-| Many clients add to rows of about 1 MiB faster than the nodes can log those rows. | `recheck9-rows-1` |
-| Several holders go idle on a row, one after another, while a conflicting request waits for it, and at least half of the row's recent interactive transactions are that slow. | `recheck-tools-4` |
-| A MongoDB document of megabytes gets dozens of writes a second that need its body: `set`, `unset`, or appends that are rejected. | `recheck-locks-4` |
-| One transaction writes several hundred thousand documents while other programs take the nodes' cores. | `stress-5` |
-| A site or a coordinator node fails under a high load. | [Failover](failover.md#where-the-time-went-in-050), [three sites](three-sites.md) |
-| Reads and writes of the same busy keys pile up during a partition, on saturated cores. | [Liveness](liveness.md#busy-keys-after-a-partition) |
-| Thousands of index lookups a second run on a hundred shards. | [Indexes](indexes.md#the-fan-out) |
-| A shard is split. | [Splits](splits.md#the-pause-on-real-processes) |
-| MongoDB suddenly has a small fraction of the capacity that the load needs. | [An overloaded database](database-overload.md#on-32-cores) |
-| A check or index is added in PostgreSQL to a column with dry runs, and rejects a row that is committed but not yet flushed. | [Ordinary schemas](ordinary-schemas.md#decisions) |
-| A token bucket of over 64 KiB limits the nodes' links to about 10 Mbit/s. | `recheck2-core-3` |
-| Dozens of schema changes run at once on megabytes of schemas. | `recheck-schemas-8` |
-| All nodes restart under load, or nodes are short of CPU, while thousands of callers retry. | Entries 5, 17, 22 |
-| A cluster of many machines is overloaded or grown near its capacity, or loses a coordinator or a disk on slow machines. | Entries 16, 21, 25, 26 |
-| Another program drops or replaces a managed MongoDB collection. | Entry 23, `recheck8-db-3` |
-| A stopped MongoDB collection has over 32 MiB of unflushed commits on one shard. | `recheck8-db-4` |
-| One request makes thousands of edits to a very large document. | Entry 20 |
-| Interactive transactions take exclusive locks on a few keys faster than the locks change hands. | Entry 6 |
-| An application repeats the creation of a table while `table set-bounds` scans it. | `recheck-replies-2` |
-| Snapshots are requested while another program locks a PostgreSQL table. | `connectors4-3` |
-| `table attach` starts while a table is being created, or while another cluster in the same database changes one. | `connectors4-5` |
-| A document that a partial MongoDB index with a collation omits has a `$symbol` in the indexed field. | `recheck-mongodb-2` |
-| A stopped MongoDB collection is accepted within a second of an update or delete of a document that is not among the last 1,000 that caused the stop. | `recheck-mongodb-3` |
-| A node stops while it holds a snapshot. | Entry 27 |
-| A request is resent after its table, column or index was dropped or renamed. | Entry 35 |
-| A shard's leader changes about 1,000 times. | Entry 42 |
-| More than 256 scans are open on one shard. | Entry 29 |
-| An export is imported into an attached table with a generated column. | [Independent check](independent-check.md#release-060), find 8 |
-| A collection whose `_id`s are `long`s is restored or imported. | The same |
-| A unique index or foreign key is added while the nodes are short of CPU. | [Independent check](independent-check.md#the-built-in-stores) |
-| An export with constraints or document indexes is imported into a cluster of version 5. | None |
-| A cluster is upgraded while an unfinished import of 0.4.0 locks only some of its export's tables and collections. | None |
+## Lost data and wrong answers
+
+| Trigger | Name | Test |
+|---|---|---|
+| A `WHEN OTHERS` handler discards a trigger's write that fails only under Twofold's role or search path. | [`tables7-1`](bugs/handler-discarded-a-write-to-another-schema.md) | `UserCodeTest.writeThatOnlyTheApplicationsSearchPathFindsIsNotDiscarded` |
+| A table gets an expiry policy after all clocks have been ahead for over 10 minutes, and the caller sends no correct time. | [`transfer6-10`](bugs/policy-under-a-fast-clock-deleted-fresh-rows.md) | `RecordExpiryTest.rowPolicyDeletesNoFreshRowAfterAllClocksWereAheadFor11Minutes` |
+| A cluster starts on old disks, and has not yet read its archive's store. | [`transfer6-11`](bugs/cluster-served-after-its-archive-diverged.md) | `ArchiveTest.clusterOnOldDisksServesNoStaleReadWhileTheStoreIsUnreachable` |
+| An archive's store loses only segments of the current round, and no request fails. | [`operator7-4`](bugs/store-that-lost-writes-stayed-current.md) | `ArchiveTest.storeThatHasLostASegmentOfTheCurrentRoundGetsItAgain` |
+| A cluster is exported after `unused_id_times` has left a range of id times expired. | [`history6-2`](bugs/two-clock-errors-expired-every-id.md) | `ImportedOutcomeTest.idTimesThatStayedExpiredAfterALoweringAreExpiredAfterAnImport` |
+| Another program's `$set` of a document with an expiry policy is accepted. | [`stores7-6`](bugs/expiry-deleted-an-accepted-replacement.md) | `DeferredWritesTest.updatedDocumentCountsFromItsAcceptance` |
+| An `interval` or `jsonb`, or a number before another column of a lookup, is compared with another spelling. | [Equality of text](bugs/equal-numbers-differed-as-text.md) | `TextHeldEqualityTest.intervalEqualsEachSpelling`, `TextHeldEqualityTest.lookupFindsEachSpellingOfANumberBeforeAnotherColumn` |
+| A unique index that 0.6.0 added on a type that is held as text gets two spellings of one value. | The same | None has been written: this release refuses such an index, so a test needs a catalog of 0.6.0 |
+| The network repeats a forwarded request that was refused. | [`core7-4`](bugs/copy-of-a-refused-request-commits.md) | `ForwardingTest.copyOfARefusedRequestCommitsNothing` |
+| A `write` token with a scope was issued by release 0.6.0 or earlier. | [`clients6-9`](bugs/scoped-token-decided-other-ids.md) | `TokenIsolationTest.tokenWithoutAPrefixCannotCommitTheIdOfATokenWithoutAScope` |
+| A collection with the `key_type` `integer` and small `long` ids is restored or imported. | [`transfer6-13`](bugs/small-long-id-became-an-int.md) | `MongoAttachmentTest.exportKeepsTheTypeOfASmallLongIdBesideAnInt` |
+
+## Other issues
+
+| Trigger | Name | Test |
+|---|---|---|
+| Interactive transactions take exclusive locks on a few keys faster than the locks change hands. | Entry 6 | `HotKeyOverloadTest.transactionsThatCommitAboveTheCapacityTakeUnderASecond`. It shows the latency, not the fall of throughput on busy cores |
+| Several holders go idle on a row, one after another, while a conflicting request waits for it, and at least half of the row's recent interactive transactions are that slow. | `recheck-tools-4` | `LockTableTest.successiveIdleAddersDelayNoOtherAdder` |
+| Many clients add to rows of about 1 MiB faster than the nodes can log those rows. | `recheck9-rows-1` | `LargeRowBacklogTest.readAfterAddsToLargeRowsGetsItsLock` |
+| More than 256 scans are open on one shard. | Entry 29 | `ManyScansTest.writeOutsideOf260ScannedRangesCommits` |
+| One request makes thousands of edits to a very large document. | Entry 20 | None: the cost is the CPU time of moving an array's elements, which takes no simulated time and has no counter. A timed test would depend on the machine |
+| One transaction writes several hundred thousand documents while other programs take the nodes' cores. | `stress-5` | None: it needs long pauses of the garbage collector, which a test cannot schedule |
+| Thousands of index lookups a second run on a hundred shards. | [Indexes](indexes.md#the-fan-out) | None: the simulator does not model CPU time, and on real processes the result depends on the machine |
+| All nodes restart under load, or nodes are short of CPU, while thousands of callers retry. | Entries 5, 17, 22 | None: the simulator does not model CPU time, and on real processes the result depends on the machine. `OverloadGoodputTest` models slow participants, and passes |
+| A cluster of many machines is overloaded or grown near its capacity, or loses a coordinator or a disk on slow machines. | Entries 16, 21, 25, 26 | None: it was seen only on many machines near their capacity |
+| A site or a coordinator node fails under a high load. | [Failover](failover.md#where-the-time-went-in-050), [three sites](three-sites.md) | None: the delay is the JIT compilers' CPU time at 40,000 transactions a second or more |
+| A token bucket of over 64 KiB limits the nodes' links to about 10 Mbit/s. | `recheck2-core-3` | `FragmentWindowTest.largeTokenBucketDelaysNoHeartbeat`, `FragmentWindowTest.tokenBucketQueuesNoLongerThanAnyOtherLink` |
+| A node stops while it holds a snapshot. | Entry 27 | `SnapshotTest.survivesTheStopOfOneNode` |
+| A shard's leader changes about 1,000 times. | Entry 42 | `FeedEpochsTest.retainedStampStaysReadableAfter1100Leaderships` |
+| Over 2,048 expired rows reference each other in one cycle. | [`user6-6`](bugs/rows-in-a-cycle-never-expired.md) | `ReferencedRowExpiryTest.ringBeyondTheLimitOfASearchIsDeleted` |
+| A shard is split. | [Splits](splits.md#the-pause-on-real-processes) | None: the long pauses were measured on shared cores, and the simulator does not model CPU time |
+| A unique index or foreign key is added while the nodes are short of CPU. | [Independent check](independent-check.md#the-built-in-stores) | `InterruptedConstraintCheckTest.checkContinuesAtItsLastPageOnAnotherNode`. It shows the restart, not the slow scan |
+| Dozens of schema changes run at once on megabytes of schemas. | `recheck-schemas-8` | `LargeCatalogTest.concurrentCreationsSucceedDespiteSlowProposals` |
+| An application repeats the creation of a table while `table set-bounds` scans it. | `recheck-replies-2` | `RepeatedCreationTest.changeOfBoundsSurvivesACreationDuringItsFirstScan` |
+| A request is resent after its table, column or index was dropped or renamed. | Entry 35 | `UncomparableResendTest.requestWhoseColumnWasRenamedIsADuplicate` |
+| A request is resent after a restore, and a `real` column had rounded its value. | `transfer6-7` | `ComputedDefaultTest.resentValueThatWasRoundedIsADuplicateAfterARestore` |
+| A request that 0.6.0 decided is resent, with both signs among its fifth and later zeros, or with a parameter of over 100 characters. | [`values7-3`](bugs/new-refusals-made-resends-conflict.md) | `ComparedRequestTest.sixZerosMatchAnEarlierRequestWhoseLastZeroWasNegative`. It shows only the zeros |
+| A cluster is upgraded while an unfinished import of 0.4.0 locks only some of its export's tables and collections. | None | `ImportPhaseTest.importThatLockedOnlySomeStoresOfItsExportResumes`. It builds that lock without data of 0.4.0 |
+| MongoDB's cache is too small for one document's index keys. | `reports-4` | None: it needs a server's cache under pressure and a flush that times out in real time. With the smallest cache, that took 300,000 keys and a wait of 70 s |
+| A MongoDB document of megabytes gets dozens of writes a second that need its body: `set`, `unset`, or appends that are rejected. | `recheck-locks-4` | `RejectedEditTest.rejectionsAroundACommittedAppendLoadTheBodyOnce` |
+| MongoDB suddenly has a small fraction of the capacity that the load needs. | [An overloaded database](database-overload.md#on-32-cores) | `DatabaseOverloadTest.commitsContinueRightAfterATwentyfoldFall` |
+| Snapshots are requested while PostgreSQL takes seconds to accept a connection. | `connectors4-3` | `ExternalRowStoreTest.viewThatWaitsForItsSnapshotDelaysNoFlushForSeconds` |
+| `table attach` starts while another cluster in the same database creates or changes a table. | `connectors4-5` | `OverlappingAttachmentTest.attachmentOfAnotherClusterScansNoTableDuringACreation` |
+| A document that a partial MongoDB index with a collation omits has a `$symbol` in the indexed field. | `recheck-mongodb-2` | `DeferredWritesTest.documentThatAPartialIndexOmitsMayHaveASymbol` |
+| A stopped MongoDB collection is accepted within a second of an update or delete of a document that is not among the last 1,000 that caused the stop. | `recheck-mongodb-3` | `DeferredWritesTest.acceptanceImmediatelyAfterAnUpdateOfAnotherDocumentResumesTheCollection` |

@@ -1,6 +1,6 @@
 # Acknowledged adds to large rows build a backlog
 
-Entry: `recheck9-rows-1`. Found by a tester of the memory charges for locked rows. **Open:** no fix was tried, and no test shows it.
+Entry: `recheck9-rows-1`. Found by a tester of the memory charges for locked rows. **Open:** no fix was tried. `LargeRowBacklogTest.readAfterAddsToLargeRowsGetsItsLock` shows it with a small window, and is expected to fail.
 
 **Symptom.** 100 clients added to 200 rows of 1 MiB in the built-in store, with three replicas, heaps of 384 MiB and saturated cores. A minute after the load,
 the row nodes still held 16 to 64 MB for them, and in one run a read got no lock for 30 s.

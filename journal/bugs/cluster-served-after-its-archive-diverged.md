@@ -9,7 +9,7 @@
 **Fix.** A divergence makes the cluster refuse transactions, snapshots and the feed until `archive stop` or a start at another location. A copy can make an original's archive diverge too, so a
 cluster keeps serving if a replica of its metadata shard has the incarnation that was recorded with its last point (B10).
 
-Requests between the start and the first read of the store are still served. Waiting would make an unreachable store stop every rebooted cluster.
+Requests between the start and the first read of the store are still served. `ArchiveTest.clusterOnOldDisksServesNoStaleReadWhileTheStoreIsUnreachable` shows that, and is expected to fail. Waiting would make an unreachable store stop every rebooted cluster.
 
 **Tests.** `ArchiveTest.rebootedClusterWithADivergedArchiveServesNothingUntilTheLossIsAccepted`, `clusterThatWasNotRebootedServesAfterItsArchiveHasDiverged`.
 

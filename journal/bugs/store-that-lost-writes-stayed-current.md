@@ -8,7 +8,7 @@
 
 **Fix.** Before each point it reads the previous point and each new base back, and after any failure it lists the new segments. If one is missing, it starts again from the store. A base lists its parts before it is stored.
 
-A store that loses only segments of the current round, with no failed request, still goes unnoticed until `archive verify`. Listing in every round was rejected, since a directory can have 100,000 segments.
+A store that loses only segments of the current round, with no failed request, still goes unnoticed until `archive verify`. `ArchiveTest.storeThatHasLostASegmentOfTheCurrentRoundGetsItAgain` shows that, and is expected to fail. Listing in every round was rejected, since a directory can have 100,000 segments.
 
 **Test.** `ArchiveTest.storeThatHasLostItsLatestWritesGetsThemAgain`.
 

@@ -18,4 +18,6 @@ after every seed with a clock fault, takes that step, and demands that fresh ids
 
 **Tests.** `ExpiryTest.twoClockErrorsOneRetentionApartExpireNoIdEarly`, `unusedIdTimesRunAgainAfterClocksWereAheadForLongerThanTheRetention`, `unusedIdTimesOfWrongClocksCanBeCorrected`, `unusedIdTimesApplyOnceAndMustStartAtThePresentTime`.
 
+**Open.** An export lacks the times that stay expired, so such an id runs in the cluster that imports it. `ImportedOutcomeTest.idTimesThatStayedExpiredAfterALoweringAreExpiredAfterAnImport` shows that, and is expected to fail.
+
 **Cost.** A reading that is behind lowers the samples, which can delay expiry by up to one retention. The setting needs cluster version 7, and gives the watermark's record format 4.

@@ -1,6 +1,7 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
@@ -13,10 +14,13 @@ import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A committed request that would now be refused is still compared with its outcome. */
 final class ComparedRequestTest extends ScriptedCluster {
@@ -69,6 +73,23 @@ final class ComparedRequestTest extends ScriptedCluster {
     assertThat(resend.duplicate()).isTrue();
     assertThat(waitFor(submit(ID, positive, createSet("p + 1", zero))).status())
         .isEqualTo(Status.ID_CONFLICT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "values7-3: the zeros after the fifth are compared only with the fifth's sign",
+      withExceptions = MultipleFailuresError.class)
+  void sixZerosMatchAnEarlierRequestWhoseLastZeroWasNegative() {
+    startCluster(StoreKind.DOCUMENTS);
+    Operation[] zeros = new Operation[6];
+    Arrays.fill(zeros, createSet("p", Value.of(new BigDecimal("0.0"))));
+    Operation[] earlier = zeros.clone();
+    earlier[5] = createSet("p", Value.of(-0.0));
+    assertThat(waitFor(submit(ID, earlier)).isCommitted()).isTrue();
+
+    Reply resend = waitFor(submit(ID, zeros));
+
+    assertAll(() -> assertThat(resend.status()).isEqualTo(Status.COMMITTED));
   }
 
   @Test

@@ -15,6 +15,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | Another program's `$set` of a document with an expiry policy is accepted. | [`stores7-6`](bugs/expiry-deleted-an-accepted-replacement.md) | `DeferredWritesTest.updatedDocumentCountsFromItsAcceptance` |
 | An `interval` or `jsonb`, or a number before another column of a lookup, is compared with another spelling. | [Equality of text](bugs/equal-numbers-differed-as-text.md) | `TextHeldEqualityTest.intervalEqualsEachSpelling`, `TextHeldEqualityTest.lookupFindsEachSpellingOfANumberBeforeAnotherColumn` |
 | A unique index that 0.6.0 added on a type that is held as text gets two spellings of one value. | The same | None has been written: this release refuses such an index, so a test needs a catalog of 0.6.0 |
+| Before the upgrade from 0.6.0 is finalized, a shard's replicas start on old images while the other nodes are down. | [Old images](bugs/old-images-that-started-first-served-half-a-transaction.md) | `LastCopyTest.oldImagesStopBeforeTheUpgradeIsFinalized` |
 | The network repeats a forwarded request that was refused. | [`core7-4`](bugs/copy-of-a-refused-request-commits.md) | `ForwardingTest.copyOfARefusedRequestCommitsNothing` |
 | A `write` token with a scope was issued by release 0.6.0 or earlier. | [`clients6-9`](bugs/scoped-token-decided-other-ids.md) | `TokenIsolationTest.tokenWithoutAPrefixCannotCommitTheIdOfATokenWithoutAScope` |
 | A collection with the `key_type` `integer` and small `long` ids is restored or imported. | [`transfer6-13`](bugs/small-long-id-became-an-int.md) | `MongoAttachmentTest.exportKeepsTheTypeOfASmallLongIdBesideAnInt` |
@@ -34,6 +35,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A cluster of many machines is overloaded or grown near its capacity, or loses a coordinator or a disk on slow machines. | Entries 16, 21, 25, 26 | None: it was seen only on many machines near their capacity |
 | A site or a coordinator node fails under a high load. | [Failover](failover.md#where-the-time-went-in-050), [three sites](three-sites.md) | None: the delay is the JIT compilers' CPU time at 40,000 transactions a second or more |
 | A token bucket of over 64 KiB limits the nodes' links to about 10 Mbit/s. | `recheck2-core-3` | `FragmentWindowTest.largeTokenBucketDelaysNoHeartbeat`, `FragmentWindowTest.tokenBucketQueuesNoLongerThanAnyOtherLink` |
+| With `replicas: 1`, a backup is restored a second time, and one node starts with its directory from the first restore. | None | `MembershipRepairTest.repeatedRestoreWithOneReplicaRecoversFromAMissedNode` |
 | A node stops while it holds a snapshot. | Entry 27 | `SnapshotTest.survivesTheStopOfOneNode` |
 | A shard's leader changes about 1,000 times. | Entry 42 | `FeedEpochsTest.retainedStampStaysReadableAfter1100Leaderships` |
 | Over 2,048 expired rows reference each other in one cycle. | [`user6-6`](bugs/rows-in-a-cycle-never-expired.md) | `ReferencedRowExpiryTest.ringBeyondTheLimitOfASearchIsDeleted` |

@@ -15,7 +15,8 @@ record TableSequences(SqlSession session, String qualifiedName) {
   private static final String SEQUENCES =
       """
       SELECT seqrelid::regclass::text, quote_ident(attname), seqincrement, seqmin, seqmax,
-        has_sequence_privilege(seqrelid, 'SELECT') AND has_sequence_privilege(seqrelid, 'UPDATE'), attname, seqrelid, seqcycle
+        has_sequence_privilege(seqrelid, 'SELECT') AND has_sequence_privilege(seqrelid, 'UPDATE'), attname,
+        concat(current_setting('twofold.system_identifier', true), '/', seqrelid), seqcycle
       FROM pg_attribute, LATERAL %s base, LATERAL (
         SELECT objid FROM pg_depend WHERE (classid, refclassid) = ('pg_class'::regclass, 'pg_class'::regclass)
           AND refobjid = attrelid AND refobjsubid = attnum
@@ -28,6 +29,7 @@ record TableSequences(SqlSession session, String qualifiedName) {
       """
           .formatted(ColumnInspector.BASE_TYPE);
 
+  /** {@code id} is the same in a standby and after a rename, but not for a new sequence. */
   private record Sequence(
       String name,
       String column,
@@ -36,7 +38,7 @@ record TableSequences(SqlSession session, String qualifiedName) {
       long maxValue,
       boolean isWritable,
       String columnName,
-      long oid,
+      String id,
       boolean isCyclic) {
     boolean contains(long value) {
       return minValue <= value && value <= maxValue;
@@ -47,11 +49,6 @@ record TableSequences(SqlSession session, String qualifiedName) {
      */
     boolean isLater(long value, @Nullable Long other) {
       return other == null || (increment > 0 ? value > other : value < other);
-    }
-
-    /** A standby has the same identifier, and a new sequence of this name has another. */
-    String getId() {
-      return oid + " " + name;
     }
   }
 
@@ -95,7 +92,7 @@ record TableSequences(SqlSession session, String qualifiedName) {
       throws SQLException {
     for (Sequence sequence : querySequences()) {
       if (sequence.columnName().equals(request.column())) {
-        Long logged = lastValues.get(sequence.getId());
+        Long logged = lastValues.get(sequence.id());
         boolean isUsable = logged != null && sequence.contains(logged) && !sequence.isCyclic();
         return drawValues(sequence, request, isUsable ? logged : null);
       }
@@ -126,7 +123,7 @@ record TableSequences(SqlSession session, String qualifiedName) {
     lastValue = values.isEmpty() ? lastValue : values.getLast();
     return new RowDatabase.Draw(
         request.count() == 0 ? List.of(sequence.minValue(), sequence.maxValue()) : values,
-        lastValue == null || sequence.isCyclic() ? Map.of() : Map.of(sequence.getId(), lastValue));
+        lastValue == null || sequence.isCyclic() ? Map.of() : Map.of(sequence.id(), lastValue));
   }
 
   private List<Long> queryNextValues(Sequence sequence, int count) throws SQLException {
@@ -164,7 +161,7 @@ record TableSequences(SqlSession session, String qualifiedName) {
                 row.getLong(5),
                 row.getBoolean(6),
                 row.getString(7),
-                row.getLong(8),
+                row.getString(8),
                 row.getBoolean(9)),
         qualifiedName);
   }

@@ -20,6 +20,7 @@ class SequenceTest extends AttachedCluster {
     cluster.waitUntilFlushed();
     cluster.close();
     String standbyUrl = copyDatabase(url);
+    runSql(url, "ALTER SEQUENCE t_id_seq RENAME TO renamed");
     assertThat(fetchNextValues(3)).hasSize(3);
 
     cluster.restartNodes(() -> swapDatabases(url, standbyUrl));

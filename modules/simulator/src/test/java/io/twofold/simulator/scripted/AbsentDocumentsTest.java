@@ -21,7 +21,8 @@ final class AbsentDocumentsTest extends ScriptedCluster {
   @CsvSource({"DOCUMENTS, 1", "DOCUMENTS_AT_COORDINATOR, 1", "DOCUMENTS_AT_COORDINATOR, 48000"})
   void transactionsThatShareAnAbsentDocumentCommit(StoreKind kind, int rememberedCount) {
     world.setLimits(
-        limit -> limit.name().equals("absent_version_count") ? rememberedCount : limit.defaultValue());
+        limit ->
+            limit.name().equals("absent_version_count") ? rememberedCount : limit.defaultValue());
     startCluster(kind);
     Operation sharedDeletion = findAbsentTally(first.shard()).delete();
     List<Operation[]> requests =
@@ -37,10 +38,14 @@ final class AbsentDocumentsTest extends ScriptedCluster {
             .limit(CLIENT_COUNT)
             .toList();
     // Two deletions make the first attempt's read of the shared document stale.
-    Operation[] deletions = {createTally(first.shard()).delete(), createTally(first.shard()).delete()};
+    Operation[] deletions = {
+      createTally(first.shard()).delete(), createTally(first.shard()).delete()
+    };
     String holder = beginWith(ID, requests.getFirst());
     List<CompletableFuture<Reply>> replies = new ArrayList<>();
-    requests.subList(1, CLIENT_COUNT).forEach(operations -> replies.add(submitUntilFinal(createId(), operations)));
+    requests
+        .subList(1, CLIENT_COUNT)
+        .forEach(operations -> replies.add(submitUntilFinal(createId(), operations)));
     world.runFor(20);
     commit(deletions);
     call(createCommit(holder));

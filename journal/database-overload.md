@@ -20,7 +20,7 @@ When `mongod` lost most of its CPU, commits stopped for tens of seconds. On four
 Without the first or the second, `DatabaseOverloadTest` fails. Its twentyfold fall still has about 10 s with few commits: the flushes that were running time out once.
 
 `commitsContinueRightAfterATwentyfoldFall` first asked for any commit from the third to the eighth second. Unrelated changes in 0.7.0 let 5 commits through, in a stall that still lasts 9 s.
-It now asks for half of the capacity, and is still expected to fail.
+It now asks for half of the capacity in each of those 9 s, and is still expected to fail. [Doomed reads](bugs/doomed-reads-starved-the-flushes.md) were one cause.
 
 ## Results on four shared cores
 

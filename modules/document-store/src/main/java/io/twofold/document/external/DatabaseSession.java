@@ -194,7 +194,7 @@ final class DatabaseSession {
   }
 
   boolean hasReadBacklog() {
-    return reads.getKeyCount() > loop.getLimit(MAX_BATCH_COUNT);
+    return reader.hasBacklog();
   }
 
   /** Returns whether no write is queued, running or in doubt. */

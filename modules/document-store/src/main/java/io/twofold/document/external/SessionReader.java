@@ -25,6 +25,8 @@ final class SessionReader {
   private static final long CHECK_INTERVAL_MS = 500;
   private static final int MIN_UNDEFERRED_KEY_COUNT = 100;
   private static final long READ_PERIOD_MS = 400;
+  private static final long SLOW_READ_MS = 500;
+  private static final long NO_READ = Long.MAX_VALUE;
 
   /** Exceeds the interval at which the session schedules its calls. */
   private static final long READ_WINDOW_MS = 40;
@@ -55,6 +57,7 @@ final class SessionReader {
   private boolean hasRaisedFenceSinceCheck;
 
   private long nextCheckMs = Long.MIN_VALUE;
+  private long readStartMs = NO_READ;
   private long workerBodyBytes;
   private boolean isReadScheduled;
   private boolean isCalling;
@@ -81,6 +84,14 @@ final class SessionReader {
     this.collections = collections;
     this.problems = problems;
     this.isDrained = isDrained;
+  }
+
+  /**
+   * Returns whether a new request's read would probably outlast the request, and only take time
+   * from the flushes.
+   */
+  boolean hasBacklog() {
+    return reads.getKeyCount() > batchSizer.getLimit() || readStartMs < loop.nowMs() - SLOW_READ_MS;
   }
 
   void addWorkerBodyBytes(int byteCount) {
@@ -129,6 +140,7 @@ final class SessionReader {
   }
 
   void onCallsAbandoned() {
+    readStartMs = NO_READ;
     isCalling = false;
     needsExclusiveRead = false;
   }
@@ -199,10 +211,12 @@ final class SessionReader {
     overlappingBatches.clear();
     overlappingBatches.add(sentKeys);
     long startMs = loop.nowMs();
+    readStartMs = startMs;
     long minFence = session.fence.getMin();
     calls.await(
         database.read(session.getAppliedCatalog(), keys, DocumentDatabase.LATEST),
         result -> {
+          readStartMs = NO_READ;
           batchSizer.recordSuccess(keys.size(), loop.nowMs() - startMs);
           onRead(keys, minFence, result);
         },

@@ -49,7 +49,9 @@ final class DatabaseOverloadTest extends ScriptedCluster {
     setCapacity(60);
     world.runFor(3_000);
 
-    assertThat(countCommitsFor(5_000)).isGreaterThan(5 * 60 / 2);
+    for (int second = 0; second < 9; second++) {
+      assertThat(countCommitsFor(1_000)).isGreaterThan(60 / 2);
+    }
   }
 
   private void startLoad(int capacity, int requestsPerSecond) {

@@ -1,6 +1,6 @@
 # Names and tests of the known issues
 
-[The bug reports](bugs) have the cause of each named [known issue](../docs/known-issues.md). The last column has its test that is expected to fail, or the reason why no quick, deterministic test shows it.
+[The bug reports](bugs) have the cause of each named [known issue](../README.md#known-issues). The last column has its test that is expected to fail, or the reason why no quick, deterministic test shows it.
 Entry numbers refer to [the earlier issues](earlier-issues.md), which list some lesser open ones too.
 
 ## Lost data and wrong answers
@@ -19,6 +19,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | The network repeats a forwarded request that was refused. | [`core7-4`](bugs/copy-of-a-refused-request-commits.md) | `ForwardingTest.copyOfARefusedRequestCommitsNothing` |
 | A `write` token with a scope was issued by release 0.6.0 or earlier. | [`clients6-9`](bugs/scoped-token-decided-other-ids.md) | `TokenIsolationTest.tokenWithoutAPrefixCannotCommitTheIdOfATokenWithoutAScope` |
 | A collection with the `key_type` `integer` and small `long` ids is restored or imported. | [`transfer6-13`](bugs/small-long-id-became-an-int.md) | `MongoAttachmentTest.exportKeepsTheTypeOfASmallLongIdBesideAnInt` |
+| An attached foreign key of 0.6.0 links two types that PostgreSQL casts. | `reports6-6` | None has been written: this release refuses such a key, so a test needs a catalog of 0.6.0 |
 
 ## Other issues
 
@@ -30,6 +31,10 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | More than 256 scans are open on one shard. | Entry 29 | `ManyScansTest.writeOutsideOf260ScannedRangesCommits` |
 | One request makes thousands of edits to a very large document. | Entry 20 | None: the cost is the CPU time of moving an array's elements, which takes no simulated time and has no counter. A timed test would depend on the machine |
 | One transaction writes several hundred thousand documents while other programs take the nodes' cores. | `stress-5` | None: it needs long pauses of the garbage collector, which a test cannot schedule |
+| Tens of thousands of transactions queue for one absent document. | [Absent documents](bugs/absent-documents-made-no-progress.md) | None: the cause is unconfirmed, and the scripted `AbsentDocumentsTest` passes |
+| MongoDB fails over within seconds of a new member's initial sync. | `databases-1` | None: the script failed once on an overloaded machine, and passed its next run, as on 0.6.0. The cause was not examined |
+| A replay meets a rejected row of a table that is being detached, or that a split has moved. | `tables7-3` | None has been written |
+| A shard had stopped under 0.6.0 in a detachment of over 16 tables. | `postgres6-9` | None has been written: it needs data of 0.6.0 |
 | Thousands of index lookups a second run on a hundred shards. | [Indexes](indexes.md#the-fan-out) | None: the simulator does not model CPU time, and on real processes the result depends on the machine |
 | All nodes restart under load, or nodes are short of CPU, while thousands of callers retry. | Entries 5, 17, 22 | None: the simulator does not model CPU time, and on real processes the result depends on the machine. `OverloadGoodputTest` models slow participants, and passes |
 | A cluster of many machines is overloaded or grown near its capacity, or loses a coordinator or a disk on slow machines. | Entries 16, 21, 25, 26 | None: it was seen only on many machines near their capacity |

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.backup.Backup;
 import io.twofold.model.Role;
+import io.twofold.model.ShardId;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.SimulatedDisk;
 import io.twofold.simulation.engine.MemoryStorageEngine;
@@ -227,6 +228,78 @@ final class LastCopyTest extends RecoverableCluster {
     assertThat(tryReadCounts(first, document)).isEmpty();
     assertThat(getWarnings(getGateway(), COORDINATOR))
         .contains("node-0: stopped", "node-1: stopped");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "history7-1: a repaired log loses its term gaps",
+      withExceptions = AssertionError.class)
+  void replicasThatRepairedTheirLogsAlsoStopOnceAnotherShardReturns() throws IOException {
+    nodeRoles = new ArrayList<>(Collections.nCopies(3, List.of(Role.COORDINATOR, Role.ROW)));
+    nodeRoles.addAll(Collections.nCopies(3, List.of(Role.DOCUMENT)));
+    startCluster(StoreKind.ROWS);
+    Tally document = createTallyInOtherStore();
+    List<Host> hosts = cluster.hosts().subList(0, 3);
+    List<Host.Image> images = hosts.stream().map(Host::takeImage).toList();
+    commit(first.increment(), document.increment());
+    world.runFor(300);
+    stopAllNodes();
+    hosts.forEach(host -> rebootOnImage(host, images.get(host.id())));
+    commitIncrements(2 * COMMIT_COUNT);
+    for (Host host : hosts.subList(0, 2)) {
+      host.machine().crash(CrashMode.PROCESS_KILL);
+      host.machine().disk().flipBit(listLogFiles(host, ".wal").getFirst(), 10);
+      host.machine().start();
+      world.runFor(10_000);
+    }
+
+    startAllNodes();
+    world.runFor(5_000);
+
+    assertThat(tryReadCounts(first, document)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "history7-2: only the coordinator shard that lost the commit stops",
+      withExceptions = AssertionError.class)
+  void oldImagesThatStartFirstServeNoOtherCoordinatorShard() {
+    assertOtherCoordinatorShardReadsNothing(false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "history7-2: only the coordinator shard that lost the commit stops",
+      withExceptions = AssertionError.class)
+  void oldImagesThatStartWithAllNodesServeNoOtherCoordinatorShard() {
+    assertOtherCoordinatorShardReadsNothing(true);
+  }
+
+  private void assertOtherCoordinatorShardReadsNothing(boolean startsTogether) {
+    coordinatorShardCount = 2;
+    nodeRoles = new ArrayList<>(Collections.nCopies(3, List.of(Role.COORDINATOR, Role.ROW)));
+    nodeRoles.addAll(Collections.nCopies(3, List.of(Role.DOCUMENT)));
+    startCluster(StoreKind.ROWS);
+    Tally document = createTallyInOtherStore();
+    world.runFor(2_000);
+    List<Host> hosts = cluster.hosts().subList(0, 3);
+    List<Host.Image> images = hosts.stream().map(Host::takeImage).toList();
+    waitFor(submit(createIdOn(COORDINATOR), first.increment(), document.increment()));
+    world.runFor(300);
+    stopAllNodes();
+    if (startsTogether) {
+      hosts.forEach(host -> host.restoreImage(images.get(host.id())));
+    } else {
+      hosts.forEach(host -> rebootOnImage(host, images.get(host.id())));
+    }
+
+    startAllNodes();
+
+    for (int attempt = 0; attempt < 5; attempt++) {
+      String id = createIdOn(new ShardId(Role.COORDINATOR, 1));
+      assertThat(call(createOneShot(id, 2_000, first.read(), document.read())).results()).isEmpty();
+      world.runFor(2_000);
+    }
   }
 
   @Test

@@ -971,6 +971,24 @@ class ArchiveTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "imports7-7: the metadata has no URL of a former archive",
+      withExceptions = MultipleFailuresError.class)
+  void unmountedFormerLocationGetsNoNewArchive() {
+    startArchive("90d");
+    trial.awaitNextPoint();
+    stopArchive();
+    runOtherArchive();
+    store.getObjects().clear();
+
+    assertAll(
+        () ->
+            assertThatThrownBy(() -> callStart(ArchiveTrial.URL, null))
+                .hasMessageContaining("not mounted"),
+        () -> assertThat(store.getObjects().keySet()).isEmpty());
+  }
+
+  @Test
   void startRefusesTheArchiveOfAnotherHistory() throws IOException {
     startCluster();
     ArchiveHeader.createIfAbsent(store, "other", 1);

@@ -2,6 +2,7 @@ package io.twofold.replication.external;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.external.NodeLease.State;
@@ -13,6 +14,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class NodeLeaseTest {
   private static final String FOUNDING_ID = "founding";
@@ -210,6 +213,33 @@ class NodeLeaseTest {
       nowNanos += NodeLease.TIMEOUT.toNanos();
       assertRefused(former);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "history7-3: a peer's record admits a process although another renews as its node",
+      withExceptions = MultipleFailuresError.class)
+  void formerDirectoryOfARunningNodeHaltsAlthoughItReachesAnUnmovedPeer() {
+    original.requireHeld(FOUNDING_ID);
+    createLease(8, "peer", "original").requireHeld(FOUNDING_ID);
+    NodeLease moved = createLease(7, "copy", "peer");
+    moved.pollStore(FOUNDING_ID);
+    nowNanos += NodeLease.TIMEOUT.toNanos();
+    moved.requireHeld(FOUNDING_ID);
+
+    NodeLease former = createLease(7, "original", "peer");
+    List<Boolean> heldResults = new ArrayList<>();
+    for (int round = 0; round < 5; round++) {
+      former.pollStore(FOUNDING_ID);
+      heldResults.add(former.isHeld());
+      nowNanos += NodeLease.TIMEOUT.dividedBy(3).toNanos();
+      moved.pollStore(FOUNDING_ID);
+    }
+
+    assertThat(moved.isHeld()).isTrue();
+    assertAll(
+        () -> assertThat(heldResults).containsOnly(false),
+        () -> assertThat(haltCauses).singleElement().asString().contains(formatHolder("copy")));
   }
 
   @Test

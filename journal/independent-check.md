@@ -435,3 +435,32 @@ Two bugs were found and fixed:
 
 The changed tests were read, and not mutated. `LargeEntryTest` and `CrashRecoveryTest` assert what they did. Healing in the simulator now also cancels an armed failure of a checkpoint, which would be a fault after the last repair,
 and the allowance for leases is never longer than before. `CreditTest` and `WriteBehindTest` have other loads and thresholds, because the limit of a database's backlog was redesigned. They keep every assertion.
+
+## The first fixes of 0.7.0
+
+Testers who wrote none of the code recorded what clients sent and received, and checked it. All nodes ran on one busy machine, so no run says anything about speed.
+
+| Commit | Setup | Size | Result |
+|---|---|---|---|
+| `1feb9918` | A proxy that holds, drops, duplicates and reorders peer messages; 1, 3 and 5 replicas; both kinds of store | About 94,000 transactions in eight runs | No violation. One duplicated frame showed [`core7-4`](bugs/copy-of-a-refused-request-commits.md) |
+| `1feb9918` | The Java client under partitions | About 50,000 events under 112 faults | No violation |
+| `697cf75d`, `f8ad6cd6` | The built-in stores, with splits, schema changes, pauses, a wrong clock and two failures at once | 29,831 transactions in three runs | No violation |
+| `697cf75d`, `f8ad6cd6` | PostgreSQL and MongoDB, with faults of the databases | 15,442 transactions in three runs | No loss or wrong answer. Two runs on shared cores had seven stalls of 10 to 12 s, and one on its own cores none over 8.3 s |
+| `558962d3` | MongoDB through an upgrade from 0.6.0, a rollback and the finalization | 3,791 commits and 7,582 resends | No violation |
+
+As before, random faults found nothing, and reading one mechanism against its promise found much. The testers of the fixes found 35 further bugs in six checks. Most were cases that a fix had missed, or harm that it had done.
+The scripts of the fixes had passed all the same: that of the old images, for one, had a single coordinator shard.
+
+These tests changed:
+
+| Test | Change | Second reader |
+|---|---|---|
+| `ExtendedYearResendTest` | Requires a duplicate again | Stricter |
+| `DatabaseOverloadTest.commitsContinueRightAfterATwentyfoldFall` | A higher threshold, and then one for each second | The first change weakens nothing; the second is unread |
+| `PostgresCompatibilityTest`, and the scripts `transfer6-20` and `transfer6-26` | The moved directories get `accept-move` | Only the setup changed. The scripts no longer cover a copy without that file, which `transfer6-9` does |
+| The scripts `clients6-2` and `clients6-12` | Adapted to id prefixes and to the parent's scope | As strict |
+| `ModuleBoundariesTest` | `transfer` may use four more packages | Looser |
+| `MongoAttachmentTest`, for integer ids | Names the key type | Slightly weaker: it no longer checks the detection |
+| `RuleWriteTest` | One row was changed to expect a lost wrapper | Wrong, and restored with the fix of `values7-1` |
+| `RepeatedDeadlockTest` | Has the case of 100 keys again, for which the threshold fell from 32 to 20 | Unread |
+| The fault `OLD_DATABASE` of `verify` | Accepts a replay, or a reported loss outside the window | Not named by a reader |

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twofold.document.json.ValueMapping;
 import io.twofold.document.store.index.WrappedScalar;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.Value;
+import io.twofold.transaction.expression.EvaluationException;
 import io.twofold.transaction.expression.Operands;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -51,7 +53,7 @@ final class WrappedOperands {
   }
 
   /** Returns the wrapper of an expression's result, or null if that is plain JSON. */
-  byte @Nullable [] encodeResult(Value result) {
+  byte @Nullable [] encodeResult(Value result) throws EvaluationException {
     if (result instanceof Value.Int64) {
       return wrappersByOperand.get(result);
     }
@@ -70,10 +72,19 @@ final class WrappedOperands {
           when hasDecimal
               && decimal.value().stripTrailingZeros().precision() <= MAX_DECIMAL_DIGITS ->
           "{\"$numberDecimal\":\"%s\"}".formatted(decimal.format()).getBytes(UTF_8);
-      case Value.Timestamp(Instant time) when hasDate ->
-          "{\"$date\":\"%s\"}".formatted(time).getBytes(UTF_8);
+      case Value.Timestamp(Instant time) when hasDate -> encodeDate(time);
       default -> null;
     };
+  }
+
+  private byte[] encodeDate(Instant time) throws EvaluationException {
+    byte[] wrapper = "{\"$date\":\"%s\"}".formatted(time).getBytes(UTF_8);
+    if (parseWrapper(wrapper, false) == null) {
+      throw new EvaluationException(
+          ErrorCode.TYPE_MISMATCH,
+          "the result is %s, but a $date has whole milliseconds in the years 1 to 9999".formatted(time));
+    }
+    return wrapper;
   }
 
   /** Returns a new instance, or null if the wrapper is malformed or its value is out of range. */

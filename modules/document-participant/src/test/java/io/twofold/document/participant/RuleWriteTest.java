@@ -1,9 +1,16 @@
 package io.twofold.document.participant;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twofold.document.json.ValueMapping;
 import io.twofold.model.Operation;
+import io.twofold.model.Value;
 import io.twofold.runtime.ByteSlice;
+import io.twofold.transaction.expression.EvaluationException;
+import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +67,19 @@ final class RuleWriteTest extends ParticipantFixture {
     runTransaction(put("a", "{\"v\":" + value + "}"), setByExpression(expression));
 
     assertThat(readBody("a")).isEqualTo("{\"v\":" + expected + "}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2027-01-07T10:00:00.123456Z", "0000-06-01T00:00:00Z"})
+  void timestampThatNoDateRepresentsIsRejected(String time) throws EvaluationException {
+    DocumentScope scope =
+        new DocumentScope(
+            "{\"v\":{\"$date\":\"2027-01-07T09:00:00Z\"}}".getBytes(UTF_8), ValueMapping.VERBATIM);
+    scope.readOperand(0, List.of("v"));
+
+    assertThatThrownBy(() -> scope.encodeOperand(new Value.Timestamp(Instant.parse(time))))
+        .isInstanceOf(EvaluationException.class)
+        .hasMessageContaining("whole milliseconds");
   }
 
   private boolean addsData(Operation.DocumentOperation operation) {

@@ -9,6 +9,7 @@ import io.twofold.model.Value;
 import io.twofold.transaction.expression.EvaluationException;
 import io.twofold.transaction.expression.Operands;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
@@ -71,10 +72,33 @@ final class WrappedOperands {
       case Value.Decimal decimal
           when hasDecimal
               && decimal.value().stripTrailingZeros().precision() <= MAX_DECIMAL_DIGITS ->
-          "{\"$numberDecimal\":\"%s\"}".formatted(decimal.format()).getBytes(UTF_8);
+          encodeDecimal(decimal);
       case Value.Timestamp(Instant time) when hasDate -> encodeDate(time);
       default -> null;
     };
+  }
+
+  /**
+   * MongoDB reads 12.50 back without its wrapper, which hides its type from the next expression, so
+   * such a result loses its trailing zeros.
+   */
+  private byte[] encodeDecimal(Value.Decimal decimal) {
+    byte[] wrapper = wrapDecimal(decimal.format());
+    BigDecimal value = decimal.value();
+    if (value.scale() <= 0 || value.precision() > MAX_DECIMAL_DIGITS || keepsWrapper(wrapper)) {
+      return wrapper;
+    }
+    byte[] shortened =
+        wrapDecimal(value.setScale(Math.max(0, value.stripTrailingZeros().scale()), RoundingMode.UNNECESSARY).toString());
+    return keepsWrapper(shortened) ? shortened : wrapper;
+  }
+
+  private static byte[] wrapDecimal(String text) {
+    return "{\"$numberDecimal\":\"%s\"}".formatted(text).getBytes(UTF_8);
+  }
+
+  private boolean keepsWrapper(byte[] wrapper) {
+    return mapping.normalizeIfStorable(wrapper)[0] == '{';
   }
 
   private byte[] encodeDate(Instant time) throws EvaluationException {

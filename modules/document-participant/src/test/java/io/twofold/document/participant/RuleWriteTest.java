@@ -9,15 +9,28 @@ import io.twofold.model.Operation;
 import io.twofold.model.Value;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.transaction.expression.EvaluationException;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes with a condition or an expression. */
 final class RuleWriteTest extends ParticipantFixture {
+  /** Like MongoDB, reads a decimal back without its wrapper if no double has its spelling. */
+    private static final ValueMapping DECIMAL_MAPPING =
+        new ValueMapping() {
+          @Override
+          public byte[] normalize(byte[] value) {
+            return new String(value, UTF_8)
+                .replaceAll("\\{\"\\$numberDecimal\":\"(\\d+\\.\\d+0)\"}", "$1")
+                .getBytes(UTF_8);
+          }
+        };
+
   @Test
   void onlyAConditionalDeleteAddsNoData() {
     Operation.DocumentOperation delete = new Operation.DocumentDelete(TRIPS, "a");
@@ -80,6 +93,30 @@ final class RuleWriteTest extends ParticipantFixture {
     assertThatThrownBy(() -> scope.encodeOperand(new Value.Timestamp(Instant.parse(time))))
         .isInstanceOf(EvaluationException.class)
         .hasMessageContaining("whole milliseconds");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12.50, 12.5", "100.00, 100", "12.71, 12.71", "41.0, 41.0"})
+  void decimalResultIsReadBackInItsWrapper(String result, String expected) throws EvaluationException {
+    DocumentScope scope =
+        new DocumentScope("{\"v\":{\"$numberDecimal\":\"12.34\"}}".getBytes(UTF_8), DECIMAL_MAPPING);
+    scope.readOperand(0, List.of("v"));
+
+    assertThat(DECIMAL_MAPPING.normalize(scope.encodeOperand(new Value.Decimal(new BigDecimal(result)))))
+        .asString(UTF_8)
+        .isEqualTo("{\"$numberDecimal\":\"%s\"}", expected);
+  }
+
+  @Test
+  @ExpectedToFail(value = "imports7-2 after a put of 12.50", withExceptions = AssertionError.class)
+  void sumOfADecimalThatIsReadBackPlainIsADecimal() throws EvaluationException {
+    byte[] body = DECIMAL_MAPPING.normalize("{\"v\":{\"$numberDecimal\":\"12.50\"}}".getBytes(UTF_8));
+    DocumentScope scope = new DocumentScope(body, DECIMAL_MAPPING);
+    scope.readOperand(0, List.of("v"));
+
+    assertThat(scope.encodeOperand(new Value.Decimal(new BigDecimal("12.71"))))
+        .asString(UTF_8)
+        .isEqualTo("{\"$numberDecimal\":\"12.71\"}");
   }
 
   private boolean addsData(Operation.DocumentOperation operation) {

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGProperty;
 import org.postgresql.jdbc.SslMode;
 import org.postgresql.ssl.DefaultJavaSSLFactory;
@@ -52,6 +53,7 @@ final class PostgresUrl {
   private final Properties properties = new Properties();
   private final List<String> hosts;
   private final String databaseName;
+  private final @Nullable String currentSchema;
   private final KnownTimelines timelines = new KnownTimelines();
   private volatile int primaryIndex;
 
@@ -94,11 +96,17 @@ final class PostgresUrl {
       PGProperty.SSL_FACTORY.set(properties, DefaultJavaSSLFactory.class.getName());
     }
     PGProperty.TARGET_SERVER_TYPE.set(properties, "primary");
+    // The driver would send it as the session's search_path, which hides that of the role.
+    currentSchema = (String) properties.remove(PGProperty.CURRENT_SCHEMA.getName());
   }
 
   /** Returns the URL without credentials and options. */
   String getName() {
     return name;
+  }
+
+  @Nullable String getCurrentSchema() {
+    return currentSchema;
   }
 
   KnownTimelines getTimelines() {

@@ -10,6 +10,7 @@ import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -101,11 +102,11 @@ public final class SqlSession implements AutoCloseable {
     }
   }
 
-  /** Returns the existing schemas of the role's search path, or of {@code currentSchema}. */
-  private List<String> queryRoleSchemas() throws SQLException {
+  /** Returns the existing schemas of {@code searchPath}. */
+  private List<String> querySchemas(String searchPath) throws SQLException {
     return callInTransaction(
         () -> {
-          queryStrings("SELECT set_config('search_path', ?, true)", roleSearchPath);
+          queryStrings("SELECT set_config('search_path', ?, true)", searchPath);
           List<String> found =
               queryStrings("SELECT pg_catalog.unnest(pg_catalog.current_schemas(false))");
           execute("SET LOCAL search_path = pg_catalog");
@@ -113,14 +114,18 @@ public final class SqlSession implements AutoCloseable {
         });
   }
 
-  /** Returns the first of {@link #queryRoleSchemas}. */
+  /** Returns the first existing schema of {@code currentSchema}, or else of the role's search path. */
   String queryDefaultSchema() throws SQLException {
-    List<String> names = queryRoleSchemas();
+    List<String> names = querySchemas(getConfiguredSearchPath());
     if (names.isEmpty()) {
       throw new SQLException(
           "no schema of the search path or of currentSchema exists for this role");
     }
     return names.getFirst();
+  }
+
+  private String getConfiguredSearchPath() {
+    return Objects.requireNonNullElse(url.getCurrentSchema(), roleSearchPath);
   }
 
   /** Without these privileges, a paused node's locks last until its session's idle timeout. */
@@ -181,10 +186,14 @@ public final class SqlSession implements AutoCloseable {
    */
   void extendSearchPath(String schemaName) throws SQLException {
     if (!hasExtendedSearchPath) {
+      List<String> schemas = new ArrayList<>(querySchemas(getConfiguredSearchPath()));
+      if (url.getCurrentSchema() != null) {
+        schemas.addAll(querySchemas(roleSearchPath));
+      }
       String names =
           Stream.concat(
                   Stream.of(schemaName),
-                  queryRoleSchemas().stream().filter(name -> !name.startsWith("pg_")))
+                  schemas.stream().filter(name -> !name.startsWith("pg_")))
               .distinct()
               .map(SqlSession::quoteName)
               .collect(Collectors.joining(", "));

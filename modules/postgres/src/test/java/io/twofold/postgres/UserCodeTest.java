@@ -71,6 +71,20 @@ class UserCodeTest extends AttachedCluster {
   }
 
   @Test
+  void currentSchemaOptionDoesNotHideTheRolesSearchPath() throws SQLException {
+    startCluster(AUDITED_TABLE + "; CREATE SCHEMA fleet");
+    runSql(url, "ALTER DATABASE %s SET search_path = public, logs".formatted(getDatabaseName(url)));
+    String fleetUrl = url + (url.contains("?") ? "&" : "?") + "currentSchema=fleet";
+
+    try (SqlSession session = SqlSession.open(new PostgresUrl(fleetUrl))) {
+      assertThat(session.queryDefaultSchema()).isEqualTo("fleet");
+      session.extendSearchPath("fleet");
+      assertThat(session.queryStrings("SELECT unnest(current_schemas(false))"))
+          .containsExactly("fleet", "public", "logs");
+    }
+  }
+
+  @Test
   @ExpectedToFail(
       value = "tables7-1: a statement that fails before it opens a table leaves no evidence",
       withExceptions = AssertionError.class)

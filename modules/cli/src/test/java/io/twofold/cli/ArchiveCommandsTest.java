@@ -141,6 +141,30 @@ class ArchiveCommandsTest {
         .isEqualTo(option.equals("--archive"));
   }
 
+  @Test
+  void backupRestoresIntoTheDirectoryOfAFailedArchiveRestoreUnlessItHasData() throws Exception {
+    Path backup = directory.resolve("backup");
+    try (SingleNodeCluster cluster = new SingleNodeCluster(directory)) {
+      run("backup", "--output", backup, "--connect", cluster.getGrpcAddress()).assertSuccess();
+    }
+    Path configFile =
+        EmbeddedCluster.writeConfig(
+            directory.resolve("restored"), new ShardCounts(1, 1, 1), Settings.DEFAULTS);
+    Path target = DataDirectory.locateFirst(configFile, ConfigFile.read(configFile)).path();
+    String name = EmbeddedCluster.NODE_NAME;
+    Object[] restoreBackup = {"restore", "--backup", backup, "--config", configFile, "--name", name};
+    run("restore", "--archive", directory.resolve("absent"), "--config", configFile, "--name", name)
+        .assertFailure("holds no archive");
+
+    Path data = Files.createDirectory(target.resolve(DataDirectory.CHECKPOINT_DIRECTORY));
+    run(restoreBackup).assertFailure("not an empty directory");
+    assertThat(target.resolve(RestoreMarker.FILE_NAME)).exists();
+
+    Files.delete(data);
+    run(restoreBackup).assertSuccess();
+    assertThat(target.resolve(RestoreMarker.FILE_NAME)).doesNotExist();
+  }
+
   @Nested
   class OnS3 extends ObjectStoreContract {
     @Test

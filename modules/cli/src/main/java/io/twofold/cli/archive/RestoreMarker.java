@@ -7,6 +7,7 @@ import io.twofold.archive.BlockingTask;
 import io.twofold.backup.OutputDirectory;
 import io.twofold.configuration.CommandException;
 import io.twofold.configuration.DataDirectory;
+import io.twofold.runtime.system.SystemDisk;
 import io.twofold.storage.Directories;
 import java.io.Closeable;
 import java.io.IOException;
@@ -57,6 +58,16 @@ public final class RestoreMarker implements Closeable {
   /** Marks {@code target} before the archive is read, which may fail too. */
   public static void markDirectory(DataDirectory target) throws IOException {
     acquire(target.path(), target::claimForRestore).close();
+  }
+
+  /** Undoes {@link #markDirectory}, or throws if that restore is running or has written data. */
+  public static void unmarkDirectory(DataDirectory target) throws IOException {
+    if (Files.exists(target.path().resolve(FILE_NAME))) {
+      try (RestoreMarker marker = acquire(target.path(), target::claimForRestore);
+          var _ = OutputDirectory.claim(target.path(), FILE_NAME, SystemDisk.LOCK_FILE_NAME)) {
+        marker.deleteFile();
+      }
+    }
   }
 
   /** Returns the point that an interrupted restore chose for the same {@code request}. */

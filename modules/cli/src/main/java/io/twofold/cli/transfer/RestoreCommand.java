@@ -209,6 +209,7 @@ public final class RestoreCommand implements Callable<Integer> {
       backup = Backup.open(backupDirectory);
       requireAcceptedLoss(backup.getManifest().salvage(), config);
       backup = prepareBackup(backup, DatabaseUrls.readBeside(node.getFile(), config.settings()));
+      RestoreMarker.unmarkDirectory(locateDataDirectory(node));
       restoreNode(backup, config, self, node.getDataDirectory());
     }
     ExportDirectory.reportPausedExpiry(backup.getManifest().catalog().mapExpiryPolicies().keySet());

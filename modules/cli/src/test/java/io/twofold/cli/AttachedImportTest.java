@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Imports into attached tables. All tests share one database and one cluster. */
 @Timeout(120)
@@ -169,6 +170,47 @@ class AttachedImportTest {
                 "\n", TraitOmissions.listOmissions(catalog, SqlTraits.removeTraits(catalog))))
         .contains(omissions);
     assertThat(TraitOmissions.listOmissions(catalog, catalog)).isEmpty();
+  }
+
+  @Test
+  void replacementAcceptsALineThatDependsOnAnEarlierBatch() throws IOException, SQLException {
+    importVersions("1,3").assertSuccess();
+
+    assertThat(listValues("version")).hasSize(301).containsOnlyOnce(Value.of(3));
+  }
+
+  @Test
+  void replacementWithAnInvalidLineOfAnUnrepeatedKeyWritesNothing() throws IOException, SQLException {
+    importVersions("999,-1").assertFailure("line 303", "written nothing");
+
+    assertThat(listValues("version")).containsExactly(Value.of(1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "imports7-5: a dry run does not see the key's lines of earlier batches",
+      withExceptions = AssertionError.class)
+  void replacementWithAnInvalidLineOfARepeatedKeyWritesNothing() throws IOException, SQLException {
+    importVersions("1,2").assertFailure("line 303");
+
+    assertThat(listValues("version")).containsExactly(Value.of(1));
+  }
+
+  /** Imports version 2 of row 1 in the first batch, and {@code lastLine} in the second. */
+  private CommandRun importVersions(String lastLine) throws IOException, SQLException {
+    attachTable(
+        """
+        CREATE TABLE t (id int8 PRIMARY KEY, version int8 CHECK (version % 100 <> -1)); INSERT INTO t VALUES (1, 1);
+        CREATE OR REPLACE FUNCTION check_version() RETURNS trigger LANGUAGE plpgsql AS
+          $$BEGIN IF NEW.version <> OLD.version + 1 THEN RAISE 'version must increase by 1'; END IF; RETURN NEW; END$$;
+        CREATE TRIGGER check_version BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION check_version()
+        """);
+    String text =
+        IntStream.range(2, 302)
+            .mapToObj("%d,1\n"::formatted)
+            .collect(Collectors.joining("", "id,version\n1,2\n", lastLine + "\n"));
+    return ImportFixtures.runImport(
+        cluster, "--table", "t", "--replace", Files.writeString(directory.resolve("rows.csv"), text));
   }
 
   private CommandRun importFile(String name, String text) throws IOException {

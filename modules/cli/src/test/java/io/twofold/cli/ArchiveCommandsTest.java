@@ -152,7 +152,9 @@ class ArchiveCommandsTest {
             directory.resolve("restored"), new ShardCounts(1, 1, 1), Settings.DEFAULTS);
     Path target = DataDirectory.locateFirst(configFile, ConfigFile.read(configFile)).path();
     String name = EmbeddedCluster.NODE_NAME;
-    Object[] restoreBackup = {"restore", "--backup", backup, "--config", configFile, "--name", name};
+    Object[] restoreBackup = {
+      "restore", "--backup", backup, "--config", configFile, "--name", name
+    };
     run("restore", "--archive", directory.resolve("absent"), "--config", configFile, "--name", name)
         .assertFailure("holds no archive");
 

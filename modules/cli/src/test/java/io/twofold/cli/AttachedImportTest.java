@@ -180,7 +180,8 @@ class AttachedImportTest {
   }
 
   @Test
-  void replacementWithAnInvalidLineOfAnUnrepeatedKeyWritesNothing() throws IOException, SQLException {
+  void replacementWithAnInvalidLineOfAnUnrepeatedKeyWritesNothing()
+      throws IOException, SQLException {
     importVersions("999,-1").assertFailure("line 303", "written nothing");
 
     assertThat(listValues("version")).containsExactly(Value.of(1));
@@ -210,7 +211,11 @@ class AttachedImportTest {
             .mapToObj("%d,1\n"::formatted)
             .collect(Collectors.joining("", "id,version\n1,2\n", lastLine + "\n"));
     return ImportFixtures.runImport(
-        cluster, "--table", "t", "--replace", Files.writeString(directory.resolve("rows.csv"), text));
+        cluster,
+        "--table",
+        "t",
+        "--replace",
+        Files.writeString(directory.resolve("rows.csv"), text));
   }
 
   private CommandRun importFile(String name, String text) throws IOException {

@@ -114,7 +114,9 @@ public final class SqlSession implements AutoCloseable {
         });
   }
 
-  /** Returns the first existing schema of {@code currentSchema}, or else of the role's search path. */
+  /**
+   * Returns the first existing schema of {@code currentSchema}, or else of the role's search path.
+   */
   String queryDefaultSchema() throws SQLException {
     List<String> names = querySchemas(getConfiguredSearchPath());
     if (names.isEmpty()) {
@@ -192,8 +194,7 @@ public final class SqlSession implements AutoCloseable {
       }
       String names =
           Stream.concat(
-                  Stream.of(schemaName),
-                  schemas.stream().filter(name -> !name.startsWith("pg_")))
+                  Stream.of(schemaName), schemas.stream().filter(name -> !name.startsWith("pg_")))
               .distinct()
               .map(SqlSession::quoteName)
               .collect(Collectors.joining(", "));

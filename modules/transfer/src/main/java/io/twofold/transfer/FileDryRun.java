@@ -57,7 +57,8 @@ public record FileDryRun(TwofoldClient client, TransactionBatchWriter writer, In
     if (error != null) {
       InputRecord rejected = records.get(Math.max(0, error.operationIndex()));
       if (rejected.operation() instanceof Operation.RowPut
-          && hasKeyBefore(target, target.getKey(rejected.operation()), records.getFirst().lineNumber())) {
+          && hasKeyBefore(
+              target, target.getKey(rejected.operation()), records.getFirst().lineNumber())) {
         return false;
       }
       throw file.createError(

@@ -89,7 +89,10 @@ final class WrappedOperands {
       return wrapper;
     }
     byte[] shortened =
-        wrapDecimal(value.setScale(Math.max(0, value.stripTrailingZeros().scale()), RoundingMode.UNNECESSARY).toString());
+        wrapDecimal(
+            value
+                .setScale(Math.max(0, value.stripTrailingZeros().scale()), RoundingMode.UNNECESSARY)
+                .toString());
     return keepsWrapper(shortened) ? shortened : wrapper;
   }
 
@@ -106,7 +109,8 @@ final class WrappedOperands {
     if (parseWrapper(wrapper, false) == null) {
       throw new EvaluationException(
           ErrorCode.TYPE_MISMATCH,
-          "the result is %s, but a $date has whole milliseconds in the years 1 to 9999".formatted(time));
+          "the result is %s, but a $date has whole milliseconds in the years 1 to 9999"
+              .formatted(time));
     }
     return wrapper;
   }

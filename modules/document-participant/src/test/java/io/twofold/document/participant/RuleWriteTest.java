@@ -21,15 +21,15 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Writes with a condition or an expression. */
 final class RuleWriteTest extends ParticipantFixture {
   /** Like MongoDB, reads a decimal back without its wrapper if no double has its spelling. */
-    private static final ValueMapping DECIMAL_MAPPING =
-        new ValueMapping() {
-          @Override
-          public byte[] normalize(byte[] value) {
-            return new String(value, UTF_8)
-                .replaceAll("\\{\"\\$numberDecimal\":\"(\\d+\\.\\d+0)\"}", "$1")
-                .getBytes(UTF_8);
-          }
-        };
+  private static final ValueMapping DECIMAL_MAPPING =
+      new ValueMapping() {
+        @Override
+        public byte[] normalize(byte[] value) {
+          return new String(value, UTF_8)
+              .replaceAll("\\{\"\\$numberDecimal\":\"(\\d+\\.\\d+0)\"}", "$1")
+              .getBytes(UTF_8);
+        }
+      };
 
   @Test
   void onlyAConditionalDeleteAddsNoData() {
@@ -97,12 +97,16 @@ final class RuleWriteTest extends ParticipantFixture {
 
   @ParameterizedTest
   @CsvSource({"12.50, 12.5", "100.00, 100", "12.71, 12.71", "41.0, 41.0"})
-  void decimalResultIsReadBackInItsWrapper(String result, String expected) throws EvaluationException {
+  void decimalResultIsReadBackInItsWrapper(String result, String expected)
+      throws EvaluationException {
     DocumentScope scope =
-        new DocumentScope("{\"v\":{\"$numberDecimal\":\"12.34\"}}".getBytes(UTF_8), DECIMAL_MAPPING);
+        new DocumentScope(
+            "{\"v\":{\"$numberDecimal\":\"12.34\"}}".getBytes(UTF_8), DECIMAL_MAPPING);
     scope.readOperand(0, List.of("v"));
 
-    assertThat(DECIMAL_MAPPING.normalize(scope.encodeOperand(new Value.Decimal(new BigDecimal(result)))))
+    assertThat(
+            DECIMAL_MAPPING.normalize(
+                scope.encodeOperand(new Value.Decimal(new BigDecimal(result)))))
         .asString(UTF_8)
         .isEqualTo("{\"$numberDecimal\":\"%s\"}", expected);
   }
@@ -110,7 +114,8 @@ final class RuleWriteTest extends ParticipantFixture {
   @Test
   @ExpectedToFail(value = "imports7-2 after a put of 12.50", withExceptions = AssertionError.class)
   void sumOfADecimalThatIsReadBackPlainIsADecimal() throws EvaluationException {
-    byte[] body = DECIMAL_MAPPING.normalize("{\"v\":{\"$numberDecimal\":\"12.50\"}}".getBytes(UTF_8));
+    byte[] body =
+        DECIMAL_MAPPING.normalize("{\"v\":{\"$numberDecimal\":\"12.50\"}}".getBytes(UTF_8));
     DocumentScope scope = new DocumentScope(body, DECIMAL_MAPPING);
     scope.readOperand(0, List.of("v"));
 

@@ -107,6 +107,41 @@ final class MembershipRepairTest extends SplittableCluster {
     assertThat(tryReadCounts(first, second)).containsExactly(0L, 0L);
   }
 
+  @Test
+  void repeatedRestoreRecoversFromOneMissedNodeOfFive() throws IOException {
+    assertRepeatedRestoreRecovers(1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "imports7-6", withExceptions = AssertionError.class)
+  void repeatedRestoreRecoversFromTwoMissedNodesOfFive() throws IOException {
+    assertRepeatedRestoreRecovers(2);
+  }
+
+  private void assertRepeatedRestoreRecovers(int missedCount) throws IOException {
+    nodeRoles = Collections.nCopies(5, ALL_ROLES);
+    replicationFactor = 3;
+    startCluster(StoreKind.ROWS);
+    takeBackup("first");
+    restoreWholeCluster();
+    commit(first.increment(), second.increment());
+    List<Host> missed = List.of(getHost(0), getHost(1)).subList(0, missedCount);
+    List<Host.Image> earlier = missed.stream().map(Host::takeImage).toList();
+    restoreDisks(List.of());
+    List<Host.Image> restored = missed.stream().map(Host::takeImage).toList();
+    for (int index = 0; index < missedCount; index++) {
+      getHost(index).restoreImage(earlier.get(index));
+    }
+    startAllNodes();
+    world.runFor(5_000);
+
+    for (int index = 0; index < missedCount; index++) {
+      rebootOnImage(getHost(index), restored.get(index));
+    }
+
+    assertThat(tryReadCounts(first, second)).containsExactly(0L, 0L);
+  }
+
   private void removeNodes(Host... hosts) {
     int remainingCount = cluster.hosts().size() - hosts.length;
     changeCluster(new ClusterChange.RemoveNodes(Stream.of(hosts).map(Host::toString).toList()));

@@ -20,6 +20,8 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | The network repeats a forwarded request that was refused. | [`core7-4`](bugs/copy-of-a-refused-request-commits.md) | `ForwardingTest.copyOfARefusedRequestCommitsNothing` |
 | A `write` token with a scope was issued by release 0.6.0 or earlier. | [`clients6-9`](bugs/scoped-token-decided-other-ids.md) | `TokenIsolationTest.tokenWithoutAPrefixCannotCommitTheIdOfATokenWithoutAScope` |
 | A collection with the `key_type` `integer` and small `long` ids is restored or imported. | [`transfer6-13`](bugs/small-long-id-became-an-int.md) | `MongoAttachmentTest.exportKeepsTheTypeOfASmallLongIdBesideAnInt` |
+| Two of five nodes miss a repeated restore. | [`imports7-6`](bugs/two-nodes-missed-a-repeated-restore.md) | `MembershipRepairTest.repeatedRestoreRecoversFromTwoMissedNodesOfFive` |
+| An expression adds to a `$numberDecimal` that MongoDB's adapter reads back as a plain number. | [`imports7-2`](bugs/decimal-sum-became-a-double.md) | `RuleWriteTest.sumOfADecimalThatIsReadBackPlainIsADecimal` |
 | An attached foreign key of 0.6.0 links two types that PostgreSQL casts. | `reports6-6` | None has been written: this release refuses such a key, so a test needs a catalog of 0.6.0 |
 
 ## Other issues
@@ -46,6 +48,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A shard's leader changes about 1,000 times. | Entry 42 | `FeedEpochsTest.retainedStampStaysReadableAfter1100Leaderships` |
 | `archive start` names an unmounted former location. | [`imports7-7`](bugs/start-at-an-unmounted-former-location-creates-a-new-archive.md) | `ArchiveTest.unmountedFormerLocationGetsNoNewArchive` |
 | The `import` of 0.7.0 writes an attached table through a node of 0.6.0, which lacks `AdvanceSequence`. | None | None has been written: a tester saw it once, and it needs a process of 0.6.0 |
+| `import --replace` repeats a key in a later batch, and PostgreSQL rejects a line. | [`imports7-5`](bugs/dry-run-refused-a-valid-replacement.md) | `AttachedImportTest.replacementWithAnInvalidLineOfARepeatedKeyWritesNothing` |
 | Over 2,048 expired rows reference each other in one cycle. | [`user6-6`](bugs/rows-in-a-cycle-never-expired.md) | `ReferencedRowExpiryTest.ringBeyondTheLimitOfASearchIsDeleted` |
 | A shard is split. | [Splits](splits.md#the-pause-on-real-processes) | None: the long pauses were measured on shared cores, and the simulator does not model CPU time |
 | A unique index or foreign key is added while the nodes are short of CPU. | [Independent check](independent-check.md#the-built-in-stores) | `InterruptedConstraintCheckTest.checkContinuesAtItsLastPageOnAnotherNode`. It shows the restart, not the slow scan |

@@ -6,6 +6,10 @@
 
 **Cause.** A participant records only the coordinator's position, so the row shard's position was recorded only in the lost log of `coordinator-0`. `DependencySurvey` counted the old coordinator replicas as a complete answer.
 
-**Fix.** None yet.
+**Fix.** Each answer also has the end and the term gaps of the member's coordinator logs. While those lack a recorded position, every shard that resumed without proof keeps its gaps and serves no member, except the metadata shard. See [outdated replicas](../../docs/internals/old-disks.md#members-that-return-later).
 
-**Tests.** `LastCopyTest.oldImagesThatStartFirstServeNoOtherCoordinatorShard` and `oldImagesThatStartWithAllNodesServeNoOtherCoordinatorShard` are expected to fail.
+**Rejected.** Propagating the coordinator shard's stop would race with the other shards, which drop their gaps on the same answers. A first attempt also kept such shards from ending their probes, which left the intact document shard without a leader.
+
+**Tests.** `LastCopyTest.oldImagesThatStartFirstServeNoOtherCoordinatorShard` and `oldImagesThatStartWithAllNodesServeNoOtherCoordinatorShard`.
+
+**Cost.** The answer of cluster version 7 is longer. After a coordinator shard has lost a commit, intact shards that restarted without proof also stop serving, until a salvage or a restore; they have leaders and show no warning of their own. In a healthy cluster, a shard that still has gaps serves nobody while a reported log is older than a recorded position, until the next request for that log is answered. That pause was not measured. The check needs answers from a majority of the coordinator shard.

@@ -13,9 +13,15 @@ import java.util.List;
  * @param hasMoved whether it last recovered on another host, where the original could still start,
  *     or is behind its sync marker
  * @param voterSets those of the last committed configuration and of all later ones
+ * @param termGaps is not encoded, and is empty in a decoded summary
  */
 public record LogSummary(
-    long term, LogPosition last, boolean isEmpty, boolean hasMoved, List<VoterSet> voterSets) {
+    long term,
+    LogPosition last,
+    boolean isEmpty,
+    boolean hasMoved,
+    List<VoterSet> voterSets,
+    TermGaps termGaps) {
   /**
    * The voters of a configuration, or of one half of a joint one, with that configuration's
    * version.
@@ -35,7 +41,8 @@ public record LogSummary(
         state.getLastPosition(),
         state.isEmpty() || state.isCheckpointLost(),
         state.hasSyncMarkerElsewhere(),
-        voterSets);
+        voterSets,
+        state.getTermGaps());
   }
 
   public static LogSummary decode(ByteReader reader) {
@@ -45,7 +52,8 @@ public record LogSummary(
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readList(
-            input -> new VoterSet(input.readVarint(), Configuration.decodeNodeIds(input))));
+            input -> new VoterSet(input.readVarint(), Configuration.decodeNodeIds(input))),
+        TermGaps.NONE);
   }
 
   public void encode(ByteWriter writer) {

@@ -317,7 +317,6 @@ final class Replicator {
     }
   }
 
-  /** If the transfer must wait, the rejection of each later heartbeat tries again. */
   private void sendTermGaps() {
     if (!state.getTermGaps().isEmpty()
         && Feature.TERM_GAPS.isEnabledAt(state.loop.getClusterVersion())) {
@@ -325,6 +324,7 @@ final class Replicator {
     }
   }
 
+  /** If the transfer must wait, the rejection of each later heartbeat tries again. */
   private void tryStartSnapshot() {
     sendTermGaps();
     SnapshotSender sender =
@@ -471,6 +471,10 @@ final class Replicator {
   }
 
   private void sendAppend(LogPosition previous, List<LogEntry> entries) {
+    if (matchIndex == 0) {
+      // The peer may have discarded its gaps with its log, and have a checkpoint beyond them.
+      sendTermGaps();
+    }
     sentRound = reads.getRound();
     state.send(nodeId, createAppend(previous, entries));
   }

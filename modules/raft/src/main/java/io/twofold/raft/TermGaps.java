@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lostPosition a committed position that the log is known to lack, or null
  */
-record TermGaps(List<Gap> gaps, @Nullable LogPosition lostPosition) {
+public record TermGaps(List<Gap> gaps, @Nullable LogPosition lostPosition) {
   static final TermGaps NONE = new TermGaps(List.of(), null);
 
   /** Small, because the numbers of a term's commits have only 19 bits for the term. */
@@ -24,7 +24,7 @@ record TermGaps(List<Gap> gaps, @Nullable LogPosition lostPosition) {
   private static final int MAX_GAP_COUNT = 32;
 
   /** The leader of {@code nextTerm} found no entry after {@code last}. */
-  record Gap(LogPosition last, long nextTerm) {
+  public record Gap(LogPosition last, long nextTerm) {
     boolean contains(LogPosition position) {
       return !last.reaches(position) && position.term() < nextTerm;
     }
@@ -38,7 +38,7 @@ record TermGaps(List<Gap> gaps, @Nullable LogPosition lostPosition) {
     return gaps.isEmpty();
   }
 
-  boolean contains(LogPosition position) {
+  public boolean contains(LogPosition position) {
     return gaps.stream().anyMatch(gap -> gap.contains(position));
   }
 
@@ -74,13 +74,13 @@ record TermGaps(List<Gap> gaps, @Nullable LogPosition lostPosition) {
     return gaps.stream().filter(Gap::skipsTerms).mapToLong(Gap::nextTerm).max().orElse(0);
   }
 
-  static TermGaps decode(ByteReader reader) {
+  public static TermGaps decode(ByteReader reader) {
     return new TermGaps(
         reader.readList(input -> new Gap(LogPosition.decode(input), input.readVarint())),
         reader.readOptional(LogPosition::decode));
   }
 
-  void encode(ByteWriter writer) {
+  public void encode(ByteWriter writer) {
     writer
         .writeList(
             gaps,

@@ -231,9 +231,6 @@ final class LastCopyTest extends RecoverableCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "history7-1: a repaired log loses its term gaps",
-      withExceptions = AssertionError.class)
   void replicasThatRepairedTheirLogsAlsoStopOnceAnotherShardReturns() throws IOException {
     nodeRoles = new ArrayList<>(Collections.nCopies(3, List.of(Role.COORDINATOR, Role.ROW)));
     nodeRoles.addAll(Collections.nCopies(3, List.of(Role.DOCUMENT)));
@@ -260,17 +257,11 @@ final class LastCopyTest extends RecoverableCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "history7-2: only the coordinator shard that lost the commit stops",
-      withExceptions = AssertionError.class)
   void oldImagesThatStartFirstServeNoOtherCoordinatorShard() {
     assertOtherCoordinatorShardReadsNothing(false);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "history7-2: only the coordinator shard that lost the commit stops",
-      withExceptions = AssertionError.class)
   void oldImagesThatStartWithAllNodesServeNoOtherCoordinatorShard() {
     assertOtherCoordinatorShardReadsNothing(true);
   }

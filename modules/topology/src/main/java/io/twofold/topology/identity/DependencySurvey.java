@@ -2,6 +2,7 @@ package io.twofold.topology.identity;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.raft.LogPosition;
 import io.twofold.raft.RollbackCheck.Evidence;
@@ -44,6 +45,8 @@ final class DependencySurvey {
 
   private static final int PARTIAL_ANSWER_VALIDITY_MS = 1_000;
 
+  private static final int LOG_REQUEST_INTERVAL_MS = 300;
+
   private final EventLoop loop;
   private final PeerDirectory peers;
   private final RpcClient client;
@@ -53,6 +56,12 @@ final class DependencySurvey {
   private final Map<Integer, Long> waitedMsByNodeId = new TreeMap<>();
 
   private final Set<Integer> neededIds = new TreeSet<>();
+
+  /** The members whose {@link Answer#coordinatorLogs} are to be renewed. */
+  private final Set<Integer> neededLogIds = new TreeSet<>();
+
+  /** The result of {@link #listIncompleteCoordinators} until the next answer or heartbeat. */
+  private @Nullable List<ShardId> incompleteCoordinators;
 
   /** Valid for one heartbeat interval. Every replica asks at each tick while a member is down. */
   private final Map<List<Integer>, Coverage> coveragesByMissingIds = new HashMap<>();
@@ -74,6 +83,14 @@ final class DependencySurvey {
 
     /** Accepts the codes of the shards whose replica was not empty. */
     IntPredicate hasShard = _ -> true;
+
+    List<CoordinatorLog> coordinatorLogs = List.of();
+
+    /** The time of the latest request for {@link #coordinatorLogs} alone. */
+    long logRequestTimeMs = Long.MIN_VALUE;
+
+    /** The time of the request that {@link #coordinatorLogs} answer. */
+    long logTimeMs = Long.MIN_VALUE;
   }
 
   DependencySurvey(EventLoop loop, PeerDirectory peers) {
@@ -99,9 +116,15 @@ final class DependencySurvey {
   private void encodeAnswer(List<ReplicaReport> reports, ByteWriter writer) {
     writer.writeBytes(RecordedPositions.of(reports).toBytes());
     if (Feature.TERM_GAPS.isEnabledAt(loop.getClusterVersion())) {
+      List<ReplicaReport> nonEmpty =
+          reports.stream().filter(report -> !report.log().isEmpty()).toList();
+      writer.writeList(nonEmpty, (report, output) -> output.writeVarint(report.shard().code()));
       writer.writeList(
-          reports.stream().filter(report -> !report.log().isEmpty()).toList(),
-          (report, output) -> output.writeVarint(report.shard().code()));
+          nonEmpty.stream()
+              .filter(report -> report.shard().role() == Role.COORDINATOR)
+              .map(CoordinatorLog::of)
+              .toList(),
+          CoordinatorLog::encode);
     }
   }
 
@@ -123,6 +146,22 @@ final class DependencySurvey {
           response -> onResponse(nodeId, requestTimeMs, incarnation, response));
     }
     neededIds.clear();
+    incompleteCoordinators = null;
+    for (int nodeId : neededLogIds) {
+      Answer answer = answers.get(nodeId);
+      if (answer != null
+          && peers.isReachable(nodeId)
+          && answer.logRequestTimeMs <= uptimeMs - LOG_REQUEST_INTERVAL_MS) {
+        answer.logRequestTimeMs = requestTimeMs;
+        client.call(
+            nodeId,
+            REQUEST_ADDRESS,
+            _ -> {},
+            TIMEOUT_MS,
+            response -> onLogResponse(answer, requestTimeMs, response));
+      }
+    }
+    neededLogIds.clear();
   }
 
   /** Returns the {@code sinceMs} of a replica that starts or resumes now. */
@@ -153,6 +192,9 @@ final class DependencySurvey {
       areAnswersComplete = renewPartialAnswers(metadata);
     }
     List<Integer> missingIds = requestMissingAnswers(sinceMs, metadata);
+    if (dependsOnIncompleteCoordinator(shard, metadata)) {
+      return new Evidence(listPositions(shard), _ -> false, false, false);
+    }
     Coverage coverage =
         coveragesByMissingIds.computeIfAbsent(
             missingIds, _ -> computeCoverage(missingIds, metadata));
@@ -163,6 +205,44 @@ final class DependencySurvey {
         nodeId -> coversAllNodes || coverage.nodeIds.contains(nodeId),
         coverage.hasAllShards,
         missingIds.isEmpty() && areAnswersComplete);
+  }
+
+  /**
+   * Only a coordinator shard records the positions of participants, so one that has lost a commit
+   * hides the loss of its other parts. The metadata shard takes part in no transaction.
+   */
+  private boolean dependsOnIncompleteCoordinator(ShardId shard, ClusterMetadata metadata) {
+    return !shard.equals(ShardId.METADATA) && !listIncompleteCoordinators(metadata).isEmpty();
+  }
+
+  /**
+   * Returns the coordinator shards whose reported logs lack a recorded position, and asks their
+   * holders again, since a report may be older than the position.
+   */
+  private List<ShardId> listIncompleteCoordinators(ClusterMetadata metadata) {
+    if (incompleteCoordinators == null) {
+      incompleteCoordinators =
+          metadata.placement().keySet().stream()
+              .filter(shard -> shard.role() == Role.COORDINATOR && lacksCommit(shard, metadata))
+              .toList();
+      for (ShardId shard : incompleteCoordinators) {
+        neededLogIds.addAll(metadata.getPlacement(shard).getHolders());
+      }
+    }
+    return incompleteCoordinators;
+  }
+
+  private boolean lacksCommit(ShardId coordinator, ClusterMetadata metadata) {
+    Map<Integer, CoordinatorLog> logsByNodeId = new TreeMap<>();
+    answers.forEach(
+        (nodeId, answer) ->
+            answer.coordinatorLogs.stream()
+                .filter(log -> log.shard().equals(coordinator))
+                .forEach(log -> logsByNodeId.put(nodeId, log)));
+    List<CoordinatorLog> logs = List.copyOf(logsByNodeId.values());
+    return hasMajority(metadata.getPlacement(coordinator).replicas(), logsByNodeId::containsKey)
+        && listPositions(coordinator).stream()
+            .anyMatch(position -> CoordinatorLog.isPositionMissing(logs, position));
   }
 
   private Coverage computeCoverage(List<Integer> missingIds, ClusterMetadata metadata) {
@@ -211,9 +291,32 @@ final class DependencySurvey {
           response.hasRemaining()
               ? Set.copyOf(response.readList(ByteReader::readVarintAsInt))::contains
               : _ -> true;
+      readCoordinatorLogs(answer, requestTimeMs, response);
     }
+    incompleteCoordinators = null;
     waitedMsByNodeId.remove(nodeId);
     coveragesByMissingIds.clear();
+  }
+
+  /** Ignores the recorded positions: under load they could stay ahead of every reported log. */
+  private synchronized void onLogResponse(
+      Answer answer, long requestTimeMs, @Nullable ByteReader response) {
+    if (response == null) {
+      return;
+    }
+    var _ = response.readBytes();
+    if (response.hasRemaining()) {
+      var _ = response.readList(ByteReader::readVarintAsInt);
+    }
+    readCoordinatorLogs(answer, requestTimeMs, response);
+    incompleteCoordinators = null;
+  }
+
+  private static void readCoordinatorLogs(Answer answer, long requestTimeMs, ByteReader response) {
+    if (response.hasRemaining() && requestTimeMs > answer.logTimeMs) {
+      answer.logTimeMs = requestTimeMs;
+      answer.coordinatorLogs = response.readList(CoordinatorLog::decode);
+    }
   }
 
   /**

@@ -448,7 +448,7 @@ Testers who wrote none of the code recorded what clients sent and received, and 
 | `697cf75d`, `f8ad6cd6` | PostgreSQL and MongoDB, with faults of the databases | 15,442 transactions in three runs | No loss or wrong answer. Two runs on shared cores had seven stalls of 10 to 12 s, and one on its own cores none over 8.3 s |
 | `558962d3` | MongoDB through an upgrade from 0.6.0, a rollback and the finalization | 3,791 commits and 7,582 resends | No violation |
 
-As before, random faults found nothing, and reading one mechanism against its promise found much. The testers of the fixes found 35 further bugs in six checks. Most were cases that a fix had missed, or harm that it had done.
+As before, random faults found nothing, and reading one mechanism against its promise found much. The testers of the fixes found 36 further bugs in seven checks. Most were cases that a fix had missed, or harm that it had done.
 The scripts of the fixes had passed all the same: that of the old images, for one, had a single coordinator shard.
 
 These tests changed:
@@ -456,7 +456,7 @@ These tests changed:
 | Test | Change | Second reader |
 |---|---|---|
 | `ExtendedYearResendTest` | Requires a duplicate again | Stricter |
-| `DatabaseOverloadTest.commitsContinueRightAfterATwentyfoldFall` | A higher threshold, and then one for each second | The first change weakens nothing; the second is unread |
+| `DatabaseOverloadTest.commitsContinueRightAfterATwentyfoldFall` | A higher threshold, and then one for each second | Neither weakens an assertion |
 | `PostgresCompatibilityTest`, and the scripts `transfer6-20` and `transfer6-26` | The moved directories get `accept-move` | Only the setup changed. The scripts no longer cover a copy without that file, which `transfer6-9` does |
 | The scripts `clients6-2` and `clients6-12` | Adapted to id prefixes and to the parent's scope | As strict |
 | `ModuleBoundariesTest` | `transfer` may use four more packages | Looser |

@@ -36,7 +36,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A token reads, ends and decides only its own work. */
 @Timeout(120)
@@ -112,9 +111,7 @@ class TokenIsolationTest {
   }
 
   @Test
-  void tokenWithoutAPrefixKeepsItsIdsAndIsNamedInTheStatus() throws Exception {
-    assertThat(clients.get("earlier").transact("any-id", createNote(null)).isCommitted()).isTrue();
-
+  void tokenWithoutAPrefixIsNamedInTheStatus() throws Exception {
     TwofoldClient admin = clients.get("admin");
     SecuredCluster.waitUntil(
         () ->
@@ -220,11 +217,10 @@ class TokenIsolationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "clients6-9: a token of release 0.6.0 has no id prefix",
-      withExceptions = AssertionError.class)
   void tokenWithoutAPrefixCannotCommitTheIdOfATokenWithoutAScope() {
-    clients.get("earlier").runInTransaction("invoice-3", _ -> {});
+    assertDenied("earlier", new Request.Begin("invoice-3", 0, null));
+    assertDenied("earlier", new Request.OneShot("invoice-3", List.of(createNote(null))));
+    assertDenied("earlier", new Request.Resolve("invoice-3"));
 
     assertThat(clients.get("write").call(new Request.Begin("invoice-3", 0, null)).status())
         .isNotEqualTo(Status.COMMITTED);

@@ -25,6 +25,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -54,9 +56,14 @@ class TokenScopeTest {
         .issue(
             "token", "--name=telemetry", "--right=write", "--tables=billing", "--collections=trips")
         .assertSuccess();
-    // Release 0.6.0 gave a token no id prefix, so this one reaches the outcomes of others.
+    // With every letter as a prefix, this token reaches the outcomes of others.
     Path hashFile = directory.resolve("token-hashes");
-    Files.writeString(hashFile, Files.readString(hashFile).replace(" table:ids=telemetry/", ""));
+    String prefixes =
+        IntStream.rangeClosed('a', 'z')
+            .mapToObj(" table:ids=%c"::formatted)
+            .collect(Collectors.joining());
+    Files.writeString(
+        hashFile, Files.readString(hashFile).replace(" table:ids=telemetry/", prefixes));
     cluster.startNodes();
     admin = cluster.connect("admin");
     scoped = cluster.connect("telemetry");

@@ -59,6 +59,9 @@ public enum Feature {
   /** Every token below admin owns its transactions, and the check of a refused step names it. */
   HANDLE_OWNERS(7),
 
+  /** A token with a scope has no id outside its prefixes, even if it has none (R152). */
+  REQUIRED_ID_PREFIXES(7),
+
   /** An operator lowers a watermark of ids that wrong clocks have put into the future. */
   UNUSED_ID_TIMES(7),
 

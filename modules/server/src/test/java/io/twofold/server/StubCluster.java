@@ -31,6 +31,7 @@ import io.twofold.model.TransactionError;
 import io.twofold.runtime.MemoryPlan;
 import io.twofold.runtime.Settings;
 import io.twofold.server.access.Authenticator;
+import io.twofold.server.access.Caller;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,7 @@ final class StubCluster implements ClusterService, AutoCloseable {
   final MemoryPlan budgets =
       MemoryPlan.createSimulated(Settings.DEFAULTS.with("buffer_budget", "96MiB"));
   volatile Authenticator authenticator = Authenticator.TRUST_ALL;
+  volatile int clusterVersion = 7;
   volatile int leaderIndex;
   volatile boolean isSaturated;
   private Catalog catalog = Catalog.EMPTY;
@@ -78,6 +80,11 @@ final class StubCluster implements ClusterService, AutoCloseable {
             }
 
             @Override
+            public int getClusterVersion() {
+              return clusterVersion;
+            }
+
+            @Override
             public List<Integer> listLedShardIndexes() {
               return IntStream.range(0, nodeIndex == leaderIndex ? SHARD_COUNTS.coordinator() : 0)
                   .boxed()
@@ -94,7 +101,21 @@ final class StubCluster implements ClusterService, AutoCloseable {
       servers.add(
           ApiServer.start(
               new ServerOptions(
-                  () -> history, "127.0.0.1", 0, 0, token -> authenticator.authenticate(token)),
+                  () -> history,
+                  "127.0.0.1",
+                  0,
+                  0,
+                  new Authenticator() {
+                    @Override
+                    public Caller authenticate(String authorization) {
+                      return authenticator.authenticate(authorization);
+                    }
+
+                    @Override
+                    public List<String> listTokensWithoutIdPrefix() {
+                      return authenticator.listTokensWithoutIdPrefix();
+                    }
+                  }),
               transactions,
               this,
               budgets,

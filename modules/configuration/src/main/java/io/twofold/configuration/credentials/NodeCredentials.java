@@ -6,6 +6,7 @@ import io.twofold.configuration.CommandException;
 import io.twofold.runtime.system.NodeCertificate;
 import io.twofold.server.access.Authenticator;
 import io.twofold.server.access.Caller;
+import io.twofold.server.access.IdPrefixes;
 import io.twofold.server.access.TokenAuthenticator;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,7 +34,6 @@ public final class NodeCredentials implements AutoCloseable {
   private final NodeCertificate certificate;
   private final TokenAuthenticator authenticator;
   private final List<WatchedFile> files;
-  private volatile List<String> namesWithoutIdPrefix = List.of();
   private final ScheduledExecutorService poller =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("credentials").daemon().factory());
@@ -63,11 +63,9 @@ public final class NodeCredentials implements AutoCloseable {
                 () -> authenticator.replaceTokens(readCallersByTokenHash(directory))));
   }
 
-  private Map<String, Caller> readCallersByTokenHash(CredentialDirectory directory)
+  private static Map<String, Caller> readCallersByTokenHash(CredentialDirectory directory)
       throws IOException {
     List<TokenRecord> tokens = directory.readTokens();
-    namesWithoutIdPrefix =
-        tokens.stream().filter(TokenRecord::lacksIdPrefixes).map(TokenRecord::name).toList();
     Map<String, Caller> callers = new HashMap<>();
     tokens.forEach(token -> callers.put(token.hash(), token.toCaller(tokens)));
     return callers;
@@ -118,10 +116,11 @@ public final class NodeCredentials implements AutoCloseable {
       warnings.add(
           "its certificate is from the old authority; it needs its file of `twofold issue authority switch` before the step retire");
     }
+    List<String> namesWithoutIdPrefix = authenticator.listTokensWithoutIdPrefix();
     if (!namesWithoutIdPrefix.isEmpty()) {
       warnings.add(
-          "the tokens %s have a scope but can decide any id; append ' table:ids=PREFIX' to their lines of token-hashes"
-              .formatted(namesWithoutIdPrefix));
+          "the tokens %s have a scope but no id prefix; for each, %s"
+              .formatted(namesWithoutIdPrefix, IdPrefixes.REMEDY));
     }
     return warnings;
   }

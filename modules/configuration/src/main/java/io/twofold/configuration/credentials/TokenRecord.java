@@ -68,11 +68,6 @@ record TokenRecord(
         + idPrefixes.stream().map(prefix -> ID_PREFIX_TAG + prefix).collect(joining());
   }
 
-  /** Returns whether the token has a scope and can decide the ids of other tokens. */
-  boolean lacksIdPrefixes() {
-    return right == Permission.WRITE && !stores.isEmpty() && idPrefixes.isEmpty();
-  }
-
   Caller toCaller(List<TokenRecord> allTokens) {
     Set<StoreName> scope = Set.copyOf(stores);
     List<String> reservedPrefixes =

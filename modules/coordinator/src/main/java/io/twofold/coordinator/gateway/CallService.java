@@ -17,6 +17,9 @@ public interface CallService extends TransactionService {
   /** Returns whether a new transaction would only join a long queue, so that it had better wait. */
   boolean isSaturated();
 
+  /** Returns the cluster version that this node has learned. */
+  int getClusterVersion();
+
   /** Returns the indexes of the coordinator shards that this node leads, in ascending order. */
   List<Integer> listLedShardIndexes();
 

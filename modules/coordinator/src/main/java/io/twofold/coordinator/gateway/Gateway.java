@@ -46,6 +46,7 @@ public final class Gateway implements CallService {
   }
 
   private final ClusterContext context;
+  private final EventLoop firstLoop;
   private final CoordinatorRouter router;
   private final CallRunner runner;
   private final SnapshotAndFeedService snapshotsAndFeed;
@@ -60,8 +61,9 @@ public final class Gateway implements CallService {
       SnapshotAndFeedService snapshotsAndFeed) {
     this.context = context;
     this.snapshotsAndFeed = snapshotsAndFeed;
+    this.firstLoop = loops.getFirst();
     this.router = new CoordinatorRouter(loops, context);
-    this.runner = new CallRunner(loops.getFirst(), worker, context, codec, catalogFetcher, router);
+    this.runner = new CallRunner(firstLoop, worker, context, codec, catalogFetcher, router);
   }
 
   /**
@@ -121,6 +123,11 @@ public final class Gateway implements CallService {
   @Override
   public boolean isSaturated() {
     return router.isSaturated();
+  }
+
+  @Override
+  public int getClusterVersion() {
+    return firstLoop.getClusterVersion();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.twofold.server.access;
 
 import io.twofold.coordinator.OwnerIds;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Maps a caller's credentials to its rights. */
@@ -17,5 +18,10 @@ public interface Authenticator {
   /** Returns a number that changes whenever an answer of {@link #authenticate} may have changed. */
   default int getVersion() {
     return 0;
+  }
+
+  /** Returns the sorted names of the scoped tokens that release 0.6.0 or earlier has issued. */
+  default List<String> listTokensWithoutIdPrefix() {
+    return List.of();
   }
 }

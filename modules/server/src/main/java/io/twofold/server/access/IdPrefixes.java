@@ -4,15 +4,21 @@ import io.twofold.api.wire.RequestView;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Handle;
 import io.twofold.model.TwofoldException;
+import io.twofold.runtime.Feature;
 import java.util.List;
 
 /**
  * The transaction ids that a token with a scope may use (R152).
  *
  * @param allowed empty for a token of release 0.6.0 or earlier
- * @param reserved those of other scopes' tokens, which such a token must avoid
+ * @param reserved those of other scopes' tokens, which such a token must avoid before cluster
+ *     version 7
  */
 public record IdPrefixes(List<String> allowed, List<String> reserved) {
+  /** What an operator does about a token without a prefix. */
+  public static final String REMEDY =
+      "append ' table:ids=PREFIX' to its line of token-hashes on every node";
+
   public IdPrefixes {
     allowed = List.copyOf(allowed);
     reserved = List.copyOf(reserved);
@@ -21,7 +27,7 @@ public record IdPrefixes(List<String> allowed, List<String> reserved) {
   /**
    * Throws PERMISSION_DENIED unless the token may use the id of {@code request}, or of its handle.
    */
-  void requireId(RequestView request) {
+  void requireId(RequestView request, int clusterVersion) {
     String id =
         switch (request.kind()) {
           case TRANSACT, BEGIN, RESOLVE, GET_OUTCOME -> request.id().toOptionalString();
@@ -30,6 +36,10 @@ public record IdPrefixes(List<String> allowed, List<String> reserved) {
         };
     if (id == null) {
       return;
+    }
+    if (allowed.isEmpty() && Feature.REQUIRED_ID_PREFIXES.isEnabledAt(clusterVersion)) {
+      throw TwofoldException.invalid(
+          ErrorCode.PERMISSION_DENIED, "the token has a scope but no id prefix; " + REMEDY);
     }
     if (allowed.isEmpty() ? hasPrefix(id, reserved) : !hasPrefix(id, allowed)) {
       throw TwofoldException.invalid(

@@ -23,6 +23,7 @@ import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteBudget;
+import io.twofold.runtime.Feature;
 import io.twofold.runtime.RequestMemory;
 import java.util.List;
 import java.util.Map;
@@ -155,7 +156,7 @@ public final class Session {
     call.setReplyFilter(reply -> scope.filterReply(kind, operationCount, reply));
     try {
       scope.requireOperations(request);
-      scope.idPrefixes().requireId(request);
+      scope.idPrefixes().requireId(request, services.transactions().getClusterVersion());
     } catch (TwofoldException e) {
       call.complete(createFailureReply(request.id().toOptionalString(), e));
       return false;
@@ -283,8 +284,23 @@ public final class Session {
       ClusterChange change, @Nullable ChangeToken token) {
     requirePermission(Permission.ADMIN);
     requireChangeToken(token);
+    if (change instanceof ClusterChange.Finalize) {
+      requireIdPrefixes();
+    }
     return runAdminCall(
         "change_cluster", change, () -> services.cluster().changeCluster(change, token));
+  }
+
+  /** A finalization must not take every id from an application that is running. */
+  private void requireIdPrefixes() {
+    List<String> tokenNames = services.authenticator().listTokensWithoutIdPrefix();
+    if (!tokenNames.isEmpty()
+        && !Feature.REQUIRED_ID_PREFIXES.isEnabledAt(services.transactions().getClusterVersion())) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED,
+          "the tokens %s have a scope but no id prefix; for each, %s, and finalize again"
+              .formatted(tokenNames, IdPrefixes.REMEDY));
+    }
   }
 
   public CompletableFuture<ArchiveStatus> startArchive(

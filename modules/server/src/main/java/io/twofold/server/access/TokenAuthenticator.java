@@ -1,12 +1,14 @@
 package io.twofold.server.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,15 @@ public final class TokenAuthenticator implements Authenticator {
   @Override
   public int getVersion() {
     return version.get();
+  }
+
+  @Override
+  public List<String> listTokensWithoutIdPrefix() {
+    return callersByTokenHash.values().stream()
+        .filter(caller -> caller.scope() != null && caller.scope().idPrefixes().allowed().isEmpty())
+        .map(caller -> requireNonNull(caller.tokenName()))
+        .sorted()
+        .toList();
   }
 
   /** Returns a token's SHA-256 in hexadecimal. Tokens are random, so they need no salt. */

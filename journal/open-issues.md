@@ -47,8 +47,6 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A node stops while it holds a snapshot. | Entry 27 | `SnapshotTest.survivesTheStopOfOneNode` |
 | A shard's leader changes about 1,000 times. | Entry 42 | `FeedEpochsTest.retainedStampStaysReadableAfter1100Leaderships` |
 | `archive start` names an unmounted former location. | [`imports7-7`](bugs/start-at-an-unmounted-former-location-creates-a-new-archive.md) | `ArchiveTest.unmountedFormerLocationGetsNoNewArchive` |
-| The `import` of 0.7.0 writes an attached table through a node of 0.6.0, which lacks `AdvanceSequence`. | None | None has been written: a tester saw it once, and it needs a process of 0.6.0 |
-| `import --replace` repeats a key in a later batch, and PostgreSQL rejects a line. | [`imports7-5`](bugs/dry-run-refused-a-valid-replacement.md) | `AttachedImportTest.replacementWithAnInvalidLineOfARepeatedKeyWritesNothing` |
 | Over 2,048 expired rows reference each other in one cycle. | [`user6-6`](bugs/rows-in-a-cycle-never-expired.md) | `ReferencedRowExpiryTest.ringBeyondTheLimitOfASearchIsDeleted` |
 | A shard is split. | [Splits](splits.md#the-pause-on-real-processes) | None: the long pauses were measured on shared cores, and the simulator does not model CPU time |
 | A unique index or foreign key is added while the nodes are short of CPU. | [Independent check](independent-check.md#the-built-in-stores) | `InterruptedConstraintCheckTest.checkContinuesAtItsLastPageOnAnotherNode`. It shows the restart, not the slow scan |

@@ -6,8 +6,10 @@
 
 **Cause.** Each batch's dry run is abandoned, so the next one sees the rows from before the import.
 
-**Fix.** After a rejected replacement, the file is read once more. If an earlier batch has that key, the dry runs end, and the writes check the remaining lines. A set of all keys would need memory in proportion to the file.
+**Fix.** All lines of one key are checked in one transaction, in their order. A first pass finds the keys that may be repeated, with two bitmaps of their hashes. The lines of those keys are then read in partitions of 32 million characters. So a key that a file repeats without `--replace` also stops the import before its first write.
 
-**Tests.** `AttachedImportTest.replacementAcceptsALineThatDependsOnAnEarlierBatch` and `replacementWithAnInvalidLineOfAnUnrepeatedKeyWritesNothing`.
+**What failed.** The first fix ended the dry runs at a rejected line whose key an earlier batch had. It missed a line that suits the old row but not the file's earlier version, so such a file was still imported in part.
 
-**Still open.** If `--replace` repeats a key in a later batch, a line that PostgreSQL rejects can stop the import after earlier batches are written, as on 0.6.0. `replacementWithAnInvalidLineOfARepeatedKeyWritesNothing` is expected to fail.
+**Tests.** `AttachedImportTest.replacementAcceptsALineThatDependsOnAnEarlierBatch`, `replacementWithAnInvalidLineOfARepeatedKeyWritesNothing`, `replacementChecksEveryLineOfAKeyThatSpansSeveralSteps` and `keyThatALaterBatchRepeatsWritesNothing`. No test has more than one partition.
+
+**Cost.** For a table with dry runs: 8 bytes of memory for each line, and one more pass over the file, plus one for each partition. About 3% of the keys count as repeated although they are not. The lines of one key are limited to a transaction's 32 MiB.

@@ -81,7 +81,11 @@ public final class GrpcErrors {
     io.grpc.Status status = io.grpc.Status.fromThrowable(failure);
     String cause =
         status.getCause() == null ? status.getDescription() : describeFailure(status.getCause());
-    return TwofoldException.unavailable("call to " + address + " failed: " + cause);
+    String advice =
+        status.getCode() == io.grpc.Status.Code.UNIMPLEMENTED
+            ? ". If that node runs an earlier release, upgrade it, or use that release's client or command"
+            : "";
+    return TwofoldException.unavailable("call to " + address + " failed: " + cause + advice);
   }
 
   /** OpenSSL has one message for every rejected certificate, and the reason in its cause. */

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Imports into attached tables. All tests share one database and one cluster. */
 @Timeout(120)
@@ -188,11 +187,31 @@ class AttachedImportTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "imports7-5: a dry run does not see the key's lines of earlier batches",
-      withExceptions = AssertionError.class)
   void replacementWithAnInvalidLineOfARepeatedKeyWritesNothing() throws IOException, SQLException {
     importVersions("1,2").assertFailure("line 303");
+
+    assertThat(listValues("version")).containsExactly(Value.of(1));
+  }
+
+  @Test
+  void keyThatALaterBatchRepeatsWritesNothing() throws IOException, SQLException {
+    attachTable("CREATE TABLE t (id int8 PRIMARY KEY, version int8 CHECK (version % 100 <> -1))");
+    String text =
+        IntStream.range(1, 302)
+            .mapToObj("%d,1\n"::formatted)
+            .collect(Collectors.joining("", "id,version\n", "1,2\n"));
+
+    importFile("rows.csv", text).assertFailure("line 303", "written nothing");
+
+    assertThat(listValues("version")).isEmpty();
+  }
+
+  @Test
+  void replacementChecksEveryLineOfAKeyThatSpansSeveralSteps() throws IOException, SQLException {
+    String versions =
+        IntStream.rangeClosed(3, 600).mapToObj("1,%d\n"::formatted).collect(Collectors.joining());
+
+    importVersions(versions + "1,600").assertFailure("line 901", "written nothing");
 
     assertThat(listValues("version")).containsExactly(Value.of(1));
   }

@@ -28,7 +28,9 @@ final class UnaryCallerTest {
       UnaryCaller caller =
           new UnaryCaller(
               ioThreads.next(),
-              createOptions(List.of("127.0.0.1:" + removed.getPort(), memberAddress)));
+              createOptions(
+                  List.of("127.0.0.1:" + removed.getPort(), memberAddress),
+                  Duration.ofSeconds(30)));
       try {
         CompletableFuture<?> token =
             caller.call(
@@ -47,10 +49,34 @@ final class UnaryCallerTest {
     }
   }
 
-  private static ClientOptions createOptions(List<String> addresses) {
+  @Test
+  void callThatEveryNodeLacksNamesTheirRelease() throws Exception {
+    EventLoopGroup ioThreads = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    try (FakeNode node = new FakeNode()) {
+      UnaryCaller caller =
+          new UnaryCaller(
+              ioThreads.next(),
+              createOptions(List.of("127.0.0.1:" + node.getPort()), Duration.ofSeconds(3)));
+      try {
+        assertThat(
+                caller.call(
+                    TwofoldGrpc.getAdvanceSequenceMethod(),
+                    Proto.AdvanceSequenceRequest.getDefaultInstance()))
+            .failsWithin(Duration.ofSeconds(20))
+            .withThrowableThat()
+            .withMessageContaining("runs an earlier release");
+      } finally {
+        caller.close();
+      }
+    } finally {
+      ioThreads.shutdownGracefully();
+    }
+  }
+
+  private static ClientOptions createOptions(List<String> addresses, Duration timeout) {
     return new ClientOptions(
         addresses,
-        Duration.ofSeconds(30),
+        timeout,
         true,
         1,
         1,

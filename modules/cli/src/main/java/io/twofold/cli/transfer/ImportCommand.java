@@ -155,10 +155,10 @@ public final class ImportCommand implements Callable<Integer> {
                 catalog, requireNonNull(collection), replaces, false, limits);
     InputFile file = format.openFile(path, target);
     SequenceImport sequences = new SequenceImport(client, catalog);
-    FileImport.validateRecords(file, target, sequences);
+    long recordCount = FileImport.validateRecords(file, target, sequences);
     String options = format.describe(path, replaces, runId);
     TransactionBatchWriter writer = new TransactionBatchWriter(client, idPrefix);
-    new FileDryRun(client, writer, file).checkRecords(target, options);
+    new FileDryRun(client, writer, file, target, options).checkRecords(recordCount);
     sequences.advanceSequences();
     return FileImport.writeRecords(file, target, options, writer);
   }

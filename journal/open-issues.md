@@ -10,8 +10,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A `WHEN OTHERS` handler discards a trigger's write that fails only under Twofold's role or search path. | [`tables7-1`](bugs/handler-discarded-a-write-to-another-schema.md) | `UserCodeTest.writeThatOnlyTheApplicationsSearchPathFindsIsNotDiscarded` |
 | A table gets an expiry policy after all clocks have been ahead for over 10 minutes, and the caller sends no correct time. | [`transfer6-10`](bugs/policy-under-a-fast-clock-deleted-fresh-rows.md) | `RecordExpiryTest.rowPolicyDeletesNoFreshRowAfterAllClocksWereAheadFor11Minutes` |
 | The former directories of moved nodes reach a node that has not moved. | [`history7-3`](bugs/former-directories-join-the-lease-through-an-unmoved-node.md) | `NodeLeaseTest.formerDirectoryOfARunningNodeHaltsAlthoughItReachesAnUnmovedPeer` |
-| A cluster starts on old disks, and has not yet read its archive's store. | [`transfer6-11`](bugs/cluster-served-after-its-archive-diverged.md) | `ArchiveTest.clusterOnOldDisksServesNoStaleReadWhileTheStoreIsUnreachable` |
-| An archive's store loses only segments of the current round, and no request fails. | [`operator7-4`](bugs/store-that-lost-writes-stayed-current.md) | `ArchiveTest.storeThatHasLostASegmentOfTheCurrentRoundGetsItAgain` |
+| A cluster starts on old disks while its archive's store fails. | [`transfer6-11`](bugs/cluster-served-after-its-archive-diverged.md) | `ArchiveTest.clusterOnOldDisksServesNoStaleReadWhileTheStoreIsUnreachable` |
 | A cluster is exported after `unused_id_times` has left a range of id times expired. | [`history6-2`](bugs/two-clock-errors-expired-every-id.md) | `ImportedOutcomeTest.idTimesThatStayedExpiredAfterALoweringAreExpiredAfterAnImport` |
 | Another program's `$set` of a document with an expiry policy is accepted. | [`stores7-6`](bugs/expiry-deleted-an-accepted-replacement.md) | `DeferredWritesTest.updatedDocumentCountsFromItsAcceptance` |
 | An `interval` or `jsonb`, or a number before another column of a lookup, is compared with another spelling. | [Equality of text](bugs/equal-numbers-differed-as-text.md) | `TextHeldEqualityTest.intervalEqualsEachSpelling`, `TextHeldEqualityTest.lookupFindsEachSpellingOfANumberBeforeAnotherColumn` |
@@ -46,7 +45,6 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | With `replicas: 1`, a backup is restored a second time, and one node starts with its directory from the first restore. | None | `MembershipRepairTest.repeatedRestoreWithOneReplicaRecoversFromAMissedNode` |
 | A node stops while it holds a snapshot. | Entry 27 | `SnapshotTest.survivesTheStopOfOneNode` |
 | A shard's leader changes about 1,000 times. | Entry 42 | `FeedEpochsTest.retainedStampStaysReadableAfter1100Leaderships` |
-| `archive start` names an unmounted former location. | [`imports7-7`](bugs/start-at-an-unmounted-former-location-creates-a-new-archive.md) | `ArchiveTest.unmountedFormerLocationGetsNoNewArchive` |
 | Over 2,048 expired rows reference each other in one cycle. | [`user6-6`](bugs/rows-in-a-cycle-never-expired.md) | `ReferencedRowExpiryTest.ringBeyondTheLimitOfASearchIsDeleted` |
 | A shard is split. | [Splits](splits.md#the-pause-on-real-processes) | None: the long pauses were measured on shared cores, and the simulator does not model CPU time |
 | A unique index or foreign key is added while the nodes are short of CPU. | [Independent check](independent-check.md#the-built-in-stores) | `InterruptedConstraintCheckTest.checkContinuesAtItsLastPageOnAnotherNode`. It shows the restart, not the slow scan |

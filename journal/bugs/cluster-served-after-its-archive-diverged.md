@@ -9,8 +9,13 @@
 **Fix.** A divergence makes the cluster refuse transactions, snapshots and the feed until `archive stop` or a start at another location. A copy can make an original's archive diverge too, so a
 cluster keeps serving if a replica of its metadata shard has the incarnation that was recorded with its last point (B10).
 
-Requests between the start and the first read of the store are still served. `ArchiveTest.clusterOnOldDisksServesNoStaleReadWhileTheStoreIsUnreachable` shows that, and is expected to fail. Waiting would make an unreachable store stop every rebooted cluster.
+That left the requests between the start and the first cut, without a limit while any shard was down. Now a latest point that the metadata shard has not recorded stops the cluster at once, until the logs refute it.
+A starting node delays its coordinator shards, snapshots and the feed until it has that verdict (B11).
 
-**Tests.** `ArchiveTest.rebootedClusterWithADivergedArchiveServesNothingUntilTheLossIsAccepted`, `clusterThatWasNotRebootedServesAfterItsArchiveHasDiverged`.
+**Impossible.** Take an image at a power loss, and let the store be unreachable at the next start. In one run that start follows the image at once. In another the cluster ran in between, archived commits, and was put back on the image.
+The nodes have the same bytes and get the same answers in both, so they act alike. In the first they must serve, since a reboot needs no operator and a failed store stops no commit. So they serve in the second too, for as long as the store fails.
+`ArchiveTest.clusterOnOldDisksServesNoStaleReadWhileTheStoreIsUnreachable` shows that, and is expected to fail. A store that hangs is the same case after any finite wait.
 
-**Cost.** It needs cluster version 7. A copy that writes to the archive while every metadata replica of the original reboots stops the original, until an operator accepts that.
+**Tests.** `ArchiveTest.rebootedClusterWithADivergedArchiveServesNothingUntilTheLossIsAccepted`, `clusterThatWasNotRebootedServesAfterItsArchiveHasDiverged`, `clusterOnOldDisksAnswersNoRequestBeforeItHasReadTheStore`, `rebootedClusterThatHasAllEntriesOfAnUnrecordedPointServes`, `rebootedClusterServesWhileTheStoreIsUnreachable`.
+
+**Cost.** It needs cluster version 7. With a running archive, a rebooted cluster serves later by one search for the latest point, or by 5 s if the store hangs. While the metadata shard has no leader, a restarted node starts each coordinator shard 5 s later. A copy that writes to the archive while every metadata replica of the original reboots stops the original, until an operator accepts that.

@@ -1,11 +1,13 @@
-# A start at an unmounted former location creates a new archive
+# A start at an unmounted former location created a new archive
 
-`imports7-7`, found by a tester of this round's fixes. **Open.** It is the remainder of `operator7-3`.
+`imports7-7`, found by a tester of the fix for `operator7-3`.
 
-**Symptom.** An archive with a retention of 90d is stopped, and the cluster archives to a temporary location. `archive start` at the first location, before it is mounted again, exits with code 0 and creates an archive under the mount point, with the default retention of 14d. It showed in 2 of 2 runs. Without the temporary location, the start is refused.
+**Symptom.** An archive with a retention of 90d was stopped, and the cluster archived to a temporary location. `archive start` at the first location, before it was mounted again, created an archive under the mount point, with the default retention of 14d.
 
-**Cause.** `ClusterArchive.prepareTarget` requires a header only at the cluster's last URL. For a former archive, `ArchiveConfig.applyTo` keeps the mode and the retention, but no URL.
+**Cause.** `ClusterArchive.prepareTarget` required a header only at the cluster's last URL.
 
-**Fix.** None was tried, for lack of time. Proposed: keep the URL of each former archive, and require a header there too.
+**Fix.** The metadata keeps each URL that the cluster leaves, and a start there requires a header too.
 
-**Test.** `ArchiveTest.unmountedFormerLocationGetsNoNewArchive`, expected to fail.
+**Tests.** `ArchiveTest.unmountedFormerLocationGetsNoNewArchive`, `unmountedFormerPathOfTheSameArchiveGetsNoNewArchive`.
+
+**Cost.** A location that was emptied on purpose cannot be used again; a subdirectory can. Locations that 0.6.0 left are unknown.

@@ -6,10 +6,11 @@
 
 **Cause.** The writer continued from the chain ends in its memory.
 
-**Fix.** Before each point it reads the previous point and each new base back, and after any failure it lists the new segments. If one is missing, it starts again from the store. A base lists its parts before it is stored.
+**Fix.** The writer looks up the previous point, each new base and each new segment before it publishes a point, and again afterwards, with a new catalog. A loss after the second check takes the point too, which the next round notices.
+If an object is missing, it starts again from the store. A new writer checks the latest point in the same way, and gives a shard with a missing object a new chain. A base counts only if its new parts are listed after it was stored.
 
-A store that loses only segments of the current round, with no failed request, still goes unnoticed until `archive verify`. `ArchiveTest.storeThatHasLostASegmentOfTheCurrentRoundGetsItAgain` shows that, and is expected to fail. Listing in every round was rejected, since a directory can have 100,000 segments.
+The first fix listed the segments only after a failed request, since a directory can have 100,000 of them, and so missed a loss within one round. A round usually adds one segment with a known name, which one request confirms.
 
-**Test.** `ArchiveTest.storeThatHasLostItsLatestWritesGetsThemAgain`.
+**Tests.** In `ArchiveTest`: `storeThatHasLostItsLatestWritesGetsThemAgain`, `storeThatHasLostASegmentOfTheCurrentRoundGetsItAgain`, `pointsAfterOneThatHasLostAnObjectRestore`, `baseThatHasLostAPartIsReplaced`.
 
-**Cost.** One more read for each point.
+**Cost.** For each point, two reads of its predecessor and two `HEAD` requests for each shard that has written, on 8 threads. A loss between the first check and the publication leaves that one point damaged, and it is never reported as published.

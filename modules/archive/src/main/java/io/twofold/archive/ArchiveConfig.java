@@ -1,5 +1,6 @@
 package io.twofold.archive;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ClusterStatus;
@@ -11,6 +12,7 @@ import io.twofold.runtime.Settings;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.metadata.ClusterState;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,9 @@ public record ArchiveConfig(ArchiveTarget target, String retention, Mode mode) {
 
   /** Precedes the id of each archive that another has replaced. The value is "MODE RETENTION". */
   private static final String FORMER_KEY_PREFIX = "archive_former_";
+
+  /** Precedes a hash of each URL that has held an archive. The value is the URL. */
+  private static final String LOCATION_KEY_PREFIX = "archive_location_";
 
   private static final Setting<Long> RETENTION =
       Setting.addMinimum(
@@ -66,6 +71,17 @@ public record ArchiveConfig(ArchiveTarget target, String retention, Mode mode) {
     return new ArchiveConfig(target, fields[1], Mode.valueOf(fields[0]));
   }
 
+  /** Returns whether the cluster has ever started an archive at {@code url}. */
+  static boolean isKnownLocation(ClusterMetadata metadata, String url) {
+    ArchiveConfig current = find(metadata);
+    return (current != null && current.target.url().equals(url))
+        || metadata.state().settings().overrides().containsKey(getLocationKey(url));
+  }
+
+  private static String getLocationKey(String url) {
+    return LOCATION_KEY_PREFIX + UUID.nameUUIDFromBytes(url.getBytes(UTF_8));
+  }
+
   /** Returns null unless an archive is started and not stopped. */
   public static @Nullable ArchiveTarget findRunningTarget(ClusterMetadata metadata) {
     ArchiveConfig config = find(metadata);
@@ -83,13 +99,23 @@ public record ArchiveConfig(ArchiveTarget target, String retention, Mode mode) {
   /** Ends the running archive. With {@code mayBeOutdated} the cluster stops serving too (B10). */
   public static ClusterMetadata recordDivergence(ClusterMetadata metadata, boolean mayBeOutdated) {
     ClusterMetadata ended = endArchive(metadata, Mode.DIVERGED);
-    return mayBeOutdated && Feature.ARCHIVE_POINT_RUNS.isEnabledAt(ended.state().clusterVersion())
-        ? ended.withState(ended.state().withSetting(ClusterStatus.LOSS_KEY, "true"))
-        : ended;
+    return mayBeOutdated ? recordLoss(ended) : ended;
   }
 
-  static ClusterMetadata acceptLoss(ClusterMetadata metadata) {
-    return metadata.state().settings().overrides().containsKey(ClusterStatus.LOSS_KEY)
+  /** Makes the cluster refuse transactions, snapshots and the feed. */
+  public static ClusterMetadata recordLoss(ClusterMetadata metadata) {
+    return Feature.ARCHIVE_POINT_RUNS.isEnabledAt(metadata.state().clusterVersion())
+        ? metadata.withState(metadata.state().withSetting(ClusterStatus.LOSS_KEY, "true"))
+        : metadata;
+  }
+
+  public static boolean hasLoss(ClusterMetadata metadata) {
+    return Boolean.parseBoolean(
+        metadata.state().settings().overrides().get(ClusterStatus.LOSS_KEY));
+  }
+
+  public static ClusterMetadata acceptLoss(ClusterMetadata metadata) {
+    return hasLoss(metadata)
         ? metadata.withState(metadata.state().withSetting(ClusterStatus.LOSS_KEY, "false"))
         : metadata;
   }
@@ -119,6 +145,9 @@ public record ArchiveConfig(ArchiveTarget target, String retention, Mode mode) {
       state =
           state.withSetting(
               FORMER_KEY_PREFIX + former.target.archiveId(), former.mode + " " + former.retention);
+    }
+    if (former != null && !former.target.url().equals(target.url())) {
+      state = state.withSetting(getLocationKey(former.target.url()), former.target.url());
     }
     return metadata.withState(
         state

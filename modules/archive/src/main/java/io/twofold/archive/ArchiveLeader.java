@@ -53,6 +53,7 @@ final class ArchiveLeader implements LeaderService {
     this.verifications = verifications;
     this.storeInspection = new PolledJob<>(loop);
     RpcServer.register(loop, ADDRESS, this::onRequest);
+    RpcServer.register(loop, StartupCheck.ADDRESS, (_, responder) -> answerStartupCheck(responder));
     context.meters().gauge("twofold.archive.lag.seconds", this, ArchiveLeader::getLagSeconds);
   }
 
@@ -117,6 +118,13 @@ final class ArchiveLeader implements LeaderService {
                     divergedSinceMs = Math.min(divergedSinceMs, loop.nowMs() - ageMs);
                   }
                 });
+  }
+
+  private void answerStartupCheck(Consumer<Message> responder) {
+    updateDriver();
+    ArchiveDriver current = driver;
+    boolean isChecked = current != null && current.hasCheckedForLoss();
+    responder.accept(ShardResponse.ofSuccess(writer -> writer.writeBoolean(isChecked)));
   }
 
   private void onRequest(ByteReader request, Consumer<Message> responder) {

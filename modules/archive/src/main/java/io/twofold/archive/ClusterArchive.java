@@ -44,11 +44,15 @@ public final class ClusterArchive implements ArchiveService, AutoCloseable {
   private static final int LEADER_TIMEOUT_MS = 1_500;
   private static final int MAX_VERIFICATION_ID_LENGTH = 128;
 
+  /** Each point checks the new objects of all shards, while a pruning may run. */
+  private static final int DRIVER_THREAD_COUNT = 8;
+
   private record PreparedTarget(ArchiveTarget target, boolean hasPoints) {}
 
   private final DriverContext context;
   private final Topology topology;
   private final ArchiveLeader leader;
+  private final StartupCheck startupCheck;
   private final ObjectStore.Factory stores;
 
   /** Creates the service. Deep verifications use {@code engine} for their temporary database. */
@@ -70,13 +74,18 @@ public final class ClusterArchive implements ArchiveService, AutoCloseable {
             client,
             cuts::requestLogCut,
             new ArchiveConnection(stores),
-            new LocationWorkers(() -> runtime.createWorker("archive-driver", 3)),
+            new LocationWorkers(() -> runtime.createWorker("archive-driver", DRIVER_THREAD_COUNT)),
             runtime.meters());
     leader =
         new ArchiveLeader(
             context,
             new VerificationRunner(
                 runtime, runtime.getMemoryPlan(settings), context.connection(), engine));
+    startupCheck = new StartupCheck(context);
+  }
+
+  public StartupCheck getStartupCheck() {
+    return startupCheck;
   }
 
   /** Returns the service of the metadata shard's leader. */
@@ -199,8 +208,7 @@ public final class ClusterArchive implements ArchiveService, AutoCloseable {
     if (historyId == null) {
       throw TwofoldException.unavailable("this node has not heard from its cluster");
     }
-    ArchiveConfig current = ArchiveConfig.find(topology.getMetadata());
-    boolean isKnownUrl = current != null && current.target().url().equals(url.toString());
+    boolean isKnownUrl = ArchiveConfig.isKnownLocation(topology.getMetadata(), url.toString());
     int randomNumber = context.loop().random().nextInt();
     return context.submitTask(
         url.toString(),
@@ -267,7 +275,10 @@ public final class ClusterArchive implements ArchiveService, AutoCloseable {
     if (known != null && changed.getRetentionMs() < known.getRetentionMs() && !hasToken) {
       throw createRefusal("a shorter retention deletes restore points, so it needs a change_token");
     }
-    return ArchiveConfig.acceptLoss(changed.applyTo(metadata));
+    // A change of the retention accepts no loss.
+    return target.equals(ArchiveConfig.findRunningTarget(metadata))
+        ? changed.applyTo(metadata)
+        : ArchiveConfig.acceptLoss(changed.applyTo(metadata));
   }
 
   private static void requireNoOtherArchive(ClusterMetadata metadata, String url) {

@@ -27,7 +27,6 @@ import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
 import io.twofold.model.Status;
-import io.twofold.model.TransactionError;
 import io.twofold.node.expiry.ExpiryService;
 import io.twofold.node.imports.ImportService;
 import io.twofold.node.split.ShardSplitter;
@@ -330,6 +329,7 @@ public final class Node implements AutoCloseable {
     Node node = new Node(new RelayingRuntime(runtime), engine, databases, archiveStores, config);
     PreparedAttemptGauge.registerEmptySeries(runtime.meters());
     node.topology.start(node.replicas, node.recovery);
+    node.archive.getStartupCheck().start();
     node.firstLoop.execute(() -> node.watchMachine(load));
     return node;
   }
@@ -471,7 +471,11 @@ public final class Node implements AutoCloseable {
       services.add(views);
     }
     services.add(topology.getHealth()::announceLeadership);
-    LeaderService all = store -> services.forEach(service -> service.start(store));
+    LeaderService unguarded = store -> services.forEach(service -> service.start(store));
+    LeaderService all =
+        shard.role() == Role.COORDINATOR
+            ? archive.getStartupCheck().guardService(unguarded)
+            : unguarded;
     return shard.role() == Role.METADATA
         ? all
         : store -> {
@@ -505,12 +509,22 @@ public final class Node implements AutoCloseable {
   }
 
   private CompletableFuture<Reply> serveSnapshotOrFeed(Request request, byte[] encodedRequest) {
-    Optional<TransactionError> refusal = topology.findLossError();
+    Optional<Reply> refusal = findLossRefusal();
     if (refusal.isPresent()) {
-      return CompletableFuture.completedFuture(Reply.ofError(null, Status.RETRY, refusal.get()));
+      return CompletableFuture.completedFuture(refusal.get());
     }
-    return request instanceof Request.FeedRequest feedRequest
-        ? feedService.submit(feedRequest)
-        : snapshotService.submit((Request.SnapshotRequest) request, encodedRequest);
+    CompletableFuture<Reply> reply =
+        request instanceof Request.FeedRequest feedRequest
+            ? feedService.submit(feedRequest)
+            : snapshotService.submit((Request.SnapshotRequest) request, encodedRequest);
+    // The request may have waited for the coordinators while the loss was found.
+    return reply.thenApply(answer -> findLossRefusal().orElse(answer));
+  }
+
+  private Optional<Reply> findLossRefusal() {
+    return archive
+        .getStartupCheck()
+        .findError()
+        .map(error -> Reply.ofError(null, Status.RETRY, error));
   }
 }

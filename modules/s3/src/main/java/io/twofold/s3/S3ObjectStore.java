@@ -114,6 +114,20 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
+  public boolean hasObject(String name) throws IOException {
+    try {
+      callService(
+          "read",
+          name,
+          client ->
+              client.headObject(request -> request.bucket(url.bucket()).key(url.prefix() + name)));
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  @Override
   public List<String> listChildren(String directory) throws IOException {
     String prefix = url.prefix() + directory + "/";
     return callService(

@@ -77,6 +77,8 @@ public abstract class ObjectStoreContract {
 
     assertThat(store.listChildren("top/a")).containsExactly("1", "2");
     assertThat(store.listChildren("top/absent")).isEmpty();
+    assertThat(store.hasObject("top/a/1")).isTrue();
+    assertThat(store.hasObject("top/a/3")).isFalse();
   }
 
   @Test

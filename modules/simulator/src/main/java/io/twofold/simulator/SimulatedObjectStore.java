@@ -82,6 +82,12 @@ public final class SimulatedObjectStore implements ObjectStore {
   }
 
   @Override
+  public boolean hasObject(String name) throws IOException {
+    injectFailure();
+    return objects.containsKey(name);
+  }
+
+  @Override
   public List<String> listChildren(String directory) throws IOException {
     injectFailure();
     // '0' follows '/'.

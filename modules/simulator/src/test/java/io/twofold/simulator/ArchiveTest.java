@@ -12,6 +12,7 @@ import io.twofold.archive.format.LogSegment;
 import io.twofold.archive.format.PointSearch;
 import io.twofold.archive.format.RestorePoint;
 import io.twofold.archive.format.ShardArchive;
+import io.twofold.coordinator.gateway.CallService;
 import io.twofold.model.ArchiveService;
 import io.twofold.model.ArchiveStatus;
 import io.twofold.model.ArchiveStatus.State;
@@ -449,9 +450,68 @@ class ArchiveTest {
     assertThat(getStatus().state()).isEqualTo(State.DIVERGED);
   }
 
+  /** B11. The requests arrive before any shard has a leader. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void clusterOnOldDisksAnswersNoRequestBeforeItHasReadTheStore(int count) {
+    rollBackArchivedCluster(count);
+    store.setCondition(Condition.HEALTHY);
+
+    List<CompletableFuture<Reply>> replies = new ArrayList<>();
+    for (int index = 0; index < 500; index++) {
+      CallService service = cluster.hosts().get(index % count).node().transactions();
+      replies.add(
+          service.submit(index % 10 == 0 ? new Request.OpenSnapshot(1_000) : createRowRead()));
+      world.runFor(10);
+    }
+
+    for (CompletableFuture<Reply> reply : replies) {
+      assertThat(cluster.waitFor("a reply", reply).status()).isEqualTo(Status.RETRY);
+    }
+    assertThat(getStatus().state()).isEqualTo(State.DIVERGED);
+  }
+
+  /** B11. The copy of the latest point has a number that the cluster has not recorded. */
+  @Test
+  void rebootedClusterThatHasAllEntriesOfAnUnrecordedPointServes() {
+    startArchive("14d");
+    trial.awaitNextPoint();
+    finishWorkload();
+    RestorePoint last = trial.awaitNextPoint();
+    cluster.hosts().forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
+    trial.readArchive(
+        archive ->
+            archive.putPoint(
+                new RestorePoint(
+                    last.number() + 1,
+                    last.timeMs() + 1,
+                    last.epochId(),
+                    last.catalogName(),
+                    last.foundingCounts(),
+                    last.shards(),
+                    last.runStartNumber())));
+    cluster.hosts().forEach(host -> host.machine().start());
+    world.runFor(5_000);
+
+    assertThat(readRow().isCommitted()).isTrue();
+    trial.checkArchive();
+  }
+
+  /** B11. */
+  @Test
+  void rebootedClusterServesWhileTheStoreIsUnreachable() {
+    startArchive("14d");
+    trial.awaitNextPoint();
+    store.setCondition(Condition.UNREACHABLE);
+    cluster.hosts().forEach(host -> host.machine().restart(CrashMode.POWER_LOSS));
+    world.runFor(3_000);
+
+    assertThat(readRow().isCommitted()).isTrue();
+  }
+
   @Test
   @ExpectedToFail(
-      value = "transfer6-11: a rebooted cluster serves until it first reads the archive's store",
+      value = "transfer6-11: without the store, old disks look like those of an ordinary reboot",
       withExceptions = MultipleFailuresError.class)
   void clusterOnOldDisksServesNoStaleReadWhileTheStoreIsUnreachable() {
     rollBackArchivedCluster();
@@ -520,9 +580,6 @@ class ArchiveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "operator7-4: new segments are listed only after a failed request",
-      withExceptions = MultipleFailuresError.class)
   void storeThatHasLostASegmentOfTheCurrentRoundGetsItAgain() {
     pointIntervalMs = 1_000;
     startArchive("14d", "archive_base_interval", "1h");
@@ -541,8 +598,56 @@ class ArchiveTest {
     trial.awaitNextPoint();
     trial.awaitNextPoint();
 
-    List<String> problems = verifyArchive(false);
-    assertAll(() -> assertThat(problems).isEmpty());
+    assertThat(verifyArchive(false)).isEmpty();
+  }
+
+  /** B4. The store loses objects between the check of a point and its publication. */
+  @ParameterizedTest
+  @CsvSource({"/log/,false", "/log/,true", "/catalogs/,false"})
+  void pointsAfterOneThatHasLostAnObjectRestore(String directory, boolean changesLeader) {
+    startArchive("14d", "archive_base_interval", "1h");
+    trial.awaitNextPoint();
+    trial.awaitNextPoint();
+    List<String> kept = listObjects(directory);
+    List<String> lost = new ArrayList<>();
+    store.failWrites(
+        name -> {
+          if (name.contains("/points/") && lost.isEmpty()) {
+            listObjects(directory).stream()
+                .filter(other -> !kept.contains(other))
+                .forEach(lost::add);
+            lost.forEach(store.getObjects()::remove);
+          }
+          return false;
+        });
+    if (directory.equals("/catalogs/")) {
+      cluster.changeSchema(new SchemaChange.CreateCollection("notes"));
+    }
+    cluster.waitUntil("an object is lost", 5_000, () -> !lost.isEmpty());
+    if (changesLeader) {
+      restartLeader(ShardId.METADATA);
+    }
+
+    world.runFor(3_000);
+    RestorePoint later = trial.awaitNextPoint();
+    finishWorkload();
+    trial.checkRestore(later);
+  }
+
+  /** B4. The store loses a part between the uploader's listing and the base's write. */
+  @Test
+  void baseThatHasLostAPartIsReplaced() {
+    startArchive("14d", "archive_base_interval", "1h");
+    store.failWrites(
+        name -> {
+          if (name.endsWith("row-0/bases/0000000000000001")) {
+            listObjects("row-0/parts").forEach(store.getObjects()::remove);
+          }
+          return false;
+        });
+
+    trial.checkArchive();
+    assertThat(listObjects("row-0/bases")).hasSize(2);
   }
 
   /** R40. The images predate either a recovery, or the resumption of their stopped archive. */
@@ -971,9 +1076,6 @@ class ArchiveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "imports7-7: the metadata has no URL of a former archive",
-      withExceptions = MultipleFailuresError.class)
   void unmountedFormerLocationGetsNoNewArchive() {
     startArchive("90d");
     trial.awaitNextPoint();
@@ -981,11 +1083,21 @@ class ArchiveTest {
     runOtherArchive();
     store.getObjects().clear();
 
-    assertAll(
-        () ->
-            assertThatThrownBy(() -> callStart(ArchiveTrial.URL, null))
-                .hasMessageContaining("not mounted"),
-        () -> assertThat(store.getObjects().keySet()).isEmpty());
+    assertThatThrownBy(() -> callStart(ArchiveTrial.URL, null)).hasMessageContaining("not mounted");
+    assertThat(store.getObjects()).isEmpty();
+  }
+
+  @Test
+  void unmountedFormerPathOfTheSameArchiveGetsNoNewArchive() {
+    startArchive("90d");
+    trial.awaitNextPoint();
+    stopArchive();
+    callStart("/remounted", null);
+    stopArchive();
+    store.getObjects().clear();
+
+    assertThatThrownBy(() -> callStart(ArchiveTrial.URL, null)).hasMessageContaining("not mounted");
+    assertThat(store.getObjects()).isEmpty();
   }
 
   @Test
@@ -1056,23 +1168,28 @@ class ArchiveTest {
     trial = new ArchiveTrial(cluster, new Timeline(world, null), retention);
   }
 
-  /** Restarts an archived node on an image that lacks 20 commits, with the store unreachable. */
   private void rollBackArchivedCluster(String... keysAndValues) {
-    nodeCount = 1;
+    rollBackArchivedCluster(1, keysAndValues);
+  }
+
+  /** Restarts all nodes on images that lack 20 archived commits, with the store unreachable. */
+  private void rollBackArchivedCluster(int count, String... keysAndValues) {
+    nodeCount = count;
     startArchive("14d", keysAndValues);
     trial.awaitNextPoint();
     finishWorkload();
-    Host host = cluster.hosts().getFirst();
-    host.machine().crash(CrashMode.POWER_LOSS);
-    Host.Image image = host.takeImage();
-    host.machine().start();
+    cluster.hosts().forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
+    List<Host.Image> images = cluster.hosts().stream().map(Host::takeImage).toList();
+    cluster.hosts().forEach(host -> host.machine().start());
     commitDocuments("lost", 20);
     trial.awaitNextPoint();
     trial.awaitNextPoint();
     store.setCondition(Condition.UNREACHABLE);
-    host.machine().crash(CrashMode.POWER_LOSS);
-    host.restoreImage(image);
-    host.machine().start();
+    for (Host host : cluster.hosts()) {
+      host.machine().crash(CrashMode.POWER_LOSS);
+      host.restoreImage(images.get(host.id()));
+    }
+    cluster.hosts().forEach(host -> host.machine().start());
   }
 
   /** Starts and stops an archive in an empty store, and then puts the former objects back. */
@@ -1100,9 +1217,12 @@ class ArchiveTest {
   }
 
   private Reply readRow() {
-    return submit(
-        new Request.OneShot(
-            null, List.of(new Operation.RowGet("transfers", Map.of("id", Value.of(-1)), false))));
+    return submit(createRowRead());
+  }
+
+  private static Request createRowRead() {
+    return new Request.OneShot(
+        null, List.of(new Operation.RowGet("transfers", Map.of("id", Value.of(-1)), false)));
   }
 
   private Reply submit(Request request) {

@@ -275,6 +275,11 @@ public final class Topology {
         : clockJumps.measureJumpMs(getLatestClusterTimeMs(), loop.nowMs());
   }
 
+  /** Returns the reachable leader of {@code shard}, or {@link ShardRouter#NO_LEADER}. */
+  public int getLiveLeaderNodeId(ShardId shard) {
+    return directory.getLiveLeaderNodeId(shard);
+  }
+
   public Administration getAdministration() {
     return administration;
   }

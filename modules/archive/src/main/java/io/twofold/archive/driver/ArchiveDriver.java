@@ -17,12 +17,13 @@ import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.topology.Topology;
+import io.twofold.topology.metadata.ClusterMetadata;
 import java.time.Instant;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,9 @@ import org.slf4j.LoggerFactory;
 public final class ArchiveDriver {
   public static final InternalLimit POINT_INTERVAL_MS =
       new InternalLimit("archive_point_interval_ms", 2_000, 100);
+
+  /** The longest that a cluster waits for the store after a reboot (B11). */
+  public static final int LOSS_CHECK_TIMEOUT_MS = 5_000;
 
   public static final String DIVERGENCE_PROBLEM =
       "the cluster lacks committed entries that the archive has, as on an old disk; restore the archive, or accept the loss and start one at another location";
@@ -79,6 +83,7 @@ public final class ArchiveDriver {
   private long nextWarningMs;
   private boolean isPruning;
   private boolean isClosed;
+  private boolean hasCheckedForLoss;
 
   /** Completes once the store was read, or that has failed. */
   private final CompletableFuture<Boolean> loaded = new CompletableFuture<>();
@@ -103,7 +108,14 @@ public final class ArchiveDriver {
                   }
                   runRound();
                 });
+
     loop.schedule(PolledJob.POLL_TIMEOUT_MS, () -> loaded.complete(false));
+    loop.schedule(LOSS_CHECK_TIMEOUT_MS, () -> hasCheckedForLoss = true);
+  }
+
+  /** Returns whether the metadata has any loss that the store shows, or the store has failed. */
+  public boolean hasCheckedForLoss() {
+    return hasCheckedForLoss;
   }
 
   public ArchiveTarget getTarget() {
@@ -207,12 +219,10 @@ public final class ArchiveDriver {
             .whenComplete(
                 (point, failure) -> {
                   pointProblem = failure == null ? null : BlockingTask.describeFailure(failure);
-                  if (writer != null && failure != null) {
-                    writer.onRoundFailed();
-                  }
                   if (writer != null && writer.hasDiverged()) {
                     recordDivergence();
                   }
+                  clearLossIfRefuted();
                   loaded.complete(true);
                   loop.schedule(
                       failure == null ? Math.max(0, nextRoundMs - loop.nowMs()) : RETRY_DELAY_MS,
@@ -228,21 +238,72 @@ public final class ArchiveDriver {
   /** The metadata remembers it, since the shards will discard the entries that show it. */
   private void recordDivergence() {
     LOG.error("The archive at {} has ended: {}", target.url(), DIVERGENCE_PROBLEM);
-    Topology topology = context.topology();
-    List<Integer> nodeIds =
-        topology.getMetadata().getReplicas(ShardId.METADATA).stream()
-            .filter(topology.getHealth()::isReachable)
-            .toList();
     var _ =
-        ledger
-            .hasCurrentReplica(target, nodeIds)
+        hasCurrentReplica()
             .thenCompose(
                 isCurrent ->
-                    topology.updateMetadata(
-                        metadata ->
-                            target.equals(ArchiveConfig.findRunningTarget(metadata))
-                                ? ArchiveConfig.recordDivergence(metadata, !isCurrent)
-                                : metadata));
+                    updateMetadata(
+                        metadata -> ArchiveConfig.recordDivergence(metadata, !isCurrent)));
+  }
+
+  private CompletableFuture<Boolean> hasCurrentReplica() {
+    Topology topology = context.topology();
+    return ledger.hasCurrentReplica(
+        target,
+        topology.getMetadata().getReplicas(ShardId.METADATA).stream()
+            .filter(topology.getHealth()::isReachable)
+            .toList());
+  }
+
+  /** Applies {@code change} if this archive is still running. */
+  private CompletableFuture<Void> updateMetadata(UnaryOperator<ClusterMetadata> change) {
+    return context
+        .topology()
+        .updateMetadata(
+            metadata ->
+                target.equals(ArchiveConfig.findRunningTarget(metadata))
+                    ? change.apply(metadata)
+                    : metadata)
+        .whenCompleteAsync((_, _) -> {}, loop)
+        .thenRun(() -> {});
+  }
+
+  /**
+   * Stops the cluster if its metadata predates the latest point, until the shards' logs decide.
+   * Unlike their comparison, this needs no other shard (B11).
+   */
+  private CompletableFuture<?> checkForLoss() {
+    return hasCurrentReplica()
+        .thenCompose(
+            isCurrent ->
+                isCurrent ? CompletableFuture.completedFuture(true) : isLatestPointRecorded())
+        .thenCompose(
+            isCurrent ->
+                isCurrent ? CompletableFuture.allOf() : updateMetadata(ArchiveConfig::recordLoss))
+        .thenRun(() -> hasCheckedForLoss = true);
+  }
+
+  /** Reads the ledger last, since another leader may publish a point meanwhile. */
+  private CompletableFuture<Boolean> isLatestPointRecorded() {
+    return context
+        .submitTask(
+            target.url(),
+            () ->
+                Optional.ofNullable(
+                    new PointSearch(context.connection().reopenArchive(target)).findLatestPoint()))
+        .whenComplete((_, failure) -> hasCheckedForLoss |= failure != null)
+        .thenCompose(
+            latest ->
+                ledger.readEntry(target).thenApply(entry -> entry.covers(latest.orElse(null))));
+  }
+
+  /** Images that predate a point may still have all of its entries. */
+  private void clearLossIfRefuted() {
+    if (writer != null
+        && writer.isConfirmed()
+        && ArchiveConfig.hasLoss(context.topology().getMetadata())) {
+      var _ = updateMetadata(ArchiveConfig::acceptLoss);
+    }
   }
 
   /** Reads the header in every round, so that an emptied or unmounted location gets no point. */
@@ -259,10 +320,14 @@ public final class ArchiveDriver {
           .thenApply(_ -> current);
     }
     Set<ShardId> shards = context.topology().getMetadata().placement().keySet();
-    return context
-        .submitTask(
-            target.url(),
-            () -> PointWriter.StoredState.read(context.connection().reopenArchive(target), shards))
+    return checkForLoss()
+        .thenCompose(
+            _ ->
+                context.submitTask(
+                    target.url(),
+                    () ->
+                        PointWriter.StoredState.read(
+                            context.connection().reopenArchive(target), shards)))
         .thenCompose(
             stored ->
                 ledger

@@ -22,7 +22,7 @@ import java.util.function.Supplier;
  * What a node gives to its {@link ArchiveDriver}s.
  *
  * @param cutTaker takes a cut without views
- * @param workers each has a thread for the points and one for retention
+ * @param workers each has threads for the points and for retention
  */
 public record DriverContext(
     EventLoop loop,

@@ -3,6 +3,7 @@ package io.twofold.archive.driver;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twofold.archive.ArchiveTarget;
+import io.twofold.archive.format.RestorePoint;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
@@ -31,6 +32,11 @@ public record PointLedger(ReplicatedStore store, EventLoop loop) {
    */
   record Entry(long lastNumber, long publishedTimeMs, List<Long> incarnations) {
     static final Entry NONE = new Entry(0, 0, List.of());
+
+    /** Returns whether this cluster may have written {@code point}, or that predates the ledger. */
+    boolean covers(@Nullable RestorePoint point) {
+      return point == null || !point.hasRun() || point.number() <= lastNumber;
+    }
 
     static Entry decode(ByteReader reader) {
       return new Entry(

@@ -22,7 +22,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,12 +41,14 @@ final class PointWriter {
    * What a writer starts from.
    *
    * @param lastNumber the highest number of a point, readable or not, or 0
+   * @param incompleteShards those of which the store has lost an object of {@code latest}
    */
   record StoredState(
       long lastNumber,
       @Nullable RestorePoint earliest,
       @Nullable RestorePoint latest,
-      Map<ShardId, ShardBases.Newest> bases) {
+      Map<ShardId, ShardBases.Newest> bases,
+      Set<ShardId> incompleteShards) {
 
     static StoredState read(Archive archive, Collection<ShardId> shards) throws IOException {
       PointSearch search = new PointSearch(archive);
@@ -57,7 +61,18 @@ final class PointWriter {
             ShardBases.Newest.readConfirmed(
                 archive.getShard(shard), findState(latest, shard).orElse(null)));
       }
-      return new StoredState(lastNumber, search.findEarliestPoint(), latest, bases);
+      Set<ShardId> incompleteShards = new TreeSet<>();
+      if (latest != null) {
+        PointCheck check =
+            new PointCheck(archive, search.findLastReadablePoint(latest.number() - 1));
+        for (RestorePoint.ShardState state : latest.shards()) {
+          if (!check.hasObjects(state)) {
+            incompleteShards.add(state.shard());
+          }
+        }
+      }
+      return new StoredState(
+          lastNumber, search.findEarliestPoint(), latest, bases, incompleteShards);
     }
 
     long getMaxChainId() {
@@ -96,16 +111,8 @@ final class PointWriter {
 
   private long maxChainId;
   private boolean isConfirmed;
-  private long failedRoundCount;
-
-  /** {@link #countFailures} before the last check of the segments. */
-  private long checkedFailureCount;
-
   private @Nullable RestorePoint published;
   private boolean isActive = true;
-
-  /** Whether a recovery follows the latest point, so that positions may repeat. */
-  private boolean needsNewChains;
 
   PointWriter(
       DriverContext context,
@@ -114,15 +121,12 @@ final class PointWriter {
       PointLedger ledger,
       PointLedger.Entry recorded) {
     this.ledger = ledger;
-    this.isRecorded =
-        stored.latest == null
-            || !stored.latest.hasRun()
-            || stored.latest.number() <= recorded.lastNumber();
+    this.isRecorded = recorded.covers(stored.latest);
     this.context = context;
     this.target = target;
     this.stored = stored;
     this.epochId = context.topology().getEpoch().id();
-    this.needsNewChains = stored.latest != null && stored.latest.epochId() != epochId;
+
     this.lastNumber = stored.lastNumber;
     this.maxChainId = stored.getMaxChainId();
   }
@@ -146,10 +150,6 @@ final class PointWriter {
 
   long getCutAtMs() {
     return cutAtMs;
-  }
-
-  void onRoundFailed() {
-    failedRoundCount++;
   }
 
   void close() {
@@ -199,12 +199,22 @@ final class PointWriter {
               if (hasDiverged()) {
                 throw TwofoldException.unavailable(ArchiveDriver.DIVERGENCE_PROBLEM);
               }
-              isConfirmed = true;
-              if (needsNewChains) {
-                needsNewChains = false;
-                shards.values().forEach(shard -> shard.chain.endChain());
+              if (!isConfirmed) {
+                isConfirmed = true;
+                shards.forEach(
+                    (shard, progress) -> {
+                      if (needsNewChain(shard)) {
+                        progress.chain.endChain();
+                      }
+                    });
               }
             });
+  }
+
+  /** Positions may repeat after a recovery, and no point can follow a lost object. */
+  private boolean needsNewChain(ShardId shard) {
+    return (stored.latest != null && stored.latest.epochId() != epochId)
+        || stored.incompleteShards.contains(shard);
   }
 
   private CompletableFuture<?> extendChains(LogCut cut) {
@@ -284,8 +294,6 @@ final class PointWriter {
     long runStartNumber = chooseRunStart(latest, isStepBack ? number : 1);
     long timeMs = isStepBack && runStartNumber == 0 ? latestTimeMs + 1 : cutTimeMs;
     RestorePoint previous = published;
-    long failureCount = countFailures();
-    boolean checksSegments = failureCount != checkedFailureCount;
     CompletableFuture<?> recorded =
         runStartNumber == 0
             ? CompletableFuture.allOf()
@@ -294,42 +302,61 @@ final class PointWriter {
                 number,
                 latestTimeMs,
                 context.topology().getMetadata().getReplicas(ShardId.METADATA));
+    ArchiveTask<Optional<RestorePoint>> publication =
+        archive -> {
+          RestorePoint point =
+              new RestorePoint(
+                  number,
+                  timeMs,
+                  epochId,
+                  archive.putCatalog(cut.catalog(), number, runStartNumber, previous),
+                  cut.foundingCounts(),
+                  states,
+                  runStartNumber);
+          return archive.putPoint(point) && new PointCheck(archive, previous).hasCatalog(point)
+              ? Optional.of(point)
+              : Optional.empty();
+        };
+    CompletableFuture<Optional<RestorePoint>> noPoint =
+        CompletableFuture.completedFuture(Optional.empty());
     return recorded
+        .thenCompose(_ -> checkObjects(latest, states))
+        .thenCompose(isComplete -> isComplete ? submitTask(publication) : noPoint)
+        // A later loss of these objects takes the point too, which the next round reads back.
         .thenCompose(
-            _ ->
-                context.submitTask(
-                    target.url(),
-                    () -> {
-                      Archive archive = context.connection().getArchive(target);
-                      if (!new PointCheck(archive, latest).hasObjects(states, checksSegments)) {
-                        return Optional.<RestorePoint>empty();
-                      }
-                      RestorePoint point =
-                          new RestorePoint(
-                              number,
-                              timeMs,
-                              epochId,
-                              archive.putCatalog(cut.catalog(), number, runStartNumber, previous),
-                              cut.foundingCounts(),
-                              states,
-                              runStartNumber);
-                      return archive.putPoint(point)
-                          ? Optional.of(point)
-                          : Optional.<RestorePoint>empty();
-                    }))
+            point ->
+                point.isEmpty()
+                    ? noPoint
+                    : checkObjects(latest, states)
+                        .thenApply(isComplete -> point.filter(_ -> isComplete)))
         .thenApply(
             point -> {
               lastNumber = number;
-              checkedFailureCount = failureCount;
               published = point.orElse(null);
               isActive &= point.isPresent();
               return point;
             });
   }
 
-  private long countFailures() {
-    return failedRoundCount
-        + shards.values().stream().mapToLong(shard -> shard.chain.getFailureCount()).sum();
+  /** Completes with whether the store has what {@code states} add to {@code previous} (B4). */
+  private CompletableFuture<Boolean> checkObjects(
+      @Nullable RestorePoint previous, List<RestorePoint.ShardState> states) {
+    List<CompletableFuture<Boolean>> results = new ArrayList<>();
+    results.add(submitTask(archive -> new PointCheck(archive, previous).hasPreviousPoint()));
+    for (RestorePoint.ShardState state : states) {
+      results.add(submitTask(archive -> new PointCheck(archive, previous).hasObjects(state)));
+    }
+    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> results.stream().allMatch(CompletableFuture::resultNow));
+  }
+
+  private interface ArchiveTask<T> {
+    T runOn(Archive archive) throws IOException;
+  }
+
+  private <T> CompletableFuture<T> submitTask(ArchiveTask<T> task) {
+    return context.submitTask(
+        target.url(), () -> task.runOn(context.connection().getArchive(target)));
   }
 
   /** Returns the {@link RestorePoint#runStartNumber} of the point after {@code latest}. */

@@ -34,8 +34,13 @@ final class ShardBases {
 
     static Newest read(ShardArchive archive, long minNumber) throws IOException {
       long number = archive.listBaseNumbers().stream().reduce(minNumber, Math::max);
-      Base base = number == 0 ? null : archive.findBase(number);
-      return new Newest(number, base == null ? null : base.summary());
+      return new Newest(number, number == 0 ? null : findWholeBase(archive, number));
+    }
+
+    private static Base.@Nullable Summary findWholeBase(ShardArchive archive, long number)
+        throws IOException {
+      Base base = archive.findBase(number);
+      return base != null && archive.hasNewParts(base) ? base.summary() : null;
     }
 
     /**
@@ -50,8 +55,7 @@ final class ShardBases {
           || newest.summary.position().index() <= latest.end().getIndex()) {
         return newest;
       }
-      Base base = archive.findBase(latest.baseNumber());
-      return new Newest(newest.number, base == null ? null : base.summary());
+      return new Newest(newest.number, findWholeBase(archive, latest.baseNumber()));
     }
   }
 

@@ -41,7 +41,6 @@ final class ShardChain {
   private final boolean isRecorded;
 
   private boolean hasDiverged;
-  private long failureCount;
 
   /** Where the first chain of a new shard starts, until that chain ends. */
   private @Nullable SplitOrigin origin;
@@ -83,11 +82,6 @@ final class ShardChain {
    */
   boolean hasDiverged() {
     return hasDiverged;
-  }
-
-  /** Returns how many uploads have failed. */
-  long getFailureCount() {
-    return failureCount;
   }
 
   /** Leaves a gap: the shard has no further point until it has a new chain and a base for it. */
@@ -178,7 +172,7 @@ final class ShardChain {
   /** Ends the chain once the leader lacks the entries and no other replica has supplied them. */
   private Optional<Integer> chooseNextNode(int failedNodeId, int leaderNodeId) {
     triedNodeIds.add(failedNodeId);
-    failureCount++;
+
     Optional<Integer> untried =
         context.topology().getMetadata().getReplicas(shard).stream()
             .filter(

@@ -131,9 +131,24 @@ public final class ShardArchive {
     new LogReader(store, getChain(end.chainId()), start, end, handler).readCommands();
   }
 
-  /** Throws if a segment after {@code start} up to {@code end} is missing. It mostly only lists. */
+  /**
+   * Throws if a segment after {@code start} up to {@code end} is missing. Usually one covers the
+   * range, which saves listing a directory of up to 100,000.
+   */
   public void requireSegments(LogPosition start, ChainEnd end) throws IOException {
-    new LogReader(store, getChain(end.chainId()), start, end, (_, _) -> {}).chooseSegments();
+    NumberedObjects chain = getChain(end.chainId());
+    if (start.index() < end.getIndex()
+        && !store.hasObject(chain.getName(end.getIndex(), start.index()))) {
+      new LogReader(store, chain, start, end, (_, _) -> {}).chooseSegments();
+    }
+  }
+
+  /** Returns whether the store has the parts that were uploaded for {@code base} itself. */
+  public boolean hasNewParts(Base base) throws IOException {
+    long number = base.summary().number();
+    Set<String> keys = Set.copyOf(listPartKeys(number));
+    return base.listParts().stream()
+        .allMatch(part -> part.baseNumber() != number || keys.contains(part.key()));
   }
 
   /** Deletes what no point with {@code first} or a later state needs, the parts last (B7). */

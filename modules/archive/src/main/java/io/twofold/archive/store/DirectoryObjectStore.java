@@ -93,6 +93,16 @@ public final class DirectoryObjectStore implements ObjectStore {
   }
 
   @Override
+  public boolean hasObject(String name) throws IOException {
+    // Unlike its attributes, opening a file is not answered from the cache of an NFS client.
+    try (InputStream _ = openObject(name)) {
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  @Override
   public List<String> listChildren(String directory) throws IOException {
     try (Stream<Path> children = Files.list(root.resolve(directory))) {
       return children.map(child -> String.valueOf(child.getFileName())).sorted().toList();

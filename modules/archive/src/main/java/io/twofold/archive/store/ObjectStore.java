@@ -41,6 +41,8 @@ public interface ObjectStore extends AutoCloseable {
   /** Opens an object, or throws {@link java.nio.file.NoSuchFileException}. */
   InputStream openObject(String name) throws IOException;
 
+  boolean hasObject(String name) throws IOException;
+
   /** Returns the sorted last components of the objects and directories in {@code directory}. */
   List<String> listChildren(String directory) throws IOException;
 

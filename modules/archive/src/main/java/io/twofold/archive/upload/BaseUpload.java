@@ -139,9 +139,7 @@ final class BaseUpload {
     }
     if (isComplete) {
       Base base = new Base(summary, List.copyOf(storedFiles.values()));
-      Set<String> keys = Set.copyOf(archive.listPartKeys(summary.number()));
-      if (base.listParts().stream()
-          .anyMatch(part -> part.baseNumber() == summary.number() && !keys.contains(part.key()))) {
+      if (!archive.hasNewParts(base)) {
         throw new IOException("the store has lost a part of base " + summary.number());
       }
       archive.putBase(base);

@@ -7,7 +7,6 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 
 | Trigger | Name | Test |
 |---|---|---|
-| A `WHEN OTHERS` handler discards a trigger's write that fails only under Twofold's role or search path. | [`tables7-1`](bugs/handler-discarded-a-write-to-another-schema.md) | `UserCodeTest.writeThatOnlyTheApplicationsSearchPathFindsIsNotDiscarded` |
 | A table gets an expiry policy after all clocks have been ahead for over 10 minutes, and the caller sends no correct time. | [`transfer6-10`](bugs/policy-under-a-fast-clock-deleted-fresh-rows.md) | `RecordExpiryTest.rowPolicyDeletesNoFreshRowAfterAllClocksWereAheadFor11Minutes` |
 | The former directories of moved nodes reach a node that has not moved. | [`history7-3`](bugs/former-directories-join-the-lease-through-an-unmoved-node.md) | `NodeLeaseTest.formerDirectoryOfARunningNodeHaltsAlthoughItReachesAnUnmovedPeer` |
 | A cluster starts on old disks while its archive's store fails. | [`transfer6-11`](bugs/cluster-served-after-its-archive-diverged.md) | `ArchiveTest.clusterOnOldDisksServesNoStaleReadWhileTheStoreIsUnreachable` |

@@ -10,4 +10,4 @@
 
 **Tests.** `UserCodeTest.writeToAnotherSchemaOfTheRolesSearchPathIsNotDiscarded`.
 
-**Still open.** A write that fails for Twofold's role in PostgreSQL itself, by a privilege or a path that only the application has, stays hidden by such a handler. No evidence of a caught error was found in PostgreSQL. `writeThatOnlyTheApplicationsSearchPathFindsIsNotDiscarded` is expected to fail.
+A write that fails for Twofold's role in PostgreSQL itself needed [other evidence](handler-hid-a-failed-write.md).

@@ -11,7 +11,6 @@ import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteKey;
 import java.sql.SQLException;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -103,16 +102,16 @@ final class SqlDryRun {
 
   private RowDryRun.Outcome insertRow() throws SQLException {
     try {
-      return toOutcome(insertNewRow());
+      return toOutcome(copy.insertRow(dryRun.key(), dryRun.newRow()));
     } catch (SQLException e) {
       return toRejection(e);
     }
   }
 
-  private List<Entry> insertNewRow() throws SQLException {
+  private List<Entry> insertNewRow(ObservedWrite write) throws SQLException {
     return dryRun.computesOnlyDefaults()
-        ? copy.insertDefaults(dryRun)
-        : copy.insertRow(dryRun.key(), dryRun.newRow(), dryRun.omittedIndexes());
+        ? copy.insertDefaults(dryRun, write)
+        : copy.insertRow(dryRun, write);
   }
 
   /** Leaves the copy as it was. A verdict counts only if the code has used no other table. */
@@ -125,10 +124,12 @@ final class SqlDryRun {
       return toRejection(e);
     }
     TableAccesses accesses = TableAccesses.beginObservation(session);
+    ObservedWrite write = new ObservedWrite(session);
     long startNanos = System.nanoTime();
     RowDryRun.Outcome outcome;
     try {
-      outcome = toOutcome(rowId == null ? insertNewRow() : copy.updateRow(rowId, dryRun));
+      outcome =
+          toOutcome(rowId == null ? insertNewRow(write) : copy.updateRow(rowId, dryRun, write));
     } catch (SQLException e) {
       outcome = toRejection(e);
       session.execute("ROLLBACK TO empty_copy");
@@ -145,6 +146,13 @@ final class SqlDryRun {
           ErrorCode.TYPE_MISMATCH,
           "a trigger or a default reads or writes table %s, which Twofold cannot lock for it"
               .formatted(usedTable));
+    }
+    List<String> functions = write.listSuspectedFunctions();
+    if (!functions.isEmpty()) {
+      return new RowDryRun.Rejected(
+          ErrorCode.TYPE_MISMATCH,
+          "a trigger or a default catches an error, and so may discard a write; avoid the error, or catch only errors in the data in functions such as %s"
+              .formatted(String.join(", ", functions)));
     }
     if (isUpdate) {
       session.execute("ROLLBACK TO empty_copy");
@@ -193,8 +201,7 @@ final class SqlDryRun {
   private RowDryRun.Outcome tryFlush(ByteKey row) throws SQLException {
     copy.deleteRowsAndSkipTriggers();
     try {
-      return Arrays.equals(
-              copy.insertRow(dryRun.key(), row, new BitSet()).getFirst().value(), row.bytes())
+      return Arrays.equals(copy.insertRow(dryRun.key(), row).getFirst().value(), row.bytes())
           ? new RowDryRun.Accepted(row)
           : new RowDryRun.Rejected(
               ErrorCode.TYPE_MISMATCH, "a value differs once its text is parsed again");

@@ -1,6 +1,8 @@
 package io.twofold.postgres;
 
 import io.twofold.rowstore.external.ServerTimeline;
+import java.io.IOException;
+import java.io.StringWriter;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -16,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
 
 /** One connection. For one thread at a time. */
 public final class SqlSession implements AutoCloseable {
@@ -251,6 +254,17 @@ public final class SqlSession implements AutoCloseable {
 
   public boolean hasResult(String sql, Object... parameters) throws SQLException {
     return !query(sql, _ -> true, parameters).isEmpty();
+  }
+
+  /** Runs a {@code COPY ... TO STDOUT} within the open transaction, and returns its output. */
+  String copyOut(String sql) throws SQLException {
+    StringWriter output = new StringWriter();
+    try {
+      connection.unwrap(PGConnection.class).getCopyAPI().copyOut(sql, output);
+    } catch (IOException e) {
+      throw new SQLException("cannot read the output of COPY", "08006", e);
+    }
+    return output.toString();
   }
 
   /** Returns a parameter that holds {@code elements}. */

@@ -103,11 +103,15 @@ final class SqlType {
   }
 
   static String formatLiteral(Value value) {
+    return SqlSession.quoteText(formatText(value));
+  }
+
+  /** Returns the text that PostgreSQL parses as {@code value}, which must not be null. */
+  static String formatText(Value value) {
     Object element = requireNonNull(toJdbc(value));
-    return SqlSession.quoteText(
-        element instanceof byte[] bytes
-            ? "\\x" + HexFormat.of().formatHex(bytes)
-            : element.toString());
+    return element instanceof byte[] bytes
+        ? "\\x" + HexFormat.of().formatHex(bytes)
+        : element.toString();
   }
 
   /** Returns the SQL for a parameter from {@link #toJdbc}. */

@@ -14,6 +14,7 @@ import io.twofold.runtime.ByteKey;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,6 +50,11 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
   private static final String LIMIT_EXCEEDED_STATE = "54000";
 
   private record State(String version, boolean isCurrent, boolean isFull, boolean hasTriggers) {}
+
+  private interface ParameterBinder {
+    /** Returns the SQL that stands for {@code value}. */
+    String addParameter(Column column, Value value);
+  }
 
   /** Begins a transaction in which the copy is current, and returns whether it has triggers. */
   boolean beginTransaction() throws SQLException {
@@ -143,26 +149,32 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
     }
   }
 
-  /** Returns the stored row, or none if a trigger skips it. */
-  List<Entry> insertRow(ByteKey key, ByteKey newRow, BitSet omittedIndexes) throws SQLException {
+  /** Returns the stored row. The write must run no code of the user. */
+  List<Entry> insertRow(ByteKey key, ByteKey newRow) throws SQLException {
     List<@Nullable Object> parameters = new ArrayList<>();
-    return runWrite(formatInsert(key, newRow, omittedIndexes, parameters), parameters);
+    String insert = formatInsert(key, newRow, new BitSet(), bindTo(parameters));
+    return queryRow("%s RETURNING %s".formatted(insert, table.formatOutputs()), parameters);
+  }
+
+  /** Returns the stored row, or none if a trigger skips it. */
+  List<Entry> insertRow(RowDryRun dryRun, ObservedWrite write) throws SQLException {
+    return readRow(runInsert(dryRun, write));
   }
 
   /** Is {@link #insertRow} after {@link #dropRules}, and returns only the defaults of numbers. */
-  List<Entry> insertDefaults(RowDryRun dryRun) throws SQLException {
+  List<Entry> insertDefaults(RowDryRun dryRun, ObservedWrite write) throws SQLException {
     List<Column> columns = table.getLayout().getValueColumns();
     List<Integer> indexes =
         dryRun.omittedIndexes().stream()
             .filter(index -> columns.get(index).type().isNumeric())
             .boxed()
             .toList();
-    List<@Nullable Object> parameters = new ArrayList<>();
+    String rowId = runInsert(dryRun, write);
     return session.query(
-        formatInsert(dryRun.key(), dryRun.newRow(), dryRun.omittedIndexes(), parameters)
-            + " RETURNING "
-            + String.join(
-                ", ", indexes.stream().map(index -> quoteName(columns.get(index).name())).toList()),
+        formatSelect(
+            String.join(
+                ", ",
+                indexes.stream().map(index -> quoteName(columns.get(index).name())).toList())),
         row -> {
           Value[] values = table.getLayout().decodeValues(dryRun.newRow().bytes());
           for (int position = 0; position < indexes.size(); position++) {
@@ -172,14 +184,14 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
           }
           return new Entry(dryRun.key().bytes(), RowCodec.encode(values));
         },
-        parameters.toArray());
+        Collections.singletonList(rowId).toArray());
   }
 
   /** Returns the id of the row, for {@link #updateRow}. */
   String insertWithoutTriggers(ByteKey key, ByteKey row) throws SQLException {
     List<@Nullable Object> parameters = new ArrayList<>();
     session.execute("SET LOCAL %s = on".formatted(RowTrigger.SKIP_SETTING));
-    String insert = formatInsert(key, row, new BitSet(), parameters);
+    String insert = formatInsert(key, row, new BitSet(), bindTo(parameters));
     return session
         .queryStrings(
             insert
@@ -189,28 +201,29 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
         .getFirst();
   }
 
-  /** Sets the columns that {@code dryRun} writes, and returns as {@link #insertRow} does. */
-  List<Entry> updateRow(String rowId, RowDryRun dryRun) throws SQLException {
-    List<@Nullable Object> parameters = new ArrayList<>();
+  /**
+   * Sets the columns that {@code dryRun} writes. Returns the row, or none if a trigger skips it.
+   */
+  List<Entry> updateRow(String rowId, RowDryRun dryRun, ObservedWrite write) throws SQLException {
     Map<String, String> expressions = new LinkedHashMap<>();
     addValues(
         dryRun.newRow(),
         dryRun.writtenIndexes()::get,
         dryRun.omittedIndexes(),
         expressions,
-        parameters);
+        write::addParameter);
     if (expressions.isEmpty()) {
       String keyName = quoteName(table.getLayout().getKeyColumns().getFirst().name());
       expressions.put(keyName, keyName);
     }
-    parameters.add(rowId);
-    return runWrite(
-        "UPDATE %s t SET (%s) = ROW(%s) WHERE ctid = ?::tid"
-            .formatted(
-                getCopyName(),
-                String.join(", ", expressions.keySet()),
-                String.join(", ", expressions.values())),
-        parameters);
+    return readRow(
+        write.runWrite(
+            "UPDATE %s t SET (%s) = ROW(%s) WHERE ctid = %s"
+                .formatted(
+                    getCopyName(),
+                    String.join(", ", expressions.keySet()),
+                    String.join(", ", expressions.values()),
+                    quoteText(rowId))));
   }
 
   /** Returns {@code message} with the table's name in place of the copy's. */
@@ -251,28 +264,44 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
     return !triggers.isEmpty();
   }
 
+  private @Nullable String runInsert(RowDryRun dryRun, ObservedWrite write) throws SQLException {
+    return write.runWrite(
+        formatInsert(dryRun.key(), dryRun.newRow(), dryRun.omittedIndexes(), write::addParameter));
+  }
+
+  private List<Entry> readRow(@Nullable String rowId) throws SQLException {
+    return queryRow(formatSelect(table.formatOutputs()), Collections.singletonList(rowId));
+  }
+
+  private String formatSelect(String outputs) {
+    return "SELECT %s FROM %s t WHERE ctid = ?::text::tid".formatted(outputs, getCopyName());
+  }
+
   /**
-   * Fetches the row only if its values are small enough. The text of a value can be thousands of
-   * times as long as the one from which it was parsed.
+   * Fetches the row that {@code statement} returns only if its values are small enough. The text of
+   * a value can be thousands of times as long as the one from which it was parsed.
    */
-  private List<Entry> runWrite(String write, List<@Nullable Object> parameters)
+  private List<Entry> queryRow(String statement, List<@Nullable Object> parameters)
       throws SQLException {
     return session.query(
         """
-        WITH written AS (%s RETURNING %s)
+        WITH written AS MATERIALIZED (%s)
         SELECT "byte count", fitting.* FROM written, LATERAL (SELECT %s) size("byte count")
           LEFT JOIN LATERAL (SELECT written.* WHERE "byte count" <= %d) fitting ON true
         """
-            .formatted(
-                write,
-                table.formatOutputs(),
-                table.formatValueBytes("written"),
-                Limits.MAX_ROW_BYTES),
+            .formatted(statement, table.formatValueBytes("written"), Limits.MAX_ROW_BYTES),
         row -> {
           requireRowSize(row.getLong(1));
           return table.readRow(row, 2);
         },
         parameters.toArray());
+  }
+
+  private static ParameterBinder bindTo(List<@Nullable Object> parameters) {
+    return (column, value) -> {
+      parameters.add(SqlType.toJdbc(value));
+      return SqlType.formatParameter(column);
+    };
   }
 
   private static void requireRowSize(long byteCount) throws SQLException {
@@ -285,12 +314,13 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
   }
 
   private String formatInsert(
-      ByteKey key, ByteKey row, BitSet omittedIndexes, List<@Nullable Object> parameters) {
+      ByteKey key, ByteKey row, BitSet omittedIndexes, ParameterBinder parameters) {
     Map<String, String> expressions = new LinkedHashMap<>();
     Iterator<Value> keyValues = table.getLayout().decodeKey(key.bytes()).iterator();
     for (Column column : table.getLayout().getKeyColumns()) {
-      expressions.put(quoteName(column.name()), SqlType.formatParameter(column));
-      parameters.add(SqlType.toJdbc(column.fromStored(keyValues.next())));
+      expressions.put(
+          quoteName(column.name()),
+          parameters.addParameter(column, column.fromStored(keyValues.next())));
     }
     addValues(row, _ -> true, omittedIndexes, expressions, parameters);
     return "INSERT INTO %s AS t (%s) VALUES (%s)"
@@ -308,7 +338,7 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
       IntPredicate filter,
       BitSet omittedIndexes,
       Map<String, String> expressions,
-      List<@Nullable Object> parameters) {
+      ParameterBinder parameters) {
     TableLayout layout = table.getLayout();
     Value[] values = layout.decodeValues(row.bytes());
     for (int index = 0; index < layout.getValueColumns().size(); index++) {
@@ -318,10 +348,9 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
       }
       expressions.put(
           quoteName(column.name()),
-          omittedIndexes.get(index) ? "DEFAULT" : SqlType.formatParameter(column));
-      if (!omittedIndexes.get(index)) {
-        parameters.add(SqlType.toJdbc(column.fromStored(values[index])));
-      }
+          omittedIndexes.get(index)
+              ? "DEFAULT"
+              : parameters.addParameter(column, column.fromStored(values[index])));
     }
   }
 

@@ -4,16 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.model.ErrorCode;
+import io.twofold.model.Operation;
 import io.twofold.model.Value;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The triggers and defaults that dry runs execute (R170). */
 class UserCodeTest extends AttachedCluster {
@@ -57,7 +58,8 @@ class UserCodeTest extends AttachedCluster {
       assertFails(createPut("t", 1, "action", statement), ErrorCode.TYPE_MISMATCH, "writes table");
     }
     assertFails(createPut("defaulted", 1), ErrorCode.TYPE_MISMATCH, "writes table other.log");
-    cluster.commit(createPut("t", 1, "action", "SELECT 1 / 0"));
+    assertFails(createPut("t", 1, "action", "TABLE absent"), ErrorCode.TYPE_MISMATCH, "catches");
+    cluster.commit(createPut("t", 1, "action", "SELECT 1"));
     assertThat(runSql(url, "TABLE other.log UNION ALL TABLE managed")).containsExactly("2");
   }
 
@@ -85,13 +87,56 @@ class UserCodeTest extends AttachedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "tables7-1: a statement that fails before it opens a table leaves no evidence",
-      withExceptions = AssertionError.class)
   void writeThatOnlyTheApplicationsSearchPathFindsIsNotDiscarded() {
     attachTables(AUDITED_TABLE);
 
-    assertThat(cluster.execute(List.of(createPut("t", 1))).isCommitted()).isFalse();
+    assertFails(createPut("t", 1), ErrorCode.TYPE_MISMATCH, "catches an error", "write_audit()");
+    cluster.commit(new Operation.RowPut("t", createKey(1), Map.of("audited", Value.of(1))));
+  }
+
+  @Test
+  void writeThatTheRoleMayNotMakeIsNotDiscarded() {
+    attachTables(
+        """
+        CREATE SCHEMA logs; CREATE TABLE logs.audit (id int);
+        CREATE FUNCTION write_audit() RETURNS void LANGUAGE plpgsql SET role = pg_monitor AS
+          'BEGIN INSERT INTO logs.audit VALUES (1);
+           EXCEPTION WHEN division_by_zero OR insufficient_privilege THEN NULL; END';
+        """
+            + TABLE
+            + formatTrigger("IF NEW.action = 'audit' THEN PERFORM write_audit(); END IF")
+                .replace("BEFORE INSERT", "BEFORE INSERT OR UPDATE"));
+    assertFails(createPut("t", 1, "action", "audit"), ErrorCode.TYPE_MISMATCH, "catches an error");
+    cluster.commit(createPut("t", 1, "action", "none"));
+    assertFails(createPut("t", 1, "action", "audit"), ErrorCode.TYPE_MISMATCH, "catches an error");
+  }
+
+  @Test
+  void caughtErrorInTheDataAbortsNothing() {
+    attachTables(
+        """
+        CREATE FUNCTION parse_total(given text) RETURNS int LANGUAGE plpgsql AS $$
+          BEGIN
+            IF given = '?' THEN RAISE EXCEPTION 'unknown'; END IF;
+            RETURN CASE WHEN given > '' THEN given::int END;
+          EXCEPTION WHEN invalid_text_representation OR SQLSTATE '22003' THEN RETURN -1;
+          END $$;
+        """
+            + TABLE
+            + formatTrigger("NEW.total = parse_total(NEW.action)"));
+    String text = "it's \\N\t? twofold_internal.tables";
+    cluster.commit(createPut("t", 1, "action", text));
+    assertThat(readRow("t", 1))
+        .containsEntry("total", Value.of(-1))
+        .containsEntry("action", Value.of(text));
+  }
+
+  @Test
+  void serverThatReportsNoProgressHidesNoError() {
+    startCluster(AUDITED_TABLE);
+    runSql(url, "ALTER DATABASE %s SET track_activities = off".formatted(getDatabaseName(url)));
+    attachAll();
+    assertFails(createPut("t", 1), ErrorCode.TYPE_MISMATCH, "catches an error");
   }
 
   @Test

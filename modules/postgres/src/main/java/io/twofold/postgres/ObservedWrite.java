@@ -1,0 +1,98 @@
+package io.twofold.postgres;
+
+import io.twofold.model.Column;
+import io.twofold.model.Value;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the write of a dry run so that it shows whether a user's code has caught an error (R170). A
+ * statement that fails for a privilege or the search path leaves nothing for {@link TableAccesses}.
+ * But a handler rolls back a subtransaction, which ends the session's progress report, so the write
+ * runs within a {@code COPY} that looks for its own report. For one write.
+ */
+final class ObservedWrite {
+  private static final String PARAMETER_PREFIX = "twofold.parameter_";
+
+  /** {@code COPY} takes no parameters. */
+  private static final String SET_PARAMETERS =
+      """
+      SELECT count(set_config('%s' || number, value, true))
+      FROM unnest(?::text[]) WITH ORDINALITY given(value, number)
+      """
+          .formatted(PARAMETER_PREFIX);
+
+  /** The conditions that an operand causes, and never a role or a search path. */
+  private static final String DATA_CONDITION =
+      """
+      (?:sqlstate\\s*'22\\w{3}'|data_exception|datetime_field_overflow|division_by_zero\
+      |invalid_datetime_format|invalid_parameter_value|invalid_regular_expression\
+      |invalid_text_representation|no_data_found|numeric_value_out_of_range|raise_exception\
+      |string_data_right_truncation|too_many_rows)\
+      """;
+
+  /** Any {@code WHEN} after a function's first handler counts, unless it has only those. */
+  private static final String FUNCTIONS_WITH_OTHER_HANDLERS =
+      """
+      SELECT p.oid::regprocedure::text FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+      WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal')
+        AND (lanname NOT IN ('sql', 'plpgsql')
+          OR regexp_replace(substring(lower(prosrc), '\\mexception\\s*(?:when\\M|--|/\\*).*'), ?, '', 'g') ~ '\\mwhen\\M')
+      ORDER BY p.oid LIMIT 3
+      """;
+
+  private final SqlSession session;
+  private final List<String> parameters = new ArrayList<>();
+  private boolean mayHaveCaughtError;
+
+  ObservedWrite(SqlSession session) {
+    this.session = session;
+  }
+
+  /** Returns the SQL that stands for {@code value} in the write. */
+  String addParameter(Column column, Value value) {
+    if (value instanceof Value.Null) {
+      return SqlType.formatInput(column, "NULL::" + SqlType.getName(column));
+    }
+    parameters.add(SqlType.formatText(value));
+    return SqlType.formatInput(
+        column,
+        "current_setting('%s%d')::%s"
+            .formatted(PARAMETER_PREFIX, parameters.size(), SqlType.getName(column)));
+  }
+
+  /** Returns the id of the written row, or null if a trigger skips it. */
+  @Nullable String runWrite(String write) throws SQLException {
+    session.hasResult(
+        SET_PARAMETERS, session.createArray("text", parameters.toArray(String[]::new)));
+    // The aggregate completes the write before the report is read.
+    String[] fields =
+        session
+            .copyOut(
+                """
+                COPY (WITH written AS (%s RETURNING ctid)
+                      SELECT coalesce(min(ctid::text), ''), CASE WHEN pg_stat_clear_snapshot()::text = '' THEN
+                        EXISTS (SELECT FROM pg_stat_progress_copy WHERE pid = pg_backend_pid()) END
+                      FROM written) TO STDOUT
+                """
+                    .formatted(write))
+            .split("[\t\n]", -1);
+    // With track_activities = off there is never a report.
+    mayHaveCaughtError = !fields[1].equals("t");
+    return fields[0].isEmpty() ? null : fields[0];
+  }
+
+  /**
+   * Returns some functions whose handlers may have hidden a statement's failure in the write.
+   * PostgreSQL keeps neither the error nor its handler, so these are of the whole database.
+   */
+  List<String> listSuspectedFunctions() throws SQLException {
+    return mayHaveCaughtError
+        ? session.queryStrings(
+            FUNCTIONS_WITH_OTHER_HANDLERS,
+            "\\mwhen\\s+%1$s(?:\\s+or\\s+%1$s)*\\s+then\\M".formatted(DATA_CONDITION))
+        : List.of();
+  }
+}

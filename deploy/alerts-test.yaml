@@ -75,6 +75,20 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job: twofold}
             exp_annotations: {summary: "Full disks make a shard refuse new data.", runbook: "docs/operations/alerts.md#twofoldshardfull"}
+  # A full node that is isolated sees no writable replica, and no leader.
+  - interval: 5m
+    input_series:
+      - {series: 'twofold_shards_full{job="twofold",instance="a"}', values: 1+0x600}
+      - {series: 'twofold_shards_not_serving{job="twofold",instance="a"}', values: 9+0x300 1+0x300}
+      - {series: 'twofold_shards_full{job="twofold",instance="b"}', values: 0+0x600}
+      - {series: 'twofold_shards_not_serving{job="twofold",instance="b"}', values: 0+0x300 1+0x300}
+    alert_rule_test:
+      - {alertname: TwofoldShardFull, eval_time: 25h}
+      - alertname: TwofoldShardFull
+        eval_time: 50h
+        exp_alerts:
+          - exp_labels: {severity: critical, job: twofold}
+            exp_annotations: {summary: "Full disks make a shard refuse new data.", runbook: "docs/operations/alerts.md#twofoldshardfull"}
   - interval: 5m
     input_series:
       - {series: 'twofold_archive_lag_seconds{job="twofold",instance="a"}', values: 2+0x300 45+0x300}

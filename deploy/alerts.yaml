@@ -38,7 +38,9 @@ groups:
           summary: "Under 15% of the disk of {{ $labels.instance }} is free."
           runbook: docs/operations/alerts.md#twofolddisklow
       - alert: TwofoldShardFull
-        expr: max by (job) (twofold_shards_full) > 0
+        expr: >-
+          max by (job) (twofold_shards_full unless on (job, instance)
+            twofold_shards_not_serving > on (job) group_left min by (job) (twofold_shards_not_serving)) > 0
         for: 15s
         labels: {severity: critical}
         annotations:

@@ -104,6 +104,18 @@ class ImportVisibilityTest extends ExportTarget {
   }
 
   @Test
+  void statusNamesAnUnfinishedImport() {
+    runStoppingImport();
+
+    assertThat(CommandRun.run("status", "--connect", target.getGrpcAddress()).output())
+        .contains("collection trips", "import --abort");
+
+    resumeImport();
+    assertThat(CommandRun.run("status", "--connect", target.getGrpcAddress()).output())
+        .doesNotContain("import");
+  }
+
+  @Test
   void noIdPassesTheLock() {
     runStoppingImport();
     ImportRecord record =

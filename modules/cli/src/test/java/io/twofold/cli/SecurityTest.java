@@ -228,6 +228,24 @@ class SecurityTest {
         .containsExactly(HOST, "second.example");
   }
 
+  @Test
+  void certificateOmitsTheTrailingDotOfAHost() throws Exception {
+    CredentialDirectory credentials = initialize("absolute");
+
+    for (int renewalCount = 0; renewalCount < 2; renewalCount++) {
+      assertThat(renewCertificate(credentials, "--alias=db1.example."))
+          .containsExactly(HOST, "db1.example");
+    }
+  }
+
+  @Test
+  void directoryOfASecuredClusterGetsNoAdviceToStartALocalOne() throws Exception {
+    CommandRun status = CommandRun.run("status", "--dir", initialize("secured").directory());
+
+    status.assertFailure("--connect " + HOST);
+    assertThat(status.errorOutput()).doesNotContain("local start");
+  }
+
   private static List<String> renewCertificate(CredentialDirectory credentials, String option)
       throws Exception {
     Path configFile = getConfigFile(credentials);

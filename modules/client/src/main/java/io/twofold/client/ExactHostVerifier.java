@@ -67,7 +67,7 @@ record ExactHostVerifier(String host)
             .noneMatch(
                 name ->
                     name.get(0).equals(DNS_NAME_TYPE)
-                        && host.equalsIgnoreCase((String) name.get(1)))) {
+                        && host.replaceFirst("\\.$", "").equalsIgnoreCase((String) name.get(1)))) {
       throw new CertificateException("the node's certificate lacks the DNS name " + host);
     }
   }

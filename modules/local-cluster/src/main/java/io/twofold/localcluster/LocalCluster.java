@@ -6,6 +6,7 @@ import io.twofold.client.TwofoldClient;
 import io.twofold.configuration.CommandException;
 import io.twofold.configuration.ConfigFile;
 import io.twofold.configuration.DataDirectory;
+import io.twofold.configuration.credentials.NodeSecurity;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.Role;
 import io.twofold.model.TransactionService;
@@ -213,6 +214,11 @@ public final class LocalCluster implements NodeProcesses {
 
   /** Returns a builder with the nodes' addresses, or throws if no node runs. */
   public ClientBuilder createClientBuilder() {
+    if (NodeSecurity.isEnabled(config)) {
+      throw new CommandException(
+          "%s describes a cluster with TLS, which --dir cannot reach; use --connect %s with --ca-file and --token-file"
+              .formatted(configFile, listGrpcAddresses().getFirst()));
+    }
     if (!isAnyNodeRunning()) {
       throw new CommandException(
           "the cluster is stopped; start it with `twofold local start --dir %s`"

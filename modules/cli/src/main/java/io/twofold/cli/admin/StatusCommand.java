@@ -1,7 +1,10 @@
 package io.twofold.cli.admin;
 
 import io.twofold.client.TwofoldClient;
+import io.twofold.model.Catalog;
 import io.twofold.model.ClusterStatus;
+import io.twofold.model.ImportLog;
+import io.twofold.model.ImportRecord;
 import io.twofold.model.NodeState;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
@@ -11,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,18 +28,28 @@ import picocli.CommandLine.Option;
         "Show the nodes, shards and databases. Exits with 1 if a shard does not serve or a database has a problem.")
 @SuppressWarnings("NullAway.Init")
 public final class StatusCommand implements Callable<Integer> {
+  private static final long CATALOG_TIMEOUT_MS = 1_000;
+
   @Option(names = "--shards", description = "List every shard, not only the unsettled ones.")
   private boolean listsAllShards;
 
   @Mixin private AdminOptions options;
 
+  private record Report(ClusterStatus status, ImportLog imports) {}
+
   @Override
   public Integer call() {
-    ClusterStatus status = options.call(TwofoldClient::getStatus);
+    Report report = options.call(StatusCommand::fetchReport);
+    ClusterStatus status = report.status();
     long servingCount = status.shards().stream().filter(shard -> shard.leader() != null).count();
     String text =
         "%d of %d shards have a leader.\n\n%s"
             .formatted(servingCount, status.shards().size(), formatNodes(status));
+    for (ImportRecord unfinished : report.imports().listUnfinished()) {
+      text +=
+          "\nunfinished import: it locks %s; if its command has stopped, run it again or run import --abort"
+              .formatted(unfinished.stores());
+    }
     if (!status.listDatabases().isEmpty()) {
       text += "\n\n" + formatDatabases(status);
     }
@@ -53,6 +68,17 @@ public final class StatusCommand implements Callable<Integer> {
     boolean hasDatabaseProblem =
         status.listDatabases().stream().anyMatch(database -> database.problem() != null);
     return status.isHealthy() && !hasDatabaseProblem ? 0 : 1;
+  }
+
+  /** The catalog needs the metadata shard, whose failure the status must not await. */
+  private static CompletableFuture<Report> fetchReport(TwofoldClient client) {
+    CompletableFuture<ImportLog> imports =
+        client
+            .getCatalog()
+            .thenApply(Catalog::imports)
+            .orTimeout(CATALOG_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+            .exceptionally(_ -> Catalog.EMPTY.imports());
+    return client.getStatus().thenCombine(imports, Report::new);
   }
 
   static String formatShards(List<ClusterStatus.ShardStatus> shards) {

@@ -60,8 +60,9 @@ class NodeCredentialsTest {
     Files.writeString(file, "damaged");
     assertThat(pollTwice()).singleElement().asString().contains("cannot load");
 
-    Files.writeString(file, Files.readString(createDirectory("foreign").getNodeFile(NODE_NAME)));
-    assertThat(pollTwice()).singleElement().asString().contains("is not a valid certificate from");
+    assertRefused(
+        Files.readString(createDirectory("foreign").getNodeFile(NODE_NAME)),
+        "is not a valid certificate from");
   }
 
   @Test

@@ -93,7 +93,12 @@ public final class CertificateAuthority {
       throws IOException, GeneralSecurityException {
     KeyPair keys = generateKeys();
     GeneralName[] names =
-        hosts.stream().map(CertificateAuthority::toGeneralName).toArray(GeneralName[]::new);
+        hosts.stream()
+            // Clients compare an absolute name without its trailing dot.
+            .map(host -> host.replaceFirst("\\.$", ""))
+            .distinct()
+            .map(CertificateAuthority::toGeneralName)
+            .toArray(GeneralName[]::new);
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     X509v3CertificateBuilder builder =
         beginCertificate(certificate.getSubject(), formatName(nodeName), keys, NODE_LIFETIME)

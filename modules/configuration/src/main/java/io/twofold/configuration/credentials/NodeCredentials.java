@@ -49,6 +49,7 @@ public final class NodeCredentials implements AutoCloseable {
 
   NodeCredentials(CredentialDirectory directory, String nodeName) throws IOException {
     certificate = directory.loadNodeCertificate(nodeName);
+    certificate.requireValid();
     authenticator = new TokenAuthenticator(readCallersByTokenHash(directory));
     Path nodeFile = directory.getNodeFile(nodeName);
     files =

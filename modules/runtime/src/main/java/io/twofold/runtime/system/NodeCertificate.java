@@ -65,19 +65,28 @@ public final class NodeCertificate {
   /** Reads the files again. After an exception the old contents stay in use. */
   public void reload() throws IOException {
     Contents next = readFiles();
+    requireValid(next);
+    contents = next;
+    for (Listener listener : listeners) {
+      listener.onLoaded(next.certificate);
+    }
+  }
+
+  /** Throws if the certificate is outside its period of validity, or from an unknown authority. */
+  public void requireValid() throws IOException {
+    requireValid(contents);
+  }
+
+  private void requireValid(Contents checked) throws IOException {
     try {
-      if (next.authorities.stream().noneMatch(ca -> isSignedBy(next.certificate, ca))) {
+      if (checked.authorities.stream().noneMatch(ca -> isSignedBy(checked.certificate, ca))) {
         throw new CertificateException("no authority in that file has signed it");
       }
-      next.certificate.checkValidity();
+      checked.certificate.checkValidity();
     } catch (GeneralSecurityException e) {
       throw new IOException(
           "%s is not a valid certificate from %s: %s".formatted(nodeFile, caFile, e.getMessage()),
           e);
-    }
-    contents = next;
-    for (Listener listener : listeners) {
-      listener.onLoaded(next.certificate);
     }
   }
 

@@ -16,9 +16,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A unique index that 0.6.0 added on a type that is held as text gets two spellings of one value. | The same | None has been written: this release refuses such an index, so a test needs a catalog of 0.6.0 |
 | Before the upgrade from 0.6.0 is finalized, a shard's replicas start on old images while the other nodes are down. | [Old images](bugs/old-images-that-started-first-served-half-a-transaction.md) | `LastCopyTest.oldImagesStopBeforeTheUpgradeIsFinalized` |
 | The network repeats a forwarded request that was refused. | [`core7-4`](bugs/copy-of-a-refused-request-commits.md) | `ForwardingTest.copyOfARefusedRequestCommitsNothing` |
-| A collection with the `key_type` `integer` and small `long` ids is restored or imported. | [`transfer6-13`](bugs/small-long-id-became-an-int.md) | `MongoAttachmentTest.exportKeepsTheTypeOfASmallLongIdBesideAnInt` |
 | Two of five nodes miss a repeated restore. | [`imports7-6`](bugs/two-nodes-missed-a-repeated-restore.md) | `MembershipRepairTest.repeatedRestoreRecoversFromTwoMissedNodesOfFive` |
-| An expression adds to a `$numberDecimal` that MongoDB's adapter reads back as a plain number. | [`imports7-2`](bugs/decimal-sum-became-a-double.md) | `RuleWriteTest.sumOfADecimalThatIsReadBackPlainIsADecimal` |
 | An attached foreign key of 0.6.0 links two types that PostgreSQL casts. | `reports6-6` | None has been written: this release refuses such a key, so a test needs a catalog of 0.6.0 |
 
 ## Other issues

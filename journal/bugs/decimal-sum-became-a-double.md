@@ -7,11 +7,11 @@
 **Cause.** The decimal 12.50 is read back without a wrapper, so the second expression had read no `$numberDecimal`.
 
 **Fix.** A `$numberDecimal` result that the store would read back without its wrapper loses its trailing zeros: 12.5 keeps the wrapper.
+If an operand is a plain number that MongoDB holds as a decimal, as after a put of 12.50, the result gets a trailing zero where it would be a double: 12.710. Likewise a result of doubles loses its zeros, or else 12.34 + 0.16 would stay a decimal for good.
 
-**Rejected.** Treating a plain 12.50 as a `$numberDecimal` would return wrappers to programs that write only plain JSON.
+**Rejected.** Treating a plain 12.50 as a `$numberDecimal` would return wrappers to programs that write only plain JSON. MongoDB holds the same value for both spellings of that put.
 
-**Test.** `RuleWriteTest.decimalResultIsReadBackInItsWrapper`.
+**Tests.** `RuleWriteTest.decimalResultIsReadBackInItsWrapper`, and `MongoAttachmentTest.resultsOfExpressionsKeepTheStoredTypesOfTheirOperands` on a real server.
+The second replaces `sumOfADecimalThatIsReadBackPlainIsADecimal`, which asked for the rejected wrapper.
 
-**Cost.** Such a result keeps its value and its type, but not its scale.
-
-**Still open.** A decimal that is read back plain for another reason, such as a put of 12.50, still gives a result that is stored by its spelling. MongoDB holds the same value for both spellings of that put. `sumOfADecimalThatIsReadBackPlainIsADecimal` is expected to fail.
+**Cost.** With MongoDB, such a result keeps its value and its type, but not its scale.

@@ -11,11 +11,15 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.ImportLog;
 import io.twofold.model.ImportRecord;
 import io.twofold.model.ImportStep;
+import io.twofold.model.ImportStep.DocumentAttributes;
 import io.twofold.model.Request;
 import io.twofold.model.StoreName;
 import io.twofold.model.TwofoldException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Converts the records and steps of imports to and from their messages. */
 public final class ImportProtos {
@@ -39,10 +43,13 @@ public final class ImportProtos {
     } else if (step instanceof ImportStep.WriteBatch batch) {
       byte[] request =
           RequestWire.encode(new Request.OneShot(batch.batchName(), batch.operations()));
-      proto
-          .setToken(batch.token())
-          .setWriteBatch(ByteString.copyFrom(request))
-          .addAllWriteTimesMs(batch.writeTimesMs());
+      proto.setToken(batch.token()).setWriteBatch(ByteString.copyFrom(request));
+      for (DocumentAttributes attributes : batch.attributes()) {
+        if (attributes.hasLongId()) {
+          proto.addLongIdIndexes(proto.getWriteTimesMsCount());
+        }
+        proto.addWriteTimesMs(attributes.writeTimeMs());
+      }
     } else if (step instanceof ImportStep.AddIndex add) {
       proto.setToken(add.token()).setAddIndex(SchemaProtos.toProto(add.addition()));
     } else if (step instanceof ImportStep.Publish publish) {
@@ -99,7 +106,7 @@ public final class ImportProtos {
                               entry.getId(), entry.getOutcome().toByteArray()))
                   .toList());
       case WRITE_BATCH ->
-          decodeBatch(token, proto.getWriteBatch().toByteArray(), proto.getWriteTimesMsList());
+          decodeBatch(token, proto.getWriteBatch().toByteArray(), decodeAttributes(proto));
       case ADD_INDEX -> new ImportStep.AddIndex(token, SchemaProtos.fromProto(proto.getAddIndex()));
       case PUBLISH ->
           new ImportStep.Publish(
@@ -138,11 +145,20 @@ public final class ImportProtos {
     return new ImportLog(records);
   }
 
+  private static List<DocumentAttributes> decodeAttributes(Proto.ImportStep proto) {
+    Set<Integer> longIdIndexes = new HashSet<>(proto.getLongIdIndexesList());
+    return IntStream.range(0, proto.getWriteTimesMsCount())
+        .mapToObj(
+            index ->
+                new DocumentAttributes(proto.getWriteTimesMs(index), longIdIndexes.contains(index)))
+        .toList();
+  }
+
   private static ImportStep decodeBatch(
-      long token, byte[] encodedRequest, List<Long> writeTimesMs) {
+      long token, byte[] encodedRequest, List<DocumentAttributes> attributes) {
     if (RequestView.open(encodedRequest).toRequest() instanceof Request.OneShot request) {
       return new ImportStep.WriteBatch(
-          token, requireNonNullElse(request.id(), ""), request.operations(), writeTimesMs);
+          token, requireNonNullElse(request.id(), ""), request.operations(), attributes);
     }
     throw TwofoldException.invalid(ErrorCode.MALFORMED, "write_batch is no one-shot transaction");
   }

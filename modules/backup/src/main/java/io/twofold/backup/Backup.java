@@ -51,7 +51,8 @@ public final class Backup {
 
   /** Receives documents with their Unix write times, which are 0 if unknown. */
   public interface TimedDocumentHandler {
-    void accept(String collection, String key, String json, long writeTimeMs) throws IOException;
+    void accept(String collection, String key, String json, long writeTimeMs, boolean hasLongId)
+        throws IOException;
   }
 
   /** Receives outcomes in their stored encoding. */
@@ -102,7 +103,7 @@ public final class Backup {
 
   /** Reads all documents, in key order within each collection. */
   public void readDocuments(DocumentHandler handler) throws IOException {
-    readTimedDocuments((collection, key, json, _) -> handler.accept(collection, key, json));
+    readTimedDocuments((collection, key, json, _, _) -> handler.accept(collection, key, json));
   }
 
   public void readTimedDocuments(TimedDocumentHandler handler) throws IOException {
@@ -120,7 +121,8 @@ public final class Backup {
               requireNonNull(names.get(DocumentKeys.getCollectionId(key))),
               DocumentKeys.getName(key),
               new String(document.text(), UTF_8),
-              document.writeTimeMs());
+              document.writeTimeMs(),
+              document.hasLongId());
         });
   }
 
@@ -128,7 +130,8 @@ public final class Backup {
     BackupDocument stored = BackupDocument.decode(value);
     return new BackupDocument(
         documentConverter.apply(stored.text()),
-        stored.writeTimeMs() == WriteTimes.PENDING ? manifest.timeMs() : stored.writeTimeMs());
+        stored.writeTimeMs() == WriteTimes.PENDING ? manifest.timeMs() : stored.writeTimeMs(),
+        stored.hasLongId());
   }
 
   /** Reads the outcomes of all ids. */

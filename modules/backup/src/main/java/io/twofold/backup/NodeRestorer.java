@@ -129,7 +129,8 @@ public final class NodeRestorer {
             }
             BackupDocument document = backup.decodeDocument(entry.value());
             for (ReplicatedStore.Entry stored :
-                DocumentFormat.encodeDocument(key, document.text(), document.writeTimeMs())) {
+                DocumentFormat.encodeDocument(
+                    key, document.text(), document.writeTimeMs(), document.hasLongId())) {
               if (stored.key()[0] == keyspace) {
                 seed.put(stored.key(), stored.value());
               }

@@ -26,11 +26,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 import org.bson.BsonInt64;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -39,7 +41,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ordinary MongoDB collections are attached, written and detached (R192 to R194). */
 @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
@@ -107,8 +108,10 @@ final class MongoAttachmentTest {
             .boxed()
             .toList();
     documents.insertMany(
-        ids.stream().map(id -> new BsonDocument("_id", new BsonInt64(id))).toList());
-    runCollectionCommand("attach", "c", "--key-type", "integer").assertSuccess();
+        ids.stream()
+            .map(id -> new BsonDocument("_id", id == 9 ? new BsonInt32(9) : new BsonInt64(id)))
+            .toList());
+    runCollectionCommand("attach", "c").assertSuccess();
     assertThat(runCollectionCommand("list").output()).contains("integer");
 
     for (String key : List.of("07", "+7", "-0", "7.0", "k", "9223372036854775808")) {
@@ -227,12 +230,38 @@ final class MongoAttachmentTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "transfer6-13: only a collection has a key type",
-      withExceptions = AssertionError.class)
   void exportKeepsTheTypeOfASmallLongIdBesideAnInt(@TempDir Path directory) {
     assertExportKeepsDocuments(
         directory, BsonDocument.parse("{_id: 6}"), BsonDocument.parse("{_id: {$numberLong: '7'}}"));
+  }
+
+  @Test
+  void resultsOfExpressionsKeepTheStoredTypesOfTheirOperands() {
+    documents.insertOne(
+        BsonDocument.parse(
+            """
+            {_id: 'a', padded: {$numberDecimal: '12.50'}, wrapped: {$numberDecimal: '12.34'},
+             binary: 12.34, wide: {$numberLong: '5'}}"""));
+    runCollectionCommand("attach", "c").assertSuccess();
+
+    for (String increment : List.of("0.16", "0.21")) {
+      for (String member : List.of("padded", "wrapped", "binary", "wide")) {
+        String sum = "document.%s + %s".formatted(member, member.equals("wide") ? "1" : increment);
+        submit(
+            new Operation.DocumentExpressionSet(
+                "c", "a", "/" + member, sum, false, Map.of(), null));
+      }
+    }
+    String addend = "document.binary + 0.29";
+    submit(new Operation.DocumentExpressionSet("c", "a", "/whole", addend, false, Map.of(), null));
+    runCollectionCommand("detach", "c").assertSuccess();
+
+    assertThat(documents.find())
+        .containsExactly(
+            BsonDocument.parse(
+                """
+                {_id: 'a', padded: {$numberDecimal: '12.870'}, wrapped: {$numberDecimal: '12.71'},
+                 binary: 12.71, wide: {$numberLong: '7'}, whole: 13.0}"""));
   }
 
   private void assertExportKeepsDocuments(Path directory, BsonDocument... expected) {

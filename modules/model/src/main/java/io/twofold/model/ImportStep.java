@@ -18,13 +18,22 @@ public sealed interface ImportStep {
   record ReserveIds(long token, List<StoredOutcome> outcomes) implements ImportStep {}
 
   /**
+   * What an exported document keeps besides its key and its value.
+   *
+   * @param writeTimeMs its Unix write time, or 0 for the present time
+   * @param hasLongId whether its {@code _id} in MongoDB was a long that fits an int
+   */
+  record DocumentAttributes(long writeTimeMs, boolean hasLongId) {
+    public static final DocumentAttributes NONE = new DocumentAttributes(0, false);
+  }
+
+  /**
    * Writes records once for each {@link ImportRecord#BATCH_NAME}.
    *
-   * @param writeTimesMs by operation index, the Unix time that a document keeps as its write time;
-   *     0 or absent for the present time
+   * @param attributes by operation index; absent ones are {@link DocumentAttributes#NONE}
    */
   record WriteBatch(
-      long token, String batchName, List<Operation> operations, List<Long> writeTimesMs)
+      long token, String batchName, List<Operation> operations, List<DocumentAttributes> attributes)
       implements ImportStep {
     public WriteBatch(long token, String batchName, List<Operation> operations) {
       this(token, batchName, operations, List.of());

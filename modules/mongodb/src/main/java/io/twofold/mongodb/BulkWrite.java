@@ -11,6 +11,7 @@ import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
+import org.bson.BsonInt64;
 import org.bson.BsonString;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,9 @@ final class BulkWrite {
     BsonValue id = DocumentIds.toStoredId(managed.keyType(), write.key());
     BsonDocument metadata = RecordFormat.encodeMetadata(write.version(), write.writeTimeMs());
     if (write.expectedVersion() == NO_RECORD) {
-      addInsert(managed, id, metadata, (MongoPatch.Replacement) write.patch());
+      MongoPatch.Replacement body = (MongoPatch.Replacement) write.patch();
+      boolean isLong = body != null && body.hasLongId() && id.isInt32();
+      addInsert(managed, isLong ? new BsonInt64(id.asInt32().longValue()) : id, metadata, body);
     } else if (write.version() == NO_RECORD) {
       addDelete(managed, id);
     } else {

@@ -28,8 +28,12 @@ sealed interface MongoPatch extends DocumentDatabase.EncodedPatch {
       String field, RawBsonDocument each, int storedSize, int requestSize, boolean createsDocument)
       implements MongoPatch {}
 
-  /** Replaces all of a body's top-level fields, which stay encoded while they are queued. */
-  record Replacement(byte[] fields, int storedSize) implements MongoPatch {
+  /**
+   * Replaces all of a body's top-level fields, which stay encoded while they are queued.
+   *
+   * @param hasLongId whether a new record with an integer key gets an {@code _id} of the type long
+   */
+  record Replacement(byte[] fields, int storedSize, boolean hasLongId) implements MongoPatch {
     @Override
     public int requestSize() {
       return storedSize;
@@ -46,11 +50,12 @@ sealed interface MongoPatch extends DocumentDatabase.EncodedPatch {
     }
     byte[] body = (document == null ? StoredDocument.MISSING : document).editBody(patch).read("");
     if (body == null) {
-      return new Replacement(RecordFormat.toBytes(new BsonDocument()), 0);
+      return new Replacement(RecordFormat.toBytes(new BsonDocument()), 0, false);
     }
+    boolean hasLongId = patch.stream().anyMatch(Edit::hasLongId);
     if (body[0] == '{' && PlainJson.isPlain(body)) {
       byte[] fields = PlainJson.encodeObject(body);
-      return new Replacement(fields, fields.length);
+      return new Replacement(fields, fields.length, hasLongId);
     }
     FieldEncoder encoder = new FieldEncoder(RecordFormat.VALUE, body.length);
     JsonToBson.streamValue(body, encoder);
@@ -61,7 +66,7 @@ sealed interface MongoPatch extends DocumentDatabase.EncodedPatch {
           "the size in MongoDB would exceed the limit of %d bytes"
               .formatted(RecordFormat.MAX_BODY_SIZE));
     }
-    return new Replacement(fields, fields.length);
+    return new Replacement(fields, fields.length, hasLongId);
   }
 
   private static @Nullable Push tryEncodePush(List<Edit> patch, int storedSize) {

@@ -10,6 +10,7 @@ import io.twofold.document.external.StoredDocument;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore.KeyFilter;
 import io.twofold.document.store.WriteTimeStore;
+import io.twofold.model.KeyType;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
@@ -31,6 +32,7 @@ import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
+import org.bson.BsonInt64;
 import org.bson.BsonString;
 import org.bson.BsonTimestamp;
 import org.bson.BsonValue;
@@ -161,12 +163,21 @@ record ShardReader(
     read.keyCount++;
     read.byteCount += size;
     try {
-      read.documents.put(
-          key, record == null ? StoredDocument.MISSING : ReadLimiter.decodeRecord(record));
+      read.documents.put(key, record == null ? StoredDocument.MISSING : decodeRecord(key, record));
     } catch (RuntimeException e) {
       read.validationErrors.put(key, String.valueOf(e.getMessage()));
     }
     return true;
+  }
+
+  /** Under another key type than {@code integer}, the key tells the type of its id. */
+  private StoredDocument decodeRecord(ByteKey key, RawBsonDocument record) {
+    StoredDocument document = ReadLimiter.decodeRecord(record);
+    return getCollection(DocumentKeys.getCollectionId(key)).keyType() == KeyType.INTEGER
+            && toId(key).isInt32()
+            && record.get(RecordFormat.ID) instanceof BsonInt64
+        ? document.withLongId()
+        : document;
   }
 
   private @Nullable FetchedRecords fetchSmallRecords(

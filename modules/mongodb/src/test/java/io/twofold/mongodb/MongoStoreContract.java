@@ -29,6 +29,7 @@ import io.twofold.document.store.TreeModel;
 import io.twofold.model.Catalog;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.KeyType;
 import io.twofold.model.Limits;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
@@ -58,6 +59,8 @@ import java.util.stream.Stream;
 import org.bson.BsonBinary;
 import org.bson.BsonDecimal128;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonInt64;
 import org.bson.BsonRegularExpression;
 import org.bson.BsonString;
 import org.bson.BsonValue;
@@ -392,6 +395,39 @@ abstract class MongoStoreContract extends DocumentStoreContract {
         new BsonDecimal128(Decimal128.fromIEEE754BIDEncoding(0x3041ffffffffffffL, -1));
 
     assertThat(restoreAttachedValue(value)).isEqualTo(new BsonDecimal128(Decimal128.parse("0")));
+  }
+
+  @Test
+  void serverReadsADecimalWhoseCoefficientIsOutOfRangeAsZeroToo() {
+    MongoCollection<BsonDocument> unmanaged = database.getCollection("other", BsonDocument.class);
+    unmanaged.insertOne(
+        new BsonDocument(
+            "a", new BsonDecimal128(Decimal128.fromIEEE754BIDEncoding(0x3041ffffffffffffL, -1))));
+
+    assertThat(unmanaged.countDocuments(BsonDocument.parse("{a: 0}"))).isOne();
+    assertThat(
+            unmanaged.countDocuments(BsonDocument.parse("{$expr: {$eq: [{$add: ['$a', 1]}, 1]}}")))
+        .isOne();
+  }
+
+  @Test
+  void restoreKeepsASmallLongIdThroughAPutBeforeItsFlush() {
+    catalog = Catalog.EMPTY.apply(new SchemaChange.CreateCollection("trips", KeyType.INTEGER));
+    mongo.close();
+    database.drop();
+    mongo = createStore();
+    ByteKey restoredKey = DocumentKeys.encode(1, "7");
+    ByteKey importedKey = DocumentKeys.encode(1, "8");
+    DocumentFormat.encodeDocument(restoredKey, toBytes("{}"), 0, true)
+        .forEach(entry -> records.put(entry.key(), entry.value()));
+    world.runFor(10);
+    startLeader();
+    write(importedKey, new Edit.Replace(toBytes("{}"), 0, true));
+    write(importedKey, replace("{}"));
+    write(DocumentKeys.encode(1, "9"), replace("{}"));
+
+    assertThat(findBodies().stream().map(document -> document.get("_id")))
+        .containsExactlyInAnyOrder(new BsonInt64(7), new BsonInt64(8), new BsonInt32(9));
   }
 
   @Test

@@ -52,7 +52,7 @@ final class RuleEvaluator {
     }
 
     @Override
-    public @Nullable Object readOperand(int slot, List<String> path) {
+    public @Nullable Object readOperand(int slot, List<Value> path) {
       return path.isEmpty() ? readColumn(layout, slot) : null;
     }
 

@@ -53,7 +53,7 @@ public enum Feature {
   /** An export's rows fire no trigger, and may have the values of generated columns. */
   EXPORTED_ROWS(7),
 
-  /** MongoDB collections whose ids are all of the type long. */
+  /** MongoDB ids of the type long that fit an int: as a key type, and in backups and imports. */
   LONG_KEYS(7),
 
   /** Every token below admin owns its transactions, and the check of a refused step names it. */

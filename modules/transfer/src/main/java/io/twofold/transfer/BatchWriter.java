@@ -1,6 +1,7 @@
 package io.twofold.transfer;
 
 import io.twofold.model.ImportRecord;
+import io.twofold.model.ImportStep.DocumentAttributes;
 import io.twofold.model.Operation;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,8 +13,8 @@ public interface BatchWriter {
    * TwofoldException}.
    *
    * @param batchName an {@link ImportRecord#BATCH_NAME}
-   * @param writeTimesMs one for each operation; only the import of an export keeps them
+   * @param attributes one for each operation; only the import of an export keeps them
    */
   CompletableFuture<Boolean> writeBatch(
-      String batchName, List<Operation> operations, List<Long> writeTimesMs);
+      String batchName, List<Operation> operations, List<DocumentAttributes> attributes);
 }

@@ -139,10 +139,10 @@ public record ExportImport(
       client.await(client.changeSchema(creation));
     }
     BatchWriter writer =
-        (batchName, operations, writeTimesMs) ->
+        (batchName, operations, attributes) ->
             client
                 .runImportStep(
-                    new ImportStep.WriteBatch(record.token(), batchName, operations, writeTimesMs))
+                    new ImportStep.WriteBatch(record.token(), batchName, operations, attributes))
                 .thenApply(ImportStep.Response::isRepeated);
     // Release 0.4.0 has checked that its run may overwrite the keys that exist, except those that
     // an earlier release had imported.

@@ -128,7 +128,7 @@ public final class FileImport {
             writer.writeBatch(
                 batchName,
                 batch.stream().map(InputRecord::operation).toList(),
-                batch.stream().map(InputRecord::writeTimeMs).toList())));
+                batch.stream().map(InputRecord::attributes).toList())));
   }
 
   private void awaitOldestBatch() {

@@ -7,6 +7,7 @@ import io.twofold.document.participant.DocumentBinder;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.ImportStep.DocumentAttributes;
 import io.twofold.model.Operation;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.TwofoldException;
@@ -25,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** A table or a collection, which turns input records into valid write operations. */
@@ -43,9 +45,9 @@ public sealed interface ImportTarget {
   /** Converts one JSON value, or throws an INVALID {@link TwofoldException}. */
   Operation parseRecord(JsonInput json);
 
-  /** Returns the Unix write time of a valid record, or 0. */
-  default long parseWriteTimeMs(JsonInput json) {
-    return 0;
+  /** Returns the attributes of a valid record. */
+  default DocumentAttributes parseAttributes(JsonInput json) {
+    return DocumentAttributes.NONE;
   }
 
   /** Returns a value that is equal for all spellings of an operation's key. */
@@ -227,7 +229,7 @@ public sealed interface ImportTarget {
 
     @Override
     public Operation parseRecord(JsonInput json) {
-      JsonFields fields = json.asObject().allowOnly("key", "value", "write_time");
+      JsonFields fields = json.asObject().allowOnly("key", "value", "id_type", "write_time");
       String key = fields.getString("key");
       String text = fields.get("value").getSourceText();
       String value = isExport ? limits.convertExportedDocument(text) : text;
@@ -237,7 +239,15 @@ public sealed interface ImportTarget {
     }
 
     @Override
-    public long parseWriteTimeMs(JsonInput json) {
+    public DocumentAttributes parseAttributes(JsonInput json) {
+      Optional<String> idType = json.asObject().find("id_type").map(JsonInput::asString);
+      if (idType.isPresent() && !idType.get().equals("long")) {
+        throw FieldParser.createError("id_type must be \"long\"");
+      }
+      return new DocumentAttributes(parseWriteTimeMs(json), idType.isPresent());
+    }
+
+    private static long parseWriteTimeMs(JsonInput json) {
       try {
         return json.asObject()
             .find("write_time")

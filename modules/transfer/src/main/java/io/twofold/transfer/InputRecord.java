@@ -1,5 +1,6 @@
 package io.twofold.transfer;
 
+import io.twofold.model.ImportStep.DocumentAttributes;
 import io.twofold.model.Operation;
 
 /**
@@ -8,8 +9,12 @@ import io.twofold.model.Operation;
  * @param idType the type of the MongoDB {@code _id} that became its key, or empty
  */
 record InputRecord(
-    long lineNumber, int characterCount, Operation operation, String idType, long writeTimeMs) {
+    long lineNumber,
+    int characterCount,
+    Operation operation,
+    String idType,
+    DocumentAttributes attributes) {
   InputRecord(long lineNumber, int characterCount, Operation operation) {
-    this(lineNumber, characterCount, operation, "", 0);
+    this(lineNumber, characterCount, operation, "", DocumentAttributes.NONE);
   }
 }

@@ -24,7 +24,7 @@ final class JsonLinesParser implements RecordParser {
         Operation operation = target.parseRecord(json);
         consumer.accept(
             new InputRecord(
-                lineNumber, line.length(), operation, "", target.parseWriteTimeMs(json)));
+                lineNumber, line.length(), operation, "", target.parseAttributes(json)));
       }
     }
   }

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.twofold.model.ColumnType;
+import io.twofold.model.ImportStep.DocumentAttributes;
 import io.twofold.model.Limits;
 import io.twofold.model.Value;
 import io.twofold.server.json.JsonFields;
@@ -93,7 +94,7 @@ final class MongoExportParser implements RecordParser {
                   json.length(),
                   target.parseRecord(JsonInput.parse("the document", json)),
                   idType,
-                  0));
+                  DocumentAttributes.NONE));
         } else if (token.isScalarValue()) {
           throw createError("expected a JSON object, got %.80s".formatted(parser.getText()));
         }

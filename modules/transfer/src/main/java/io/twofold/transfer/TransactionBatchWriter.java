@@ -3,6 +3,7 @@ package io.twofold.transfer;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ImportRecord;
+import io.twofold.model.ImportStep.DocumentAttributes;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
@@ -32,7 +33,7 @@ public record TransactionBatchWriter(TransactionService transactions, String idP
 
   @Override
   public CompletableFuture<Boolean> writeBatch(
-      String batchName, List<Operation> operations, List<Long> writeTimesMs) {
+      String batchName, List<Operation> operations, List<DocumentAttributes> attributes) {
     return submitBatch(batchName, operations, 0);
   }
 

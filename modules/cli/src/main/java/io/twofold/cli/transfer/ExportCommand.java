@@ -98,9 +98,9 @@ public final class ExportCommand implements Callable<Integer> {
         new LineFiles(staging.resolve(COLLECTIONS), catalog.collections().keySet())) {
       Map<StoreName, ExpiryPolicy> policies = catalog.mapExpiryPolicies();
       backup.readTimedDocuments(
-          (collection, key, json, writeTimeMs) -> {
+          (collection, key, json, writeTimeMs, hasLongId) -> {
             ExpiryPolicy policy = policies.get(StoreName.ofCollection(collection));
-            files.writeLine(collection, encodeDocument(key, json, writeTimeMs, policy));
+            files.writeLine(collection, encodeDocument(key, json, writeTimeMs, hasLongId, policy));
           });
     }
     new OutcomeFiles(staging.resolve(OUTCOMES)).write(backup);
@@ -115,12 +115,19 @@ public final class ExportCommand implements Callable<Integer> {
   }
 
   private static JsonOutput encodeDocument(
-      String key, String value, long writeTimeMs, @Nullable ExpiryPolicy policy) {
+      String key,
+      String value,
+      long writeTimeMs,
+      boolean hasLongId,
+      @Nullable ExpiryPolicy policy) {
     return JsonOutput.ofObject(
         json -> {
           json.writeStringField("key", key);
           json.writeFieldName("value");
           json.writeRawValue(value);
+          if (hasLongId) {
+            json.writeStringField("id_type", "long");
+          }
           if (policy != null) {
             json.writeStringField(
                 "write_time",

@@ -98,7 +98,7 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
         if (operation.hasRules()) {
           bindRuleWrite(operation, key, catalog.hasFeed(), bound);
         } else {
-          bindWrite(operation, key, WriteTimes.NONE, bound);
+          bindWrite(operation, key, WriteTimes.NONE, false, bound);
         }
       }
     }
@@ -112,9 +112,9 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
       BoundOperation bound) {
     ByteWriter key = bindKey(operation, catalog, bound);
     switch (argument) {
-      case InternalArgument.WriteTime(long timeMs) -> {
+      case InternalArgument.WriteTime(long timeMs, boolean hasLongId) -> {
         UniqueProbes.requestIfAffected(operation, operation.getCollection(catalog), bound);
-        bindWrite(operation, key, timeMs, bound);
+        bindWrite(operation, key, timeMs, hasLongId, bound);
       }
       case InternalArgument.ExportedRow _ ->
           throw new IllegalArgumentException("a document operation does not take " + argument);
@@ -213,7 +213,7 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
     encodeExpression(write.expressions().condition(), parameters, command);
     encodeExpression(write.expressions().expression(), parameters, command);
     if (!write.isComputed()) {
-      bindWrite(write, key, WriteTimes.NONE, bound);
+      bindWrite(write, key, WriteTimes.NONE, false, bound);
       return;
     }
     validatePath(write);
@@ -243,7 +243,11 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
 
   /** A path fixes the depth of its value, so the nesting limit needs no stored document. */
   private static void bindWrite(
-      DocumentOperationView write, ByteWriter key, long writeTimeMs, BoundOperation bound) {
+      DocumentOperationView write,
+      ByteWriter key,
+      long writeTimeMs,
+      boolean hasLongId,
+      BoundOperation bound) {
     Kind kind = write.kind();
     ByteWriter command = bound.commandWriter().writeByte(DocumentCommand.WRITE).writeBytes(key);
     command.writeEnum(getPrecondition(write));
@@ -262,10 +266,12 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
       command.writeEnum(kind == Kind.DELETE ? Edit.Type.DELETE : Edit.Type.REPLACE);
     }
     bound.fingerprintInputWriter().writeRaw(command);
-    if (writeTimeMs != WriteTimes.NONE && (kind == Kind.PUT || kind == Kind.INSERT)) {
+    if ((writeTimeMs != WriteTimes.NONE || hasLongId)
+        && (kind == Kind.PUT || kind == Kind.INSERT)) {
       // Replaces the edit's type. The time is no part of the meaning.
       command.truncate(command.size() - 1);
-      WriteTimes.encode(writeTimeMs, command.writeEnum(Edit.Type.IMPORT));
+      command.writeEnum(hasLongId ? Edit.Type.LONG_ID_IMPORT : Edit.Type.IMPORT);
+      WriteTimes.encode(writeTimeMs, command);
     }
     if (kind != Kind.UNSET && kind != Kind.DELETE) {
       bindValue(write.json(), kind == Kind.APPEND ? depth + 1 : depth, bound);

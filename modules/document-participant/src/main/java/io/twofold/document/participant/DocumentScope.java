@@ -7,6 +7,7 @@ import io.twofold.document.json.JsonScanner;
 import io.twofold.document.json.JsonTree;
 import io.twofold.document.json.StringDecoder;
 import io.twofold.document.json.ValueMapping;
+import io.twofold.document.store.index.WrappedScalar;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Value;
@@ -19,6 +20,7 @@ import java.time.LocalDate;
 import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A document as the variable {@code document} of expressions, which is null if it is absent. */
@@ -28,7 +30,7 @@ final class DocumentScope implements Scope {
   private final JsonTree body;
   private final ValueMapping mapping;
 
-  private WrappedOperands wrappers;
+  private final WrappedOperands wrappers;
 
   private record JsonStructure(byte[] text, ValueMapping mapping) implements Structure {
     @Override
@@ -58,16 +60,10 @@ final class DocumentScope implements Scope {
     this.wrappers = new WrappedOperands(mapping);
   }
 
-  /** Separates an expression from its condition, whose operands do not affect the result's type. */
-  void forgetOperands() {
-    wrappers = new WrappedOperands(mapping);
-  }
-
   @Override
-  public @Nullable Object readOperand(int slot, List<String> path) throws EvaluationException {
-    StringBuilder pointer = new StringBuilder();
-    path.forEach(token -> pointer.append('/').append(token.replace("~", "~0").replace("/", "~1")));
-    byte[] text = body.read(pointer.toString());
+  public @Nullable Object readOperand(int slot, List<Value> path) throws EvaluationException {
+    String pointer = findPointer(path);
+    byte[] text = pointer == null ? null : body.read(pointer);
     if (text == null) {
       return path.isEmpty() ? Value.NULL : null;
     }
@@ -79,6 +75,29 @@ final class DocumentScope implements Scope {
       case 'n' -> Value.NULL;
       default -> parseNumber(new String(text, UTF_8));
     };
+  }
+
+  /** Returns null if {@code path} applies a name to an array, or an index to anything else. */
+  private @Nullable String findPointer(List<Value> path) {
+    String pointer = "";
+    for (Value selector : path) {
+      if (body.isArray(pointer) != (selector instanceof Value.Int64)) {
+        return null;
+      }
+      pointer +=
+          selector instanceof Value.Text(String name)
+              ? "/" + name.replace("~", "~0").replace("/", "~1")
+              : "/" + ((Value.Int64) selector).value();
+    }
+    return pointer;
+  }
+
+  /** Lets the stored type of the value at {@code path} decide that of the result. */
+  void addResultOperand(List<Value> path) {
+    String pointer = findPointer(path);
+    if (pointer != null && body.measure(pointer) <= WrappedScalar.MAX_NUMBER_OR_DATE_BYTES) {
+      Stream.ofNullable(body.read(pointer)).forEach(wrappers::addResultOperand);
+    }
   }
 
   /** A number or date in a wrapper of Extended JSON is a scalar, as it is in an index. */
@@ -102,7 +121,7 @@ final class DocumentScope implements Scope {
           case Value.Bool(boolean flag) -> Boolean.toString(flag);
           case Value.Int64(long number) -> Long.toString(number);
           case Value.Float64(double number) -> Double.toString(number);
-          case Value.Decimal decimal -> formatDecimal(decimal);
+          case Value.Decimal decimal -> wrappers.formatPlainDecimal(decimal);
           case Value.Text(String text) -> quoteText(text);
           case Value.Bytes(byte[] bytes) -> quoteText(Base64.getEncoder().encodeToString(bytes));
           case Value.Timestamp(Instant time) -> quoteText(time.toString());
@@ -110,12 +129,6 @@ final class DocumentScope implements Scope {
           case Value.Uuid(UUID uuid) -> quoteText(uuid.toString());
         };
     return json.getBytes(UTF_8);
-  }
-
-  /** Returns text that is not read back as an int64, whose division would truncate. */
-  private static String formatDecimal(Value.Decimal decimal) {
-    String text = decimal.format();
-    return Operands.parseNumber(text) instanceof Value.Int64 ? text + ".0" : text;
   }
 
   private static String quoteText(String text) throws EvaluationException {

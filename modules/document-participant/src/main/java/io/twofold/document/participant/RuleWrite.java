@@ -11,6 +11,7 @@ import io.twofold.document.participant.DocumentCommand.Precondition;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.TwofoldException;
+import io.twofold.model.Value;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
@@ -135,8 +136,13 @@ record RuleWrite(ByteKey key, @Nullable BoundExpression condition, Change change
 
   private Accepted computeWrite(ComputedChange computed, Evaluator evaluator, DocumentScope scope)
       throws EvaluationException {
-    scope.forgetOperands();
-    byte[] value = scope.encodeOperand(evaluator.evaluateExpression(computed.expression));
+    Object result = evaluator.evaluateExpression(computed.expression);
+    if (result instanceof Value.Int64
+        || result instanceof Value.Decimal
+        || result instanceof Value.Timestamp) {
+      evaluator.visitResultReferences(computed.expression, scope::addResultOperand);
+    }
+    byte[] value = scope.encodeOperand(result);
     try {
       JsonValidator.validate(
           value, 0, value.length, JsonPointers.validate(computed.path), new ByteWriter());

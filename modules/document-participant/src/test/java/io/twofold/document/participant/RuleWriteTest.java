@@ -16,7 +16,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes with a condition or an expression. */
 final class RuleWriteTest extends ParticipantFixture {
@@ -62,7 +61,13 @@ final class RuleWriteTest extends ParticipantFixture {
       quoteCharacter = '`',
       textBlock =
           """
-          {"$numberLong":"7"}              | document.v / 2                                  | 3
+          {"$numberLong":"7"}              | document.v / 2                                  | {"$numberLong":"3"}
+          {"$numberLong":"5"}              | document.v + 1                                  | {"$numberLong":"6"}
+          {"$numberLong":"0"}              | document.v > 0 ? document.v % 2 : 1             | {"$numberLong":"1"}
+          {"$numberLong":"5"}              | document.v > 0 ? 1 : 2                          | 1
+          {"$numberDecimal":"5"}           | document.v > 0 ? 1.5 : 2.5                      | 1.5
+          {"$numberDecimal":"0"}           | document.v > 0 ? math.round(document.v) : 1     | {"$numberDecimal":"1"}
+          {"$numberDouble":"0.25"}         | document.v * 2                                  | {"$numberDouble":"0.5"}
           {"$numberDecimal":"7"}           | document.v / 2                                  | {"$numberDecimal":"3.5"}
           {"$numberDecimal":"21"}          | document.v                                      | {"$numberDecimal":"21"}
           {"$numberDecimal":"20.5"}        | document.v * 2                                  | {"$numberDecimal":"41.0"}
@@ -88,7 +93,7 @@ final class RuleWriteTest extends ParticipantFixture {
     DocumentScope scope =
         new DocumentScope(
             "{\"v\":{\"$date\":\"2027-01-07T09:00:00Z\"}}".getBytes(UTF_8), ValueMapping.VERBATIM);
-    scope.readOperand(0, List.of("v"));
+    scope.addResultOperand(List.of(Value.of("v")));
 
     assertThatThrownBy(() -> scope.encodeOperand(new Value.Timestamp(Instant.parse(time))))
         .isInstanceOf(EvaluationException.class)
@@ -102,7 +107,7 @@ final class RuleWriteTest extends ParticipantFixture {
     DocumentScope scope =
         new DocumentScope(
             "{\"v\":{\"$numberDecimal\":\"12.34\"}}".getBytes(UTF_8), DECIMAL_MAPPING);
-    scope.readOperand(0, List.of("v"));
+    scope.addResultOperand(List.of(Value.of("v")));
 
     assertThat(
             DECIMAL_MAPPING.normalize(
@@ -112,16 +117,50 @@ final class RuleWriteTest extends ParticipantFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "imports7-2 after a put of 12.50", withExceptions = AssertionError.class)
-  void sumOfADecimalThatIsReadBackPlainIsADecimal() throws EvaluationException {
-    byte[] body =
-        DECIMAL_MAPPING.normalize("{\"v\":{\"$numberDecimal\":\"12.50\"}}".getBytes(UTF_8));
-    DocumentScope scope = new DocumentScope(body, DECIMAL_MAPPING);
-    scope.readOperand(0, List.of("v"));
+  void decimalMinusADoubleIsADecimalEvenIfItEqualsTheDouble() {
+    runTransaction(
+        put("a", "{\"v\":{\"$numberDecimal\":\"1.0\"},\"w\":{\"$numberDouble\":\"0.5\"}}"),
+        setByExpression("document.v - document.w"));
 
-    assertThat(scope.encodeOperand(new Value.Decimal(new BigDecimal("12.71"))))
-        .asString(UTF_8)
-        .isEqualTo("{\"$numberDecimal\":\"12.71\"}");
+    assertThat(readBody("a")).startsWith("{\"v\":{\"$numberDecimal\":\"0.5\"}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "has(document.list[0].name) && has(document.object['0'][0]), true",
+    "has(document.list['0']), false",
+    "has(document.list['0'].name), false",
+    "has(document.object[0]), false",
+    "has(document.object[-1]), false"
+  })
+  void indexSelectsOnlyInAnArrayAndANameOnlyInAnObject(String expression, String expected) {
+    runTransaction(
+        put("a", "{\"v\":0,\"list\":[{\"name\":1}],\"object\":{\"0\":[1],\"-1\":1}}"),
+        setByExpression(expression));
+
+    assertThat(readBody("a")).startsWith("{\"v\":" + expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          77                               | {"$numberLong":"77"}                     | true
+          [{"a":{"$numberInt":"7"}},"x"]   | [{"a":{"$numberDecimal":"7.00"}},"x"]    | true
+          {"$date":"1970-01-01T00:00:01Z"} | {"$date":{"$numberLong":"1000"}}         | true
+          {"$date":"1970-01-01T00:00:01Z"} | 1000                                     | false
+          77                               | {"$numberLong":"78"}                     | false
+          77                               | {"$numberLong":"77","a":1}               | false
+          1.5                              | {"$numberLong":"1.5"}                    | false
+          "77"                             | {"$numberLong":"77"}                     | false
+          """)
+  void checkAndFilterCompareWrappersByValue(String expected, String actual, boolean isEqual) {
+    ValueCondition condition = new ValueCondition(null, expected.getBytes(UTF_8), null);
+
+    assertThat(condition.findViolation(actual.getBytes(UTF_8), ValueMapping.VERBATIM) == null)
+        .isEqualTo(isEqual);
   }
 
   private boolean addsData(Operation.DocumentOperation operation) {

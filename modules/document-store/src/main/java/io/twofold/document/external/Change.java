@@ -38,10 +38,14 @@ record Change(ByteKey key, List<Edit> patch, Document result) implements Message
   static void appendEdits(List<Edit> edits, List<Edit> laterEdits) {
     for (Edit edit : laterEdits) {
       // A deleted record has no version, so the edits before its deletion must not be repeated.
+      boolean hasLongId = !edits.isEmpty() && edits.getFirst().hasLongId();
       if (edit.discardsBody()) {
         edits.clear();
       }
-      edits.add(edit);
+      edits.add(
+          hasLongId && edit instanceof Edit.Replace(byte[] value, long writeTimeMs, _)
+              ? new Edit.Replace(value, writeTimeMs, true)
+              : edit);
     }
   }
 

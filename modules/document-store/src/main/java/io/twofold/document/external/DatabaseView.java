@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fence what the snapshot must show, or else the database has been replaced since
  * @param unflushed the changes that the snapshot may lack
+ * @param showsLongIds whether the cluster version allows {@link Edit#hasLongId} in a backup
  */
 record DatabaseView(
     EventLoop loop,
@@ -43,7 +44,8 @@ record DatabaseView(
     Catalog catalog,
     long fence,
     long snapshotTime,
-    NavigableMap<ByteKey, List<Change>> unflushed)
+    NavigableMap<ByteKey, List<Change>> unflushed,
+    boolean showsLongIds)
     implements ShardView, ValueMapping.Provider {
   /** The snapshot time of a leader that does not serve yet. */
   static final long NOT_READY = -1;
@@ -208,14 +210,17 @@ record DatabaseView(
     return Math.min(loop.getLimit(PAGE_KEYS), query.maxCount());
   }
 
-  private static byte @Nullable [] encodeBody(StoredDocument document, List<Change> changes) {
+  private byte @Nullable [] encodeBody(StoredDocument document, List<Change> changes) {
     List<Edit> edits = Change.listEditsAfter(document.version(), changes);
     byte[] text = document.editBody(edits).read("");
     long writeTimeMs =
         edits.isEmpty()
             ? document.writeTimeMs()
             : edits.getLast().resolveWriteTimeMs(WriteTimes.PENDING);
-    return text == null ? null : new Edit.Replace(text, writeTimeMs).toBytes();
+    boolean hasLongId = document.hasLongId() || (!edits.isEmpty() && edits.getFirst().hasLongId());
+    return text == null
+        ? null
+        : new Edit.Replace(text, writeTimeMs, showsLongIds && hasLongId).toBytes();
   }
 
   private static byte @Nullable [] encodeAttachment(StoredDocument document, List<Change> changes) {

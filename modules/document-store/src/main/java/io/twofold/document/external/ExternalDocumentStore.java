@@ -39,6 +39,7 @@ import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.Countdown;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Feature;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.MemoryPlan;
 import java.util.List;
@@ -352,7 +353,8 @@ public final class ExternalDocumentStore
             collections.getCatalog(),
             session.getFence(),
             writeBehind.isReady() ? session.getSnapshotTime() : DatabaseView.NOT_READY,
-            unflushed);
+            unflushed,
+            Feature.LONG_KEYS.isEnabledAt(loop.getClusterVersion()));
     boolean hasIndexes = !new IndexDirectory(documents.catalog()).isEmpty();
     return new IndexedDatabaseView(documents, hasIndexes ? log.openView() : null);
   }

@@ -15,7 +15,9 @@ public sealed interface Edit extends Message {
     APPEND,
     UNSET,
     /** A REPLACE with a write time before its value. An {@link EditCursor} shows it as REPLACE. */
-    IMPORT;
+    IMPORT,
+    /** An IMPORT with {@link Replace#hasLongId}. */
+    LONG_ID_IMPORT;
 
     static final Type[] VALUES = values();
   }
@@ -27,7 +29,8 @@ public sealed interface Edit extends Message {
     /** Returns the same edit with another value. */
     default WithValue withValue(byte[] value) {
       return switch (this) {
-        case Replace(_, long writeTimeMs) -> new Replace(value, writeTimeMs);
+        case Replace(_, long writeTimeMs, boolean hasLongId) ->
+            new Replace(value, writeTimeMs, hasLongId);
         case Assign _ -> new Assign(path(), value);
         case Append _ -> new Append(path(), value);
       };
@@ -38,18 +41,24 @@ public sealed interface Edit extends Message {
    * Writes the whole body.
    *
    * @param writeTimeMs the write time of an imported document, or else {@link WriteTimes#NONE}
+   * @param hasLongId whether an imported document's {@code _id} was a long that fits an int
    */
-  record Replace(byte[] value, long writeTimeMs) implements WithValue {
+  record Replace(byte[] value, long writeTimeMs, boolean hasLongId) implements WithValue {
+    public Replace(byte[] value, long writeTimeMs) {
+      this(value, writeTimeMs, false);
+    }
+
     public Replace(byte[] value) {
       this(value, WriteTimes.NONE);
     }
 
     @Override
     public void encode(ByteWriter writer) {
-      if (writeTimeMs == WriteTimes.NONE) {
+      if (writeTimeMs == WriteTimes.NONE && !hasLongId) {
         writer.writeEnum(Type.REPLACE).writeBytes(value);
       } else {
-        WriteTimes.encode(writeTimeMs, writer.writeEnum(Type.IMPORT)).writeBytes(value);
+        writer.writeEnum(hasLongId ? Type.LONG_ID_IMPORT : Type.IMPORT);
+        WriteTimes.encode(writeTimeMs, writer).writeBytes(value);
       }
     }
   }
@@ -91,11 +100,12 @@ public sealed interface Edit extends Message {
   }
 
   static Edit decode(ByteReader reader, PathCache paths) {
-    return switch (reader.readEnum(Type.VALUES)) {
+    Type type = reader.readEnum(Type.VALUES);
+    return switch (type) {
       case REPLACE -> new Replace(reader.readBytes());
-      case IMPORT -> {
+      case IMPORT, LONG_ID_IMPORT -> {
         long writeTimeMs = WriteTimes.decodeMs(reader);
-        yield new Replace(reader.readBytes(), writeTimeMs);
+        yield new Replace(reader.readBytes(), writeTimeMs, type == Type.LONG_ID_IMPORT);
       }
       case DELETE -> new Delete();
       case ASSIGN -> new Assign(paths.readPath(reader), reader.readBytes());
@@ -111,7 +121,7 @@ public sealed interface Edit extends Message {
       Edit edit = patch.get(i);
       int valueBytes =
           switch (edit) {
-            case Replace(byte[] value, _) -> value.length;
+            case Replace(byte[] value, _, _) -> value.length;
             case Assign(_, byte[] value) -> value.length;
             case Append(_, byte[] value) -> value.length;
             case Unset _, Delete _ -> 0;
@@ -123,9 +133,14 @@ public sealed interface Edit extends Message {
 
   /** Returns the write time after this edit: that of an import, or else {@code presentMs}. */
   default long resolveWriteTimeMs(long presentMs) {
-    return this instanceof Replace(_, long timeMs) && timeMs != WriteTimes.NONE
+    return this instanceof Replace(_, long timeMs, _) && timeMs != WriteTimes.NONE
         ? timeMs
         : presentMs;
+  }
+
+  /** As {@link Replace#hasLongId}. */
+  default boolean hasLongId() {
+    return false;
   }
 
   /** Returns the location that this edit changes. */

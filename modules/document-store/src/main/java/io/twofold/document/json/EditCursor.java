@@ -13,6 +13,7 @@ public final class EditCursor {
   private int start;
   private int valueSize;
   private long writeTimeMs;
+  private boolean hasLongId;
 
   /** Moves before the first of the edits in a range of {@code bytes}. */
   public EditCursor wrap(byte[] bytes, int offset, int length) {
@@ -32,7 +33,8 @@ public final class EditCursor {
     start = reader.position();
     type = reader.readEnum(Edit.Type.VALUES);
     writeTimeMs = WriteTimes.NONE;
-    if (type == Edit.Type.IMPORT) {
+    hasLongId = type == Edit.Type.LONG_ID_IMPORT;
+    if (type == Edit.Type.IMPORT || hasLongId) {
       type = Edit.Type.REPLACE;
       writeTimeMs = WriteTimes.decodeMs(reader);
     }
@@ -57,6 +59,11 @@ public final class EditCursor {
   /** As {@link Edit.Replace#writeTimeMs}. */
   public long getWriteTimeMs() {
     return writeTimeMs;
+  }
+
+  /** As {@link Edit#hasLongId}. */
+  public boolean hasLongId() {
+    return hasLongId;
   }
 
   /** As {@link Edit#discardsBody}. */

@@ -63,6 +63,10 @@ public final class JsonTree {
     return toSlice(node, path.isEmpty() ? size : node.computeSize()).text();
   }
 
+  public boolean isArray(String path) {
+    return findNode(JsonPointers.splitTokens(path)) instanceof ArrayNode;
+  }
+
   /** Returns the size of what {@link #read} would return, or 0. */
   public int measure(String path) {
     if (path.isEmpty()) {
@@ -152,7 +156,7 @@ public final class JsonTree {
       appendTarget = null;
     }
     switch (edit) {
-      case Edit.Replace(byte[] value, _) -> replaceRoot(new Slice(value));
+      case Edit.Replace(byte[] value, _, _) -> replaceRoot(new Slice(value));
       case Edit.Delete _ -> replaceRoot(null);
       case Edit.Assign(String path, byte[] value) -> assign(path, new Slice(value));
       case Edit.Append(String path, byte[] value) -> append(path, new Slice(value));

@@ -1,5 +1,7 @@
 package io.twofold.document.json;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * How a store interprets JSON values. The defaults are those of a store that keeps their text. All
  * values are compact text, and all methods are thread-safe.
@@ -10,6 +12,12 @@ public interface ValueMapping {
   /** A store or a view whose mapping is not {@link #VERBATIM}. */
   interface Provider {
     ValueMapping getValueMapping();
+  }
+
+  /** The types in which a store holds numbers that are no 64-bit integers. */
+  enum FractionType {
+    DOUBLE,
+    DECIMAL
   }
 
   static ValueMapping of(Object storeOrView) {
@@ -23,6 +31,11 @@ public interface ValueMapping {
    */
   default byte[] normalize(byte[] value) {
     return value;
+  }
+
+  /** Returns the type that a JSON number has in the store, or null if it has neither. */
+  default @Nullable FractionType findFractionType(String number) {
+    return null;
   }
 
   /** Is {@link #normalize}, but returns {@code value} itself if the store cannot represent it. */
@@ -54,6 +67,6 @@ public interface ValueMapping {
 
   /** Returns whether two texts are the same value for {@code document.check}. */
   default boolean areEqual(byte[] left, byte[] right) {
-    return ParsedJson.areEqual(left, right);
+    return ParsedJson.areEqual(left, right) || WrapperEquality.areEqual(left, right);
   }
 }

@@ -107,8 +107,14 @@ public final class DocumentFormat {
   /** Returns the records that hold a document with the compact text {@code body} in a new shard. */
   public static List<ReplicatedStore.Entry> encodeDocument(
       ByteKey key, byte[] body, long writeTimeMs) {
+    return encodeDocument(key, body, writeTimeMs, false);
+  }
+
+  public static List<ReplicatedStore.Entry> encodeDocument(
+      ByteKey key, byte[] body, long writeTimeMs, boolean hasLongId) {
     Head head = new Head();
     head.writeTimeMs = writeTimeMs;
+    head.hasLongId = hasLongId;
     head.version = 1;
     head.size = body.length;
     head.arrays = Outline.ofText(body).arrays();
@@ -117,7 +123,8 @@ public final class DocumentFormat {
             toRecordKey(HEAD_KEYSPACE, key),
             head.encode(new ByteWriter(), new PathCache()).toByteArray()),
         new ReplicatedStore.Entry(
-            toRecordKey(BODY_KEYSPACE, key), new Edit.Replace(body, writeTimeMs).toBytes()));
+            toRecordKey(BODY_KEYSPACE, key),
+            new Edit.Replace(body, writeTimeMs, hasLongId).toBytes()));
   }
 
   /**
@@ -138,6 +145,20 @@ public final class DocumentFormat {
     ByteWriter writer = new ByteWriter(SIZE_HEADER_BYTES + record.length);
     writer.writeByte(SIZE_MARK).writeInt(expectedSize);
     return WriteTimes.encode(writeTimeMs, writer).writeRaw(record).toByteArray();
+  }
+
+  /** Is {@link #prependViewHeader}, but the header cannot show a long id, so an edit does. */
+  static byte[] encodeViewRecord(byte[] record, Head head) {
+    JsonTree body = head.hasLongId ? decodeIntactBody(record, head.size) : null;
+    byte[] text = body == null ? null : body.read("");
+    return text == null
+        ? prependViewHeader(record, head.size, head.writeTimeMs)
+        : new Edit.Replace(text, head.writeTimeMs, true).toBytes();
+  }
+
+  /** Returns {@link Edit#hasLongId} for a body record of a view. */
+  public static boolean hasLongId(byte[] viewRecord) {
+    return viewRecord[0] == Edit.Type.LONG_ID_IMPORT.ordinal();
   }
 
   /** A view of an external database has no header, and one edit with the write time. */

@@ -125,8 +125,7 @@ public final class DocumentView implements ShardView {
             entries.add(
                 new Entry(
                     toRecordKey(BODY_KEYSPACE, key),
-                    DocumentFormat.prependViewHeader(
-                        records.getOrDefault(key, NO_RECORD), head.size, head.writeTimeMs)));
+                    DocumentFormat.encodeViewRecord(records.getOrDefault(key, NO_RECORD), head)));
           }
           onPage.accept(new ShardView.Page(entries, heads.hasMore() || bodies.hasMore()));
         },

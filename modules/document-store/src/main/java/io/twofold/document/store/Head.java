@@ -1,5 +1,6 @@
 package io.twofold.document.store;
 
+import io.twofold.document.json.Edit;
 import io.twofold.document.json.Outline;
 import io.twofold.document.json.Outline.KnownArray;
 import io.twofold.document.json.PathCache;
@@ -14,11 +15,15 @@ class Head {
   private static final int ENDS_WITH_APPEND = 1;
   private static final int IS_RELOCATED = 2;
   private static final int HAS_WRITE_TIME = 4;
+  private static final int HAS_LONG_ID = 8;
 
   long version;
 
   /** The Unix time of the last edit, or {@link WriteTimes#NONE}. */
   long writeTimeMs;
+
+  /** Keeps {@link Edit#hasLongId} for a later backup. */
+  boolean hasLongId;
 
   /** Estimates the bytes of superseded data and replay work in the body record. */
   int patchCost;
@@ -37,6 +42,7 @@ class Head {
   final Head copyFrom(Head other) {
     version = other.version;
     writeTimeMs = other.writeTimeMs;
+    hasLongId = other.hasLongId;
     patchCost = other.patchCost;
     endsWithAppend = other.endsWithAppend;
     isRelocated = other.isRelocated;
@@ -49,6 +55,7 @@ class Head {
   final void clear() {
     version = 0;
     writeTimeMs = WriteTimes.NONE;
+    hasLongId = false;
     patchCost = 0;
     endsWithAppend = false;
     isRelocated = false;
@@ -62,6 +69,7 @@ class Head {
     int flags = reader.readByte();
     endsWithAppend = (flags & ENDS_WITH_APPEND) != 0;
     isRelocated = (flags & IS_RELOCATED) != 0;
+    hasLongId = (flags & HAS_LONG_ID) != 0;
     size = reader.readVarintAsInt();
     writeTimeMs = (flags & HAS_WRITE_TIME) != 0 ? WriteTimes.decodeMs(reader) : WriteTimes.NONE;
     arrays = paths.readArrays(reader);
@@ -72,6 +80,7 @@ class Head {
     int flags =
         (endsWithAppend ? ENDS_WITH_APPEND : 0)
             | (isRelocated ? IS_RELOCATED : 0)
+            | (hasLongId ? HAS_LONG_ID : 0)
             | (hasWriteTime ? HAS_WRITE_TIME : 0);
     Versions.encode(version, writer).writeVarint(patchCost).writeByte(flags).writeVarint(size);
     if (hasWriteTime) {

@@ -85,6 +85,31 @@ final class StagedWritesTest {
   }
 
   @Test
+  void viewShowsAnImportedLongIdUntilTheDocumentIsDeleted() {
+    byte[] value = "[1]".getBytes(UTF_8);
+    for (Edit edit :
+        List.of(
+            new Edit.Replace(value, 0, true),
+            new Edit.Append("", value),
+            new Edit.Replace(value))) {
+      assertThat(hasLongIdAfter(edit)).isTrue();
+    }
+    hasLongIdAfter(new Edit.Delete());
+
+    assertThat(hasLongIdAfter(new Edit.Replace(value))).isFalse();
+  }
+
+  private boolean hasLongIdAfter(Edit edit) {
+    long version = readDocument().version();
+    this.<Long>await(
+        callback ->
+            store.compareAndSet(KEY, version, List.of(edit), NO_ATTACHMENT, callback::accept));
+    ShardView view = new DocumentView(new StoredView(new TreeMap<>(durableRecords)));
+    byte[] body = findRecord(view, DocumentFormat.BODY_KEYSPACE);
+    return body != null && DocumentFormat.hasLongId(body);
+  }
+
+  @Test
   void noEntryHoldsMuchMoreThanOnePiece() {
     List<Long> versions = new ArrayList<>();
     byte[] value = "1".repeat(50 * PIECE_BYTES).getBytes(UTF_8);

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
 
 /** JSON values as BSON stores them: a wrapper of Extended JSON is a scalar of its type. */
 public enum BsonMapping implements ValueMapping {
@@ -26,6 +27,19 @@ public enum BsonMapping implements ValueMapping {
     return PlainJson.isPlain(value)
         ? value
         : BsonToJson.formatStream(sink -> JsonToBson.streamValue(value, sink), value.length);
+  }
+
+  @Override
+  public @Nullable FractionType findFractionType(String number) {
+    try {
+      return switch (BsonNumbers.parseNumber(number).getBsonType()) {
+        case DOUBLE -> FractionType.DOUBLE;
+        case DECIMAL128 -> FractionType.DECIMAL;
+        default -> null;
+      };
+    } catch (EditException _) {
+      return null;
+    }
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.ImportRecord;
 import io.twofold.model.ImportRecord.Phase;
 import io.twofold.model.ImportStep;
+import io.twofold.model.ImportStep.DocumentAttributes;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
@@ -98,13 +99,21 @@ public final class ImportService {
               holder ->
                   hasExportedRows()
                       .thenCompose(
-                          skipsTriggers ->
-                              writer.writeBatch(
-                                  holder,
-                                  batch.batchName(),
-                                  batch.operations(),
-                                  batch.writeTimesMs(),
-                                  skipsTriggers))
+                          skipsTriggers -> {
+                            if (!skipsTriggers
+                                && batch.attributes().stream()
+                                    .anyMatch(DocumentAttributes::hasLongId)) {
+                              FeatureGate.requireEnabled(
+                                  Feature.LONG_KEYS,
+                                  topology.getMetadata().state().clusterVersion());
+                            }
+                            return writer.writeBatch(
+                                holder,
+                                batch.batchName(),
+                                batch.operations(),
+                                batch.attributes(),
+                                skipsTriggers);
+                          })
                       .thenApply(isRepeated -> ImportStep.Response.of(holder, isRepeated)));
       case ImportStep.AddIndex add -> addIndex(add.token(), add.addition());
       case ImportStep.Publish publish ->

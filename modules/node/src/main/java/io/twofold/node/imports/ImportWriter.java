@@ -10,6 +10,7 @@ import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ImportRecord;
 import io.twofold.model.ImportStep;
+import io.twofold.model.ImportStep.DocumentAttributes;
 import io.twofold.model.Operation;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
@@ -41,7 +42,7 @@ record ImportWriter(Gateway gateway) {
       ImportRecord holder,
       String batchName,
       List<Operation> operations,
-      List<Long> writeTimesMs,
+      List<DocumentAttributes> attributes,
       boolean skipsTriggers) {
     if (!ImportRecord.BATCH_NAME.matcher(batchName).matches()) {
       throw TwofoldException.invalid(
@@ -49,9 +50,10 @@ record ImportWriter(Gateway gateway) {
           "batch name '%s' must match %s".formatted(batchName, ImportRecord.BATCH_NAME));
     }
     Map<Integer, InternalArgument> arguments = new HashMap<>();
-    writeTimesMs.stream()
+    attributes.stream()
         .limit(operations.size())
-        .forEach(timeMs -> arguments.put(arguments.size(), new InternalArgument.WriteTime(timeMs)));
+        .map(each -> new InternalArgument.WriteTime(each.writeTimeMs(), each.hasLongId()))
+        .forEach(argument -> arguments.put(arguments.size(), argument));
     for (int index = 0; index < operations.size(); index++) {
       if (skipsTriggers && operations.get(index) instanceof Operation.RowOperation) {
         arguments.put(index, new InternalArgument.ExportedRow());

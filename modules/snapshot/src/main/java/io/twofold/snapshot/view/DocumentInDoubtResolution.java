@@ -115,7 +115,9 @@ final class DocumentInDoubtResolution implements ShardInDoubtResolution {
         storedValue == null || patches.containsKey(new ByteKey(key))
             ? WriteTimes.PENDING
             : DocumentFormat.decodeViewWriteTimeMs(storedValue);
-    return new BackupDocument(text, writeTimeMs).toBytes();
+    return new BackupDocument(
+            text, writeTimeMs, storedValue != null && DocumentFormat.hasLongId(storedValue))
+        .toBytes();
   }
 
   @Override

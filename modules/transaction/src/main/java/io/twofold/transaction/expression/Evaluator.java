@@ -6,6 +6,7 @@ import io.twofold.model.NumericText;
 import io.twofold.model.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,41 @@ public final class Evaluator {
       return evaluateNode(bound.expression.root(), bound);
     } catch (EvaluationException e) {
       throw new EvaluationException(e.getCode(), e.getMessage() + " in " + bound.describeSource());
+    }
+  }
+
+  /**
+   * Passes the path of each stored operand that can be a part of the result to {@code consumer}.
+   * That excludes conditions and selectors, and includes both branches of a selection.
+   */
+  public void visitResultReferences(BoundExpression bound, Consumer<List<Value>> consumer)
+      throws EvaluationException {
+    visitResultReferences(bound.expression.root(), bound, consumer);
+  }
+
+  private void visitResultReferences(
+      Node node, BoundExpression bound, Consumer<List<Value>> consumer) throws EvaluationException {
+    List<Node> parts =
+        switch (node) {
+          case Node.Conditional(Node _, Node whenTrue, Node whenFalse) ->
+              List.of(whenTrue, whenFalse);
+          case Node.Call(Operator operator, List<Node> arguments) ->
+              operator.selectResultArguments(arguments);
+          default -> List.of();
+        };
+    for (Node part : parts) {
+      visitResultReferences(part, bound, consumer);
+    }
+    if (node instanceof Node.Reference reference
+        && bound.bindings.get(reference.variableIndex()) instanceof BoundExpression.Slot) {
+      try {
+        consumer.accept(evaluatePath(reference, bound));
+      } catch (EvaluationException e) {
+        // Any other error is in a skipped branch.
+        if (e.getCode() == ErrorCode.TOO_LARGE) {
+          throw e;
+        }
+      }
     }
   }
 
@@ -191,7 +227,7 @@ public final class Evaluator {
 
   private boolean evaluatePresence(Node.Reference reference, BoundExpression bound)
       throws EvaluationException {
-    List<String> path = evaluatePath(reference, bound);
+    List<Value> path = evaluatePath(reference, bound);
     Object operand;
     try {
       operand = findOperand(reference, path, bound);
@@ -241,20 +277,32 @@ public final class Evaluator {
 
   private Object readReference(Node.Reference reference, BoundExpression bound)
       throws EvaluationException {
-    List<String> path = evaluatePath(reference, bound);
+    List<Value> path = evaluatePath(reference, bound);
     Object operand = findOperand(reference, path, bound);
     if (operand == null) {
       throw new EvaluationException(
           ErrorCode.TYPE_MISMATCH,
           bound.expression.variables().get(reference.variableIndex())
               + " has no member "
-              + Value.of(String.join(".", path)).describe());
+              + describePath(path));
     }
     return Arithmetic.requireInRange(operand);
   }
 
+  private static String describePath(List<Value> path) {
+    StringBuilder text = new StringBuilder();
+    for (Value selector : path) {
+      if (selector instanceof Value.Text(String name)) {
+        text.append(text.isEmpty() ? "" : ".").append(name);
+      } else {
+        text.append('[').append(selector.describe()).append(']');
+      }
+    }
+    return Value.of(text.toString()).describe();
+  }
+
   private @Nullable Object findOperand(
-      Node.Reference reference, List<String> path, BoundExpression bound)
+      Node.Reference reference, List<Value> path, BoundExpression bound)
       throws EvaluationException {
     return switch (bound.bindings.get(reference.variableIndex())) {
       case BoundExpression.Constant(Value value) -> path.isEmpty() ? value : null;
@@ -262,17 +310,17 @@ public final class Evaluator {
     };
   }
 
-  private List<String> evaluatePath(Node.Reference reference, BoundExpression bound)
+  private List<Value> evaluatePath(Node.Reference reference, BoundExpression bound)
       throws EvaluationException {
     if (reference.selectors().isEmpty()) {
       return List.of();
     }
-    List<String> path = new ArrayList<>();
+    List<Value> path = new ArrayList<>();
     for (Object selector : evaluateNodes(reference.selectors(), bound)) {
       path.add(
           switch (selector) {
-            case Value.Text(String name) -> name;
-            case Value.Int64(long index) -> Long.toString(index);
+            case Value.Text name -> name;
+            case Value.Int64 index -> index;
             default -> throw EvaluationException.ofOperandTypes("[]", selector);
           });
     }

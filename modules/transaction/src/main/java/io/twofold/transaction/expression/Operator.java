@@ -5,6 +5,7 @@ import io.twofold.model.Value;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,16 @@ enum Operator {
     return switch (this) {
       case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, LEAST, GREATEST, ADD -> true;
       default -> false;
+    };
+  }
+
+  /** Returns the arguments whose numbers or times this operator computes with. */
+  List<Node> selectResultArguments(List<Node> arguments) {
+    return switch (this) {
+      case ADD, SUBTRACT, MULTIPLY, DIVIDE, REMAINDER, NEGATE, ABS, LEAST, GREATEST -> arguments;
+      case TO_INT, TO_DOUBLE, TO_DECIMAL, TO_TIMESTAMP, ROUND, FLOOR, CEIL ->
+          arguments.subList(0, 1);
+      default -> List.of();
     };
   }
 

@@ -11,10 +11,10 @@ public interface Scope {
    * Returns a {@link Value} or a {@link Structure}, or null if nothing exists at {@code path}.
    *
    * @param slot the number to which the variable was bound
-   * @param path the member names and array indexes that follow the variable
+   * @param path the member names (strings) and array indexes (int64s) that follow the variable
    * @throws EvaluationException if a number that is out of range exists at {@code path}
    */
-  @Nullable Object readOperand(int slot, List<String> path) throws EvaluationException;
+  @Nullable Object readOperand(int slot, List<Value> path) throws EvaluationException;
 
   /** Returns the type that a variable has even while it is null, if it has one. */
   default @Nullable ColumnType findDeclaredType(int slot) {

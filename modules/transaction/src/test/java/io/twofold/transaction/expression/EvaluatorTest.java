@@ -99,16 +99,23 @@ class EvaluatorTest {
 
   @Test
   void unpairedSurrogatesAreDistinct() throws EvaluationException {
-    Scope scope = (_, path) -> Value.of(path.equals(List.of("a")) ? "ok\ud83d" : "ok\ud83e");
+    Scope scope =
+        (_, path) -> Value.of(path.equals(List.of(Value.of("a"))) ? "ok\ud83d" : "ok\ud83e");
     assertThat(evaluateSource("d.a != 'ok?' && d.a < d.b && d.b < 'ok\\ue000'", scope))
         .isEqualTo(Value.of(true));
   }
 
   @Test
   void halfOfASurrogatePairIsNoPrefixOrSuffix() throws EvaluationException {
-    Scope scope = (_, path) -> Value.of(path.equals(List.of("a")) ? "\ud83d" : "\ude00");
+    Scope scope = (_, path) -> Value.of(path.equals(List.of(Value.of("a"))) ? "\ud83d" : "\ude00");
     assertThat(evaluateSource("'😀'.startsWith(d.a) || '😀'.endsWith(d.b)", scope))
         .isEqualTo(Value.of(false));
+  }
+
+  @Test
+  void conversionReadsAStringAsADecimal() throws EvaluationException {
+    assertThat(evaluateSource("int('1.5') == int(1.5) && int('9.00') == 9"))
+        .isEqualTo(Value.of(true));
   }
 
   @Test

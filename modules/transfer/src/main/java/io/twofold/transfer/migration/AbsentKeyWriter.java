@@ -3,6 +3,7 @@ package io.twofold.transfer.migration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twofold.model.ErrorCode;
+import io.twofold.model.ImportStep.DocumentAttributes;
 import io.twofold.model.Operation;
 import io.twofold.model.TwofoldException;
 import io.twofold.transfer.BatchWriter;
@@ -14,9 +15,9 @@ import java.util.concurrent.CompletableFuture;
 public record AbsentKeyWriter(BatchWriter writer) implements BatchWriter {
   @Override
   public CompletableFuture<Boolean> writeBatch(
-      String batchName, List<Operation> inserts, List<Long> writeTimesMs) {
+      String batchName, List<Operation> inserts, List<DocumentAttributes> attributes) {
     return writer
-        .writeBatch(batchName, inserts, writeTimesMs)
+        .writeBatch(batchName, inserts, attributes)
         .exceptionallyCompose(
             failure -> {
               if (!(failure.getCause() instanceof TwofoldException cause)
@@ -30,13 +31,13 @@ public record AbsentKeyWriter(BatchWriter writer) implements BatchWriter {
               return writeBatch(
                       deriveName(batchName, 0),
                       inserts.subList(0, middle),
-                      writeTimesMs.subList(0, middle))
+                      attributes.subList(0, middle))
                   .thenCompose(
                       _ ->
                           writeBatch(
                               deriveName(batchName, 1),
                               inserts.subList(middle, inserts.size()),
-                              writeTimesMs.subList(middle, inserts.size())));
+                              attributes.subList(middle, inserts.size())));
             });
   }
 

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param text the same for all spellings: a JSON number, or else an opaque string
  */
 public record WrappedScalar(Type type, String text) {
+  /** Exceeds the longest wrapper of a number or a date that MongoDB stores. */
+  public static final int MAX_NUMBER_OR_DATE_BYTES = 512;
+
   private static final List<String> NUMBER_NAMES =
       List.of("$numberInt", "$numberLong", "$numberDouble", "$numberDecimal");
   private static final Pattern NUMBER =

@@ -18,6 +18,7 @@ after every seed with a clock fault, takes that step, and demands that fresh ids
 
 **Tests.** `ExpiryTest.twoClockErrorsOneRetentionApartExpireNoIdEarly`, `unusedIdTimesRunAgainAfterClocksWereAheadForLongerThanTheRetention`, `unusedIdTimesOfWrongClocksCanBeCorrected`, `unusedIdTimesApplyOnceAndMustStartAtThePresentTime`.
 
-**Open.** An export lacks the times that stay expired, so such an id runs in the cluster that imports it. `ImportedOutcomeTest.idTimesThatStayedExpiredAfterALoweringAreExpiredAfterAnImport` shows that, and is expected to fail.
+**Exports.** At first an export lacked the times that stay expired, so such an id ran in the cluster that imported it. `source.json` now lists them, and the import adds them to every coordinator shard before it seals its data.
+An import that is aborted in between leaves them expired. `ImportedOutcomeTest.idTimesThatStayedExpiredAfterALoweringAreExpiredAfterAnImport` shows it.
 
 **Cost.** A reading that is behind lowers the samples, which can delay expiry by up to one retention. The setting needs cluster version 7, and gives the watermark's record format 4.

@@ -14,6 +14,8 @@ import io.twofold.model.ImportStep;
 import io.twofold.model.ImportStep.DocumentAttributes;
 import io.twofold.model.Request;
 import io.twofold.model.StoreName;
+import io.twofold.model.TimeRange;
+import io.twofold.model.TimeRanges;
 import io.twofold.model.TwofoldException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -57,6 +59,9 @@ public final class ImportProtos {
           proto.setToken(publish.token()).getPublishBuilder();
       if (publish.source() != null) {
         builder.setSource(SchemaProtos.toProto(publish.source()));
+      }
+      for (TimeRange range : publish.expiredTimes().ranges()) {
+        builder.addExpiredTimesBuilder().setFromMs(range.fromMs()).setUntilMs(range.untilMs());
       }
     } else {
       proto.setToken(((ImportStep.Abort) step).token()).setAbort(true);
@@ -113,7 +118,11 @@ public final class ImportProtos {
               token,
               proto.getPublish().hasSource()
                   ? SchemaProtos.fromProto(proto.getPublish().getSource())
-                  : null);
+                  : null,
+              new TimeRanges(
+                  proto.getPublish().getExpiredTimesList().stream()
+                      .map(range -> new TimeRange(range.getFromMs(), range.getUntilMs()))
+                      .toList()));
       case ABORT -> new ImportStep.Abort(token);
       case KIND_NOT_SET ->
           throw TwofoldException.invalid(ErrorCode.MALFORMED, "the import step has no kind");

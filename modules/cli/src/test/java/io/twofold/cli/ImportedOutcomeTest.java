@@ -11,12 +11,12 @@ import static io.twofold.cli.ImportFixtures.submit;
 import static io.twofold.model.ColumnType.INT64;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.backup.Backup;
 import io.twofold.client.TwofoldClient;
 import io.twofold.coordinator.outcome.Retention;
 import io.twofold.model.Catalog;
+import io.twofold.model.ClusterChange;
 import io.twofold.model.Column;
 import io.twofold.model.ImportStep;
 import io.twofold.model.Operation;
@@ -28,14 +28,17 @@ import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardMap;
 import io.twofold.model.Status;
 import io.twofold.model.TimeRange;
+import io.twofold.model.TimeRanges;
 import io.twofold.model.Value;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Checksums;
 import io.twofold.runtime.Settings;
+import io.twofold.runtime.process.Waiting;
 import io.twofold.storage.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,8 +48,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** The source creates {@code stock} before {@code accounts}, so an import swaps their ids. */
 @Timeout(120)
@@ -249,9 +250,6 @@ class ImportedOutcomeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "history6-2: an export has only the watermark, which unused_id_times has lowered",
-      withExceptions = MultipleFailuresError.class)
   void idTimesThatStayedExpiredAfterALoweringAreExpiredAfterAnImport() throws IOException {
     long idTimeMs = System.currentTimeMillis();
     String id = "wrong-clock@" + idTimeMs;
@@ -266,8 +264,32 @@ class ImportedOutcomeTest {
     try (EmbeddedCluster target = startCluster(directory.resolve("target"))) {
       runImport(target, loweredExport).assertSuccess();
 
-      Status status = target.submit(id, createPut("stock")).join().status();
-      assertAll(() -> assertThat(status).isEqualTo(Status.EXPIRED));
+      assertThat(target.submit(id, createPut("stock")).join().status()).isEqualTo(Status.EXPIRED);
+      target.commit("before@" + (idTimeMs - 1), createPut("stock"));
+      target.commit("after@" + (idTimeMs + 1_000), createPut("stock"));
+    }
+  }
+
+  @Test
+  void restoredClusterAppliesUnusedIdTimesAfterAStatementUnderFastClocks() throws IOException {
+    long nowMs = System.currentTimeMillis();
+    TimeRange times = new TimeRange(nowMs, nowMs + 3_600_000);
+    Path backup = copyBackupWithExpiredTimes(times);
+    try (EmbeddedCluster cluster =
+        ImportFixtures.restoreCluster(backup, directory.resolve("source"))) {
+      String id = "released@" + (times.untilMs() - 1);
+      assertThat(cluster.submit(id, createPut("stock")).join().status()).isEqualTo(Status.EXPIRED);
+
+      cluster
+          .getService()
+          .changeCluster(new ClusterChange.SetSetting("unused_id_times", times.toString()))
+          .join();
+
+      assertThat(
+              Waiting.waitUntil(
+                  Duration.ofSeconds(10),
+                  () -> cluster.submit(id, createPut("stock")).join().isCommitted()))
+          .isTrue();
     }
   }
 
@@ -318,7 +340,12 @@ class ImportedOutcomeTest {
     Directories.copyRecursively(sharedDirectory.resolve("backup"), backup);
     Retention.State stored = Backup.open(backup).getManifest().retention();
     Retention.State lowered =
-        new Retention.State(0, 0, 0, List.of(), new Retention.Lowering(1, expiredTimes));
+        new Retention.State(
+            0,
+            0,
+            0,
+            List.of(),
+            new Retention.Lowering(Long.MAX_VALUE, TimeRanges.of(expiredTimes)));
     String manifest = Files.readString(backup.resolve("manifest"), ISO_8859_1);
     byte[] contents =
         manifest

@@ -421,6 +421,9 @@ public final class Coordinator {
       case CoordinatorRequest.ImportWatermark(long watermarkMs) ->
           decisionLog.logImportedWatermark(
               watermarkMs, () -> call.reply(CoordinatorReply.COMMITTED));
+      case CoordinatorRequest.ImportExpiredTimes imported ->
+          decisionLog.logExpiredTimes(
+              imported.times(), () -> call.reply(CoordinatorReply.COMMITTED));
       case CoordinatorRequest.CheckId check -> checkId(call, check, running);
       case CoordinatorRequest.Feed request ->
           feed.handleCall(

@@ -2,7 +2,9 @@ package io.twofold.coordinator;
 
 import io.twofold.coordinator.feed.FeedCall;
 import io.twofold.coordinator.outcome.Outcome;
+import io.twofold.coordinator.outcome.Retention;
 import io.twofold.model.Limits;
+import io.twofold.model.TimeRanges;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
@@ -255,6 +257,14 @@ public sealed interface CoordinatorRequest extends Message {
     }
   }
 
+  /** Like {@link ImportWatermark}, for the times that stayed expired above a lowered watermark. */
+  record ImportExpiredTimes(TimeRanges times) implements CoordinatorRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      Retention.encodeTimes(times, writer.writeByte(12));
+    }
+  }
+
   /**
    * Deletes the stored results or the error's message of the id, and gets its outcome or UNDECIDED.
    */
@@ -318,6 +328,7 @@ public sealed interface CoordinatorRequest extends Message {
       case 8 -> new ImportWatermark(reader.readLong());
       case 9 -> new Feed(reader.readVarintAsInt(), FeedCall.decode(reader));
       case 10 -> new ForgetResults(reader.readString());
+      case 12 -> new ImportExpiredTimes(Retention.decodeTimes(reader));
       default -> throw new DecodingException("unknown coordinator request type " + type);
     };
   }

@@ -48,8 +48,18 @@ public sealed interface ImportStep {
    */
   record AddIndex(long token, SchemaChange addition) implements ImportStep {}
 
-  /** Makes everything visible. {@code source} is the catalog of the outcomes, if there are any. */
-  record Publish(long token, @Nullable Catalog source) implements ImportStep {}
+  /**
+   * Makes everything visible.
+   *
+   * @param source the catalog of the outcomes, if there are any
+   * @param expiredTimes the id times above the watermark that were expired in the export's cluster
+   */
+  record Publish(long token, @Nullable Catalog source, TimeRanges expiredTimes)
+      implements ImportStep {
+    public Publish(long token, @Nullable Catalog source) {
+      this(token, source, TimeRanges.EMPTY);
+    }
+  }
 
   /** Has the cluster empty the stores and release the ids. It does not wait for that. */
   record Abort(long token) implements ImportStep {}

@@ -31,14 +31,6 @@ public record TimeRange(long fromMs, long untilMs) {
     return timeMs >= fromMs && timeMs < untilMs;
   }
 
-  /** Returns the smallest range that contains this one and {@code other}. */
-  public TimeRange computeSpan(TimeRange other) {
-    if (isEmpty() || other.isEmpty()) {
-      return isEmpty() ? other : this;
-    }
-    return new TimeRange(Math.min(fromMs, other.fromMs), Math.max(untilMs, other.untilMs));
-  }
-
   @Override
   public String toString() {
     return Instant.ofEpochMilli(fromMs) + "/" + Instant.ofEpochMilli(untilMs);

@@ -25,7 +25,7 @@ record ClusterRetentionPolicy(Topology topology, Setting<Long> setting)
   public Optional<Retention.UnusedTimes> findUnusedTimesAfter(long order) {
     ClusterMetadata metadata = topology.getMetadata();
     return Optional.of(UnusedIdTimes.getOrder(metadata))
-        .filter(latest -> latest > order)
+        .filter(latest -> UnusedIdTimes.isLater(latest, order))
         .map(latest -> new Retention.UnusedTimes(latest, UnusedIdTimes.getRange(metadata)));
   }
 }

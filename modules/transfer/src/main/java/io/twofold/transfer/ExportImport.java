@@ -9,6 +9,7 @@ import io.twofold.model.ImportRecord;
 import io.twofold.model.ImportStep;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.StoreName;
+import io.twofold.model.TimeRanges;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.FeatureGate;
 import io.twofold.runtime.Feature;
@@ -91,6 +92,14 @@ public record ExportImport(
         client.runImportStep(new ImportStep.Begin(catalogVersion, digest, stores, watermarkMs)));
   }
 
+  private static void reportExpiredTimes(TimeRanges times) {
+    if (!times.isEmpty()) {
+      System.err.println(
+          "Ids with a time in %s had expired under wrong clocks in the export's cluster, and are EXPIRED here too. The setting unused_id_times releases times that no id has had."
+              .formatted(times.ranges()));
+    }
+  }
+
   /** Reports the lock that a failure or a signal leaves behind. */
   private FileImport.Counts loadOrReportLock(long token, IndexImport indexes) throws IOException {
     AtomicBoolean isLocked = new AtomicBoolean(true);
@@ -107,12 +116,16 @@ public record ExportImport(
     try {
       FileImport.Counts counts = loadRecords(record);
       Catalog source = findHeader().map(OutcomeFiles.Header::catalog).orElse(null);
+      TimeRanges expiredTimes =
+          findHeader().map(OutcomeFiles.Header::expiredTimes).orElse(TimeRanges.EMPTY);
       List<String> failures =
           indexes.addIndexesAndPublish(
               token,
               () -> {
-                client.await(client.runImportStep(new ImportStep.Publish(token, source)));
+                client.await(
+                    client.runImportStep(new ImportStep.Publish(token, source, expiredTimes)));
                 isLocked.set(false);
+                reportExpiredTimes(expiredTimes);
               });
       if (!failures.isEmpty()) {
         throw new CommandException("the data is imported, but " + String.join(", and ", failures));

@@ -10,8 +10,11 @@ import io.twofold.model.Catalog;
 import io.twofold.model.ImportRecord;
 import io.twofold.model.ImportStep;
 import io.twofold.model.Status;
+import io.twofold.model.TimeRange;
+import io.twofold.model.TimeRanges;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
+import io.twofold.replication.FeatureGate;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Feature;
@@ -38,7 +41,7 @@ public record OutcomeFiles(Path directory) {
   private static final int MIN_FORMAT_VERSION = 2;
   private static final int FORMAT_VERSION = 5;
 
-  /** Has the same fields, and makes release 0.6.0 refuse the export. */
+  /** May have {@code expired_times}, and makes release 0.6.0 refuse the export. */
   private static final int VERSION_7_FORMAT_VERSION = 6;
 
   private static final int LINE_COUNTS_FORMAT_VERSION = 3;
@@ -47,7 +50,12 @@ public record OutcomeFiles(Path directory) {
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
   /** The contents of {@code source.json}. The watermarks are those of the export's cluster. */
-  record Header(long formatVersion, Catalog catalog, long watermarkMs, long importedWatermarkMs) {
+  record Header(
+      long formatVersion,
+      Catalog catalog,
+      long watermarkMs,
+      long importedWatermarkMs,
+      TimeRanges expiredTimes) {
     long getExpiredBeforeMs() {
       return Math.max(watermarkMs, importedWatermarkMs);
     }
@@ -73,6 +81,7 @@ public record OutcomeFiles(Path directory) {
                   json.writeNumberField("expired_before_ms", manifest.retention().watermarkMs());
                   json.writeNumberField(
                       "imported_expired_before_ms", manifest.retention().importedWatermarkMs());
+                  writeExpiredTimes(manifest.retention().getExpiredTimes(), json);
                   json.writeBinaryField("catalog", catalog.toBytes());
                 })
             .toBytes());
@@ -95,6 +104,16 @@ public record OutcomeFiles(Path directory) {
     }
   }
 
+  private static void writeExpiredTimes(TimeRanges times, JsonGenerator json) throws IOException {
+    if (!times.isEmpty()) {
+      json.writeArrayFieldStart("expired_times");
+      for (TimeRange range : times.ranges()) {
+        json.writeString(range.toString());
+      }
+      json.writeEndArray();
+    }
+  }
+
   private static Status getReportedStatus(byte[] outcome) {
     return OutcomeImport.isPending(outcome) ? Status.UNKNOWN : OutcomeImport.decodeStatus(outcome);
   }
@@ -112,8 +131,11 @@ public record OutcomeFiles(Path directory) {
     return header;
   }
 
-  /** Throws if an outcome needs a later version than {@code clusterVersion}. */
+  /** Throws if an outcome or an expired time needs a later version than {@code clusterVersion}. */
   void requireEnabled(int clusterVersion) {
+    if (!readSource().expiredTimes.isEmpty()) {
+      FeatureGate.requireEnabled(Feature.UNUSED_ID_TIMES, clusterVersion);
+    }
     if (!Feature.STRONG_FINGERPRINTS.isEnabledAt(clusterVersion)) {
       readEntries(entry -> OutcomeImport.requireEnabled(entry.outcome(), clusterVersion));
     }
@@ -162,7 +184,11 @@ public record OutcomeFiles(Path directory) {
               Long.parseLong(fields.get("expired_before_ms").getSourceText()),
               version < IMPORTED_WATERMARK_FORMAT_VERSION
                   ? 0
-                  : Long.parseLong(fields.get("imported_expired_before_ms").getSourceText()));
+                  : Long.parseLong(fields.get("imported_expired_before_ms").getSourceText()),
+              new TimeRanges(
+                  fields.find("expired_times").map(JsonInput::asList).orElse(List.of()).stream()
+                      .map(range -> TimeRange.parse(range.asString()))
+                      .toList()));
         },
         sources::add);
     if (sources.size() != 1) {

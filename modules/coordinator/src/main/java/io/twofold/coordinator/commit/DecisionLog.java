@@ -7,6 +7,7 @@ import io.twofold.coordinator.outcome.Outcome;
 import io.twofold.coordinator.outcome.ResultExpiry;
 import io.twofold.coordinator.outcome.Retention;
 import io.twofold.model.Catalog;
+import io.twofold.model.TimeRanges;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.TransientLog;
 import io.twofold.runtime.ByteReader;
@@ -102,6 +103,11 @@ public final class DecisionLog {
 
   public void logImportedWatermark(long watermarkMs, Runnable onDurable) {
     retention.raiseImportedWatermark(watermarkMs);
+    store.whenDurable(onDurable);
+  }
+
+  public void logExpiredTimes(TimeRanges times, Runnable onDurable) {
+    retention.addExpiredTimes(times);
     store.whenDurable(onDurable);
   }
 

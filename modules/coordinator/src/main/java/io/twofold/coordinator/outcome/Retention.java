@@ -2,6 +2,7 @@ package io.twofold.coordinator.outcome;
 
 import io.twofold.coordinator.CoordinatorKeys;
 import io.twofold.model.TimeRange;
+import io.twofold.model.TimeRanges;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
@@ -44,26 +45,35 @@ public final class Retention {
     }
   }
 
-  /** Times that no id has had, according to an operator. A later statement has a higher order. */
+  /** Times that no id has had, according to an operator. {@code order} identifies the statement. */
   public record UnusedTimes(long order, TimeRange range) {}
 
   /**
    * What remains of the lowerings of a watermark.
    *
    * @param unusedOrder that of the last {@link UnusedTimes} that were applied
-   * @param expiredTimes the times below a former watermark whose ids may have run
+   * @param expiredTimes the times below a former watermark whose ids may have run, here or in the
+   *     cluster of an imported export
    */
-  public record Lowering(long unusedOrder, TimeRange expiredTimes) {
+  public record Lowering(long unusedOrder, TimeRanges expiredTimes) {
     static Lowering decode(ByteReader reader) {
-      return new Lowering(reader.readLong(), new TimeRange(reader.readLong(), reader.readLong()));
+      return new Lowering(reader.readLong(), decodeTimes(reader));
     }
 
     void encode(ByteWriter writer) {
-      writer
-          .writeLong(unusedOrder)
-          .writeLong(expiredTimes.fromMs())
-          .writeLong(expiredTimes.untilMs());
+      encodeTimes(expiredTimes, writer.writeLong(unusedOrder));
     }
+  }
+
+  public static TimeRanges decodeTimes(ByteReader reader) {
+    return new TimeRanges(
+        reader.readList(input -> new TimeRange(input.readLong(), input.readLong())));
+  }
+
+  public static void encodeTimes(TimeRanges times, ByteWriter writer) {
+    writer.writeList(
+        times.ranges(),
+        (range, output) -> output.writeLong(range.fromMs()).writeLong(range.untilMs()));
   }
 
   /**
@@ -73,7 +83,8 @@ public final class Retention {
    * @param importedWatermarkMs ids with a lower time had expired in the cluster of an imported
    *     export, so they never run here. Those with an outcome keep it. 0 without such an import.
    * @param samples those that the watermark has not reached, oldest first
-   * @param lowering null until an operator has stated unused times
+   * @param lowering null until an operator has stated unused times, or an import has added expired
+   *     ones
    */
   public record State(
       long watermarkMs,
@@ -127,26 +138,31 @@ public final class Retention {
               ? null
               : new Lowering(
                   highest.getUnusedOrder(),
-                  getExpiredTimes().computeSpan(other.getExpiredTimes())));
+                  getExpiredTimes().computeUnion(other.getExpiredTimes())));
+    }
+
+    private State addExpiredTimes(TimeRanges times) {
+      Lowering added = new Lowering(getUnusedOrder(), getExpiredTimes().computeUnion(times));
+      return new State(watermarkMs, deletedBelowMs, importedWatermarkMs, samples, added);
     }
 
     private long getUnusedOrder() {
       return lowering == null ? 0 : lowering.unusedOrder;
     }
 
-    private TimeRange getExpiredTimes() {
-      return lowering == null ? TimeRange.EMPTY : lowering.expiredTimes;
+    public TimeRanges getExpiredTimes() {
+      return lowering == null ? TimeRanges.EMPTY : lowering.expiredTimes;
     }
 
     /** Lets the times of {@code unused} from {@code minTimeMs} on run, and no others. */
     private State applyUnusedTimes(UnusedTimes unused, long minTimeMs) {
       long fromMs = Math.max(unused.range.fromMs(), minTimeMs);
       long loweredMs = Math.min(watermarkMs, fromMs);
-      TimeRange expired = new TimeRange(loweredMs, watermarkMs).computeSpan(getExpiredTimes());
-      if (fromMs <= expired.fromMs()) {
-        expired =
-            new TimeRange(Math.max(expired.fromMs(), unused.range.untilMs()), expired.untilMs());
-      }
+      TimeRanges expired =
+          getExpiredTimes()
+              .computeUnion(TimeRanges.of(new TimeRange(loweredMs, watermarkMs)))
+              .withoutRange(new TimeRange(fromMs, unused.range.untilMs()))
+              .withoutRange(new TimeRange(Long.MIN_VALUE, loweredMs));
       return new State(
           loweredMs,
           Math.min(deletedBelowMs, loweredMs),
@@ -247,6 +263,10 @@ public final class Retention {
     if (watermarkMs > state.importedWatermarkMs) {
       save(state.withImportedWatermarkMs(watermarkMs));
     }
+  }
+
+  public void addExpiredTimes(TimeRanges times) {
+    save(state.addExpiredTimes(times));
   }
 
   private void advanceIfDue() {

@@ -117,7 +117,8 @@ public final class ImportService {
                       .thenApply(isRepeated -> ImportStep.Response.of(holder, isRepeated)));
       case ImportStep.AddIndex add -> addIndex(add.token(), add.addition());
       case ImportStep.Publish publish ->
-          sealImport(publish)
+          importExpiredTimes(publish)
+              .thenCompose(_ -> sealImport(publish))
               .thenCompose(catalog -> advanceImport(catalog, publish.token()))
               .thenApply(record -> ImportStep.Response.of(requireSealed(record), false));
       case ImportStep.Abort(long token) ->
@@ -204,6 +205,27 @@ public final class ImportService {
     return updateGatedCatalog(
         version -> ExportFeatures.requireEnabled(source, version),
         catalog -> ImportTransitions.sealImport(catalog, publish.token(), publish.source()));
+  }
+
+  /** Precedes the seal, after which any node may publish the import without the step. */
+  private CompletableFuture<?> importExpiredTimes(ImportStep.Publish publish) {
+    if (publish.expiredTimes().isEmpty()) {
+      return CompletableFuture.allOf();
+    }
+    return runWhileLoading(
+        publish.token(),
+        record ->
+            topology
+                .fetchMetadata()
+                .thenAccept(
+                    metadata ->
+                        FeatureGate.requireEnabled(
+                            Feature.UNUSED_ID_TIMES, metadata.state().clusterVersion()))
+                .thenCompose(
+                    _ ->
+                        gateway.deliverToAllShards(
+                            new CoordinatorRequest.ImportExpiredTimes(publish.expiredTimes())))
+                .thenApply(_ -> ImportStep.Response.of(record, false)));
   }
 
   /** A step that arrives after the import is complete repeats an earlier one. */

@@ -213,6 +213,29 @@ final class ExpiryTest extends ScriptedCluster {
   }
 
   @Test
+  void timesThatStayedExpiredAreReleasedAfterTheClocksHaveReachedThem() {
+    startCluster(StoreKind.ROWS, "outcome_retention=2s");
+    setWallClockOffsetMs(YEAR_MS);
+    world.runFor(5_000);
+    setWallClockOffsetMs(0);
+    world.runFor(1_000);
+    setUnusedIdTimes(getTimeMs(), getTimeMs() + 5_000);
+    world.runFor(6_000);
+    String refusedId = createTimedId();
+    assertThat(waitFor(submit(refusedId, first.increment())).status()).isEqualTo(Status.EXPIRED);
+
+    long untilMs = getTimeMs() + 60_000;
+    setUnusedIdTimes(getTimeMs(), untilMs);
+    world.runFor(1_000);
+
+    assertThat(waitFor(submit(refusedId, first.increment())).status()).isEqualTo(Status.EXPIRED);
+    world.runFor(3_000);
+    assertThat(waitFor(submit(createTimedId(), first.increment())).isCommitted()).isTrue();
+    assertThat(waitFor(submit("later@" + untilMs, first.increment())).status())
+        .isEqualTo(Status.EXPIRED);
+  }
+
+  @Test
   void unusedIdTimesApplyOnceAndMustStartAtThePresentTime() {
     startCluster(StoreKind.ROWS, "outcome_retention=2s");
     assertThatThrownBy(() -> setUnusedIdTimes(getTimeMs() - 3_600_000, getTimeMs() + YEAR_MS))

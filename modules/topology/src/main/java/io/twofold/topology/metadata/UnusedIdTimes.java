@@ -26,9 +26,15 @@ public final class UnusedIdTimes {
   }
 
   /**
-   * Returns a number that rises with each statement, or 0. It is at least the range's start, so
-   * that it also exceeds those of a cluster that this one was restored from.
+   * Returns whether the statement {@code order} follows {@code appliedOrder}. That may be one of a
+   * cluster that this one was restored from.
    */
+  public static boolean isLater(long order, long appliedOrder) {
+    return order != 0
+        && (order >> Integer.SIZE != appliedOrder >> Integer.SIZE || order > appliedOrder);
+  }
+
+  /** Returns a hash of the founding id above the count of statements, or 0 without any. */
   public static long getOrder(ClusterMetadata metadata) {
     return Long.parseLong(metadata.state().settings().overrides().getOrDefault(ORDER_KEY, "0"));
   }
@@ -53,7 +59,11 @@ public final class UnusedIdTimes {
     if (range.equals(getRange(metadata))) {
       return metadata;
     }
-    long order = Math.max(range.fromMs(), getOrder(metadata) + 1);
+    long order =
+        1
+            + (getOrder(metadata) == 0
+                ? (long) metadata.state().foundingId().hashCode() << Integer.SIZE
+                : getOrder(metadata));
     return metadata.withState(
         metadata
             .state()

@@ -216,6 +216,25 @@ class AttachedImportTest {
     assertThat(listValues("version")).containsExactly(Value.of(1));
   }
 
+  @Test
+  void detachmentNamesTheIndexesAndThePolicyThatEnd() throws SQLException {
+    attachTable("CREATE TABLE t (id int8 PRIMARY KEY, serial text, seen timestamptz)");
+    runTableCommand("add-index t by_serial serial --unique");
+    runTableCommand("set-expiry t --column seen --after 90d");
+
+    assertThat(runTableCommand("detach t"))
+        .contains("by_serial (serial), unique", "expire after 90d from seen");
+
+    runTableCommand("attach t");
+    assertThat(runTableCommand("detach t")).isEqualTo("Detached table t");
+    runTableCommand("attach t");
+  }
+
+  private static String runTableCommand(String arguments) {
+    String command = "table %s --connect %s".formatted(arguments, cluster.getGrpcAddress());
+    return CommandRun.run((Object[]) command.split(" ")).assertSuccess();
+  }
+
   /** Imports version 2 of row 1 in the first batch, and {@code lastLine} in the second. */
   private CommandRun importVersions(String lastLine) throws IOException, SQLException {
     attachTable(

@@ -79,8 +79,12 @@ public final class CollectionCommand {
   void detachCollection(
       @Parameters(paramLabel = "COLLECTION", description = COLLECTION_HELP) String name,
       @Mixin AdminOptions options) {
-    options.call(client -> client.changeSchema(new SchemaChange.DetachCollection(name)));
-    options.print(SchemaJson.encodeName(name), "Detached collection " + name);
+    String notice =
+        DetachCommands.detachStores(
+            options,
+            new SchemaChange.DetachCollection(name),
+            List.of(StoreName.ofCollection(name)));
+    options.print(SchemaJson.encodeName(name), "Detached collection " + name + notice);
   }
 
   @Command(

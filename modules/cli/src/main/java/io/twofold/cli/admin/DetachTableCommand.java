@@ -3,6 +3,7 @@ package io.twofold.cli.admin;
 import io.twofold.client.TwofoldClient;
 import io.twofold.configuration.CommandException;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.StoreName;
 import io.twofold.server.json.AttachmentJson;
 import io.twofold.server.json.SchemaJson;
 import java.util.List;
@@ -36,18 +37,23 @@ final class DetachTableCommand implements Runnable {
     }
     if (givenNames.size() == 1) {
       String name = givenNames.getFirst();
-      options.call(client -> client.changeSchema(new SchemaChange.DetachTable(name)));
-      options.print(SchemaJson.encodeName(name), "Detached table " + name);
+      String notice = detachTables(new SchemaChange.DetachTable(name), givenNames);
+      options.print(SchemaJson.encodeName(name), "Detached table " + name + notice);
       return;
     }
     List<String> names =
         detachesAll
             ? List.copyOf(options.call(TwofoldClient::getCatalog).tables().keySet())
             : givenNames;
-    if (!names.isEmpty()) {
-      options.call(client -> client.changeSchema(new SchemaChange.DetachTables(names)));
-    }
+    String notice =
+        names.isEmpty() ? "" : detachTables(new SchemaChange.DetachTables(names), names);
     options.print(
-        AttachmentJson.encodeTableNames(names), "Detached %d tables".formatted(names.size()));
+        AttachmentJson.encodeTableNames(names),
+        "Detached %d tables".formatted(names.size()) + notice);
+  }
+
+  private String detachTables(SchemaChange change, List<String> names) {
+    return DetachCommands.detachStores(
+        options, change, names.stream().map(StoreName::ofTable).toList());
   }
 }

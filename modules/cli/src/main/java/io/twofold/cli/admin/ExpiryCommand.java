@@ -76,7 +76,7 @@ public final class ExpiryCommand {
     options.print(ExpiryJson.encodePolicies(catalog), text.toString());
   }
 
-  private static String describePolicy(StoreName store, @Nullable ExpiryPolicy policy) {
+  static String describePolicy(StoreName store, @Nullable ExpiryPolicy policy) {
     return policy == null
         ? "The records of " + store + " do not expire"
         : "The records of %s expire after %s%s"

@@ -29,6 +29,13 @@ final class IndexCommands {
     options.print(SchemaJson.encodeIndexes(catalog, store), text.format());
   }
 
+  static String describeIndex(TableIndexes.Index index) {
+    return "%s (%s)".formatted(index.name(), String.join(", ", index.columns()))
+        + (index.isUnique() || index.parentTable() != null
+            ? ", " + describeConstraints(index)
+            : "");
+  }
+
   private static String describeConstraints(TableIndexes.Index index) {
     StringJoiner text = new StringJoiner(", ").setEmptyValue("-");
     if (index.isUnique()) {

@@ -19,6 +19,8 @@ class OtlpTracerTest {
     "otel.exporter.otlp.headers, 'Authorization=secret%0Asecret', OTEL_EXPORTER_OTLP_HEADERS",
     "otel.exporter.otlp.traces.headers, 'Basic secret', OTEL_EXPORTER_OTLP_TRACES_HEADERS",
     "otel.exporter.otlp.endpoint, 'user:secret@127.0.0.1:4318', OTEL_EXPORTER_OTLP_ENDPOINT",
+    "otel.exporter.otlp.endpoint, 'http://127.0.0.1:4318/?key=secret', OTEL_EXPORTER_OTLP_ENDPOINT",
+    "otel.exporter.otlp.traces.endpoint, 'http://127.0.0.1:4318/#secret', OTEL_EXPORTER_OTLP_TRACES_ENDPOINT",
     "otel.exporter.otlp.protocol, grpc, OTEL_EXPORTER_OTLP_PROTOCOL"
   })
   void invalidVariableIsNamedWithoutItsValue(String property, String value, String variable) {

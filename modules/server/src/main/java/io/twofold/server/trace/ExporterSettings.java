@@ -22,8 +22,8 @@ final class ExporterSettings {
     for (String prefix : List.of("otel.exporter.otlp.", "otel.exporter.otlp.traces.")) {
       requireParsable(
           prefix + "endpoint",
-          "an http:// or https:// URL",
-          name -> HttpRequest.newBuilder(URI.create(getString(properties, name, "http://host"))));
+          "an http:// or https:// URL without a query or fragment",
+          name -> checkEndpoint(URI.create(getString(properties, name, "http://host"))));
       requireParsable(
           prefix + "headers",
           "NAME=VALUE pairs without a line break, separated by commas",
@@ -42,6 +42,13 @@ final class ExporterSettings {
   private static String getString(ConfigProperties properties, String name, String defaultValue) {
     String value = properties.getString(name, "");
     return value.isBlank() ? defaultValue : value;
+  }
+
+  private static void checkEndpoint(URI endpoint) {
+    HttpRequest.newBuilder(endpoint);
+    if (endpoint.getRawQuery() != null || endpoint.getRawFragment() != null) {
+      throw new IllegalArgumentException("endpoint has a query or fragment");
+    }
   }
 
   private static void checkHeader(String name, String encodedValue) {

@@ -10,7 +10,6 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A table gets an expiry policy after all clocks have been ahead for over 10 minutes, and the caller sends no correct time. | [`transfer6-10`](bugs/policy-under-a-fast-clock-deleted-fresh-rows.md) | `RecordExpiryTest.rowPolicyDeletesNoFreshRowAfterAllClocksWereAheadFor11Minutes` |
 | The former directories of moved nodes reach a node that has not moved. | [`history7-3`](bugs/former-directories-join-the-lease-through-an-unmoved-node.md) | `NodeLeaseTest.formerDirectoryOfARunningNodeHaltsAlthoughItReachesAnUnmovedPeer` |
 | A cluster starts on old disks while its archive's store fails. | [`transfer6-11`](bugs/cluster-served-after-its-archive-diverged.md) | `ArchiveTest.clusterOnOldDisksServesNoStaleReadWhileTheStoreIsUnreachable` |
-| Another program's `$set` of a document with an expiry policy is accepted. | [`stores7-6`](bugs/expiry-deleted-an-accepted-replacement.md) | `DeferredWritesTest.updatedDocumentCountsFromItsAcceptance` |
 | An `interval` or `jsonb`, or a number before another column of a lookup, is compared with another spelling. | [Equality of text](bugs/equal-numbers-differed-as-text.md) | `TextHeldEqualityTest.intervalEqualsEachSpelling`, `TextHeldEqualityTest.lookupFindsEachSpellingOfANumberBeforeAnotherColumn` |
 | A unique index that 0.6.0 added on a type that is held as text gets two spellings of one value. | The same | None has been written: this release refuses such an index, so a test needs a catalog of 0.6.0 |
 | Before the upgrade from 0.6.0 is finalized, a shard's replicas start on old images while the other nodes are down. | [Old images](bugs/old-images-that-started-first-served-half-a-transaction.md) | `LastCopyTest.oldImagesStopBeforeTheUpgradeIsFinalized` |

@@ -11,5 +11,3 @@
 **Tests.** `AcceptancesTest.documentWithoutAWriteTimeCountsFromTheAcceptance`, `DeferredWritesTest.replacedDocumentHasNoExpiredStampBeforeItsAcceptance`.
 
 **Cost.** Attached documents without a write time start their period again too. Each page of a sweep makes one more read.
-
-**Not changed.** An outside update that keeps `_twofold` keeps the time of the last committed write, from which the document still counts (`stores7-6`). `DeferredWritesTest.updatedDocumentCountsFromItsAcceptance` shows that, and is expected to fail. Only the hashes of 1,000 changed ids are known, and counting every document from the acceptance would delay all deletions by a period.

@@ -35,7 +35,7 @@ record FencingTokens(Supplier<MongoCollection<BsonDocument>> collection) {
   /** The id of the session that last raised the fence, in which its leader flushes. */
   static final String SESSION = "session";
 
-  /** Matches the _id of a fence, and that of no other document in its collection. */
+  /** Matches the _id of a fence, and the marker of {@link ForeignWriteTimes}. */
   static final String ID_PATTERN = "/[0-9]+$";
 
   /** The latest former values of {@link #SESSION}, whose flushes a change stream may yet pass. */

@@ -17,6 +17,7 @@ import com.mongodb.client.model.changestream.ChangeStreamDocument;
 import com.mongodb.client.model.changestream.OperationType;
 import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.Registration.ManagedCollection;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -263,6 +264,7 @@ final class ForeignWriteDetector {
     }
     Map<String, ChangeStreamDocument<BsonDocument>> latestByName = new HashMap<>();
     Map<String, WrittenIds> idsByName = new HashMap<>();
+    Map<String, List<BsonValue>> remainingIdsByName = new HashMap<>();
     int foreignCount = 0;
     boolean hasIndexChange = false;
     long previousTime = 0;
@@ -287,11 +289,13 @@ final class ForeignWriteDetector {
       } else if (!isInLastFlush(event)
           && time > Math.max(start.time, registration.getCollection(name).startTime())) {
         latestByName.put(name, event);
+        BsonValue id = requireNonNull(event.getDocumentKey()).get(RecordFormat.ID, BsonNull.VALUE);
         idsByName
             .computeIfAbsent(name, _ -> new WrittenIds())
-            .addId(
-                requireNonNull(event.getDocumentKey()).get(RecordFormat.ID, BsonNull.VALUE),
-                event.getOperationType() == OperationType.INSERT);
+            .addId(id, event.getOperationType() == OperationType.INSERT);
+        if (event.getOperationType() != OperationType.DELETE) {
+          remainingIdsByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(id);
+        }
         foreignCount++;
       }
     }
@@ -304,6 +308,8 @@ final class ForeignWriteDetector {
           WrittenIds ids = requireNonNull(idsByName.get(name));
           foreignWriteLog.recordRepair(connection.database(), collection, ids, time);
           foreignWriteLog.recordWrites(collection, documentId, ids.getAll(), time);
+          new ForeignWriteTimes(connection)
+              .raiseWriteTimes(name, remainingIdsByName.getOrDefault(name, List.of()), time);
         });
     if (hasIndexChange) {
       onIndexesChanged.accept(registration);

@@ -57,6 +57,7 @@ final class RecordFormat {
   private static final String VERSION_PATH = METADATA + ".version";
   static final String SHARD_PATH = METADATA + ".shard";
   private static final String WRITE_TIME = "writeTime";
+  static final String WRITE_TIME_PATH = METADATA + "." + WRITE_TIME;
   static final String ABSENT_PATH = METADATA + ".absent";
 
   /** Leaves room for the key and the metadata within MongoDB's 16 MiB. */

@@ -35,12 +35,9 @@ import io.twofold.document.store.TreeModel;
 import io.twofold.document.store.WriteTimeStore;
 import io.twofold.document.store.index.DocumentIndex;
 import io.twofold.document.store.index.EntryKeys;
-import io.twofold.model.Acceptances;
 import io.twofold.model.Catalog;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
-import io.twofold.model.ExpiryChanges;
-import io.twofold.model.ExpiryPolicy;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
@@ -53,7 +50,6 @@ import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.Feature;
 import io.twofold.runtime.PeerIdentity;
 import java.lang.reflect.Proxy;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -1372,33 +1368,33 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "stores7-6: another program's $set keeps the document's write time",
-      withExceptions = MultipleFailuresError.class)
-  void updatedDocumentCountsFromItsAcceptance() {
+  void onlyTheUpdatedDocumentCountsFromAnotherProgramsWrite() {
     long writeTimeMs = 1_000_000;
-    long acceptanceTimeMs = writeTimeMs + 30_000;
-    write(KEY, new Edit.Replace("{\"a\":[1]}".getBytes(UTF_8), writeTimeMs));
+    Edit put = new Edit.Replace("{\"a\":[1]}".getBytes(UTF_8), writeTimeMs);
+    write(KEY, put);
+    write(DocumentKeys.encode(1, "untouched"), put);
     awaitFlush();
-    setArrayWithBypass("[7]");
+    long updateTimeMs = System.currentTimeMillis();
+    trips.updateOne(
+        Filters.eq(DocumentKeys.getName(KEY)),
+        Updates.set("b", 7),
+        new UpdateOptions().bypassDocumentValidation(true));
     awaitProblem("collection trips");
     acceptContents();
-    Catalog expiring =
-        ExpiryChanges.applyChange(
-            catalog,
-            SchemaChange.SetExpiry.ofCollection("trips", Duration.ofSeconds(40)),
-            () -> writeTimeMs);
-    ExpiryPolicy policy =
-        Acceptances.applyAcceptance(
-                expiring, expiring.getCollection("trips"), () -> acceptanceTimeMs)
-            .expiryPolicies()
-            .getFirst();
 
     List<WriteTimeStore.Stamp> stamps =
         await(callback -> external.scanWriteTimes(DocumentKeys.encode(1, ""), 10, callback));
 
-    long startTimeMs = policy.resolveWriteTimeMs(stamps.getFirst().writeTimeMs());
-    assertSoftly(softly -> softly.assertThat(startTimeMs).isGreaterThanOrEqualTo(acceptanceTimeMs));
+    assertThat(stamps)
+        .hasSize(2)
+        .allSatisfy(
+            stamp -> {
+              if (stamp.key().equals(KEY)) {
+                assertThat(stamp.writeTimeMs()).isBetween(updateTimeMs, WriteTimes.PENDING - 1);
+              } else {
+                assertThat(stamp.writeTimeMs()).isEqualTo(writeTimeMs);
+              }
+            });
   }
 
   @Test

@@ -10,12 +10,9 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A table gets an expiry policy after all clocks have been ahead for over 10 minutes, and the caller sends no correct time. | [`transfer6-10`](bugs/policy-under-a-fast-clock-deleted-fresh-rows.md) | `RecordExpiryTest.rowPolicyDeletesNoFreshRowAfterAllClocksWereAheadFor11Minutes` |
 | The former directories of moved nodes reach a node that has not moved. | [`history7-3`](bugs/former-directories-join-the-lease-through-an-unmoved-node.md) | `NodeLeaseTest.formerDirectoryOfARunningNodeHaltsAlthoughItReachesAnUnmovedPeer` |
 | A cluster starts on old disks while its archive's store fails. | [`transfer6-11`](bugs/cluster-served-after-its-archive-diverged.md) | `ArchiveTest.clusterOnOldDisksServesNoStaleReadWhileTheStoreIsUnreachable` |
-| An `interval` or `jsonb`, or a number before another column of a lookup, is compared with another spelling. | [Equality of text](bugs/equal-numbers-differed-as-text.md) | `TextHeldEqualityTest.intervalEqualsEachSpelling`, `TextHeldEqualityTest.lookupFindsEachSpellingOfANumberBeforeAnotherColumn` |
-| A unique index that 0.6.0 added on a type that is held as text gets two spellings of one value. | The same | None has been written: this release refuses such an index, so a test needs a catalog of 0.6.0 |
 | Before the upgrade from 0.6.0 is finalized, a shard's replicas start on old images while the other nodes are down. | [Old images](bugs/old-images-that-started-first-served-half-a-transaction.md) | `LastCopyTest.oldImagesStopBeforeTheUpgradeIsFinalized` |
 | The network repeats a forwarded request that was refused. | [`core7-4`](bugs/copy-of-a-refused-request-commits.md) | `ForwardingTest.copyOfARefusedRequestCommitsNothing` |
 | Two of five nodes miss a repeated restore. | [`imports7-6`](bugs/two-nodes-missed-a-repeated-restore.md) | `MembershipRepairTest.repeatedRestoreRecoversFromTwoMissedNodesOfFive` |
-| An attached foreign key of 0.6.0 links two types that PostgreSQL casts. | `reports6-6` | None has been written: this release refuses such a key, so a test needs a catalog of 0.6.0 |
 
 ## Other issues
 

@@ -10,6 +10,7 @@
 
 **Test.** `TextHeldEqualityTest`.
 
-**Open.** Other types, such as `interval` and `jsonb`, equal only their printed text, and so does a number in a lookup that has a later column or a bound. Both have a test that is expected to fail. A unique index that 0.6.0 added still compares text.
+The other types, lookups and indexes had [a later fix](equal-values-differed-as-text.md).
+
 
 **Cost.** Such a lookup locks a range of the index instead of one value. A unique index on `jsonb`, `interval`, `citext` or a `numeric` without a scale is refused.

@@ -49,6 +49,7 @@ public final class AttachmentProtos {
         .setComputedDefault(traits.hasComputedDefault())
         .setGenerated(traits.isGenerated())
         .setUpdateTrigger(traits.hasUpdateTrigger())
+        .setComparedType(traits.comparedType())
         .build();
   }
 
@@ -59,6 +60,7 @@ public final class AttachmentProtos {
         proto.getChecked(),
         proto.getComputedDefault(),
         proto.getGenerated(),
-        proto.getUpdateTrigger());
+        proto.getUpdateTrigger(),
+        proto.getComparedType());
   }
 }

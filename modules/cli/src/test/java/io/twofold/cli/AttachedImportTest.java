@@ -84,6 +84,22 @@ class AttachedImportTest {
   }
 
   @Test
+  void importedTableKeepsTheComparisonsAndConstantDefaultsOfItsTypes() throws SQLException {
+    attachTable("CREATE TABLE t (id int8 PRIMARY KEY, total numeric(20, 2) DEFAULT 9)");
+    Path export = ImportFixtures.exportCluster(cluster, directory);
+    dropTable();
+
+    ImportFixtures.runImport(cluster, export).assertSuccess();
+    cluster.commit("insert-default", new Operation.RowInsert("t", ImportFixtures.KEY, Map.of()));
+
+    cluster.commit(
+        "check-spelling",
+        new Operation.RowCheck(
+            "t", ImportFixtures.KEY, true, Map.of("total", Value.of("9")), Map.of(), Map.of()));
+    assertThat(listValues("total")).containsExactly(Value.of("9.00"));
+  }
+
+  @Test
   void exportIsNotPublishedIfTheTableGeneratesOtherValues() throws SQLException {
     attachTable("CREATE TABLE t (id int8 PRIMARY KEY, next int8); INSERT INTO t VALUES (1, 7)");
     Path export = ImportFixtures.exportCluster(cluster, directory);

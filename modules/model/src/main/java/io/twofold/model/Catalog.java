@@ -581,7 +581,10 @@ public record Catalog(
       TableSchema schema = create.schema();
       Table existing = newTables.putIfAbsent(schema.name(), new Table(nextId, schema));
       requireSameDefinition(
-          existing == null || existing.schema.equals(schema), "table " + schema.name());
+          existing == null
+              || existing.schema.equals(schema)
+              || SqlTraits.omitCopiedTypes(existing.schema).equals(schema),
+          "table " + schema.name());
     } else if (change instanceof SchemaChange.CreateCollection create) {
       storeId = nextId;
       requireValidName(create.name(), "collection");

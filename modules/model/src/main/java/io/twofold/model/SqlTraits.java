@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /**
  * What a column of an attached PostgreSQL table has beyond its {@link ColumnType}. Only an
- * attachment sets it, and neither a restore nor an export keeps it.
+ * attachment sets it, and a restore or an import keeps only {@link #getComparedType}.
  *
  * @param type {@link #REAL}, {@link #CHAR}, the name of a type whose values travel as strings, or
  *     empty
@@ -18,6 +18,9 @@ import java.util.stream.Stream;
  * @param hasComputedDefault whether a dry run computes the value that an insert or put omits
  * @param isGenerated whether only a dry run may compute the value
  * @param hasUpdateTrigger on a key column: whether every update of the row needs a dry run
+ * @param comparedType empty unless {@code type} does not tell how values compare: a {@code numeric}
+ *     with its modifier, a user's type that is no enum without its schema, or that of a copy's
+ *     source
  */
 public record SqlTraits(
     String type,
@@ -25,8 +28,9 @@ public record SqlTraits(
     boolean isChecked,
     boolean hasComputedDefault,
     boolean isGenerated,
-    boolean hasUpdateTrigger) {
-  public static final SqlTraits NONE = new SqlTraits("", 0, false, false, false, false);
+    boolean hasUpdateTrigger,
+    String comparedType) {
+  public static final SqlTraits NONE = new SqlTraits("", 0, false, false, false, false, "");
 
   /** A float64 that is rounded to 32 bits. */
   public static final String REAL = "real";
@@ -43,9 +47,19 @@ public record SqlTraits(
     return !type.isEmpty() && !isReal() && !type.equals(CHAR);
   }
 
-  /** Returns whether the values are {@link NumericText}. */
-  public boolean isNumericText() {
-    return type.equals("numeric");
+  /** Returns the type by which the column's strings are compared, or empty if they are plain. */
+  public String getComparedType() {
+    return comparedType.isEmpty() && isOpaque() ? type : comparedType;
+  }
+
+  /** Returns whether the column is a copy of an opaque one, which no database parses any more. */
+  public boolean isOpaqueCopy() {
+    return type.isEmpty() && !comparedType.isEmpty();
+  }
+
+  /** Returns the traits of the column's copy in a table that Twofold creates itself. */
+  public SqlTraits toCopy() {
+    return NONE.withComparedType(getComparedType());
   }
 
   /** Returns whether an insert or put may omit the column, which a dry run then computes. */
@@ -55,34 +69,55 @@ public record SqlTraits(
 
   public SqlTraits withType(String newType) {
     return new SqlTraits(
-        newType, maxBytes, isChecked, hasComputedDefault, isGenerated, hasUpdateTrigger);
+        newType,
+        maxBytes,
+        isChecked,
+        hasComputedDefault,
+        isGenerated,
+        hasUpdateTrigger,
+        comparedType);
+  }
+
+  public SqlTraits withComparedType(String newType) {
+    return new SqlTraits(
+        type, maxBytes, isChecked, hasComputedDefault, isGenerated, hasUpdateTrigger, newType);
   }
 
   public SqlTraits withMaxBytes(int byteCount) {
     return new SqlTraits(
-        type, byteCount, isChecked, hasComputedDefault, isGenerated, hasUpdateTrigger);
+        type,
+        byteCount,
+        isChecked,
+        hasComputedDefault,
+        isGenerated,
+        hasUpdateTrigger,
+        comparedType);
   }
 
   public SqlTraits withCheck() {
-    return new SqlTraits(type, maxBytes, true, hasComputedDefault, isGenerated, hasUpdateTrigger);
+    return new SqlTraits(
+        type, maxBytes, true, hasComputedDefault, isGenerated, hasUpdateTrigger, comparedType);
   }
 
   public SqlTraits withComputedDefault(boolean isPresent) {
-    return new SqlTraits(type, maxBytes, isChecked, isPresent, isGenerated, hasUpdateTrigger);
+    return new SqlTraits(
+        type, maxBytes, isChecked, isPresent, isGenerated, hasUpdateTrigger, comparedType);
   }
 
   public SqlTraits withGeneration() {
-    return new SqlTraits(type, maxBytes, true, hasComputedDefault, true, hasUpdateTrigger);
+    return new SqlTraits(
+        type, maxBytes, true, hasComputedDefault, true, hasUpdateTrigger, comparedType);
   }
 
   public SqlTraits withUpdateTrigger() {
-    return new SqlTraits(type, maxBytes, true, hasComputedDefault, isGenerated, true);
+    return new SqlTraits(type, maxBytes, true, hasComputedDefault, isGenerated, true, comparedType);
   }
 
   /** Returns a list such as {@code jsonb, dry run}, which is empty for {@link #NONE}. */
   public String describe() {
     return Stream.of(
             type.equals(CHAR) ? "char" : type,
+            isOpaqueCopy() ? "compared as " + comparedType : "",
             maxBytes > 0 ? "at most " + maxBytes + " bytes" : "",
             hasComputedDefault ? "computed default" : "",
             isGenerated ? "generated" : "",
@@ -107,7 +142,39 @@ public record SqlTraits(
     return catalog.withTables(catalog.version(), tables);
   }
 
+  /** Gives the plain strings of the imported {@code stores} the comparisons of their sources. */
+  public static Catalog copyComparedTypes(Catalog source, Catalog target, List<StoreName> stores) {
+    Map<String, Catalog.Table> tables = new LinkedHashMap<>(target.tables());
+    tables.replaceAll(
+        (name, table) ->
+            source.tables().containsKey(name) && stores.contains(StoreName.ofTable(name))
+                ? table.withSchema(
+                    copyComparedTypes(source.getTable(name).schema(), table.schema()))
+                : table);
+    return target.withTables(target.version(), tables);
+  }
+
+  private static TableSchema copyComparedTypes(TableSchema source, TableSchema target) {
+    return target.mapColumns(
+        column ->
+            column.type() == ColumnType.STRING
+                    && column.traits().equals(NONE)
+                    && !target.isKeyColumn(column.name())
+                ? column.withTraits(
+                    source
+                        .findColumn(column.name())
+                        .map(original -> original.traits().toCopy())
+                        .orElse(NONE))
+                : column);
+  }
+
+  /** Returns {@code schema} as an application would define it. */
+  public static TableSchema omitCopiedTypes(TableSchema schema) {
+    return schema.mapColumns(
+        column -> column.traits().isOpaqueCopy() ? column.withTraits(NONE) : column);
+  }
+
   private static List<Column> removeTraits(List<Column> columns) {
-    return columns.stream().map(column -> column.withTraits(NONE)).toList();
+    return columns.stream().map(column -> column.withTraits(column.traits().toCopy())).toList();
   }
 }

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -48,6 +49,11 @@ public record TableSchema(
 
   public Optional<Column> findColumn(String columnName) {
     return columns.stream().filter(column -> column.name().equals(columnName)).findFirst();
+  }
+
+  public TableSchema mapColumns(UnaryOperator<Column> mapper) {
+    return new TableSchema(
+        name, partitionKey, clusteringKey, columns.stream().map(mapper).toList());
   }
 
   public boolean isKeyColumn(String columnName) {

@@ -21,6 +21,7 @@ import io.twofold.topology.Topology;
 import io.twofold.topology.health.ClockJumpDetector;
 import io.twofold.topology.metadata.ChangeSubject;
 import io.twofold.topology.metadata.ClusterMetadata;
+import io.twofold.transaction.textheld.TextHeldType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -180,7 +181,7 @@ record SchemaChanger(
     return requireFeatures(features)
         .thenCompose(
             _ ->
-                isUniqueOnOpaqueColumn(addition)
+                checkUniqueOnOpaqueColumn(addition)
                     ? recordChange(request, addition)
                     : commitChange(request, addition))
         .thenCompose(
@@ -192,16 +193,35 @@ record SchemaChanger(
                             this, gateway::submitPoll, active, addition)));
   }
 
-  /** Only the database knows whether such a column's text tells its values apart. */
-  private boolean isUniqueOnOpaqueColumn(SchemaChange addition) {
+  /**
+   * Throws if a new unique index has a column whose text does not tell its values apart, and
+   * returns whether it has one for which the database must confirm that it does.
+   */
+  private boolean checkUniqueOnOpaqueColumn(SchemaChange addition) {
     if (!(addition instanceof SchemaChange.AddIndex add) || !add.isUnique()) {
       return false;
     }
     Catalog.Table table = topology.getMetadata().catalog().tables().get(add.table());
-    return table != null
-        && table.schema().columns().stream()
-            .anyMatch(
-                column -> column.traits().isOpaque() && add.columns().contains(column.name()));
+    if (table == null
+        || table.indexes().definitions().stream()
+            .anyMatch(index -> index.name().equals(add.name()))) {
+      return false;
+    }
+    boolean isOpaque = false;
+    for (Column column : table.schema().columns()) {
+      TextHeldType type =
+          add.columns().contains(column.name()) ? TextHeldType.findType(column) : null;
+      if (type != null
+          && !type.hasOneSpelling(column.traits())
+          && !(type.isNumeric() && column.traits().isOpaque())) {
+        throw TwofoldException.invalid(
+            ErrorCode.TYPE_MISMATCH,
+            "table %s: unique index %s cannot have column %s, since equal values of its type %s can differ in their text; use a column of plain text"
+                .formatted(add.table(), add.name(), column.name(), type.getName()));
+      }
+      isOpaque |= type != null && column.traits().isOpaque();
+    }
+    return isOpaque;
   }
 
   private static List<Feature> listFeatures(SchemaChange.AddIndex add) {

@@ -5,6 +5,7 @@ import static io.twofold.postgres.SqlSession.quoteName;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
 import io.twofold.model.SqlTraits;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
@@ -33,7 +34,8 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
       """
       SELECT attnum, attname, format_type(base.id, base.modifier), format_type(base.id, -1), NOT attnotnull,
         coalesce(pg_get_expr(adbin, adrelid), (SELECT pg_get_expr(typdefaultbin, 0) FROM pg_type WHERE oid = atttypid)),
-        attgenerated <> ''
+        attgenerated <> '',
+        EXISTS (SELECT FROM pg_type y JOIN pg_type e ON e.oid IN (y.oid, y.typelem) WHERE y.oid = base.id AND e.typtype = 'e')
       FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum),
         LATERAL %s base
       WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum
@@ -73,6 +75,11 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
   private static final Pattern CONSTANT =
       Pattern.compile("(?:true|false|NULL|[\\d.]+|(?:'[^']*')+)(?:::[a-z ]+)?");
 
+  /** Likewise for a type that is held as text. */
+  private static final Pattern OPAQUE_CONSTANT =
+      Pattern.compile("(?:[\\d.]+|(?:'[^']*')++|ARRAY\\[])(?:::[\\w .\"]+(?:\\[])?)?");
+
+  private static final Pattern SCHEMA_PREFIX = Pattern.compile("^(?:[^\".]+|(?:\"[^\"]*\")+)\\.");
   private static final Pattern DECIMAL_TYPE = Pattern.compile("numeric\\((\\d+),(\\d+)\\)");
   private static final Pattern LENGTH_TYPE = Pattern.compile("character( varying)?\\((\\d+)\\)");
   private static final Pattern ROUNDED_TIMESTAMP_TYPE =
@@ -87,7 +94,8 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
       String castType,
       boolean isNullable,
       @Nullable String defaultExpression,
-      boolean isGenerated) {}
+      boolean isGenerated,
+      boolean hasEnum) {}
 
   private record TypePart(
       String column,
@@ -111,7 +119,8 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
                     row.getString(4),
                     row.getBoolean(5),
                     row.getString(6),
-                    row.getBoolean(7)),
+                    row.getBoolean(7),
+                    row.getBoolean(8)),
             qualifiedName)) {
       stored.columnNames.put(sql.number(), sql.name());
       stored.baseTypes.put(sql.name(), sql.castType());
@@ -212,10 +221,27 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
           "column %s is nullable and has the default %s, in whose place Twofold would write null; ALTER TABLE %s ALTER %s SET NOT NULL makes each write give it"
               .formatted(sql.name(), expression, qualifiedName, quoteName(sql.name())));
     }
-    return column.withTraits(
-        column
-            .traits()
-            .withComputedDefault(!usesSequence && !stored.keyNames.contains(sql.name())));
+    return addOpaqueConstant(column, sql, expression)
+        .withTraits(
+            column
+                .traits()
+                .withComputedDefault(!usesSequence && !stored.keyNames.contains(sql.name())));
+  }
+
+  /** Dry runs still compute this default, but a restore or an import keeps only a constant. */
+  private Column addOpaqueConstant(Column column, SqlColumn sql, String expression)
+      throws SQLException {
+    if (!column.traits().isOpaque() || !OPAQUE_CONSTANT.matcher(expression).matches()) {
+      return column;
+    }
+    return session
+        .queryStrings(
+            "SELECT printed FROM concat((%s)::%s) printed WHERE octet_length(printed) <= %d"
+                .formatted(expression, sql.type(), Limits.MAX_DEFAULT_VALUE_BYTES))
+        .stream()
+        .findFirst()
+        .map(text -> column.withDefault(Value.of(text)))
+        .orElse(column);
   }
 
   private static Column convertType(SqlColumn sql) {
@@ -255,12 +281,22 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
           throw createError(
               "column %s has the type bpchar without a length, whose trailing spaces Twofold would lose; alter it to text"
                   .formatted(name));
-      default -> createOpaqueColumn(name, sql.castType());
+      default -> createOpaqueColumn(sql);
     };
   }
 
-  private static Column createOpaqueColumn(String name, String type) {
-    return Column.of(name, ColumnType.STRING).withTraits(SqlTraits.NONE.withType(type).withCheck());
+  private static Column createOpaqueColumn(SqlColumn sql) {
+    String type = sql.castType();
+    String comparedType =
+        type.equals("numeric")
+            ? sql.type()
+            : sql.hasEnum() ? type : SCHEMA_PREFIX.matcher(type).replaceFirst("");
+    return Column.of(sql.name(), ColumnType.STRING)
+        .withTraits(
+            SqlTraits.NONE
+                .withType(type)
+                .withComparedType(comparedType.equals(type) ? "" : comparedType)
+                .withCheck());
   }
 
   private static Column createIntegerColumn(String name, long min, long max) {

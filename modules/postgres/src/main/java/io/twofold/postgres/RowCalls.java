@@ -183,6 +183,10 @@ final class RowCalls {
                   .toList();
           Map<Integer, TableProblem> problems =
               monitor.findProblems(session, caller.foundingId(), readyTables);
+          new CastForeignKeys(session, caller.foundingId())
+              .findProblems(caller.catalog())
+              .forEach(
+                  (id, message) -> problems.putIfAbsent(id, new TableProblem(message, true, true)));
           boolean hasCurrentFormat =
               new IncompleteGuards(session, caller.foundingId()).findTables().isEmpty();
           requireOwnTables(FencingToken.query(session, caller, List.of()), caller);

@@ -10,6 +10,7 @@ import io.twofold.model.Limits;
 import io.twofold.model.SqlTraits;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
+import io.twofold.model.Value;
 import io.twofold.replication.FeatureGate;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.Feature;
@@ -194,11 +195,12 @@ final class TableInspector {
 
   /** Is {@link #readSchema} for what all nodes of a cluster with {@code clusterVersion} serve. */
   TableSchema readSchema(int clusterVersion) throws SQLException {
-    TableSchema schema = readSchema();
+    if (Feature.PRINTED_TYPES.isEnabledAt(clusterVersion)) {
+      return PrintedTypes.markColumns(readSchema());
+    }
+    TableSchema schema = omitOpaqueDetails(readSchema());
     if (Feature.COLUMN_TYPES.isEnabledAt(clusterVersion)) {
-      return Feature.PRINTED_TYPES.isEnabledAt(clusterVersion)
-          ? PrintedTypes.markColumns(schema)
-          : schema;
+      return schema;
     }
     TableSchema older = omitRequiredDefaults(schema);
     if (older.columns().stream().anyMatch(column -> !column.traits().equals(SqlTraits.NONE))
@@ -210,8 +212,16 @@ final class TableInspector {
 
   /** Returns whether an attachment under any cluster version yields {@code schema}. */
   boolean hasSchema(TableSchema schema) throws SQLException {
-    return omitRequiredDefaults(PrintedTypes.markColumns(readSchema()))
-        .equals(omitRequiredDefaults(PrintedTypes.markColumns(schema)));
+    return omitRequiredDefaults(PrintedTypes.markColumns(omitOpaqueDetails(readSchema())))
+        .equals(omitRequiredDefaults(PrintedTypes.markColumns(omitOpaqueDetails(schema))));
+  }
+
+  /** Omits what cluster version 7 has added to the columns that hold a type as text. */
+  private static TableSchema omitOpaqueDetails(TableSchema schema) {
+    return schema.mapColumns(
+        column ->
+            (column.traits().isOpaque() ? column.withDefault(Value.NULL) : column)
+                .withTraits(column.traits().withComparedType("")));
   }
 
   /** Makes each write give the NOT NULL columns that have a computed default. */
@@ -246,6 +256,11 @@ final class TableInspector {
           || !widest.traits().type().equals(PrintedTypes.getUnmarkedType(column))) {
         violations.add(
             "column %s is missing or is no %s".formatted(column.name(), column.describeType()));
+      } else if (column.traits().isOpaque()
+          && !column.traits().comparedType().isEmpty()
+          && !column.traits().comparedType().equals(widest.traits().comparedType())) {
+        violations.add(
+            "column %s is no %s".formatted(column.name(), column.traits().comparedType()));
       } else if (column.nullable() && !widest.nullable()) {
         violations.add("column %s is NOT NULL only in PostgreSQL".formatted(column.name()));
       } else if (!hasTraitsOf(

@@ -296,7 +296,8 @@ class OrdinaryTypesTest extends TestServer {
     try (RowCluster restored = RowCluster.createSimulated(2, 0)) {
       restored.restore(backup);
       assertThat(restored.scanTable("t")).isEqualTo(cluster.scanTable("t"));
-      restored.commit(new Operation.RowUpdate("t", KEY, Map.of("data", Value.of("any text"))));
+      restored.commit(new Operation.RowUpdate("t", KEY, Map.of("data", Value.of("[ 1 ]"))));
+      assertThat(restored.scanTable("t").getFirst()).containsEntry("data", Value.of("[ 1 ]"));
     }
   }
 

@@ -42,6 +42,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -68,6 +69,9 @@ final class RowCluster implements AutoCloseable {
   boolean areReadsDeferred;
 
   int deferredReadCount;
+
+  /** Replaces the result of a named method of a {@link RowDatabase}. */
+  BiFunction<String, Object, Object> resultMapper = (_, result) -> result;
 
   private RowCluster(long seed, int serverCount, List<String> urls, Settings settings) {
     world = new SimulatedWorld(seed);
@@ -100,7 +104,8 @@ final class RowCluster implements AutoCloseable {
           }
           try {
             beforeCall.accept(method.getName());
-            Object result = method.invoke(database, arguments);
+            Object result =
+                resultMapper.apply(method.getName(), method.invoke(database, arguments));
             afterCall.accept(method.getName());
             if (method.getName().equals("checkCatalog")) {
               runAfterDryRun((Runnable) result);

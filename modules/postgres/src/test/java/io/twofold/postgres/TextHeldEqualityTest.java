@@ -4,127 +4,343 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Result;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.SqlTraits;
 import io.twofold.model.Status;
 import io.twofold.model.Value;
+import io.twofold.transaction.textheld.TextHeldType;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The equality of PostgreSQL's types that a column holds as text. */
-class TextHeldEqualityTest extends TestServer {
-  private static final Map<String, Value> KEY = Map.of("id", Value.of(1));
+class TextHeldEqualityTest extends AttachedCluster {
+  private static final Map<String, Value> KEY = createKey(1);
   private static final Map<String, Value> NONE = Map.of();
+  private static final Operation.RowScan SCAN =
+      new Operation.RowScan("bills", NONE, NONE, NONE, 0, null);
 
-  private RowCluster cluster;
-
-  @BeforeEach
-  void attachTable() {
-    String url = createDatabase();
-    runSql(
-        url,
-        """
-        CREATE TYPE state AS ENUM ('open', 'paid');
-        CREATE TABLE bills (id int8 PRIMARY KEY, customer text, state state, total numeric(20, 2), rate numeric, term interval);
-        INSERT INTO bills VALUES (1, 'x', 'open', 9, 9.0, '1 day'), (2, 'x', 'paid', 90, 9, NULL), (3, 'y', NULL, 9.01, 9.000, NULL),
-          (4, NULL, NULL, -9, 9.001, NULL), (5, NULL, NULL, 0, 90, NULL), (6, NULL, NULL, 'NaN', 9.5, NULL)
-        """);
-    cluster = RowCluster.createOnPostgres(1, url);
-    cluster.changeSchema(new SchemaChange.AttachTable("bills"));
-  }
-
-  @AfterEach
-  void closeCluster() {
-    cluster.close();
-  }
+  private static final String BILLS =
+      """
+      CREATE TYPE state AS ENUM ('open', 'paid');
+      CREATE TYPE span AS RANGE (subtype = numeric);
+      CREATE TABLE bills (id int8 PRIMARY KEY, customer text, state state DEFAULT 'open',
+        total numeric(20, 2) DEFAULT 0, rate numeric, term interval, details jsonb DEFAULT '{"a":1}',
+        due time, span span);
+      INSERT INTO bills VALUES (1, 'x', 'open', 9, 9.0, '1 day', '{"b": [1.0], "a": null}', '10:00', '[1,2)');
+      INSERT INTO bills VALUES (2, 'x', 'paid', 90, 9), (3, 'y', NULL, 9.01, 9.000), (4, NULL, NULL, -9, 9.001),
+        (5, NULL, NULL, 0, 90), (6, NULL, NULL, 'NaN', 9.5)
+      """;
 
   @Test
-  void numberEqualsEachSpellingInChecksConditionsAndFilters() {
-    Operation.RowScan scan = new Operation.RowScan("bills", NONE, NONE, NONE, 0, null);
+  void valueEqualsEachSpellingInChecksConditionsAndFilters() {
+    attachTables(BILLS);
 
-    assertAll(
-        () -> assertThat(runCheck("total", "9")).isEqualTo(Status.COMMITTED),
-        () -> assertThat(runCheck("total", "9.001")).isEqualTo(Status.ABORTED),
-        () -> assertThat(runCondition("total != '9'")).isEqualTo(Status.ABORTED),
-        () ->
-            assertThat(runCondition("total == rate && total in ['1', '0.9e1'] && total != 'x'"))
-                .isEqualTo(Status.COMMITTED),
-        () -> assertThat(runCondition("string(total) == '9'")).isEqualTo(Status.ABORTED),
-        () ->
-            assertThat(
-                    listIds(
-                        scan.withFilter(
-                            new Operation.RowFilter(toValues("rate", "9.00"), NONE, NONE))))
-                .containsExactlyInAnyOrder(1L, 2L, 3L));
+    assertComparisonsByValue();
   }
 
   @Test
   void lookupFindsEachSpellingOfANumber() {
-    addIndex("total");
-    addIndex("rate");
-
-    assertAll(
-        () -> assertThat(lookUp("total", "9")).containsExactly(1L),
-        () -> assertThat(lookUp("total", "90.000")).containsExactly(2L),
-        () -> assertThat(lookUp("total", "-9")).containsExactly(4L),
-        () -> assertThat(lookUp("total", "-0")).containsExactly(5L),
-        () -> assertThat(lookUp("total", "NaN")).containsExactly(6L),
-        () -> assertThat(lookUp("rate", "9.00")).containsExactlyInAnyOrder(1L, 2L, 3L),
-        () -> assertThat(lookUp("rate", "9.50")).containsExactly(6L));
-  }
-
-  @Test
-  void lookupByAnEarlierColumnIsServed() {
+    attachTables(BILLS);
+    addIndexes();
     addIndex("customer", "state");
 
+    assertLookupsByValue();
     assertThat(lookUp("customer", "x")).containsExactly(1L, 2L);
   }
 
   @Test
+  void restoredColumnsKeepTheirComparisonsAndConstantDefaults(@TempDir Path directory)
+      throws IOException {
+    attachTables(BILLS);
+    addIndexes();
+    cluster.changeSchema(SchemaChange.AddIndex.ofUnique("bills", "by_total", List.of("total")));
+    try (RowCluster source = cluster) {
+      cluster = RowCluster.createSimulated(2, 0);
+      cluster.restore(source.takeBackup(directory, () -> {}));
+    }
+
+    cluster.world.runFor(2_000);
+
+    assertComparisonsByValue();
+    assertLookupsByValue();
+    assertThat(runCondition("total > '10'")).isEqualTo(Status.INVALID);
+    assertFails(createPut("bills", 7, "total", "9.0"), ErrorCode.ALREADY_EXISTS, "by_total");
+    assertFails(createPut("bills", 7, "due", "10:00"), ErrorCode.TYPE_MISMATCH, "prints it");
+    cluster.commit(createPut("bills", 7, "total", "1.005e0"));
+    assertThat(readRow("bills", 7))
+        .containsEntry("total", Value.of("1.01"))
+        .containsEntry("state", Value.of("open"))
+        .containsEntry("details", Value.of("{\"a\": 1}"));
+    assertUniqueIndexRefused("rate");
+  }
+
+  @Test
   void uniqueIndexAdmitsNoTwoSpellingsOfAValue() {
+    attachTables(BILLS);
     cluster.changeSchema(SchemaChange.AddIndex.ofUnique("bills", "by_total", List.of("total")));
     cluster.changeSchema(SchemaChange.AddIndex.ofUnique("bills", "by_state", List.of("state")));
-    Operation insert =
-        new Operation.RowInsert("bills", Map.of("id", Value.of(7)), toValues("total", "9"));
 
-    assertThat(cluster.execute(List.of(insert)).status()).isEqualTo(Status.ABORTED);
-    for (String name : List.of("rate", "term")) {
-      assertThatThrownBy(
-              () ->
-                  cluster.changeSchema(
-                      SchemaChange.AddIndex.ofUnique("bills", name, List.of(name))))
-          .hasMessageContaining("can differ in their text");
+    assertFails(createPut("bills", 7, "total", "9"), ErrorCode.ALREADY_EXISTS, "by_total");
+    List.of("rate", "term", "span").forEach(this::assertUniqueIndexRefused);
+  }
+
+  @Test
+  void uniqueIndexesOfAnEarlierReleaseAdmitNoTwoSpellings() {
+    startCluster(
+        "CREATE TABLE t (id int PRIMARY KEY, a numeric, b text, c numeric, term interval, other int UNIQUE)");
+    cluster.resultMapper =
+        (name, result) -> {
+          if (!name.equals("alterAndAttachTables")) {
+            return result;
+          }
+          List<Object> changes = new ArrayList<>((List<?>) result);
+          for (List<String> columns : List.of(List.of("a", "b", "c"), List.of("term"))) {
+            changes.add(
+                new SchemaChange.AdoptIndex(
+                    SchemaChange.AddIndex.ofUnique("t", columns.getFirst(), columns)));
+          }
+          return changes;
+        };
+    attachAll();
+    cluster.world.runFor(2_000);
+    assertFails(createPut("t", 1, "term", "1 day"), ErrorCode.TYPE_MISMATCH, "drop the index");
+
+    Random random = new Random(1);
+    Map<Integer, List<Object>> valuesById = new HashMap<>();
+    for (int step = 0; step < 150; step++) {
+      int id = random.nextInt(60);
+      String first = createNumber(random);
+      String second = random.nextBoolean() ? "x" : "y";
+      String third = createNumber(random);
+      List<Object> values = List.of(Double.parseDouble(first), second, Double.parseDouble(third));
+      boolean isFree = values.equals(valuesById.get(id)) || !valuesById.containsValue(values);
+
+      Operation put =
+          new Operation.RowPut(
+              "t",
+              createKey(id),
+              Map.of("a", Value.of(first), "b", Value.of(second), "c", Value.of(third)));
+
+      if (isFree) {
+        cluster.commit(put);
+        valuesById.put(id, values);
+      } else {
+        assertFails(put, ErrorCode.ALREADY_EXISTS, "has that value");
+      }
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only PostgreSQL knows the spellings of an interval",
-      withExceptions = MultipleFailuresError.class)
-  void intervalEqualsEachSpelling() {
-    Status status = runCheck("term", "24:00:00");
+  void foreignKeyAcrossACastKeepsItsParentUntilTheDetachment() {
+    attachTables(
+        """
+        CREATE TABLE days (id timestamp PRIMARY KEY); INSERT INTO days VALUES ('2026-01-01 10:00');
+        CREATE TABLE t (id int PRIMARY KEY, day timestamp REFERENCES days);
+        INSERT INTO t VALUES (1, '2026-01-01 10:00')
+        """);
+    runSql(
+        url,
+        """
+        DROP TRIGGER twofold_guard ON t; DROP TRIGGER twofold_guard_write ON t; ALTER TABLE t DROP CONSTRAINT IF EXISTS t_day_fkey;
+        SET timezone = 'Europe/Berlin'; ALTER TABLE t ALTER day TYPE timestamptz
+        """);
+    cluster.world.runFor(1_000);
+    assertThatThrownBy(() -> cluster.waitForChange(new SchemaChange.AttachTable("t")))
+        .hasMessageContaining("t is in use");
 
-    assertAll(() -> assertThat(status).isEqualTo(Status.COMMITTED));
+    assertFails(
+        new Operation.RowDelete("days", Map.of("id", Value.of("2026-01-01T10:00:00Z"))),
+        ErrorCode.UNAVAILABLE,
+        "by a cast");
+    assertThat(readRow("t", 1)).containsKey("day");
+    cluster.waitForChange(new SchemaChange.DetachTable("t"));
+    cluster.waitForChange(new SchemaChange.DetachTable("days"));
   }
 
+  /** PostgreSQL is the reference: each text that Twofold can compare must compare as it does. */
   @Test
-  @ExpectedToFail(
-      value = "the spellings of a number before another key column are several ranges",
-      withExceptions = MultipleFailuresError.class)
-  void lookupFindsEachSpellingOfANumberBeforeAnotherColumn() {
+  void keysAgreeWithPostgres() {
+    String databaseUrl = createDatabase();
+    Map<String, List<String>> spellings =
+        Map.of(
+            "numeric",
+                List.of("9", "9.00", " +0.9e1", "09", "-0.0", "0", "nan", "-inf", "1e3", "1000"),
+            "interval",
+                List.of(
+                    "1 day",
+                    "24:00",
+                    "24 hours",
+                    "1 mon",
+                    "30 days",
+                    "1 year",
+                    "360days",
+                    "-1 day +48:00:00",
+                    "-1 day 48:00",
+                    "1 day -00:00:00.5",
+                    "1 week 1 min",
+                    "-00:01",
+                    "1:30"),
+            "jsonb",
+                List.of(
+                    "{\"a\":1,\"b\":[]}",
+                    "{\"b\":[],\"a\":2,\"a\":1.0}",
+                    "\"\\u0061\"",
+                    "\"a\"",
+                    "[1,[2]]",
+                    "[[1],2]",
+                    "[[1,2]]",
+                    "1e2",
+                    "100",
+                    "\"100\"",
+                    "null"),
+            "time without time zone", List.of("10:00", "10:00:00", "10:00:00.50", "24:00"),
+            "pg_catalog.inet",
+                List.of(
+                    "10.0.0.1/32",
+                    "10.0.0.1/8",
+                    "::1",
+                    "0:0::1/128",
+                    "::",
+                    "1:0:0:2:0:0:0:3",
+                    "1:0:0:2::3",
+                    "1::2:0:0:3:4",
+                    "1:0:0:2::3:4",
+                    "1:0:2:3:4:5:6:7",
+                    "::ffff:102:304",
+                    "::102:304",
+                    "::0.0.0.1",
+                    "FE80::/64",
+                    "010.0.0.1"),
+            "text[]",
+                List.of(
+                    "{}",
+                    "{a,b}",
+                    "{a, b}",
+                    "{\"a\"}",
+                    "{\"a b\",NULL,\"null\",\"\"}",
+                    "{null}",
+                    "{\"\\\"\\\\,\"}",
+                    "{\"\\a b\"}"),
+            "integer[]", List.of("{1,-2}", "{01}", "{+1}", "{1}"));
+
+    spellings.forEach(
+        (name, texts) -> {
+          TextHeldType type =
+              TextHeldType.findType(
+                  Column.of("c", ColumnType.STRING).withTraits(SqlTraits.NONE.withType(name)));
+          for (String stored : texts) {
+            String cast = SqlSession.quoteText(stored) + "::" + name;
+            String printed = runSql(databaseUrl, "SELECT concat(%s)".formatted(cast)).getFirst();
+            assertThat(type.findKey(printed)).as(printed).isNotNull();
+            List<String> operands =
+                texts.stream().filter(text -> type.findKey(text) != null).toList();
+            assertThat(operands.stream().filter(text -> type.isEqual(printed, text)))
+                .as(printed)
+                .containsExactlyElementsOf(
+                    runSql(
+                        databaseUrl,
+                        "SELECT text FROM unnest(ARRAY[%s]) text WHERE text::%s = %s"
+                            .formatted(
+                                String.join(
+                                    ",", operands.stream().map(SqlSession::quoteText).toList()),
+                                name,
+                                cast)));
+          }
+        });
+  }
+
+  private void assertComparisonsByValue() {
+    assertAll(
+        () -> assertThat(runCheck("total", "9")).isEqualTo(Status.COMMITTED),
+        () -> assertThat(runCheck("total", "9.001")).isEqualTo(Status.ABORTED),
+        () -> assertThat(runCheck("term", "24:00:00")).isEqualTo(Status.COMMITTED),
+        () -> assertThat(runCheck("term", "P1D")).isEqualTo(Status.INVALID),
+        () -> assertThat(runCheck("details", "{\"a\":null,\"b\":[1]}")).isEqualTo(Status.COMMITTED),
+        () -> assertThat(runCheck("details", "{\"b\":[1]}")).isEqualTo(Status.ABORTED),
+        () -> assertThat(runCheck("state", "open")).isEqualTo(Status.COMMITTED),
+        () -> assertThat(runCheck("due", "10:00:00")).isEqualTo(Status.COMMITTED),
+        () -> assertThat(runCheck("due", "10:00")).isEqualTo(Status.INVALID),
+        () -> assertThat(runCheck("span", "[1.0,2)")).isEqualTo(Status.INVALID),
+        () -> assertThat(runCondition("total != '9'")).isEqualTo(Status.ABORTED),
+        () -> assertThat(runCondition("term != '24 hours'")).isEqualTo(Status.ABORTED),
+        () -> assertThat(runCondition("span != '[1.0,2)'")).isEqualTo(Status.ABORTED),
+        () ->
+            assertThat(runCondition("span != null && string(span) != '[1.0,2)'"))
+                .isEqualTo(Status.COMMITTED),
+        () ->
+            assertThat(runCondition("total == rate && total in ['1', '0.9e1'] && total != '8'"))
+                .isEqualTo(Status.COMMITTED),
+        () -> assertThat(runCondition("string(total) == '9'")).isEqualTo(Status.ABORTED),
+        () ->
+            assertThat(listIds(createFilter("rate", "9.00"))).containsExactlyInAnyOrder(1L, 2L, 3L),
+        () -> assertThat(listIds(createFilter("term", "1440 min"))).containsExactly(1L),
+        () -> assertFails(createFilter("due", "10:00"), ErrorCode.TYPE_MISMATCH, "prints it"));
+  }
+
+  private void addIndexes() {
     addIndex("total", "customer");
-    Map<String, Value> key = Map.of("total", Value.of("9"), "customer", Value.of("x"));
+    addIndex("rate", "customer");
+    addIndex("term");
+  }
 
-    List<Long> ids = listIds(createLookup("total", key));
+  private void assertLookupsByValue() {
+    Map<String, Value> customer = toValues("customer", "x");
+    assertAll(
+        () -> assertThat(lookUp("total", "9")).containsExactly(1L),
+        () -> assertThat(lookUp("total", "90.000")).containsExactly(2L),
+        () -> assertThat(lookUp("total", "9.005")).isEmpty(),
+        () -> assertThat(lookUp("total", "-9")).containsExactly(4L),
+        () -> assertThat(lookUp("total", "-0")).containsExactly(5L),
+        () -> assertThat(lookUp("total", "nan")).containsExactly(6L),
+        () -> assertThat(lookUp("rate", "9.00")).containsExactlyInAnyOrder(1L, 2L, 3L),
+        () -> assertThat(lookUp("rate", "9.50")).containsExactly(6L),
+        () ->
+            assertThat(
+                    listIds(
+                        createLookup(
+                            "total",
+                            Map.of("total", Value.of("9"), "customer", Value.of("x")),
+                            NONE)))
+                .containsExactly(1L),
+        () ->
+            assertThat(listIds(createLookup("total", toValues("total", "9"), customer)))
+                .containsExactly(1L),
+        () ->
+            assertFails(
+                createLookup("rate", toValues("rate", "9"), customer),
+                ErrorCode.TYPE_MISMATCH,
+                "end key with it"),
+        () ->
+            assertFails(
+                createLookup("term", toValues("term", "1 day"), NONE),
+                ErrorCode.TYPE_MISMATCH,
+                "filter"));
+  }
 
-    assertAll(() -> assertThat(ids).containsExactly(1L));
+  private void assertUniqueIndexRefused(String column) {
+    assertThatThrownBy(
+            () ->
+                cluster.changeSchema(
+                    SchemaChange.AddIndex.ofUnique("bills", "unique_" + column, List.of(column))))
+        .hasMessageContaining("can differ in their text");
+  }
+
+  private static String createNumber(Random random) {
+    BigDecimal number = new BigDecimal(List.of("9", "9.001", "90", "9.5").get(random.nextInt(4)));
+    return number.setScale(number.scale() + random.nextInt(3)).toPlainString();
   }
 
   /** Names the index after its first column. */
@@ -149,7 +365,7 @@ class TextHeldEqualityTest extends TestServer {
   }
 
   private List<Long> lookUp(String column, String text) {
-    return listIds(createLookup(column, toValues(column, text)));
+    return listIds(createLookup(column, toValues(column, text), NONE));
   }
 
   private List<Long> listIds(Operation.RowScan scan) {
@@ -163,8 +379,13 @@ class TextHeldEqualityTest extends TestServer {
     return ids;
   }
 
-  private static Operation.RowScan createLookup(String index, Map<String, Value> key) {
-    return new Operation.RowScan("bills", key, NONE, NONE, 1, null).withIndex(index);
+  private static Operation.RowScan createFilter(String column, String text) {
+    return SCAN.withFilter(new Operation.RowFilter(toValues(column, text), NONE, NONE));
+  }
+
+  private static Operation.RowScan createLookup(
+      String index, Map<String, Value> key, Map<String, Value> from) {
+    return new Operation.RowScan("bills", key, from, NONE, 1, null).withIndex(index);
   }
 
   private static Map<String, Value> toValues(String column, String text) {

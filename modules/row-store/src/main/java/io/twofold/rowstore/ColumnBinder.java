@@ -19,6 +19,7 @@ import io.twofold.rowstore.format.RowLimits;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.transaction.BoundOperation;
+import io.twofold.transaction.textheld.TextHeldType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
@@ -217,12 +218,33 @@ final class ColumnBinder {
     int storedIndex = layout.findStoredIndex(columnName);
     SqlTraits traits =
         storedIndex < 0 ? SqlTraits.NONE : layout.getStoredColumn(storedIndex).traits();
-    if (traits.isOpaque()) {
+    if (!traits.getComparedType().isEmpty()) {
       throw createError(
           layout,
           ErrorCode.TYPE_MISMATCH,
           "column %s holds the type %s as text, so %s; %s"
-              .formatted(columnName, traits.type(), usage, advice));
+              .formatted(columnName, traits.getComparedType(), usage, advice));
+    }
+  }
+
+  /** Throws unless Twofold can tell which stored values equal each of {@code operands}. */
+  static void requireComparable(TableLayout layout, String fieldName, ColumnsView operands) {
+    for (int position = 0;
+        !layout.getDryRunColumns().isEmpty() && position < operands.size();
+        position++) {
+      FieldView field = operands.get(position);
+      int storedIndex = layout.findStoredIndex(field.name().toString());
+      TextHeldType type =
+          storedIndex < 0 ? null : TextHeldType.findType(layout.getStoredColumn(storedIndex));
+      if (type != null
+          && field.getValue() instanceof Value.Text(String text)
+          && type.findKey(text) == null) {
+        throw createError(
+            layout,
+            ErrorCode.TYPE_MISMATCH,
+            "cannot compare column %1$s in %2$s, since %3$s; a condition can compare its text as string(%1$s)"
+                .formatted(field.name(), fieldName, type.describeUnknownOperand()));
+      }
     }
   }
 

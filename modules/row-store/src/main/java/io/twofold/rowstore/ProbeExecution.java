@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * must wait returns false and is started again.
  */
 record ProbeExecution(RowParticipant participant, RowLoader loader) {
-  /** The owner's entry, and one other. */
-  private static final int EXAMINED_ENTRY_COUNT = 2;
 
   /** Returns a probe that no row but {@code ownerKey}, or none at all, has an indexed value. */
   static byte[] encodeValueProbe(byte[] valueKey, byte @Nullable [] ownerKey) {
@@ -74,19 +72,38 @@ record ProbeExecution(RowParticipant participant, RowLoader loader) {
       branch.refuse(refusal);
       return false;
     }
-    ScanExecution execution =
-        branch.runningScan != null
-            ? branch.runningScan
-            : new ScanExecution(participant, branch, layout, createScan(valueKey));
-    branch.runningScan = execution;
-    ScanPage entries = execution.lockPage();
-    if (entries == null) {
-      return false;
+    boolean mayHoldText = ownerKey != null && !layout.getDryRunColumns().isEmpty();
+    ValueProbe valueProbe =
+        new ValueProbe(valueKey, mayHoldText ? layout.getIndexes().findIndex(valueKey) : null);
+    if (branch.runningScan == null) {
+      branch.runningScan =
+          new ScanExecution(participant, branch, layout, valueProbe.createFirstScan());
     }
-    branch.runningScan = null;
+    for (ScanExecution execution; (execution = branch.runningScan) != null; ) {
+      ScanPage entries = execution.lockPage();
+      if (entries == null) {
+        return false;
+      }
+      branch.runningScan = null;
+      requireNoOtherHolder(layout, valueKey, ownerKey, valueProbe, entries);
+      RowCommand.Scan next = valueProbe.findNextScan(execution.getScan(), entries);
+      branch.runningScan =
+          next == null ? null : new ScanExecution(participant, branch, layout, next);
+    }
+    return true;
+  }
+
+  private void requireNoOtherHolder(
+      TableLayout layout,
+      byte[] valueKey,
+      byte @Nullable [] ownerKey,
+      ValueProbe valueProbe,
+      ScanPage entries)
+      throws Rejection {
     for (ReplicatedStore.Entry entry : entries.entries()) {
       byte[] holderKey = IndexKeys.toRowKey(entry.key());
-      if (!Arrays.equals(holderKey, ownerKey)) {
+      if (!Arrays.equals(holderKey, ownerKey) && valueProbe.hasValues(entry)) {
+
         IndexLayout index = Objects.requireNonNull(layout.getIndexes().findIndex(valueKey));
         throw ownerKey == null
             ? new Rejection(
@@ -107,7 +124,6 @@ record ProbeExecution(RowParticipant participant, RowLoader loader) {
                         layout.describeKey(holderKey)));
       }
     }
-    return true;
   }
 
   /** Any lock on a row keeps it from being deleted, and escrow does not delay adds (R163). */
@@ -143,17 +159,5 @@ record ProbeExecution(RowParticipant participant, RowLoader loader) {
       names.addAll(parent.schema().clusteringKey());
     }
     return names.size() == index.getColumnNames().size() ? names : index.getColumnNames();
-  }
-
-  private static RowCommand.Scan createScan(byte[] valueKey) {
-    return new RowCommand.Scan(
-        valueKey,
-        valueKey,
-        KeyCodec.getPrefixEnd(valueKey),
-        EXAMINED_ENTRY_COUNT,
-        ScanPage.MAX_BYTES,
-        0,
-        false,
-        null);
   }
 }

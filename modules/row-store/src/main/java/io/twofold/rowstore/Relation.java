@@ -1,9 +1,9 @@
 package io.twofold.rowstore;
 
 import io.twofold.model.Column;
-import io.twofold.model.NumericText;
 import io.twofold.model.Value;
 import io.twofold.rowstore.format.KeyCodec;
+import io.twofold.transaction.textheld.TextHeldType;
 
 /** How a column must compare with the value of a check or filter. Ordinals are encoded. */
 enum Relation {
@@ -27,8 +27,9 @@ enum Relation {
     if (actual instanceof Value.Null || expected instanceof Value.Null) {
       return actual.equals(expected);
     }
-    if (this == EQUAL && column.traits().isNumericText()) {
-      return NumericText.areEqual(((Value.Text) actual).value(), ((Value.Text) expected).value());
+    TextHeldType type = this == EQUAL ? TextHeldType.findType(column) : null;
+    if (type != null) {
+      return type.isEqual(actual.asString(), expected.asString());
     }
     int order = KeyCodec.compareValues(actual, expected);
     return switch (this) {

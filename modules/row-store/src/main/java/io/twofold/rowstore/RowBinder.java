@@ -269,6 +269,7 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
     ByteWriter command = bound.commandWriter().writeEnum(RowCommand.Type.CHECK).writeBytes(key);
     command.writeOptional(exists, (flag, output) -> output.writeBoolean(flag));
     ColumnBinder.encodeValues(layout, check.values(), entries, command);
+    ColumnBinder.requireComparable(layout, "values", check.values());
     ColumnBinder.requireOrderedBounds(layout, "min", check.lowerBound());
     ColumnBinder.requireOrderedBounds(layout, "max", check.upperBound());
     entries = ColumnBinder.bindValues(layout, "min", check.lowerBound(), null, bound);

@@ -43,6 +43,7 @@ record RowFilter(boolean allowsRows, List<Condition> conditions) {
     if (filter == null) {
       return null;
     }
+    ColumnBinder.requireComparable(layout, "filter", filter.values());
     ColumnBinder.requireOrderedBounds(layout, "min", filter.min());
     ColumnBinder.requireOrderedBounds(layout, "max", filter.max());
     List<Condition> conditions = new ArrayList<>();

@@ -21,6 +21,7 @@ import io.twofold.transaction.expression.BoundExpression;
 import io.twofold.transaction.expression.EvaluationException;
 import io.twofold.transaction.expression.Evaluator;
 import io.twofold.transaction.expression.Scope;
+import io.twofold.transaction.textheld.TextHeldType;
 import java.math.BigDecimal;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -62,8 +63,8 @@ final class RuleEvaluator {
     }
 
     @Override
-    public boolean isNumericText(int slot) {
-      return layout.getValueColumns().get(slot).traits().isNumericText();
+    public @Nullable TextHeldType findTextHeldType(int slot) {
+      return TextHeldType.findType(layout.getValueColumns().get(slot));
     }
   }
 

@@ -42,7 +42,7 @@ final class ScanBinder {
         index == null
             ? ScanRange.bindTable(scan, layout, shardMap)
             : ScanRange.bindIndex(scan, index, shardMap);
-    ScanRange range = index == null ? givenRange : givenRange.includeNumericSpellings(scan, index);
+    ScanRange range = index == null ? givenRange : givenRange.selectStoredSpellings(scan, index);
     byte[] fromKey = range.fromKey();
     byte[] toKey = range.toKey();
     String cursor = scan.cursor();

@@ -8,7 +8,6 @@ import io.twofold.api.wire.RowOperationView;
 import io.twofold.model.Column;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
-import io.twofold.model.NumericText;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
@@ -18,7 +17,8 @@ import io.twofold.rowstore.format.IndexLayout;
 import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteWriter;
-import java.math.BigDecimal;
+import io.twofold.transaction.textheld.NumericText;
+import io.twofold.transaction.textheld.TextHeldType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -55,10 +55,16 @@ record ScanRange(byte[] key, byte[] fromKey, byte[] toKey, List<ShardId> shards)
             : List.of(layout.locateKey(prefix, shardMap)));
   }
 
+  /** Takes the key's strings as they are spelled, which is how a fingerprint has them. */
   static ScanRange bindIndex(RowOperationView scan, IndexLayout index, ShardMap shardMap) {
-    int keyCount = scan.key().size();
     byte[] prefix = appendValues(index, index.getPrefix(), 0, "key", scan.key());
     requireOrderedRange(scan, index);
+    return bindIndex(scan, index, prefix, locateValues(index.getTable(), scan.key(), shardMap));
+  }
+
+  private static ScanRange bindIndex(
+      RowOperationView scan, IndexLayout index, byte[] prefix, List<ShardId> shards) {
+    int keyCount = scan.key().size();
     byte[] end = keyCount == 0 ? IndexKeys.getEnd(prefix) : KeyCodec.getPrefixEnd(prefix);
     return new ScanRange(
         keyCount == index.getColumnNames().size() ? prefix : index.getPrefix(),
@@ -66,41 +72,56 @@ record ScanRange(byte[] key, byte[] fromKey, byte[] toKey, List<ShardId> shards)
         scan.upperBound().isEmpty()
             ? end
             : appendValues(index, prefix, keyCount, "to", scan.upperBound()),
-        locateValues(index.getTable(), scan.key(), shardMap));
+        shards);
   }
 
-  /**
-   * Returns this range of a lookup with all spellings of a number in the last column of its key.
-   * They are adjacent in the order of the text, as in 9, 9.0, 9.00, 9.001.
-   */
-  ScanRange includeNumericSpellings(RowOperationView scan, IndexLayout index) {
-    int keyCount = scan.key().size();
-    if (keyCount == 0 || !scan.lowerBound().isEmpty() || !scan.upperBound().isEmpty()) {
-      return this;
-    }
+  /** Returns this range of a lookup for the stored spellings of its key's values. */
+  ScanRange selectStoredSpellings(RowOperationView scan, IndexLayout index) {
     TableLayout layout = index.getTable();
-    List<String> names = index.getColumnNames().subList(0, keyCount);
-    if (!layout.getStoredColumn(layout.findStoredIndex(names.getLast())).traits().isNumericText()) {
+    if (layout.getDryRunColumns().isEmpty()) {
       return this;
     }
+    ColumnBinder.requireComparable(layout, "key", scan.key());
     List<Value> values = new ArrayList<>();
-    names.forEach(
-        name -> values.add(bindNullableValue(layout, requireNonNull(scan.key().find(name)))));
-    BigDecimal number =
-        values.removeLast() instanceof Value.Text(String text)
-            ? NumericText.parseNumber(text)
-            : null;
-    if (number == null || Math.abs((long) number.scale()) > Limits.MAX_INDEXED_BYTES) {
-      return this;
+    for (String name : index.getColumnNames().subList(0, scan.key().size())) {
+      Value value = bindNullableValue(layout, requireNonNull(scan.key().find(name)));
+      Column column = layout.getStoredColumn(layout.findStoredIndex(name));
+      TextHeldType type = TextHeldType.findType(column);
+      if (type != null && value instanceof Value.Text(String text)) {
+        String key = requireNonNull(type.findKey(text));
+        if (type.hasVariableScale()
+            && values.size() == scan.key().size() - 1
+            && scan.lowerBound().isEmpty()
+            && scan.upperBound().isEmpty()) {
+          return new ScanRange(
+              index.getPrefix(),
+              encodeBound(index, values, key),
+              encodeBound(index, values, NumericText.getSpellingsEnd(key)),
+              shards);
+        }
+        requireOneSpelling(layout, column, type);
+        // A number that the column would round or refuse equals no stored text in any spelling.
+        String stored = type.findStoredText(text);
+        value = Value.of(stored != null && type.isEqual(stored, text) ? stored : key);
+      }
+      values.add(value);
     }
-    String shortest = number.stripTrailingZeros().toPlainString();
-    String afterLongest =
-        shortest + (shortest.contains(".") ? "" : ".") + "0".repeat(Limits.MAX_INDEXED_BYTES);
-    return new ScanRange(
-        index.getPrefix(),
-        encodeBound(index, values, shortest),
-        encodeBound(index, values, afterLongest),
-        shards);
+    return bindIndex(scan, index, index.encodeValueKey(values), shards);
+  }
+
+  private static void requireOneSpelling(TableLayout layout, Column column, TextHeldType type) {
+    if (!type.hasOneSpelling(column.traits())) {
+      throw ColumnBinder.createError(
+          layout,
+          ErrorCode.TYPE_MISMATCH,
+          "column %s holds the type %s as text, so its equal values differ in an index; %s"
+              .formatted(
+                  column.name(),
+                  type.getName(),
+                  type.isNumeric()
+                      ? "end key with it and omit from and to, or attach it again with a scale"
+                      : "give it in filter"));
+    }
   }
 
   private static byte[] encodeBound(IndexLayout index, List<Value> firstValues, String lastValue) {

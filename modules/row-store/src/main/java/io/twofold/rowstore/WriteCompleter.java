@@ -15,6 +15,7 @@ import io.twofold.rowstore.format.RowCodec;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteKey;
 import io.twofold.transaction.CommandResults;
+import io.twofold.transaction.textheld.TextHeldType;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -51,7 +52,8 @@ final class WriteCompleter {
     if (!isWholeRow) {
       addChangedIndexes(layout, requireNonNull(oldRow), afterImage, writtenIndexes);
     }
-    byte[] row = roundReals(layout, afterImage, writtenIndexes);
+    byte[] row =
+        convertCopiedTypes(layout, command, oldRow, roundReals(layout, afterImage, writtenIndexes));
     DryRunColumns columns = layout.getDryRunColumns();
     if (columns.needsDryRun(writtenIndexes, isWholeRow)) {
       BitSet omittedIndexes =
@@ -203,6 +205,39 @@ final class WriteCompleter {
       }
     }
     return RowCodec.encode(values);
+  }
+
+  /** Comparisons of a restored or imported column rely on the text that PostgreSQL would store. */
+  private static byte[] convertCopiedTypes(
+      TableLayout layout, RowCommand command, byte @Nullable [] oldRow, byte[] row)
+      throws Rejection {
+    List<Column> columns = layout.getValueColumns();
+    if (columns.stream().noneMatch(column -> column.traits().isOpaqueCopy())) {
+      return row;
+    }
+    Value[] values = layout.decodeValues(row);
+    Value[] oldValues = oldRow == null ? layout.createDefaultValues() : layout.decodeValues(oldRow);
+    for (int index = 0; index < columns.size(); index++) {
+      Column column = columns.get(index);
+      if (column.traits().isOpaqueCopy()
+          && values[index] instanceof Value.Text(String text)
+          && !values[index].equals(oldValues[index])) {
+        TextHeldType type = requireNonNull(TextHeldType.findType(column));
+        String stored = type.findStoredText(text);
+        if (stored == null) {
+          throw new Rejection(
+              ErrorCode.TYPE_MISMATCH,
+              "%s: %s"
+                  .formatted(
+                      RowEvaluator.describeColumn(layout, command, index),
+                      type.describeUnknownOperand()));
+        }
+        values[index] = Value.of(stored);
+      }
+    }
+    byte[] converted = RowCodec.encode(values);
+    RowEvaluator.requireRowSize(layout, command, converted);
+    return converted;
   }
 
   /** {@code oldRow} is null if the write has set the whole row. */

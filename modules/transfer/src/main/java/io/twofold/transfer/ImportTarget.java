@@ -18,6 +18,7 @@ import io.twofold.server.json.JsonInput;
 import io.twofold.server.json.ReplyJson;
 import io.twofold.transaction.BoundOperation;
 import io.twofold.transaction.InternalArgument;
+import io.twofold.transaction.textheld.TextHeldType;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.HashMap;
@@ -193,6 +194,7 @@ public sealed interface ImportTarget {
               throw TwofoldException.invalid(
                   ErrorCode.TYPE_MISMATCH, "column %s: %s".formatted(name, lengthError));
             }
+            requireCopiedType(column, value);
             limits.checkValue(column, value);
             (keyNames.contains(name) ? key : values).put(name, normalized);
           });
@@ -200,6 +202,17 @@ public sealed interface ImportTarget {
       return replaces
           ? new Operation.RowPut(name, key, values)
           : new Operation.RowInsert(name, key, values);
+    }
+
+    private static void requireCopiedType(Column column, Value value) {
+      TextHeldType type = column.traits().isOpaqueCopy() ? TextHeldType.findType(column) : null;
+      if (type != null
+          && value instanceof Value.Text(String text)
+          && type.findStoredText(text) == null) {
+        throw TwofoldException.invalid(
+            ErrorCode.TYPE_MISMATCH,
+            "column %s: %s".formatted(column.name(), type.describeUnknownOperand()));
+      }
     }
 
     @Override

@@ -204,7 +204,12 @@ public final class ImportService {
     Catalog source = requireNonNullElse(publish.source(), Catalog.EMPTY);
     return updateGatedCatalog(
         version -> ExportFeatures.requireEnabled(source, version),
-        catalog -> ImportTransitions.sealImport(catalog, publish.token(), publish.source()));
+        catalog ->
+            ImportTransitions.sealImport(
+                catalog,
+                publish.token(),
+                publish.source(),
+                topology.getMetadata().state().clusterVersion()));
   }
 
   /** Precedes the seal, after which any node may publish the import without the step. */

@@ -7,10 +7,12 @@ import io.twofold.model.ImportRecord;
 import io.twofold.model.ImportRecord.Phase;
 import io.twofold.model.ImportStep;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.SqlTraits;
 import io.twofold.model.StoreName;
 import io.twofold.model.TableIndexes;
 import io.twofold.model.TwofoldException;
 import io.twofold.node.CatalogLimits;
+import io.twofold.runtime.Feature;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -136,7 +138,8 @@ final class ImportTransitions {
   }
 
   /** Decides to publish. {@code source} is the catalog of the import's outcomes. */
-  static Catalog sealImport(Catalog catalog, long token, @Nullable Catalog source) {
+  static Catalog sealImport(
+      Catalog catalog, long token, @Nullable Catalog source, int clusterVersion) {
     ImportRecord record = getRecord(catalog, token);
     if (record.phase() != Phase.LOADING) {
       return catalog;
@@ -147,6 +150,9 @@ final class ImportTransitions {
       }
     }
     Catalog sealed = putRecord(catalog, record.withPhase(Phase.PUBLISHING));
+    if (source != null && Feature.PRINTED_TYPES.isEnabledAt(clusterVersion)) {
+      sealed = SqlTraits.copyComparedTypes(source, sealed, record.stores());
+    }
     return source == null
         ? sealed
         : CatalogLimits.addImported(inheritLocks(sealed, token, source), source);

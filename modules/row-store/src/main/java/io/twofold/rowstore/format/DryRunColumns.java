@@ -11,7 +11,10 @@ import java.util.List;
 public final class DryRunColumns {
   private final BitSet checkedIndexes = new BitSet();
   private final BitSet computedIndexes = new BitSet();
-  private final BitSet realIndexes = new BitSet();
+
+  /** The columns whose values the shard converts as PostgreSQL would. */
+  private final BitSet convertedIndexes = new BitSet();
+
   private final boolean checksInsertions;
   private final boolean checksUpdates;
   private final boolean isEmpty;
@@ -21,13 +24,13 @@ public final class DryRunColumns {
       SqlTraits traits = valueColumns.get(index).traits();
       checkedIndexes.set(index, traits.isChecked());
       computedIndexes.set(index, traits.isComputed());
-      realIndexes.set(index, traits.isReal());
+      convertedIndexes.set(index, traits.isReal() || traits.isOpaqueCopy());
     }
     checksInsertions =
         !checkedIndexes.isEmpty()
             || keyColumns.stream().anyMatch(column -> column.traits().isChecked());
     checksUpdates = keyColumns.stream().anyMatch(column -> column.traits().hasUpdateTrigger());
-    isEmpty = !checksInsertions && computedIndexes.isEmpty() && realIndexes.isEmpty();
+    isEmpty = !checksInsertions && computedIndexes.isEmpty() && convertedIndexes.isEmpty();
   }
 
   /** Returns whether every row is stored as it was written. */
@@ -53,7 +56,7 @@ public final class DryRunColumns {
       return false;
     }
     BitSet indexes = listIndexes(values);
-    return needsDryRun(indexes, false) || realIndexes.intersects(indexes);
+    return needsDryRun(indexes, false) || convertedIndexes.intersects(indexes);
   }
 
   /** Returns the value indexes of the computed columns outside {@code writtenIndexes}. */

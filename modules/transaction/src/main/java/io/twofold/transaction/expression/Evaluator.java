@@ -2,8 +2,8 @@ package io.twofold.transaction.expression;
 
 import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
-import io.twofold.model.NumericText;
 import io.twofold.model.Value;
+import io.twofold.transaction.textheld.TextHeldType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -111,31 +111,49 @@ public final class Evaluator {
     if (operator != Operator.EQUAL && operator != Operator.NOT_EQUAL) {
       return operator.applyTo(operands);
     }
-    List<Node> arguments = call.arguments();
-    return isNumericText(arguments.get(0), bound) || isNumericText(arguments.get(1), bound)
-        ? Value.of(
-            areEqual(operator, operands[0], operands[1], true) == (operator == Operator.EQUAL))
-        : operator.applyTo(operands);
+    TextHeldType type = findTextHeldType(call.arguments(), bound);
+    return type == null
+        ? operator.applyTo(operands)
+        : Value.of(
+            areEqual(operator, operands[0], operands[1], type) == (operator == Operator.EQUAL));
   }
 
-  private boolean isNumericText(Node node, BoundExpression bound) {
-    return switch (node) {
-      case Node.Reference reference ->
-          bound.bindings.get(reference.variableIndex()) instanceof BoundExpression.Slot(int number)
-              && scope.isNumericText(number);
-      case Node.Conditional(Node _, Node whenTrue, Node whenFalse) ->
-          isNumericText(whenTrue, bound) || isNumericText(whenFalse, bound);
-      default -> false;
-    };
+  /** Returns the type of the first column that is held as text and that one of the nodes yields. */
+  private @Nullable TextHeldType findTextHeldType(List<Node> nodes, BoundExpression bound) {
+    for (Node node : nodes) {
+      TextHeldType type =
+          switch (node) {
+            case Node.Reference reference
+                when bound.bindings.get(reference.variableIndex())
+                    instanceof BoundExpression.Slot(int number) ->
+                scope.findTextHeldType(number);
+            case Node.Conditional(Node _, Node whenTrue, Node whenFalse) ->
+                findTextHeldType(List.of(whenTrue, whenFalse), bound);
+            default -> null;
+          };
+      if (type != null) {
+        return type;
+      }
+    }
+    return null;
   }
 
-  private boolean areEqual(Operator operator, Object left, Object right, boolean isNumeric)
+  private boolean areEqual(
+      Operator operator, Object left, Object right, @Nullable TextHeldType type)
       throws EvaluationException {
-    if (isNumeric
+    if (type != null
         && left instanceof Value.Text(String first)
-        && right instanceof Value.Text(String second)) {
+        && right instanceof Value.Text(String second)
+        && !first.equals(second)) {
       examinedBytes += DECIMAL_OPERAND_BYTES;
-      return NumericText.areEqual(first, second);
+      String firstKey = type.findKey(first);
+      String secondKey = type.findKey(second);
+      if (firstKey == null || secondKey == null) {
+        throw new EvaluationException(
+            ErrorCode.TYPE_MISMATCH,
+            type.describeUnknownOperand() + "; string() compares a column's text");
+      }
+      return firstKey.equals(secondKey);
     }
     return Operands.areEqual(operator, left, right);
   }
@@ -262,13 +280,14 @@ public final class Evaluator {
   private boolean evaluateMembership(Node.Membership membership, BoundExpression bound)
       throws EvaluationException {
     Object element = evaluateNode(membership.element(), bound);
-    boolean isNumericElement = isNumericText(membership.element(), bound);
+
     Object[] candidates = evaluateNodes(membership.candidates(), bound);
     for (int index = 0; index < candidates.length; index++) {
       countOperand(element);
-      boolean isNumeric =
-          isNumericElement || isNumericText(membership.candidates().get(index), bound);
-      if (areEqual(Operator.EQUAL, element, candidates[index], isNumeric)) {
+      TextHeldType type =
+          findTextHeldType(
+              List.of(membership.element(), membership.candidates().get(index)), bound);
+      if (areEqual(Operator.EQUAL, element, candidates[index], type)) {
         return true;
       }
     }

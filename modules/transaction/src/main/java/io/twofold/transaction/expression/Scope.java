@@ -2,6 +2,7 @@ package io.twofold.transaction.expression;
 
 import io.twofold.model.ColumnType;
 import io.twofold.model.Value;
+import io.twofold.transaction.textheld.TextHeldType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +22,8 @@ public interface Scope {
     return null;
   }
 
-  /** Returns whether a variable's strings spell numbers, which are equal by their values. */
-  default boolean isNumericText(int slot) {
-    return false;
+  /** Returns the type by which a variable's strings are compared, or null if they are plain. */
+  default @Nullable TextHeldType findTextHeldType(int slot) {
+    return null;
   }
 }

@@ -1,0 +1,148 @@
+package io.twofold.transaction.textheld;
+
+import io.twofold.model.Column;
+import io.twofold.model.SqlTraits;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A PostgreSQL type whose values a column holds as text. Twofold compares an operand with them only
+ * if it can tell that operand's value, and so never takes two spellings for different values.
+ */
+public final class TextHeldType {
+  private static final Pattern NUMERIC = Pattern.compile("numeric(?:\\((\\d+),(-?\\d+)\\))?");
+
+  /** Before cluster version 7, an attachment did not record which of the user's types are enums. */
+  private static final Pattern EXTENSION_TYPE =
+      Pattern.compile(
+          ".*\\.(?:citext|cube|earth|ean13|geography|geometry|halfvec|hstore|is[bms]n(?:13)?|seg|sparsevec|upc|vector)");
+
+  /** Types without a printed form in Twofold, whose equal values PostgreSQL prints alike. */
+  private static final Predicate<String> HAS_CANONICAL_OUTPUT =
+      Pattern.compile(
+              "(?:bytea|tsvector|time(?:stamp)? with(?:out)? time zone|(?:int4|int8|date|ts|tstz)(?:multi)?range)(?:\\[])?")
+          .asMatchPredicate();
+
+  /** Bounds {@link #TYPES}, which a catalog fills only with the names of its types. */
+  private static final int MAX_CACHED_TYPE_COUNT = 1_024;
+
+  private static final Map<String, TextHeldType> TYPES = new ConcurrentHashMap<>();
+  private static final Set<String> PARSED_TYPES = Set.of("interval", "jsonb");
+
+  private final String name;
+  private final boolean isNumeric;
+
+  /** That of a {@code numeric}, or 0 if it has none or none is recorded. */
+  private final int precision;
+
+  private final int scale;
+
+  /** Null if no operand can be compared. Otherwise it returns null for one that cannot. */
+  private final @Nullable Function<String, @Nullable String> keyFinder;
+
+  private TextHeldType(String name) {
+    this.name = name;
+    Matcher numeric = NUMERIC.matcher(name);
+    isNumeric = numeric.matches();
+    boolean hasScale = isNumeric && numeric.group(1) != null;
+    precision = hasScale ? Integer.parseInt(numeric.group(1)) : 0;
+    scale = hasScale ? Integer.parseInt(numeric.group(2)) : 0;
+    keyFinder = isNumeric ? NumericText::findShortestText : createKeyFinder(name);
+  }
+
+  /** Returns the type of a column's strings, or null if they are plain. */
+  public static @Nullable TextHeldType findType(Column column) {
+    String name = column.traits().getComparedType();
+    if (name.isEmpty()) {
+      return null;
+    }
+    if (TYPES.size() > MAX_CACHED_TYPE_COUNT) {
+      TYPES.clear();
+    }
+    return TYPES.computeIfAbsent(name, TextHeldType::new);
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public boolean isNumeric() {
+    return isNumeric;
+  }
+
+  /**
+   * Returns whether this is a {@code numeric} whose stored values may end in any number of zeros.
+   */
+  public boolean hasVariableScale() {
+    return isNumeric && precision == 0;
+  }
+
+  /** Returns whether the equal values of a column with {@code traits} have one stored text. */
+  public boolean hasOneSpelling(SqlTraits traits) {
+    return keyFinder == null
+        ? traits.isOpaque() && HAS_CANONICAL_OUTPUT.test(name)
+        : !hasVariableScale() && !PARSED_TYPES.contains(name);
+  }
+
+  /**
+   * Returns whether a stored value equals {@code operand}, for which {@link #findKey} has a result.
+   */
+  public boolean isEqual(String stored, String operand) {
+    if (stored.equals(operand) || !(isNumeric || PARSED_TYPES.contains(name))) {
+      return stored.equals(operand);
+    }
+    String key = name.equals("jsonb") ? JsonbText.findOperandKey(operand) : findKey(operand);
+    return key != null && key.equals(findKey(stored));
+  }
+
+  /** Returns a text that equal values share, or null if the value is unknown. */
+  public @Nullable String findKey(String text) {
+    return keyFinder == null ? null : keyFinder.apply(text);
+  }
+
+  /**
+   * Returns the text to store for a write that no PostgreSQL parses, or null if that would make a
+   * later comparison wrong.
+   */
+  public @Nullable String findStoredText(String text) {
+    if (isNumeric) {
+      return hasVariableScale()
+          ? NumericText.findPrintedText(text)
+          : NumericText.findPrintedText(text, precision, scale);
+    }
+    return keyFinder == null || findKey(text) != null ? text : null;
+  }
+
+  /** Returns why {@link #findKey} has no result for an operand. */
+  public String describeUnknownOperand() {
+    return keyFinder == null
+        ? "only PostgreSQL can compare the type " + name
+        : "the value must be a valid %s, as PostgreSQL prints it".formatted(name);
+  }
+
+  private static @Nullable Function<String, @Nullable String> createKeyFinder(String name) {
+    if (PARSED_TYPES.contains(name)) {
+      return name.equals("jsonb") ? JsonbText::findKey : IntervalText::findKey;
+    }
+    Predicate<String> form = findPrintedForm(name);
+    return form == null ? null : text -> form.test(text) ? text : null;
+  }
+
+  private static @Nullable Predicate<String> findPrintedForm(String name) {
+    if (name.endsWith("[]")) {
+      String element = name.substring(0, name.length() - "[]".length());
+      Predicate<String> form =
+          findPrintedForm(element.equals("inet") ? "pg_catalog.inet" : element);
+      return form == null ? null : text -> PrintedForms.isArray(text, form);
+    }
+    Predicate<String> form = PrintedForms.findForm(name);
+    boolean isEnum = name.contains(".") && !EXTENSION_TYPE.matcher(name).matches();
+    return form == null && isEnum ? _ -> true : form;
+  }
+}

@@ -1,4 +1,11 @@
 package io.twofold.experiments.limits;
+import java.util.function.Function;
+import io.twofold.databases.PostgresServer;
+import io.twofold.model.SplitStatus;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.Role;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.ClusterChange;
 
 import static io.twofold.client.Operations.getRow;
 
@@ -32,7 +39,9 @@ import java.util.regex.Pattern;
 /**
  * Sends requests just below, at and above each documented limit, from many clients, over each
  * protocol with TLS, to three nodes with all roles. It then holds locks, connections and unread
- * replies, and mixes the large requests while nodes fail.
+ * replies, and mixes the large requests while nodes fail. Last come the requests that a node
+ * amplifies: lookups, snapshots, probes and splits, and on a second cluster with PostgreSQL,
+ * attachments and dry runs.
  *
  * <p>It exits with 1 if a node ends, a final answer is wrong, or a case gets no final answer.
  *
@@ -44,7 +53,10 @@ public final class LimitsSweep {
   private static final Duration CASE_DURATION = Duration.ofSeconds(3);
   private static final Duration MIXED_DURATION = Duration.ofSeconds(45);
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(40);
-  private static final int BACKOFF_MS = 500;
+  private static final Duration AMPLIFIED_DURATION = Duration.ofSeconds(20);
+private static final Duration SPLIT_TIMEOUT = Duration.ofMinutes(5);
+private static final int SPLIT_SHARD_COUNT = 32;
+private static final int BACKOFF_MS = 500;
   private static final int IDLE_MS = 5_000;
 
   /** A little over 256 MiB, at 256 bytes a lock. */
@@ -60,35 +72,126 @@ public final class LimitsSweep {
 
   private final TlsCluster cluster;
   private final Pattern selection;
-  private final Queue<String> failures = new ConcurrentLinkedQueue<>();
-  private String caseName = "";
+  private final Queue<String> failures; private String caseName = "";
   private long caseStartNanos;
 
-  private LimitsSweep(TlsCluster cluster, Pattern selection) {
+  private LimitsSweep(TlsCluster cluster, Pattern selection, Queue<String> failures) throws Exception {
     this.cluster = cluster;
     this.selection = selection;
+    this.failures = failures;
+    cluster.startNodes();
+    awaitHealth();
   }
 
   public static void main(String[] arguments) throws Exception {
-    LimitsSweep sweep;
-    try (TlsCluster cluster =
-        new TlsCluster(
-            Path.of(arguments[0]),
-            Path.of(arguments[1]),
-            Integer.parseInt(arguments[2]),
-            arguments[3])) {
-      sweep = new LimitsSweep(cluster, Pattern.compile(arguments.length > 4 ? arguments[4] : ""));
-      cluster.startNodes();
-      sweep.awaitHealth();
+    Path launcher = Path.of(arguments[0]);
+    Path directory = Path.of(arguments[1]);
+    int basePort = Integer.parseInt(arguments[2]);
+    Pattern selection = Pattern.compile(arguments.length > 4 ? arguments[4] : "");
+    Queue<String> failures = new ConcurrentLinkedQueue<>();
+    try (TlsCluster cluster = new TlsCluster(launcher, directory.resolve("built-in"), basePort, arguments[3])) {
+      LimitsSweep sweep = new LimitsSweep(cluster, selection, failures);
       try (TwofoldClient client = cluster.connectClient()) {
         SizeLimits.loadData(client);
+        AmplifiedRequests.loadData(client);
       }
       sweep.runSizeCases();
       sweep.runIdleCases();
       sweep.runMixedCases();
+      sweep.runAmplifiedCases();
     }
-    sweep.failures.stream().distinct().forEach(failure -> System.out.println("FAILED " + failure));
-    System.exit(sweep.failures.isEmpty() ? 0 : 1);
+    if (selection.matcher("dry runs").find() || selection.matcher("attachments").find()) {
+      try (PostgresServer postgres = new PostgresServer(directory.resolve("postgresql"), basePort + 10)) {
+        postgres.start();
+        AmplifiedRequests.createSqlTables(postgres);
+        try (TlsCluster cluster = new TlsCluster(launcher, directory.resolve("external"), basePort, arguments[3], "--row-store=" + postgres.getUrl())) {
+          new LimitsSweep(cluster, selection, failures).runSqlCases();
+        }
+      }
+    }
+    failures.stream().distinct().forEach(failure -> System.out.println("FAILED " + failure));
+    System.exit(failures.isEmpty() ? 0 : 1);
+  }
+
+  private void runAmplifiedCases() throws Exception {
+    runCase("lookups", (index, tally) -> sendOneShots(AmplifiedRequests.createLookups(index), tally));
+    runCase("snapshots", (index, tally) -> readSnapshots(AmplifiedRequests.createLookups(index), tally));
+    runCase("probes", (index, tally) -> sendOneShots(AmplifiedRequests.createProbedWrites(index), tally));
+    runCase("splits", (index, tally) -> {
+      if (index == 0) {
+        splitRowShards(tally);
+      } else {
+        sendRequests(SizeLimits.WRITTEN_ROWS, Protocol.STREAM, index, 0, MIXED_DURATION, tally);
+      }
+    });
+    runCase("probes after splits", (index, tally) -> sendOneShots(AmplifiedRequests.createProbedWrites(index), tally));
+  }
+
+  private void runSqlCases() throws Exception {
+    runCase("attachments", (index, tally) -> attachTable("attached" + index % AmplifiedRequests.ATTACHED_TABLE_COUNT, tally));
+    attachTable(AmplifiedRequests.GENERATED_TABLE, new Tally());
+    runCase("dry runs", (index, tally) -> sendOneShots(AmplifiedRequests.createExpandedWrites(index), tally));
+  }
+
+  private void sendOneShots(List<Operation> operations, Tally tally) throws Exception {
+    repeatCall(client -> client.call(SizeLimits.createRequest(operations)), tally);
+  }
+
+  private void readSnapshots(List<Operation> operations, Tally tally) throws Exception {
+    repeatCall(client -> {
+      Reply opened = client.call(new Request.OpenSnapshot(0));
+      String snapshot = opened.handle();
+      if (snapshot == null) {
+        return opened;
+      }
+      Reply reply = client.call(new Request.ReadSnapshot(snapshot, operations, 0));
+      client.call(new Request.CloseSnapshot(snapshot));
+      return reply;
+    }, tally);
+  }
+
+  /** The data decides whether a call commits or is TOO_LARGE, but some client must learn which. */
+  private void repeatCall(Function<TwofoldClient, Reply> call, Tally tally) throws Exception {
+    try (TwofoldClient client = cluster.connectClient()) {
+      do {
+        Reply reply = call.apply(client);
+        TransactionError error = reply.error();
+        Answer answer = new Answer(reply.status().name(), error == null ? "" : error.code().name(), error == null ? "" : error.message());
+        tally.addAnswer(answer.toString(), answer.message());
+        if (answer.isFinal() && error != null && error.code() != ErrorCode.TOO_LARGE) {
+          addFailure("got " + answer + ": " + answer.message());
+        }
+        Thread.sleep(BACKOFF_MS);
+      } while (!hasElapsed(hasFinalAnswer(tally) ? AMPLIFIED_DURATION : PROGRESS_TIMEOUT));
+    }
+    if (!hasFinalAnswer(tally)) {
+      addFailure("no client got a final answer");
+    }
+  }
+
+  private static boolean hasFinalAnswer(Tally tally) {
+    return tally.hasAnswer("COMMITTED") || tally.hasAnswer("ABORTED/TOO_LARGE");
+  }
+
+  private void attachTable(String name, Tally tally) {
+    try (TwofoldClient client = cluster.connectClient()) {
+      client.await(client.changeSchema(new SchemaChange.AttachTable(name)));
+      tally.addAnswer("attached", "");
+    } catch (TwofoldException e) {
+      tally.addAnswer(e.getStatus() + "/" + e.getError().code(), e.getError().message());
+    }
+  }
+
+  private void splitRowShards(Tally tally) {
+    try (TwofoldClient client = cluster.connectClient()) {
+      client.await(client.changeCluster(new ClusterChange.SplitRole(Role.ROW, SPLIT_SHARD_COUNT)));
+      boolean hasEnded = Waiting.waitUntil(SPLIT_TIMEOUT, this::isHealthy);
+      SplitStatus splits = client.await(client.getStatus()).splits();
+      tally.addAnswer(splits.completed().size() + " splits", "");
+      if (!hasEnded) {
+        addFailure(splits.pending().size() + " splits are still pending");
+      }
+    }
   }
 
   private void runSizeCases() throws Exception {

@@ -166,13 +166,9 @@ final class SizeLimits {
         writes.add(putTextRow(partition, index, STORED_ROW_BYTES));
       }
     }
-    for (Operation write : writes) {
-      Reply reply = client.call(createRequest(List.of(write)));
-      if (!reply.isCommitted()) {
-        throw new IllegalStateException("loading the data failed: " + reply.error());
-      }
-    }
-  }
+    writes.forEach(write -> commitWrite(client, write)); }
+
+static void commitWrite(TwofoldClient client, Operation write) { Reply reply = client.call(createRequest(List.of(write))); if (!reply.isCommitted()) { throw new IllegalStateException("loading the data failed: " + reply.error()); } }
 
   static Request.OneShot createRequest(List<Operation> operations) {
     String id = operations.getFirst().isWrite() ? UUID.randomUUID().toString() : null;

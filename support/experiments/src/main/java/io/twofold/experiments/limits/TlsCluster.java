@@ -38,21 +38,22 @@ final class TlsCluster implements AutoCloseable {
   private final List<Process> processes = new ArrayList<>();
 
   /** Writes the configuration. {@code launcher} is the {@code bin/twofold} of any release. */
-  TlsCluster(Path launcher, Path directory, int basePort, String javaOptions)
+  TlsCluster(Path launcher, Path directory, int basePort, String javaOptions, String... initOptions)
       throws IOException, InterruptedException, GeneralSecurityException {
     this.launcher = launcher;
     this.directory = directory;
     this.javaOptions = javaOptions;
     grpcPort = basePort + 1;
     httpPort = basePort + 2;
-    runCommand(
-        "init",
+    List<String> arguments = new ArrayList<>(List.of("init",
         "--dir=" + directory,
         "--hosts=" + String.join(",", HOSTS),
         "--base-port=" + basePort,
         "--coordinator-shards=3",
         "--set=security=tls",
-        "--set=log_retention_size=256MiB");
+        "--set=log_retention_size=256MiB"));
+arguments.addAll(List.of(initOptions));
+runCommand(arguments.toArray(String[]::new));
     token = Files.readString(directory.resolve("secrets/admin.token")).strip();
     tls = createTlsContext();
   }

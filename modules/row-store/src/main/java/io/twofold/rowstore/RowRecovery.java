@@ -86,7 +86,7 @@ final class RowRecovery {
     if (hold.afterImage != null) {
       accountForWrite(branch, hold);
     }
-    if (RowKeys.isRangeLockKey(key) && stored.mode() == LockMode.SHARED) {
+    if (RowKeys.isRangeLockKey(key) && stored.mode() != LockMode.INTENTION) {
       participant.getScannedRanges().restore(branch, key, RowKeys.openRangeLockKey(key));
     }
     if (hold.firstReservation != null) {

@@ -108,6 +108,10 @@ final class ScanExecution {
       }
       resumeKey = page.resumeKey();
       RowCommand.Scan covered = getCoveredScan();
+      branch.loadedBytes += ScannedRanges.estimateRangeBytes(covered.fromKey(), covered.toKey());
+      if (!RowLoader.reserveLockedBytes(branch)) {
+        return null;
+      }
       lockKey =
           participant
               .getScannedRanges()

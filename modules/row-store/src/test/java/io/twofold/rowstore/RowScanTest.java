@@ -22,6 +22,8 @@ import io.twofold.replication.ReplicatedStore;
 import io.twofold.rowstore.RowShardFixture.Transaction;
 import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.RowCodec;
+import io.twofold.runtime.Feature;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Settings;
 import io.twofold.transaction.BoundOperation;
 import io.twofold.transaction.ScanPage;
@@ -31,10 +33,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RowScanTest {
   private final RowShardFixture shard = new RowShardFixture(Settings.DEFAULTS, DEPOTS, EVENTS);
@@ -246,10 +251,34 @@ class RowScanTest {
     assertThat(shard.begin().execute(scanTable("depots", 9, null)).isWaiting()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commonRangeOutlastsItsFirstScannerAndAFailover(boolean writesInRange) {
+    shard.clusterVersion = Feature.COMMON_RANGES.getVersion();
+    shard.failOver();
+    commitDepots(10, 20, 30, 40);
+    shard.world.setLimits(
+        limit -> limit.equals(ScannedRanges.MAX_RANGE_COUNT) ? 0 : limit.defaultValue());
+    Transaction firstScanner = shard.begin().execute(scanTable("depots", 1, null));
+    Transaction scanner = shard.begin().execute(scanTable("depots", 1, null));
+    firstScanner.abort();
+    scanner.prepare(putDepot(writesInRange ? 5 : 50, 1));
+    assertThat(shard.begin().execute(putDepot(6, 1)).isWaiting()).isTrue();
+
+    shard.failOver();
+
+    assertThat(shard.begin().prepare(putDepot(40, 1)).isWaiting()).isFalse();
+    Transaction phantom = shard.begin().prepare(putDepot(7, 1));
+    assertThat(phantom.isWaiting()).isTrue();
+    scanner.commit();
+    assertThat(phantom.isWaiting()).isFalse();
+  }
+
+  /** Puts every further scan past both limits of overlapping ranges. */
   private void fillScannedRanges() {
-    for (int i = 0; i < ScannedRanges.MAX_RANGE_COUNT.defaultValue(); i++) {
-      shard.begin().execute(scanTable("events", 0, null));
-    }
+    Set<InternalLimit> limits =
+        Set.of(ScannedRanges.MAX_RANGE_COUNT, ScannedRanges.MAX_COMMON_RANGE_COUNT);
+    shard.world.setLimits(limit -> limits.contains(limit) ? 0 : limit.defaultValue());
   }
 
   private void commitDepots(long... ids) {

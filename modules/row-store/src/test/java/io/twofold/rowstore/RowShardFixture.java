@@ -23,6 +23,7 @@ import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.MemoryPlan;
+import io.twofold.runtime.PeerIdentity;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.SimulatedNode;
@@ -38,9 +39,11 @@ import io.twofold.transaction.ParticipantResponse;
 import io.twofold.transaction.ParticipantResponse.Executed;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** One row shard on a simulated node, driven by a scripted coordinator on another. */
@@ -58,6 +61,15 @@ final class RowShardFixture implements ShardRouter {
 
   /** Takes effect with the next {@link #failOver}. */
   StoreRestrictions restrictions = StoreRestrictions.NONE;
+
+  /** Likewise. */
+  int clusterVersion;
+
+  /** Likewise. */
+  UnaryOperator<EventLoop> loopDecorator = UnaryOperator.identity();
+
+  /** Whether each Execute has its send time. */
+  boolean areRequestsTimed;
 
   SimulatedStore store;
   MemoryPlan budgets;
@@ -84,8 +96,16 @@ final class RowShardFixture implements ShardRouter {
         world.addNode(
             SHARD_NODE,
             runtime -> {
+              runtime.setIdentity(
+                  new PeerIdentity(
+                      Map.of(),
+                      Map.of(PeerIdentity.CLUSTER_VERSION_KEY, Integer.toString(clusterVersion))));
               store =
-                  new SimulatedStore(SHARD, ++shardTerm, runtime.loops().getFirst(), durableData);
+                  new SimulatedStore(
+                      SHARD,
+                      ++shardTerm,
+                      loopDecorator.apply(runtime.loops().getFirst()),
+                      durableData);
               ClusterContext context =
                   new ClusterContext(
                       ShardMap.createFounding(SHARD_COUNTS),
@@ -263,7 +283,7 @@ final class RowShardFixture implements ShardRouter {
     }
 
     private Transaction sendCommands(Mode mode, List<Command> commands) {
-      lastRequest =
+      ParticipantRequest.Execute execute =
           new ParticipantRequest.Execute()
               .set(
                   id,
@@ -277,6 +297,7 @@ final class RowShardFixture implements ShardRouter {
                   false,
                   false,
                   Command.encodeList(commands));
+      lastRequest = areRequestsTimed ? execute.setSendTime(coordinatorLoop.nowMs()) : execute;
       send(lastRequest);
       return this;
     }

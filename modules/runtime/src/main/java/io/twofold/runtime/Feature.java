@@ -76,6 +76,14 @@ public enum Feature {
 
   /** An expression may have a name in backticks. */
   QUOTED_NAMES(7),
+  /** Several scans lock one range, which a prepare record can then hold exclusively. */
+  COMMON_RANGES(7),
+  /** The catalog keeps dropped and renamed definitions, under which resends are compared. */
+  FORMER_DEFINITIONS(7),
+  /** The change log names an added index, so that additions of other indexes stay applicable. */
+  INDEX_CHANGE_SUBJECTS(7),
+  /** A node that checks a constraint tells the others how far it has come. */
+  CHECK_PROGRESS(7),
 
   /** A zero byte counts once toward the limit of a row's indexed values. */
   SPARSE_INDEX_VALUES(7),

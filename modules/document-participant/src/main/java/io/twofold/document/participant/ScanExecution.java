@@ -71,7 +71,13 @@ sealed class ScanExecution permits LookupExecution {
   }
 
   void start() {
-    listKeys(_ -> lockRange(addRange(endKey)));
+    listKeys(
+        _ -> {
+          if (branch.reserveData(
+              ScannedRanges.estimateRangeBytes(scan.key().bytes(), endKey.bytes()))) {
+            lockRange(addRange(endKey));
+          }
+        });
   }
 
   /** As {@link ScannedRanges#add}, for the keys from the scan's first up to {@code toKey}. */

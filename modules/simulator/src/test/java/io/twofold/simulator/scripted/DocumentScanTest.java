@@ -16,6 +16,7 @@ import io.twofold.model.Result;
 import io.twofold.model.Role;
 import io.twofold.model.Status;
 import io.twofold.replication.Endpoint;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
 import io.twofold.transaction.ParticipantRequest;
@@ -24,6 +25,7 @@ import io.twofold.transaction.ScannedRanges;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -151,10 +153,15 @@ final class DocumentScanTest extends ScriptedCluster {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"DOCUMENTS", "DOCUMENTS_AT_COORDINATOR"})
-  void scanPastTheRangeLimitStillDelaysInserts(StoreKind kind) {
+  @CsvSource({
+    "DOCUMENTS, 0",
+    "DOCUMENTS, 1",
+    "DOCUMENTS_AT_COORDINATOR, 0",
+    "DOCUMENTS_AT_COORDINATOR, 1"
+  })
+  void scanPastTheRangeLimitStillDelaysInserts(StoreKind kind, int maxCommonRangeCount) {
     startCluster(kind);
-    fillScannedRanges();
+    fillScannedRanges(maxCommonRangeCount);
     String scanner = beginWith(ID, scan("v/"));
 
     CompletableFuture<Reply> phantom = submit(createId(), put("v/1", "1"));
@@ -166,10 +173,16 @@ final class DocumentScanTest extends ScriptedCluster {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"DOCUMENTS", "DOCUMENTS_AT_COORDINATOR"})
-  void onlyOneOfTwoScannersPastTheRangeLimitInsertsIntoTheirRange(StoreKind kind) {
+  @CsvSource({
+    "DOCUMENTS, 0",
+    "DOCUMENTS, 1",
+    "DOCUMENTS_AT_COORDINATOR, 0",
+    "DOCUMENTS_AT_COORDINATOR, 1"
+  })
+  void onlyOneOfTwoScannersPastTheRangeLimitInsertsIntoTheirRange(
+      StoreKind kind, int maxCommonRangeCount) {
     startCluster(kind);
-    fillScannedRanges();
+    fillScannedRanges(maxCommonRangeCount);
     List<String> scanners = List.of(beginWith(ID, scan("v/")), beginWith(createId(), scan("v/")));
 
     List<CompletableFuture<Reply>> commits = new ArrayList<>();
@@ -259,13 +272,15 @@ final class DocumentScanTest extends ScriptedCluster {
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(150 << 20);
   }
 
-  /** Leaves a transaction open that holds as many ranges as a shard keeps. */
-  private void fillScannedRanges() {
-    beginWith(
-        createId(),
-        IntStream.range(0, ScannedRanges.MAX_RANGE_COUNT.defaultValue())
-            .mapToObj(index -> scan("other/" + index))
-            .toArray(Operation[]::new));
+  /** Makes every further scan lock a common range, or without those its whole collection. */
+  private void fillScannedRanges(int maxCommonRangeCount) {
+    Map<InternalLimit, Integer> limits =
+        Map.of(
+            ScannedRanges.MAX_RANGE_COUNT,
+            0,
+            ScannedRanges.MAX_COMMON_RANGE_COUNT,
+            maxCommonRangeCount);
+    world.setLimits(limit -> limits.getOrDefault(limit, limit.defaultValue()));
   }
 
   private static Operation put(String key, String json) {

@@ -1,15 +1,16 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Status;
 import io.twofold.model.Value;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open scans should block only the writes in their ranges. */
 final class ManyScansTest extends ScriptedCluster {
@@ -19,13 +20,30 @@ final class ManyScansTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "past 256 ranges, a scan locks its whole table on the shard",
-      withExceptions = MultipleFailuresError.class)
   void writeOutsideOf260ScannedRangesCommits() {
-    Status status = writeBesideOpenScans(260);
+    assertThat(writeBesideOpenScans(260)).isEqualTo(Status.COMMITTED);
+  }
 
-    assertAll(() -> assertThat(status).isEqualTo(Status.COMMITTED));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void thousandScannedRangesDelayOnlyTheWritesWithinThem(boolean areOverlapping) {
+    startCluster(StoreKind.ROWS);
+    for (int index = 0; index < 1_000; index++) {
+      long fromKey = 1_000_000 + 10L * index;
+      Map<String, Value> to = Map.of("key", Value.of(areOverlapping ? 2_000_000 : fromKey + 5));
+      beginWith(
+          createId(),
+          new Operation.RowScan(
+              StoreKind.TABLE, Map.of(), Map.of("key", Value.of(fromKey)), to, 1, null));
+    }
+
+    assertThat(call(createOneShot(ID, SHORT_TIMEOUT_MS, first.increment())).status())
+        .isEqualTo(Status.COMMITTED);
+    for (int index : List.of(0, 500, 999)) {
+      Operation phantom = new Tally(first.shard(), 1_000_001 + 10L * index).insert();
+      assertThat(call(createOneShot(createId(), SHORT_TIMEOUT_MS, phantom)).error().code())
+          .isEqualTo(ErrorCode.LOCK_TIMEOUT);
+    }
   }
 
   private Status writeBesideOpenScans(int scanCount) {

@@ -22,6 +22,11 @@ public final class LargeWriteQueue {
     store.onClose(share::close);
   }
 
+  /** Returns the bytes that the shard may have in the window. */
+  public int getShardWindowBytes() {
+    return store.loop().getLimit(MAX_SHARD_BYTES);
+  }
+
   /** Returns whether a write of {@code byteCount} needs {@link #submitWrite}. */
   public boolean isLarge(long byteCount) {
     return byteCount > store.loop().getLimit(MAX_SMALL_WRITE_BYTES);

@@ -29,7 +29,9 @@ final class RowBranch extends Branch implements Runnable {
   /** The bytes of the rows that it writes or adds to, which bound its prepare and its commit. */
   int writtenBytes;
 
-  /** The bytes of the rows that it has loaded, and of the entries of a running lookup. */
+  /**
+   * The bytes of the rows that it has loaded, its scanned ranges and a running lookup's entries.
+   */
   long loadedBytes;
 
   /** The sum of {@link RowHold#measureChange}. */
@@ -40,6 +42,9 @@ final class RowBranch extends Branch implements Runnable {
 
   /** What recovery has counted for it in the shard's {@link InheritedMemory}. */
   int inheritedBytes;
+
+  /** Whether the shard's {@link LargeAddQueue} knows it. */
+  boolean hasLargeAdds;
 
   /** Whether it waits for a read of a row. */
   boolean isWaitingForRow;

@@ -43,6 +43,9 @@ import org.jspecify.annotations.Nullable;
  * and is sent the same decision. Whoever writes next is prepared after them in the log.
  */
 final class RowParticipant implements Participant<RowBranch> {
+  /** The adds to large rows that are prepared or await the log may fill its window so often. */
+  private static final long ADMITTED_WINDOW_COUNT = 2;
+
   private final ReplicatedStore store;
   private final StoreRestrictions restrictions;
   private final Supplier<Catalog> catalog;
@@ -58,6 +61,7 @@ final class RowParticipant implements Participant<RowBranch> {
   private final WriteApplier applier;
   private final CommitQueue commitQueue;
   private final LargeWriteQueue largeWrites;
+  private final LargeAddQueue largeAdds;
   private final ShardExpiry expiry;
   private final ShardIndexes indexes;
   private CommandExecutor executor;
@@ -101,6 +105,11 @@ final class RowParticipant implements Participant<RowBranch> {
     this.applier = new WriteApplier(store, restrictions, indexes);
     this.commitQueue = new CommitQueue(store, this::applyCommit);
     this.largeWrites = new LargeWriteQueue(store, context.budgets().largeWrites());
+    this.largeAdds =
+        new LargeAddQueue(
+            store.loop(),
+            ADMITTED_WINDOW_COUNT * largeWrites.getShardWindowBytes(),
+            this::submitPrepare);
     this.prepareLog = new TransientLog(store, RowKeys.PREPARE_KEYSPACE);
     this.preparing =
         new DurabilityQueue<>(
@@ -290,10 +299,21 @@ final class RowParticipant implements Participant<RowBranch> {
         branch.isPrepareRequested() && branch.writtenBytes > 0
             ? findWriteOverload(branch.writtenBytes)
             : null;
-    int prepareBytes = branch.estimatePrepareBytes(restrictions);
     if (overload != null) {
       branch.refuse(overload);
-    } else if (branch.isPrepareRequested() && largeWrites.isLarge(prepareBytes)) {
+    } else if (!branch.isPrepareRequested()) {
+      branch.completeExecution();
+    } else if (largeWrites.isLarge(branch.writtenBytes - branch.changeBytes)) {
+      branch.hasLargeAdds = true;
+      largeAdds.submitPrepare(branch);
+    } else {
+      submitPrepare(branch);
+    }
+  }
+
+  private void submitPrepare(RowBranch branch) {
+    int prepareBytes = branch.estimatePrepareBytes(restrictions);
+    if (largeWrites.isLarge(prepareBytes)) {
       largeWrites.submitWrite(prepareBytes, branch::completeExecution);
     } else {
       branch.completeExecution();
@@ -348,6 +368,9 @@ final class RowParticipant implements Participant<RowBranch> {
       return;
     }
     if (largeWrites.isLarge(branch.writtenBytes)) {
+      if (branch.hasLargeAdds) {
+        largeAdds.recordCommit(branch);
+      }
       largeWrites.submitWrite(branch.writtenBytes, () -> applyCommit(branch));
     } else {
       commitQueue.submitCommit(branch);
@@ -371,6 +394,9 @@ final class RowParticipant implements Participant<RowBranch> {
     }
     if (branch.inheritedBytes > 0) {
       inheritedMemory.releaseBytes(branch.inheritedBytes);
+    }
+    if (branch.hasLargeAdds) {
+      largeAdds.removeBranch(branch);
     }
     branch.end();
   }

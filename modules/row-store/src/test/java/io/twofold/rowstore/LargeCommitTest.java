@@ -12,6 +12,7 @@ import io.twofold.model.Operation;
 import io.twofold.model.Result;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TransactionError;
+import io.twofold.model.Value;
 import io.twofold.rowstore.RowShardFixture.Transaction;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteWindow;
@@ -25,6 +26,7 @@ import io.twofold.transaction.ParticipantResponse.Committed;
 import io.twofold.transaction.ParticipantResponse.Refused;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -76,6 +78,27 @@ class LargeCommitTest {
 
     assertThat(shard.listPrepareRecords()).isEmpty();
     assertThat(readStock()).isEqualTo(ADD_COUNT);
+  }
+
+  @Test
+  void addsWaitForEarlierCommitsButNotForUndecidedAdds() {
+    shard.commit(putLargeDepot(0));
+    List<Transaction> adds =
+        Stream.generate(() -> shard.begin().prepare(addStock(0, 1))).limit(ADD_COUNT).toList();
+    assertThat(adds.getLast().isWaiting()).isTrue();
+    assertThat(
+            shard
+                .begin()
+                .prepare(new Operation.RowDelete("depots", Map.of("id", Value.of(1))))
+                .isWaiting())
+        .isFalse();
+
+    Transaction timedOut = adds.get(ADD_COUNT - 2);
+    timedOut.abort();
+    shard.world.runFor(1_000);
+
+    assertThat(adds.getLast().isWaiting()).isFalse();
+    assertThat(timedOut.isWaiting()).isTrue();
   }
 
   @Test
@@ -227,7 +250,10 @@ class LargeCommitTest {
 
   private List<Transaction> prepareAdds() {
     shard.commit(putLargeDepot(0));
-    return Stream.generate(() -> shard.begin().prepare(addStock(0, 1))).limit(ADD_COUNT).toList();
+    List<Transaction> adds =
+        Stream.generate(() -> shard.begin().prepare(addStock(0, 1))).limit(ADD_COUNT).toList();
+    shard.world.runFor(1_000);
+    return adds;
   }
 
   private void sendCommits(List<Transaction> transactions) {

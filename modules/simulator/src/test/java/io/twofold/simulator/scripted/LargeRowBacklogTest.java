@@ -1,7 +1,6 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
@@ -15,8 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** An add's prepare is small, but its commit logs the whole row. */
 final class LargeRowBacklogTest extends ScriptedCluster {
@@ -31,13 +28,8 @@ final class LargeRowBacklogTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "recheck9-rows-1: adds are acknowledged faster than their rows are logged",
-      withExceptions = MultipleFailuresError.class)
   void readAfterAddsToLargeRowsGetsItsLock() {
-    Reply reply = readAfterAdds(ROW_BYTES);
-
-    assertAll(() -> assertThat(reply.error()).isNull());
+    assertThat(readAfterAdds(ROW_BYTES).error()).isNull();
   }
 
   /** Adds to each row, and reads the last one once every add has been acknowledged. */

@@ -31,7 +31,8 @@ final class InteractiveTransaction extends Transaction {
 
   private static final TransactionError MEMORY_PREEMPTION =
       new TransactionError(
-          ErrorCode.LOCK_LOST, "the transaction was idle while its coordinator lacked memory");
+          ErrorCode.LOCK_LOST,
+          "the transaction of a read token held memory that its coordinator lacked");
 
   private static final InternalLimit MAX_RETAINED_STEPS =
       new InternalLimit("retained_step_count", 1_000, 1);
@@ -76,8 +77,8 @@ final class InteractiveTransaction extends Transaction {
   private int lastStep;
   private long lastStepEndMs;
 
-  /** The shortage count of {@link Coordinator#attemptMemory} at {@link #lastStepEndMs}. */
-  private long shortageCount;
+  /** The shortage count of {@link Coordinator#attemptMemory} at its begin. */
+  private final long shortageCount;
 
   private long leaseEndMs;
 
@@ -87,6 +88,7 @@ final class InteractiveTransaction extends Transaction {
     leaseMs = begin.leaseMs();
     isPreemptible = begin.isPreemptible();
     ownerId = begin.ownerId();
+    shortageCount = isPreemptible ? coordinator.attemptMemory.getShortageCount() : 0;
     renewLease();
   }
 
@@ -229,8 +231,8 @@ final class InteractiveTransaction extends Transaction {
       refuse(
           new TransactionError(
               ErrorCode.LEASE_EXPIRED, "no call arrived within the lease of " + leaseMs + " ms"));
-    } else if (activeCall == null
-        && isPreemptible
+    } else if (isPreemptible
+        && !isCommitting()
         && reservedBytes > 0
         && coordinator.attemptMemory.getShortageCount() > shortageCount) {
       refuse(MEMORY_PREEMPTION);
@@ -461,7 +463,6 @@ final class InteractiveTransaction extends Transaction {
     completedSteps.addLast(step);
     retainedResults.put(step.number, results);
     lastStepEndMs = coordinator.loop.nowMs();
-    shortageCount = coordinator.attemptMemory.getShortageCount();
     retainedResultBytes += ShardResult.countBytes(results);
   }
 

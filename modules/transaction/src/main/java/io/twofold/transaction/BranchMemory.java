@@ -110,6 +110,11 @@ final class BranchMemory {
     }
   }
 
+  /** Returns whether the node has refused memory since a preemptible attempt's latest request. */
+  boolean hasMissedShortage(Branch branch) {
+    return branch.isPreemptible && branch.shortageCount != (int) account.getShortageCount();
+  }
+
   /** Makes a preemptible attempt yield to the shortages from now on. */
   void recordShortageCount(Branch branch) {
     if (branch.isPreemptible) {
@@ -118,15 +123,17 @@ final class BranchMemory {
   }
 
   /**
-   * Returns whether a preemptible attempt is idle, and the node has refused memory since its latest
-   * request began. Large results expire by themselves, and may have caused the refusal.
+   * Returns whether a preemptible attempt is idle or waits for a lock, and the node has refused
+   * memory since its latest request began. Large results expire by themselves, and may have caused
+   * the refusal.
    */
   boolean mustYield(Branch branch) {
-    return branch.isPreemptible
-        && !branch.isBusy()
+    return hasMissedShortage(branch)
+        && (!branch.isBusy()
+            || (branch.isWaiting() && branch.dataBytes > ByteBudget.SMALL_BUFFER_BYTES))
         && !branch.isPrepared
-        && (branch.content == null || branch.content.reservedBytes <= ByteBudget.SMALL_BUFFER_BYTES)
-        && branch.shortageCount != (int) account.getShortageCount();
+        && (branch.content == null
+            || branch.content.reservedBytes <= ByteBudget.SMALL_BUFFER_BYTES);
   }
 
   void releaseAll(Branch branch) {

@@ -101,6 +101,11 @@ final class RequestRunner<A extends Branch> {
 
   void execute(A branch, int senderNodeId, Execute request, int remainingMs) {
     beginRequest(branch, senderNodeId, request.requestNumber(), State.EXECUTING);
+    if (memory.hasMissedShortage(branch) && !request.isCommitting()) {
+      // A reader that is never idle must yield too.
+      refuse(branch, branches.lockLostError);
+      return;
+    }
     branch.isDistributed = request.mode() != Mode.CONFIRM;
     branch.isPrepareRequested = request.mode() == Mode.PREPARE;
     branch.isPreemptible = request.isPreemptible();

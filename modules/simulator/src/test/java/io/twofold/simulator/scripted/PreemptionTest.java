@@ -143,6 +143,27 @@ class PreemptionTest extends ScriptedCluster {
         .isEqualTo(ErrorCode.LOCK_LOST);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readerThatIsNeverIdleReleasesItsMemoryAfterAShortage(boolean isOnCoordinator) {
+    startCluster(StoreKind.ROWS);
+    ByteBudget budget =
+        getLeader(isOnCoordinator ? COORDINATOR : first.shard()).node().budgets().participants();
+    String handle = beginPreemptible(first.read());
+
+    CompletableFuture<Reply> running = submit(createStep(handle, 2, first.read()));
+    assertThat(budget.tryReserve(Long.MAX_VALUE / 2, ByteBudget.Priority.LOW)).isFalse();
+    Reply reply = waitFor(running);
+    for (int step = 3; step < 200 && reply.status() == Status.ACTIVE; step++) {
+      reply = call(createStep(handle, step, first.read()));
+    }
+
+    assertThat(reply.status()).isEqualTo(Status.RETRY);
+    assertThat(reply.error().code()).isEqualTo(ErrorCode.LOCK_LOST);
+    world.runFor(50);
+    assertThat(budget.getUsedBytes()).isZero();
+  }
+
   private String beginPreemptible(Operation read) {
     String handle = call(new Request.Begin(null, Limits.MAX_TIMEOUT_MS, null, true)).handle();
     assertThat(call(createStep(handle, 1, read)).status()).isEqualTo(Status.ACTIVE);

@@ -1,5 +1,6 @@
 package io.twofold.model;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,10 +17,10 @@ final class SlotTable {
   private final int[] bucketCounts;
   private final int foundingCount;
 
-  private SlotTable(ShardId[] shardsByBucket, int foundingCount) {
+  private SlotTable(ShardId[] shardsByBucket, List<ShardId> shards, int foundingCount) {
     this.shardsByBucket = shardsByBucket;
     this.foundingCount = foundingCount;
-    shards = Arrays.stream(shardsByBucket).distinct().sorted().toList();
+    this.shards = List.copyOf(shards);
     firstBuckets = new int[shards.size()];
     bucketCounts = new int[shards.size()];
     for (int bucket = shardsByBucket.length - 1; bucket >= 0; bucket--) {
@@ -29,11 +30,9 @@ final class SlotTable {
   }
 
   static SlotTable createFounding(Role role, int shardCount) {
-    return new SlotTable(
-        IntStream.range(0, shardCount)
-            .mapToObj(index -> ShardId.of(role, index))
-            .toArray(ShardId[]::new),
-        shardCount);
+    List<ShardId> shards =
+        IntStream.range(0, shardCount).mapToObj(index -> ShardId.of(role, index)).toList();
+    return new SlotTable(shards.toArray(ShardId[]::new), shards, shardCount);
   }
 
   List<ShardId> listShards() {
@@ -66,7 +65,9 @@ final class SlotTable {
     int bucketCount = scale * bucketCounts[parent.index()];
     ShardId child = ShardId.of(parent.role(), shards.size());
     Arrays.fill(buckets, firstBucket + bucketCount / 2, firstBucket + bucketCount, child);
-    return new SlotTable(buckets, foundingCount);
+    List<ShardId> newShards = new ArrayList<>(shards);
+    newShards.add(child);
+    return new SlotTable(buckets, newShards, foundingCount);
   }
 
   private int computeFirstSlot(int bucket) {

@@ -149,13 +149,13 @@ final class LocalReplicas implements Topology.Listener {
             });
   }
 
-  /** The child of an attempt that was abandoned since {@code metadata} has no newer voters. */
-  private List<Integer> listInitialVoters(ShardId shard, ClusterMetadata metadata) {
+  /** The child of an attempt that was abandoned since {@code placedIds} has no newer voters. */
+  private List<Integer> listInitialVoters(ShardId shard, List<Integer> placedIds) {
     if (topology.getEpoch().isSalvaged()) {
       return List.of(runtime.nodeId());
     }
     List<Integer> newest = topology.getMetadata().getReplicas(shard);
-    return newest.isEmpty() ? metadata.getReplicas(shard) : newest;
+    return newest.isEmpty() ? placedIds : newest;
   }
 
   /** See {@link io.twofold.topology.recovery.RecoverableReplicas#setSuspended}. */
@@ -238,12 +238,14 @@ final class LocalReplicas implements Topology.Listener {
           new ReplicaAgent(shard, loop, topology, nextSheddingMs, host::hasDamagedLog);
       agents.put(shard, agent);
       boolean suspendsShard = shouldSuspend(shard);
+      // The replica must not retain the whole metadata, which grows with the shards.
+      List<Integer> placedIds = metadata.getReplicas(shard);
       loop.execute(
           () -> {
             host.startReplica(
                 shard,
                 loop,
-                () -> listInitialVoters(shard, metadata),
+                () -> listInitialVoters(shard, placedIds),
                 hasCheckpoint -> topology.getBootstrap().mayFound(shard, hasCheckpoint),
                 topology.getBootstrap().createRollbackCheck(shard, loop),
                 services.apply(shard, loop),

@@ -43,6 +43,9 @@ public final class MemoryPlan {
 
   private static final int HEAP_BYTES_PER_WRITTEN_BYTE = 8;
 
+  /** An idle replica takes about a tenth of this, which comes out of the headroom. */
+  private static final int HEAP_BYTES_PER_REPLICA = 1 << 20;
+
   private final long heapBytes;
   private final long bufferBudgetBytes;
   private final SharedHeap sharedHeap;
@@ -173,5 +176,10 @@ public final class MemoryPlan {
         .filter(pool -> pool.region == region)
         .mapToLong(this::getCapacityBytes)
         .sum();
+  }
+
+  /** Returns the number of replicas beyond which a node takes part in no split. */
+  public long getMaxReplicaCount() {
+    return heapBytes / HEAP_BYTES_PER_REPLICA;
   }
 }

@@ -8,13 +8,16 @@ import io.twofold.raft.RaftFormats;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.LocalReplica;
 import io.twofold.runtime.Cancellable;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.RpcServer;
+import io.twofold.runtime.system.ConnectionLimit;
 import io.twofold.storage.state.MirrorWriter;
 import io.twofold.topology.Topology;
 import io.twofold.topology.health.Heartbeat;
 import io.twofold.topology.split.SplitAttempt;
 import io.twofold.topology.split.SplitQueue;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the mirror of one replica during a split of its shard, and reports on it to the leader. */
@@ -25,6 +28,23 @@ final class ParentReplica {
   /** A mirror is ready while it lacks at most this many such writes. */
   private static final int MAX_LAG_FACTOR = 3;
 
+  /** An idle replica has about 12 open files, and the replicas may use half of the limit. */
+  private static final int FILE_LIMIT_PER_REPLICA = 24;
+
+  private static final int SIMULATED_REPLICA_LIMIT = 4_096;
+
+  private static final InternalLimit MAX_REPLICA_COUNT =
+      new InternalLimit(
+          "node_replica_count",
+          SIMULATED_REPLICA_LIMIT,
+          SIMULATED_REPLICA_LIMIT,
+          plan ->
+              (int)
+                  Math.min(
+                      plan.getMaxReplicaCount(),
+                      ConnectionLimit.MAX_OPEN_FILE_COUNT / FILE_LIMIT_PER_REPLICA));
+
+  private final IntSupplier replicaCount;
   private final LocalReplica replica;
   private final Topology topology;
   private final Function<ShardId, @Nullable ChildReplica> children;
@@ -36,7 +56,9 @@ final class ParentReplica {
       LocalReplica replica,
       Topology topology,
       Function<ShardId, @Nullable ChildReplica> children,
-      SplitSpace space) {
+      SplitSpace space,
+      IntSupplier replicaCount) {
+    this.replicaCount = replicaCount;
     this.space = space;
     this.replica = replica;
     this.topology = topology;
@@ -71,6 +93,14 @@ final class ParentReplica {
     ChildReplica child = children.apply(attempt.child());
     if (child == null || !child.isCreated()) {
       return ForkReport.PREPARING;
+    }
+    int maxReplicaCount = replica.getLoop().getLimit(MAX_REPLICA_COUNT);
+    if (replicaCount.getAsInt() > maxReplicaCount) {
+      return new ForkReport(
+          ForkReport.State.REFUSED,
+          LogPosition.ORIGIN,
+          "the heap and the limit on open files allow %d replicas; raise them, or add nodes"
+              .formatted(maxReplicaCount));
     }
     ForkReport obstacle =
         space.findObstacle(

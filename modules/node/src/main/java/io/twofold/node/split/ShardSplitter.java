@@ -65,7 +65,8 @@ public final class ShardSplitter {
             replica,
             topology,
             children::get,
-            new SplitSpace(sharedBytesReader, context.settings().get(LogSettings.DISK_RESERVE)))
+            new SplitSpace(sharedBytesReader, context.settings().get(LogSettings.DISK_RESERVE)),
+            replicas::size)
         .start();
     if (context.foundingMap().isChild(shard)) {
       ChildReplica child = new ChildReplica(replica, topology);

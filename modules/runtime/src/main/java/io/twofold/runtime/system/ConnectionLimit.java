@@ -12,13 +12,11 @@ import java.util.concurrent.Semaphore;
  * storage cannot open a file, so its three ports must leave file descriptors free.
  */
 public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
-  public static final int MAX_CONNECTIONS_PER_PORT =
-      Math.clamp(
-          ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
-                  .getMaxFileDescriptorCount()
-              / 5,
-          1,
-          10_000);
+  public static final long MAX_OPEN_FILE_COUNT =
+      ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+          .getMaxFileDescriptorCount();
+
+  public static final int MAX_CONNECTIONS_PER_PORT = Math.clamp(MAX_OPEN_FILE_COUNT / 5, 1, 10_000);
 
   private final Semaphore permits = new Semaphore(MAX_CONNECTIONS_PER_PORT);
 

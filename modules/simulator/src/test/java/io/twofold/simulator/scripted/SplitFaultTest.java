@@ -218,6 +218,19 @@ final class SplitFaultTest extends SplittableCluster {
   }
 
   @Test
+  void splitsAreDroppedOnceANodeHasAllReplicasThatItCanHold() {
+    world.setLimits(limit -> limit.name().equals("node_replica_count") ? 4 : limit.defaultValue());
+    startWithCounts();
+
+    changeCluster(new ClusterChange.SplitRole(Role.ROW, 8));
+    cluster.waitUntilSettled();
+
+    assertThat(countSplits()).isEqualTo(2);
+    assertThat(getStatus(getGateway()).splits().failure()).contains("allow 4 replicas");
+    assertThat(readCounts(kept, moved)).containsOnly(1L);
+  }
+
+  @Test
   void splitsAreDroppedBeforeTheirSharedFilesExceedTheDisk() {
     startWithCounts();
     Host leader = getLeader(parent);

@@ -8,9 +8,9 @@ import io.twofold.model.TwofoldException;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.metadata.ClusterMetadata;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.stream.Stream;
 
 /**
@@ -46,9 +46,19 @@ public record SplitRequests(ClusterConfig config, boolean hasRemoteParticipants)
               .formatted(shardCount, shardMap.getShardCount(role), ShardId.MAX_SHARDS_PER_ROLE));
     }
     List<ShardId> parents = new ArrayList<>();
+    PriorityQueue<Candidate> widestFirst =
+        new PriorityQueue<>(
+            Comparator.comparingInt(Candidate::slotCount)
+                .reversed()
+                .thenComparing(Candidate::shard));
+    for (ShardId shard : shardMap.listShards(role)) {
+      widestFirst.add(Candidate.of(shardMap, shard));
+    }
     while (shardMap.getShardCount(role) < shardCount) {
-      parents.add(findWidestShard(shardMap, role));
+      parents.add(widestFirst.remove().shard);
       shardMap = addSplit(shardMap, parents.getLast());
+      widestFirst.add(Candidate.of(shardMap, parents.getLast()));
+      widestFirst.add(Candidate.of(shardMap, shardMap.listShards(role).getLast()));
     }
     return parents.isEmpty() ? metadata : appendParents(metadata, parents);
   }
@@ -75,11 +85,11 @@ public record SplitRequests(ClusterConfig config, boolean hasRemoteParticipants)
     return shardMap;
   }
 
-  private static ShardId findWidestShard(ShardMap shardMap, Role role) {
-    return Collections.max(
-        shardMap.listShards(role),
-        Comparator.comparingInt(
-            shard -> shardMap.getSlotRange(shard).end() - shardMap.getSlotRange(shard).start()));
+  private record Candidate(ShardId shard, int slotCount) {
+    static Candidate of(ShardMap shardMap, ShardId shard) {
+      ShardMap.SlotRange range = shardMap.getSlotRange(shard);
+      return new Candidate(shard, range.end() - range.start());
+    }
   }
 
   private static ShardMap addSplit(ShardMap shardMap, ShardId parent) {

@@ -310,7 +310,8 @@ public final class SchemaProtos {
                         each.getMinFencesList()))
             .toList(),
         null,
-        proto.getExpiryPoliciesList().stream().map(ExpiryProtos::fromProto).toList());
+        proto.getExpiryPoliciesList().stream().map(ExpiryProtos::fromProto).toList(),
+        List.of());
   }
 
   private static TableSchema fromProto(Proto.TableSchema proto, boolean isStored) {

@@ -36,6 +36,7 @@ import io.twofold.runtime.Settings;
 import io.twofold.runtime.process.Waiting;
 import io.twofold.storage.Directories;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -78,6 +79,7 @@ class ImportedOutcomeTest {
               Map.of("first", Value.of(1), "secret", Value.of(2), "last", Value.of(3))));
       cluster.getService().changeSchema(new SchemaChange.DropColumn("wide", "secret")).join();
       cluster.commit("put", createPut("stock"));
+      cluster.commit("zero", createUpdate(Value.of(-0.0)));
       addReply = cluster.commit("add", ADD_AND_GET);
       String handle = submit(cluster, new Request.Begin("steps", 0, "two steps")).handle();
       commit = new Request.Commit(handle, 1, List.of(ADD_AND_GET), 0);
@@ -95,6 +97,16 @@ class ImportedOutcomeTest {
       Column added = Column.of("added", INT64).withNullable();
       cluster.getService().changeSchema(new SchemaChange.AddColumn("wide", added)).join();
       assertResendsAreDuplicates(cluster);
+
+      // Release 0.6.0 bound the JSON parameter -0.0 as a float64, and this one binds a decimal.
+      assertThat(
+              cluster
+                  .submit("zero", createUpdate(Value.of(new BigDecimal("0.0"))))
+                  .join()
+                  .duplicate())
+          .isTrue();
+      cluster.getService().changeSchema(new SchemaChange.DropTable("stock")).join();
+      assertThat(cluster.submit("put", createPut("stock")).join().duplicate()).isTrue();
     }
   }
 
@@ -380,6 +392,11 @@ class ImportedOutcomeTest {
     assertThat(submit(cluster, commit).results()).hasSize(2).isEqualTo(commitReply.results());
     assertThat(submit(cluster, new Request.Begin("steps", 0, "two steps")).status())
         .isEqualTo(Status.COMMITTED);
+  }
+
+  private static Operation createUpdate(Value zero) {
+    return new Operation.RowExpressionUpdate(
+        "stock", KEY, Map.of("amount", Value.of(5)), Map.of(), Map.of("p", zero), "p == 0");
   }
 
   private static Operation createPut(String table) {

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param imports the imports of exports, with their locks
  * @param detachments those that run, and all finished ones, which a database must tell from drops
  * @param changedShardMap null while the cluster has its founding map; see {@link #getShardMap}
+ * @param formerDefinitions see {@link FormerDefinitions}. Clients do not get them.
  */
 public record Catalog(
     long version,
@@ -38,7 +39,8 @@ public record Catalog(
     ImportLog imports,
     List<Detachment> detachments,
     @Nullable ShardMap changedShardMap,
-    List<ExpiryPolicy> expiryPolicies) {
+    List<ExpiryPolicy> expiryPolicies,
+    List<Catalog> formerDefinitions) {
   public static final long NO_FEED = 0;
 
   public static final Catalog EMPTY = new Catalog(0, 1, Map.of(), Map.of());
@@ -205,6 +207,7 @@ public record Catalog(
     tables = Collections.unmodifiableMap(new LinkedHashMap<>(tables));
     collections = Collections.unmodifiableMap(new LinkedHashMap<>(collections));
     importedCatalogs = List.copyOf(importedCatalogs);
+    formerDefinitions = List.copyOf(formerDefinitions);
   }
 
   public Catalog(
@@ -223,6 +226,7 @@ public record Catalog(
         ImportLog.EMPTY,
         List.of(),
         null,
+        List.of(),
         List.of());
   }
 
@@ -244,7 +248,8 @@ public record Catalog(
         imports,
         detachments,
         newMap,
-        expiryPolicies);
+        expiryPolicies,
+        formerDefinitions);
   }
 
   /** Returns the ids of the tables and collections for which a binding to {@code since} holds. */
@@ -294,7 +299,8 @@ public record Catalog(
         imports,
         detachments,
         changedShardMap,
-        newPolicies);
+        newPolicies,
+        formerDefinitions);
   }
 
   public Optional<Detachment> findDetachment(int storeId) {
@@ -327,7 +333,8 @@ public record Catalog(
         imports,
         newDetachments,
         changedShardMap,
-        expiryPolicies);
+        expiryPolicies,
+        formerDefinitions);
   }
 
   private boolean isLockedAfter(StoreName store, long since) {
@@ -369,7 +376,8 @@ public record Catalog(
         imports,
         detachments,
         changedShardMap,
-        expiryPolicies);
+        expiryPolicies,
+        formerDefinitions);
   }
 
   /** Returns the next version, or this one if it has {@code newImports}. */
@@ -387,7 +395,8 @@ public record Catalog(
             newImports,
             detachments,
             changedShardMap,
-            expiryPolicies);
+            expiryPolicies,
+            formerDefinitions);
   }
 
   /**
@@ -416,7 +425,24 @@ public record Catalog(
             imports,
             detachments,
             changedShardMap,
-            expiryPolicies);
+            expiryPolicies,
+            formerDefinitions);
+  }
+
+  public Catalog withFormerDefinitions(List<Catalog> definitions) {
+    return new Catalog(
+        version,
+        nextId,
+        tables,
+        collections,
+        importedCatalogs,
+        feedId,
+        pendingChanges,
+        imports,
+        detachments,
+        changedShardMap,
+        expiryPolicies,
+        definitions);
   }
 
   public Catalog withVersion(long newVersion) {
@@ -431,7 +457,8 @@ public record Catalog(
         imports,
         detachments,
         changedShardMap,
-        expiryPolicies);
+        expiryPolicies,
+        formerDefinitions);
   }
 
   public boolean hasFeed() {
@@ -470,7 +497,8 @@ public record Catalog(
         imports,
         detachments,
         changedShardMap,
-        expiryPolicies);
+        expiryPolicies,
+        formerDefinitions);
   }
 
   /** Returns the next version, or this one if no change up to {@code lastVersion} is pending. */
@@ -490,7 +518,8 @@ public record Catalog(
             imports,
             detachments,
             changedShardMap,
-            expiryPolicies);
+            expiryPolicies,
+            formerDefinitions);
   }
 
   /** Returns the id of an operation's table or collection, or throws like {@link #getTable}. */
@@ -542,7 +571,8 @@ public record Catalog(
         imports,
         detachments,
         changedShardMap,
-        expiryPolicies);
+        expiryPolicies,
+        formerDefinitions);
   }
 
   /** Returns a table, or throws an INVALID {@link TwofoldException}. */
@@ -658,7 +688,8 @@ public record Catalog(
         newImports,
         detachments,
         changedShardMap,
-        ExpiryChanges.followChange(this, change));
+        ExpiryChanges.followChange(this, change),
+        formerDefinitions);
   }
 
   static void requireSameDefinition(boolean isSame, String subject) {

@@ -1,7 +1,6 @@
 package io.twofold.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
@@ -16,8 +15,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Requests that rely on a default which only PostgreSQL computes. */
 class ComputedDefaultTest extends TestServer {
@@ -76,9 +73,6 @@ class ComputedDefaultTest extends TestServer {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "transfer6-7: a restored column no longer rounds to real",
-      withExceptions = MultipleFailuresError.class)
   void resentValueThatWasRoundedIsADuplicateAfterARestore(@TempDir Path directory)
       throws IOException {
     String url = createDatabase();
@@ -94,7 +88,7 @@ class ComputedDefaultTest extends TestServer {
 
       Reply resend = target.submit(request);
 
-      assertAll(() -> assertThat(resend.status()).isEqualTo(Status.COMMITTED));
+      assertThat(resend.status()).isEqualTo(Status.COMMITTED);
     }
   }
 

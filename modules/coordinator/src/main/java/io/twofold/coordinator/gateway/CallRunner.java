@@ -84,7 +84,7 @@ final class CallRunner {
     } else if (reply.redelivery() == CoordinatorReply.Redelivery.REBIND) {
       call.isInDoubt |= reply.status() == Status.UNKNOWN;
       timerLoop.execute(() -> refresher.restartStaleCall(call, call.getRequest()));
-    } else if (!idChecker.tryCompareNegativeZeros(call, reply)) {
+    } else if (!idChecker.tryCompareEarlierMeanings(call, reply)) {
       replyDecoder.answerCall(call, reply);
     }
   }

@@ -120,18 +120,18 @@ record IdChecker(
   }
 
   /**
-   * Returns whether it will answer a conflict, by comparisons with the meanings that zero
-   * parameters may have had up to release 0.6.0.
+   * Returns whether it will answer a conflict, by comparisons with the meanings that the call had
+   * under former schemas, or that its zero parameters may have had up to release 0.6.0.
    */
-  boolean tryCompareNegativeZeros(ClientCall call, CoordinatorReply reply) {
+  boolean tryCompareEarlierMeanings(ClientCall call, CoordinatorReply reply) {
     if (reply.status() != Status.ID_CONFLICT
         || reply.importedOutcome() != null
         || call.isComparison
-        || !(call.getRequest() instanceof CoordinatorRequest.OneShot)) {
+        || call.getRequest().work().isEmpty()) {
       return false;
     }
     NegativeZeros variants = new NegativeZeros(call);
-    if (!variants.hasNext()) {
+    if (!variants.hasNext() && call.catalog.formerDefinitions().isEmpty()) {
       return false;
     }
     Reply conflict =
@@ -145,7 +145,8 @@ record IdChecker(
     if (variants.hasNext()) {
       compareWithOutcome(call, variants.next(), () -> compareVariants(call, variants, conflict));
     } else {
-      responder.complete(call, conflict);
+      new FormerSchemaComparer(timerLoop, binder, router, responder, refresher)
+          .compareCall(call, conflict);
     }
   }
 

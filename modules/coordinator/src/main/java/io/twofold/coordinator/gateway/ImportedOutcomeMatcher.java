@@ -3,6 +3,8 @@ package io.twofold.coordinator.gateway;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.api.Requests;
+import io.twofold.api.wire.RequestView;
+import io.twofold.api.wire.RequestWire;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.coordinator.outcome.Outcome;
@@ -69,9 +71,20 @@ record ImportedOutcomeMatcher(RequestBinder binder) {
   }
 
   private @Nullable Match compareUnder(Catalog source, ClientCall call, Outcome outcome) {
+    Match match = compareRequest(call.openRequest(), source, call, outcome);
+    for (NegativeZeros variants = new NegativeZeros(call); match == null && variants.hasNext(); ) {
+      match =
+          compareRequest(
+              RequestView.open(RequestWire.encode(variants.next())), source, call, outcome);
+    }
+    return match;
+  }
+
+  private @Nullable Match compareRequest(
+      RequestView request, Catalog source, ClientCall call, Outcome outcome) {
     CoordinatorRequest bound;
     try {
-      bound = binder.bindForComparison(call.openRequest(), source, call);
+      bound = binder.bindForComparison(request, source, call);
     } catch (TwofoldException _) {
       return null;
     }

@@ -86,7 +86,8 @@ public record Scope(Set<StoreName> stores, IdPrefixes idPrefixes) {
         catalog.changedShardMap(),
         catalog.expiryPolicies().stream()
             .filter(policy -> storeIds.contains(policy.storeId()))
-            .toList());
+            .toList(),
+        List.of());
   }
 
   /** A foreign key to another table appears as its plain index. */

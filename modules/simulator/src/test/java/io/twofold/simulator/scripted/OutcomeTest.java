@@ -127,8 +127,9 @@ final class OutcomeTest extends ScriptedCluster {
     cluster.changeSchema(new SchemaChange.DropCollection(StoreKind.COLLECTION));
 
     Reply resend = waitFor(submit(ID, operations));
-    assertThat(resend.status()).isEqualTo(Status.ID_CONFLICT);
-    assertThat(resend.outcome()).isEqualTo(Status.COMMITTED);
+    assertThat(resend.status()).isEqualTo(Status.COMMITTED);
+    assertThat(resend.duplicate()).isTrue();
+    assertThat(waitFor(submit(ID, first.increment())).outcome()).isEqualTo(Status.COMMITTED);
     assertThat(waitFor(submit(createId(), operations)).status()).isEqualTo(Status.INVALID);
   }
 
@@ -144,8 +145,9 @@ final class OutcomeTest extends ScriptedCluster {
 
     Reply resend = waitFor(submit(ID, first.add(-1)));
 
-    assertThat(resend.status()).isEqualTo(Status.ID_CONFLICT);
-    assertThat(resend.outcome()).isEqualTo(Status.ABORTED);
+    assertThat(resend.status()).isEqualTo(Status.ABORTED);
+    assertThat(resend.duplicate()).isTrue();
+    assertThat(waitFor(submit(ID, first.add(-2))).outcome()).isEqualTo(Status.ABORTED);
   }
 
   @ParameterizedTest

@@ -1,7 +1,6 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
@@ -9,13 +8,14 @@ import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
+import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
+import io.twofold.model.Value;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A resend of committed work gets the outcome and never INVALID, even if it cannot be compared. */
 final class UncomparableResendTest extends ScriptedCluster {
@@ -40,14 +40,12 @@ final class UncomparableResendTest extends ScriptedCluster {
     call(createCommit(handle));
     cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total"));
 
-    assertReportsCommit(call(createStep(handle, 1, first.increment())));
+    assertDuplicate(call(createStep(handle, 1, first.increment())));
+    assertReportsCommit(call(createStep(handle, 1, first.add(2))));
     assertThat(call(createStep(handle, 2, first.increment())).status()).isEqualTo(Status.INVALID);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a fingerprint can be computed only with the catalog of the first request",
-      withExceptions = MultipleFailuresError.class)
   void requestWhoseColumnWasRenamedIsADuplicate() {
     startCluster(StoreKind.ROWS);
     assertThat(waitFor(submit(ID, first.increment())).isCommitted()).isTrue();
@@ -55,7 +53,53 @@ final class UncomparableResendTest extends ScriptedCluster {
 
     Reply resend = waitFor(submit(ID, first.increment()));
 
-    assertAll(() -> assertThat(resend.status()).isEqualTo(Status.COMMITTED));
+    assertDuplicate(resend);
+    assertThat(resend.results()).containsExactly(Result.NONE);
+    assertReportsCommit(waitFor(submit(ID, first.add(2))));
+    assertThat(waitFor(submit(createId(), first.increment())).status()).isEqualTo(Status.INVALID);
+  }
+
+  @Test
+  void requestIsADuplicateAfterSeveralChangesAndARestart() {
+    startCluster(StoreKind.ROWS);
+    cluster.changeSchema(new SchemaChange.AddIndex(StoreKind.TABLE, "by_count", List.of("count")));
+    Operation lookup =
+        new Operation.RowScan(
+                StoreKind.TABLE, Map.of("count", Value.of(0)), Map.of(), Map.of(), 0, null)
+            .withIndex("by_count");
+    Operation[] operations = {lookup, first.increment(), createTallyInOtherStore().increment()};
+    assertThat(waitFor(submit(ID, operations)).isCommitted()).isTrue();
+
+    for (SchemaChange change :
+        List.of(
+            new SchemaChange.DropIndex(StoreKind.TABLE, "by_count"),
+            new SchemaChange.DropCollection(StoreKind.COLLECTION),
+            new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total"),
+            new SchemaChange.DropTable(StoreKind.TABLE),
+            new SchemaChange.CreateTable(Tally.SCHEMA),
+            new SchemaChange.CreateCollection(StoreKind.COLLECTION),
+            new SchemaChange.AddIndex(StoreKind.TABLE, "by_count", List.of("count")))) {
+      cluster.changeSchema(change);
+      Reply resend = waitFor(submit(ID, operations));
+      assertDuplicate(resend);
+      assertThat(resend.resultsOmitted()).isTrue();
+    }
+    restartNodes(Role.COORDINATOR);
+
+    assertDuplicate(waitFor(submit(ID, operations)));
+    assertReportsCommit(waitFor(submit(ID, lookup, first.increment())));
+    assertReportsCommit(waitFor(submit(ID, lookup)));
+    assertThat(readCounts(first)).containsExactly(-1L);
+  }
+
+  @Test
+  void abortedRequestRepeatsItsAbortAfterADrop() {
+    startCluster(StoreKind.ROWS);
+    assertThat(waitFor(submit(ID, first.add(-1))).status()).isEqualTo(Status.ABORTED);
+    cluster.changeSchema(store.getDrop());
+
+    assertThat(waitFor(submit(ID, first.add(-1))).error().code())
+        .isEqualTo(ErrorCode.BOUND_VIOLATED);
   }
 
   @Test
@@ -66,7 +110,8 @@ final class UncomparableResendTest extends ScriptedCluster {
     cluster.changeSchema(new SchemaChange.DropCollection(StoreKind.COLLECTION));
     cluster.changeSchema(new SchemaChange.CreateCollection(StoreKind.COLLECTION));
 
-    assertReportsCommit(call(createStep(handle, 1, first.increment())));
+    assertDuplicate(call(createStep(handle, 1, first.increment())));
+    assertReportsCommit(call(createStep(handle, 1, first.delete())));
     assertThat(call(createStep(handle, 2, first.increment())).status()).isEqualTo(Status.INVALID);
   }
 
@@ -80,7 +125,7 @@ final class UncomparableResendTest extends ScriptedCluster {
     cluster.changeSchema(store.getDrop());
     cluster.changeSchema(store.getCreation());
 
-    assertReportsCommit(waitFor(submit(ID, operations)));
+    assertDuplicate(waitFor(submit(ID, operations)));
     assertThat(waitFor(submit(createId(), operations)).status()).isEqualTo(Status.INVALID);
   }
 
@@ -100,6 +145,11 @@ final class UncomparableResendTest extends ScriptedCluster {
 
   private static Operation createScan(String cursor) {
     return new Operation.DocumentScan(StoreKind.COLLECTION, "", "", "", "", 1, cursor);
+  }
+
+  private static void assertDuplicate(Reply reply) {
+    assertThat(reply.status()).as("%s", reply).isEqualTo(Status.COMMITTED);
+    assertThat(reply.duplicate()).isTrue();
   }
 
   private static void assertReportsCommit(Reply reply) {

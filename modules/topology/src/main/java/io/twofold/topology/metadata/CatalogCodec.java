@@ -6,6 +6,7 @@ import io.twofold.api.v1.Proto;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
+import io.twofold.model.FormerDefinitions;
 import io.twofold.model.KeyType;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
@@ -33,23 +34,40 @@ public final class CatalogCodec {
 
   private static final int VERSION_6_FORMAT_VERSION = 7;
 
+  private static final int FORMER_DEFINITIONS_FORMAT_VERSION = 8;
+
   private CatalogCodec() {}
 
   public static void encode(Catalog catalog, ByteWriter writer) {
     ShardMap shardMap = catalog.changedShardMap();
     int earlierFormat = shardMap == null ? FORMAT_VERSION : SHARD_MAP_FORMAT_VERSION;
-    boolean isLatestFormat = needsClusterVersion6(catalog);
+    int laterFormat =
+        catalog.formerDefinitions().isEmpty()
+            ? VERSION_6_FORMAT_VERSION
+            : FORMER_DEFINITIONS_FORMAT_VERSION;
+    boolean isLaterFormat = needsClusterVersion6(catalog) || !catalog.formerDefinitions().isEmpty();
     writer
         .writeByte(0)
         .writeByte(0)
-        .writeByte(isLatestFormat ? VERSION_6_FORMAT_VERSION : earlierFormat)
+        .writeByte(isLaterFormat ? laterFormat : earlierFormat)
         .writeBytes(SchemaProtos.toProto(catalog).toByteArray());
-    if (isLatestFormat) {
+    if (isLaterFormat) {
       writer.writeBoolean(shardMap != null);
     }
     if (shardMap != null) {
       encodeShardMap(shardMap, writer);
     }
+    if (!catalog.formerDefinitions().isEmpty()) {
+      writer.writeList(catalog.formerDefinitions(), CatalogCodec::encode);
+    }
+  }
+
+  /**
+   * Returns {@code after} with the {@link FormerDefinitions} that it replaces in {@code before}.
+   */
+  public static Catalog recordFormerDefinitions(Catalog before, Catalog after) {
+    return FormerDefinitions.recordChange(
+        before, after, definitions -> SchemaProtos.toProto(definitions).getSerializedSize());
   }
 
   /** Backups and the archive hold the catalog, so the previous release refuses those too (R166). */
@@ -69,18 +87,21 @@ public final class CatalogCodec {
       return decodeFormat1(version, nextId, reader);
     }
     int formatVersion = reader.readByte();
-    if (formatVersion < 2 || formatVersion > VERSION_6_FORMAT_VERSION) {
+    if (formatVersion < 2 || formatVersion > FORMER_DEFINITIONS_FORMAT_VERSION) {
       throw new DecodingException(
           "catalog has format version "
               + formatVersion
               + ", expected 2 to "
-              + VERSION_6_FORMAT_VERSION);
+              + FORMER_DEFINITIONS_FORMAT_VERSION);
     }
     try {
       Catalog catalog = SchemaProtos.fromProto(Proto.Catalog.parseFrom(reader.readBytes()));
-      return formatVersion == SHARD_MAP_FORMAT_VERSION
-              || (formatVersion == VERSION_6_FORMAT_VERSION && reader.readBoolean())
-          ? catalog.withShardMap(decodeShardMap(reader))
+      if (formatVersion == SHARD_MAP_FORMAT_VERSION
+          || (formatVersion >= VERSION_6_FORMAT_VERSION && reader.readBoolean())) {
+        catalog = catalog.withShardMap(decodeShardMap(reader));
+      }
+      return formatVersion == FORMER_DEFINITIONS_FORMAT_VERSION
+          ? catalog.withFormerDefinitions(reader.readList(CatalogCodec::decode))
           : catalog;
     } catch (InvalidProtocolBufferException e) {
       throw new DecodingException("malformed catalog: " + e.getMessage());

@@ -8,6 +8,7 @@ import io.twofold.model.ShardMap;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
+import io.twofold.runtime.Feature;
 import io.twofold.runtime.Message;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
@@ -57,7 +58,12 @@ public record ClusterMetadata(
   }
 
   public ClusterMetadata withCatalog(Catalog newCatalog) {
-    return new ClusterMetadata(version, newCatalog, members, placement, changeLog, state);
+    Catalog recorded =
+        newCatalog.version() > catalog.version()
+                && Feature.FORMER_DEFINITIONS.isEnabledAt(state.clusterVersion())
+            ? CatalogCodec.recordFormerDefinitions(catalog, newCatalog)
+            : newCatalog;
+    return new ClusterMetadata(version, recorded, members, placement, changeLog, state);
   }
 
   public ClusterMetadata withNextVersion() {

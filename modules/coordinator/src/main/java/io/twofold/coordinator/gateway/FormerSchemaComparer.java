@@ -1,0 +1,113 @@
+package io.twofold.coordinator.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.api.Requests;
+import io.twofold.coordinator.CoordinatorReply;
+import io.twofold.coordinator.CoordinatorRequest;
+import io.twofold.coordinator.outcome.Outcome;
+import io.twofold.model.Catalog;
+import io.twofold.model.FormerDefinitions;
+import io.twofold.model.Limits;
+import io.twofold.model.Reply;
+import io.twofold.model.Result;
+import io.twofold.model.Status;
+import io.twofold.model.StoreName;
+import io.twofold.model.TwofoldException;
+import io.twofold.runtime.EventLoop;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares a call that conflicts with its id's outcome under the {@link FormerDefinitions} of its
+ * tables and collections (R15). The outcome is final, so the coordinator runs nothing.
+ */
+record FormerSchemaComparer(
+    EventLoop timerLoop,
+    RequestBinder binder,
+    CoordinatorRouter router,
+    CallResponder responder,
+    CatalogRefresher refresher) {
+
+  /** Answers {@code call}, with {@code conflict} unless it matches. Runs on the timer loop. */
+  void compareCall(ClientCall call, Reply conflict) {
+    List<StoreName> stores =
+        Requests.getOperations(call.decodeRequest()).stream()
+            .map(StoreName::of)
+            .distinct()
+            .toList();
+    // The comparisons of one call cost at most as much as the largest request.
+    int maxCount = Math.max(1, Limits.MAX_REQUEST_BYTES / call.getEncodedRequest().length);
+    compareUnderNext(
+        call,
+        FormerDefinitions.listCatalogs(call.catalog, stores).stream().limit(maxCount).iterator(),
+        conflict);
+  }
+
+  private void compareUnderNext(ClientCall call, Iterator<Catalog> catalogs, Reply conflict) {
+    if (!catalogs.hasNext()) {
+      responder.complete(call, conflict);
+      return;
+    }
+    Runnable onConflict = () -> timerLoop.execute(() -> compareUnderNext(call, catalogs, conflict));
+    CoordinatorRequest bound = tryBind(call, catalogs.next());
+    // Without its id, a read would run.
+    if (bound == null || bound.id() == null) {
+      onConflict.run();
+    } else {
+      router.deliver(RoutedCall.of(bound, reply -> onReply(call, bound, reply, onConflict)));
+    }
+  }
+
+  private @Nullable CoordinatorRequest tryBind(ClientCall call, Catalog catalog) {
+    try {
+      return binder.bindForComparison(call.openRequest(), catalog, call);
+    } catch (TwofoldException _) {
+      return null;
+    }
+  }
+
+  private void onReply(
+      ClientCall call, CoordinatorRequest sent, CoordinatorReply reply, Runnable onConflict) {
+    if (reply.redelivery() == CoordinatorReply.Redelivery.REBIND) {
+      call.isInDoubt = true;
+      timerLoop.execute(() -> refresher.restartStaleCall(call, sent));
+      return;
+    }
+    Outcome imported = reply.importedOutcome();
+    ImportedOutcomeMatcher.Match match =
+        imported == null
+            ? null
+            : new ImportedOutcomeMatcher(binder)
+                .findMatch(
+                    call, imported, ImportedOutcomeMatcher.listSources(imported, call.catalog));
+    if (match != null) {
+      responder.complete(call, createReply(call, sent, match.reply()));
+      return;
+    }
+    switch (reply.status()) {
+      case COMMITTED, ABORTED -> responder.complete(call, createReply(call, sent, reply));
+      case RETRY, UNKNOWN ->
+          responder.refuse(call, Status.UNKNOWN, requireNonNull(reply.error()).toInDoubtError());
+      default -> onConflict.run();
+    }
+  }
+
+  /** Stored results are omitted, since they may have values that were dropped. */
+  private static Reply createReply(
+      ClientCall call, CoordinatorRequest sent, CoordinatorReply reply) {
+    boolean hasNoResults =
+        reply.error() == null && reply.results() != null && reply.results().isEmpty();
+    return new Reply(
+        sent.id(),
+        reply.status(),
+        Collections.nCopies(hasNoResults ? call.openRequest().getOperationCount() : 0, Result.NONE),
+        reply.error(),
+        reply.duplicate(),
+        reply.error() == null && !hasNoResults,
+        null,
+        null);
+  }
+}

@@ -1,0 +1,124 @@
+package io.twofold.model;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToIntFunction;
+
+/**
+ * The definitions under which names meant something else than now. A fingerprint holds ids in place
+ * of names, so a resend is compared with its outcome under these too (R15).
+ *
+ * <p>Each element of {@link Catalog#formerDefinitions} has the tables and collections that one
+ * change has dropped, or whose columns or indexes it has dropped or renamed. The latest is first.
+ */
+public final class FormerDefinitions {
+  private static final int MAX_CHANGE_COUNT = 256;
+  private static final int MAX_BYTES = 1 << 20;
+
+  private FormerDefinitions() {}
+
+  /** Returns {@code after} with the definitions of {@code before} that it has replaced. */
+  public static Catalog recordChange(
+      Catalog before, Catalog after, ToIntFunction<Catalog> sizeMeasurer) {
+    Map<String, Catalog.Table> tables = new LinkedHashMap<>(before.tables());
+    tables
+        .entrySet()
+        .removeIf(
+            old ->
+                after.tables().containsKey(old.getKey())
+                    && keepsMeanings(old.getValue(), after.getTable(old.getKey())));
+    Map<String, Catalog.DocumentCollection> collections = new LinkedHashMap<>(before.collections());
+    collections
+        .entrySet()
+        .removeIf(
+            old ->
+                after.collections().containsKey(old.getKey())
+                    && keepsMeanings(old.getValue(), after.getCollection(old.getKey())));
+    if (tables.isEmpty() && collections.isEmpty()) {
+      return after;
+    }
+    List<Catalog> definitions = new ArrayList<>(after.formerDefinitions());
+    definitions.add(0, new Catalog(before.version(), before.nextId(), tables, collections));
+    List<Catalog> kept = new ArrayList<>();
+    long keptBytes = 0;
+    for (Catalog definition : definitions) {
+      int byteCount = sizeMeasurer.applyAsInt(definition);
+      if (kept.size() < MAX_CHANGE_COUNT && keptBytes + byteCount <= MAX_BYTES) {
+        kept.add(definition);
+        keptBytes += byteCount;
+      }
+    }
+    return after.withFormerDefinitions(kept);
+  }
+
+  /** Returns each earlier combination of the definitions of {@code stores}, the latest first. */
+  public static List<Catalog> listCatalogs(Catalog catalog, Collection<StoreName> stores) {
+    Map<String, Catalog.Table> tables = new LinkedHashMap<>();
+    Map<String, Catalog.DocumentCollection> collections = new LinkedHashMap<>();
+    copyStores(catalog, stores, tables, collections);
+    List<Catalog> catalogs = new ArrayList<>();
+    for (Catalog former : catalog.formerDefinitions()) {
+      if (copyStores(former, stores, tables, collections)) {
+        catalogs.add(
+            new Catalog(catalog.version(), catalog.nextId(), tables, collections)
+                .withShardMap(catalog.changedShardMap()));
+      }
+    }
+    return catalogs;
+  }
+
+  /** Returns whether {@code source} has any of {@code stores}. */
+  private static boolean copyStores(
+      Catalog source,
+      Collection<StoreName> stores,
+      Map<String, Catalog.Table> tables,
+      Map<String, Catalog.DocumentCollection> collections) {
+    boolean hasAny = false;
+    for (StoreName store : stores) {
+      if (store.existsIn(source)) {
+        hasAny = true;
+        if (store.isTable()) {
+          tables.put(store.name(), source.getTable(store.name()));
+        } else {
+          collections.put(store.name(), source.getCollection(store.name()));
+        }
+      }
+    }
+    return hasAny;
+  }
+
+  /** A {@code real} column rounds a value before it is hashed, and a restore removes that trait. */
+  private static boolean keepsMeanings(Catalog.Table old, Catalog.Table current) {
+    if (old.equals(current)) {
+      return true;
+    }
+    return old.id() == current.id()
+        && old.schema().partitionKey().equals(current.schema().partitionKey())
+        && old.schema().clusteringKey().equals(current.schema().clusteringKey())
+        && current.mapValueIndexes().entrySet().containsAll(old.mapValueIndexes().entrySet())
+        && old.schema().columns().stream()
+            .allMatch(
+                column ->
+                    !column.traits().isReal()
+                        || current.schema().getColumn(column.name()).traits().isReal())
+        && keepsIndexes(old.indexes(), current.indexes());
+  }
+
+  private static boolean keepsMeanings(
+      Catalog.DocumentCollection old, Catalog.DocumentCollection current) {
+    return old.id() == current.id() && keepsIndexes(old.indexes(), current.indexes());
+  }
+
+  private static boolean keepsIndexes(TableIndexes old, TableIndexes current) {
+    return old.definitions().stream()
+        .allMatch(
+            index ->
+                current
+                    .findIndex(index.name())
+                    .filter(found -> found.id() == index.id())
+                    .isPresent());
+  }
+}

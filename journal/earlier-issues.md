@@ -35,13 +35,13 @@ Entries 4, 5, 7, 16, 17, 22 and 23 were rerun later, as their rows and linked fi
 | 26 | An emptied replica catches up slowly | Open | The reported 213 s were never reproduced. Not rerun: it needs several machines. |
 | 27 | Snapshots are delayed or lost | Open | They [survive replica moves](bugs/snapshot-lost-to-a-replica-move.md), but not a node's stop: `SnapshotTest.survivesTheStopOfOneNode`. Not rerun: 40,000/s needs more cores. |
 | 28 | A deadlock through an inherited intent | [Fixed](deadlock-probes.md) | It ended with LOCK_TIMEOUT after 500 ms, because such waits bypassed the lock table. `InheritedIntentDeadlockTest` has the case. |
-| 29 | Scans and saturated keys block others | Open | A write outside all scanned pages committed beside 250 open scans of its shard, and got LOCK_TIMEOUT beside 260, as `ManyScansTest` shows. The other cases were not rerun. |
+| 29 | Scans and saturated keys block others | Open | [Many scans no longer lock their table](bugs/many-scans-locked-their-table.md). The other cases were not rerun. |
 | 30 | The Java client under overload | Speed target | It recovered in 6 s against 2 s. Not rerun. |
 | 31 | A damaged log halts its node | Open | The node could rejoin as an empty one by itself: `SelfHealingTest.nodeReplacesADamagedLogFromItsPeers`. |
 | 32 | Unexplained single events | Open | Not rerun: no trigger is known. |
 | 33 | An unacknowledged id stays UNDECIDED | Limit | An unsent request looks like a delayed one, so a final answer needs a logged abort. `resolve` is that call. A lookup that aborted would let readers end live transactions. |
 | 34 | Wrong clocks expire ids early | [Fixed](expiry-clock.md) | With a retention of 1,000 s, all clocks were 400 s ahead at the first commit. After their correction, an id aged 700 s got EXPIRED. `ExpiryTest` has the case. |
-| 35 | A true resend gets ID_CONFLICT | Open | Reproduced after a column's rename. The reply had the right `outcome`. `UncomparableResendTest.requestWhoseColumnWasRenamedIsADuplicate` has the case. A fix must keep old catalogs for as long as their outcomes. |
+| 35 | A true resend gets ID_CONFLICT | Fixed | [The catalog keeps former definitions](bugs/resend-after-a-drop-or-rename-conflicted.md). |
 | 36 | A stopped import leaves partial data | Partly | [No read sees the batches of an export](bugs/reads-see-an-unfinished-import.md). Those of a single file stay visible. A row of totals and a space after a comma still loaded, as valid CSV. |
 | 37 | Residue of 0.2.0 in MongoDB and the feed | Limit | What that release overwrote or never stored cannot be derived. |
 | 38 | The dashboard misleads | Fixed | [Lookup](bugs/dashboard-lookup-with-whitespace.md), [green](bugs/dashboard-green-beside-a-stuck-lock.md), [red](bugs/dashboard-red-after-an-abandon.md), [waiters](bugs/dashboard-undercounts-waiters.md), [keys](bugs/dashboard-cuts-off-long-keys.md), [statements](bugs/dashboard-makes-untrue-statements.md). |

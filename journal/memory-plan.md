@@ -82,4 +82,4 @@ Two tests changed their meaning. `BufferAccountingTest` expected TOO_LARGE for a
 A participant restarted a request's timeout when it dequeued it. The nodes share no clock, and `ClockOffsets` forgets after 2 s, so it takes a standing queue for an offset.
 An Execute now carries its sender's monotonic time. `TransitDelays` subtracts the smallest difference of the coordinator's term, which it lets rise by 3% to outrun drift.
 A request that its coordinator has given up is refused unrun. `waitersOfOneKeyLimitNoOtherTransactionOnTheirShard` now delays the refusals and not the requests, to keep them late.
-A forwarded request still restarts its timeout on the coordinator.
+A forwarded request is measured in the same way, as `ForwardingTest.timeInTransitCountsTowardTheTimeout` shows.

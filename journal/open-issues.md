@@ -20,8 +20,6 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 |---|---|---|
 | Interactive transactions take exclusive locks on a few keys faster than the locks change hands. | Entry 6 | `HotKeyOverloadTest.transactionsThatCommitAboveTheCapacityTakeUnderASecond`. It shows the latency, not the fall of throughput on busy cores |
 | Several holders go idle on a row, one after another, while a conflicting request waits for it, and at least half of the row's recent interactive transactions are that slow. | `recheck-tools-4` | `LockTableTest.successiveIdleAddersDelayNoOtherAdder` |
-| Many clients add to rows of about 1 MiB faster than the nodes can log those rows. | `recheck9-rows-1` | `LargeRowBacklogTest.readAfterAddsToLargeRowsGetsItsLock` |
-| More than 256 scans are open on one shard. | Entry 29 | `ManyScansTest.writeOutsideOf260ScannedRangesCommits` |
 | One request makes thousands of edits to a very large document. | Entry 20 | None: the cost is the CPU time of moving an array's elements, which takes no simulated time and has no counter. A timed test would depend on the machine |
 | One transaction writes several hundred thousand documents while other programs take the nodes' cores. | `stress-5` | None: it needs long pauses of the garbage collector, which a test cannot schedule |
 | Tens of thousands of transactions queue for one absent document. | [Absent documents](bugs/absent-documents-made-no-progress.md) | None: the cause is unconfirmed, and the scripted `AbsentDocumentsTest` passes |
@@ -39,11 +37,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A shard's leader changes about 1,000 times. | Entry 42 | `FeedEpochsTest.retainedStampStaysReadableAfter1100Leaderships` |
 | Over 2,048 expired rows reference each other in one cycle. | [`user6-6`](bugs/rows-in-a-cycle-never-expired.md) | `ReferencedRowExpiryTest.ringBeyondTheLimitOfASearchIsDeleted` |
 | A shard is split. | [Splits](splits.md#the-pause-on-real-processes) | None: the long pauses were measured on shared cores, and the simulator does not model CPU time |
-| A unique index or foreign key is added while the nodes are short of CPU. | [Independent check](independent-check.md#the-built-in-stores) | `InterruptedConstraintCheckTest.checkContinuesAtItsLastPageOnAnotherNode`. It shows the restart, not the slow scan |
-| Dozens of schema changes run at once on megabytes of schemas. | `recheck-schemas-8` | `LargeCatalogTest.concurrentCreationsSucceedDespiteSlowProposals` |
-| An application repeats the creation of a table while `table set-bounds` scans it. | `recheck-replies-2` | `RepeatedCreationTest.changeOfBoundsSurvivesACreationDuringItsFirstScan` |
-| A request is resent after its table, column or index was dropped or renamed. | Entry 35 | `UncomparableResendTest.requestWhoseColumnWasRenamedIsADuplicate` |
-| A request is resent after a restore, and a `real` column had rounded its value. | `transfer6-7` | `ComputedDefaultTest.resentValueThatWasRoundedIsADuplicateAfterARestore` |
+| A unique index or foreign key is added while the nodes are short of CPU. | [Independent check](independent-check.md#the-built-in-stores) | None: the check [no longer starts again](bugs/constraint-check-started-again.md), and the simulator does not model CPU time |
 | A request that 0.6.0 decided is resent, with both signs among its fifth and later zeros, or with a parameter of over 100 characters. | [`values7-3`](bugs/new-refusals-made-resends-conflict.md) | `ComparedRequestTest.sixZerosMatchAnEarlierRequestWhoseLastZeroWasNegative`. It shows only the zeros |
 | A cluster is upgraded while an unfinished import of 0.4.0 locks only some of its export's tables and collections. | None | `ImportPhaseTest.importThatLockedOnlySomeStoresOfItsExportResumes`. It builds that lock without data of 0.4.0 |
 | MongoDB's cache is too small for one document's index keys. | `reports-4` | None: it needs a server's cache under pressure and a flush that times out in real time. With the smallest cache, that took 300,000 keys and a wait of 70 s |

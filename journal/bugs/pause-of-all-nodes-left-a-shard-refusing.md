@@ -8,6 +8,6 @@ Entry: `commit6-2`. Found by a tester of the commit path.
 
 **Fix.** `ParticipantServer` reads the clock for each request. A wrong minimum also [expires](suspended-node-had-its-requests-refused.md).
 
-**Tests.** `TransitDelaysTest.arrivalTimeThatWasReadTooEarlyIsForgottenWithinSeconds` covers the expiry. The simulator's loops have no stale clock, so only the script on real processes covers the fresh reading.
+**Tests.** `TransitDelaysTest.arrivalTimeThatWasReadTooEarlyIsForgottenWithinSeconds` covers the expiry. `StaleClockTest` covers the fresh reading.
 
 **Cost.** One reading of the monotonic clock for each Execute.

@@ -18,4 +18,4 @@ and `repeatedAdditionFencesOnlyItsColumnAndTheDropOfItsTable`.
 **Limits.** A token expires once more than 4,096 different subjects were fenced after it. A repeated creation of a table confirms its whole definition, bounds included,
 so by R34 it cancels a change of bounds that is in its first scan.
 A running scan cannot be exempt: its node may have paused, and its caller may have given up and then confirmed the old definition by that very creation
-(`DelayedChangeTest.boundsWhoseScanWasDelayedDoNotUndoARepeatedCreation`). Once the bounds have changed, the same creation is ALREADY_EXISTS, so it must stop in any case.
+(`DelayedChangeTest.boundsWhoseScanWasDelayedDoNotUndoARepeatedCreation`). Once the bounds have changed, the same creation is ALREADY_EXISTS, so it must stop in any case. [The client now repeats such a change](concurrent-schema-changes-failed.md).

@@ -3,11 +3,15 @@ package io.twofold.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.grpc.CallOptions;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
+import io.grpc.MethodDescriptor;
+import io.grpc.stub.ClientCalls;
 import io.twofold.api.v1.Proto;
 import io.twofold.api.v1.TwofoldGrpc;
+import io.twofold.api.wire.StreamWire;
 import io.twofold.configuration.DataDirectory;
 import io.twofold.localcluster.LocalCluster;
 import io.twofold.model.ShardCounts;
@@ -150,6 +154,21 @@ final class SmallHeapTest {
 
     assertThatThrownBy(() -> TwofoldGrpc.newBlockingStub(channel).changeSchema(change))
         .hasMessageContaining("the request of ChangeSchema exceeds");
+  }
+
+  @Test
+  void bytesThatAreNoMessageAreAnInvalidArgument() {
+    MethodDescriptor<byte[], byte[]> method =
+        TwofoldGrpc.getChangeSchemaMethod().toBuilder(
+                StreamWire.BYTES_MARSHALLER, StreamWire.BYTES_MARSHALLER)
+            .build();
+
+    assertThatThrownBy(
+            () ->
+                ClientCalls.blockingUnaryCall(
+                    channel, method, CallOptions.DEFAULT, new byte[] {-1, -1}))
+        .hasMessageStartingWith(
+            "INVALID_ARGUMENT: the request of ChangeSchema is no valid message");
   }
 
   @Test

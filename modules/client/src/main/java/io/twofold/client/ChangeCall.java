@@ -1,10 +1,13 @@
 package io.twofold.client;
 
+import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +22,10 @@ final class ChangeCall<R, T> extends CompletableFuture<T> {
   private final TwofoldClient client;
   private final Function<ChangeToken, CompletableFuture<R>> sender;
   private final Function<R, T> decoder;
+
+  /** Completes with whether a token that was issued before the call may send the change. */
+  private Supplier<CompletableFuture<Boolean>> renewalCheck =
+      () -> CompletableFuture.completedFuture(true);
 
   /**
    * {@code sender} must return the {@link UnaryCaller}'s own future, so that it can be cancelled.
@@ -47,10 +54,49 @@ final class ChangeCall<R, T> extends CompletableFuture<T> {
     return this;
   }
 
+  /**
+   * Sends a change of {@code table}, with a new token after each STALE_CHANGE that left the table
+   * as it was at this call. A request that altered nothing was the cause then, so none is undone.
+   */
+  CompletableFuture<T> startWhileUnchanged(String table) {
+    fetchTable(table)
+        .thenAccept(
+            original -> {
+              renewalCheck = () -> fetchTable(table).thenApply(original::equals);
+              start(null, true);
+            })
+        .exceptionally(failure -> handleFailure(failure, 0));
+    return this;
+  }
+
+  private CompletableFuture<Optional<Catalog.Table>> fetchTable(String name) {
+    return client
+        .getCatalog()
+        .thenApply(catalog -> Optional.ofNullable(catalog.tables().get(name)));
+  }
+
   private void sendWithNewToken(int remainingTokenCount) {
     client
         .issueChangeToken()
         .thenAccept(token -> sendChange(token, remainingTokenCount - 1))
+        .exceptionally(failure -> handleFailure(failure, 0));
+  }
+
+  private void renewToken(int remainingTokenCount, Throwable staleFailure) {
+    client
+        .issueChangeToken()
+        .thenCompose(
+            token ->
+                renewalCheck
+                    .get()
+                    .thenAccept(
+                        isAllowed -> {
+                          if (isAllowed) {
+                            sendChange(token, remainingTokenCount - 1);
+                          } else {
+                            completeExceptionally(staleFailure);
+                          }
+                        }))
         .exceptionally(failure -> handleFailure(failure, 0));
   }
 
@@ -70,7 +116,7 @@ final class ChangeCall<R, T> extends CompletableFuture<T> {
     if (remainingTokenCount > 0
         && failure.getCause() instanceof TwofoldException cause
         && cause.getError().code() == ErrorCode.STALE_CHANGE) {
-      sendWithNewToken(remainingTokenCount);
+      renewToken(remainingTokenCount, failure);
     } else {
       completeExceptionally(failure);
     }

@@ -262,9 +262,11 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
 
   @Override
   public CompletableFuture<Catalog> changeSchema(SchemaChange change, @Nullable ChangeToken token) {
-    return new ChangeCall<Proto.Catalog, Catalog>(
-            this, issued -> sendSchemaChange(change, issued), SchemaProtos::fromProto)
-        .start(token, change.isAdditive() && options.resend());
+    ChangeCall<Proto.Catalog, Catalog> call =
+        new ChangeCall<>(this, issued -> sendSchemaChange(change, issued), SchemaProtos::fromProto);
+    return change instanceof SchemaChange.SetBounds bounds && token == null && options.resend()
+        ? call.startWhileUnchanged(bounds.table())
+        : call.start(token, change.isAdditive() && options.resend());
   }
 
   private CompletableFuture<Proto.Catalog> sendSchemaChange(

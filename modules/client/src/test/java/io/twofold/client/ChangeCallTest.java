@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.twofold.api.GrpcErrors;
+import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
+import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import java.io.IOException;
@@ -104,6 +108,27 @@ class ChangeCallTest {
     SchemaChange bounds = new SchemaChange.SetBounds("t", "c", Value.of(0), null);
 
     assertThat(awaitFailure(client.changeSchema(bounds)).getStatus()).isEqualTo(Status.UNKNOWN);
+  }
+
+  @Test
+  void changeOfBoundsTakesNewTokensOnlyWhileItsTableIsUnchanged() {
+    Catalog original =
+        Catalog.EMPTY.apply(
+            new SchemaChange.CreateTable(
+                new TableSchema(
+                    "t",
+                    List.of("k"),
+                    List.of(),
+                    List.of(Column.of("k", ColumnType.INT64), Column.of("c", ColumnType.INT64)))));
+    Catalog changed = original.apply(new SchemaChange.SetBounds("t", "c", Value.of(-1), null));
+    node.catalogs.addAll(List.of(original, original, original, changed));
+    addFailures(1, ErrorCode.STALE_CHANGE);
+
+    TwofoldException failure =
+        awaitFailure(client.changeSchema(new SchemaChange.SetBounds("t", "c", Value.of(0), null)));
+
+    assertThat(failure.getError().code()).isEqualTo(ErrorCode.STALE_CHANGE);
+    assertThat(node.changeTokens.stream().distinct()).hasSize(3);
   }
 
   private void addFailures(int count, ErrorCode code) {

@@ -10,11 +10,13 @@ import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.twofold.api.SchemaProtos;
 import io.twofold.api.TopologyProtos;
 import io.twofold.api.v1.Proto;
 import io.twofold.api.v1.TwofoldGrpc;
 import io.twofold.api.wire.ReplyWire;
 import io.twofold.api.wire.RequestView;
+import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
@@ -30,6 +32,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -51,6 +54,9 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
   final Queue<Throwable> changeFailures = new ConcurrentLinkedQueue<>();
 
   final Queue<String> changeTokens = new ConcurrentLinkedQueue<>();
+
+  /** The next answers to GetCatalog. */
+  final Queue<Catalog> catalogs = new ConcurrentLinkedQueue<>();
 
   /** Requests for change tokens are answered once this completes. */
   volatile CompletableFuture<?> tokenGate = CompletableFuture.completedFuture(null);
@@ -202,6 +208,13 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
           observer.onNext(Proto.ChangeToken.newBuilder().setChangeToken(token).build());
           observer.onCompleted();
         });
+  }
+
+  @Override
+  public void getCatalog(Proto.GetCatalogRequest request, StreamObserver<Proto.Catalog> observer) {
+    observer.onNext(
+        SchemaProtos.toProto(Objects.requireNonNullElse(catalogs.poll(), Catalog.EMPTY)));
+    observer.onCompleted();
   }
 
   @Override

@@ -12,6 +12,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 public record TransactionError(ErrorCode code, String message, int operationIndex) {
   public static final int NO_OPERATION = -1;
 
+  private static final String IN_DOUBT_PREFIX = "the request may have applied; last error: ";
+
   private static final int MAX_MESSAGE_CHARS = 8192;
   private static final String TRUNCATION_SUFFIX = "... (truncated)";
 
@@ -35,7 +37,7 @@ public record TransactionError(ErrorCode code, String message, int operationInde
   public TransactionError toInDoubtError() {
     return new TransactionError(
         code == ErrorCode.HISTORY_CHANGED ? code : ErrorCode.UNAVAILABLE,
-        "the request may have applied; last error: " + message);
+        message.startsWith(IN_DOUBT_PREFIX) ? message : IN_DOUBT_PREFIX + message);
   }
 
   /** Returns this error as an outcome keeps it after {@code outcome_retention}. */

@@ -6,6 +6,9 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TwofoldException;
+import java.util.Collections;
+import java.util.Map;
+import java.util.WeakHashMap;
 
 /**
  * Bounds the catalog, which travels in one message between nodes. The cluster's own schemas and the
@@ -13,6 +16,10 @@ import io.twofold.model.TwofoldException;
  */
 public final class CatalogLimits {
   private static final int MAX_PENDING_BYTES = 64 << 10;
+
+  /** Each change is measured on an event loop, which must not encode megabytes of other tables. */
+  private static final Map<Catalog.Table, Integer> TABLE_SIZES =
+      Collections.synchronizedMap(new WeakHashMap<>());
 
   private CatalogLimits() {}
 
@@ -71,6 +78,16 @@ public final class CatalogLimits {
   }
 
   private static int computeOwnSize(Catalog catalog) {
-    return SchemaProtos.toProto(catalog.withoutImported()).getSerializedSize();
+    Catalog withoutTables =
+        new Catalog(catalog.version(), catalog.nextId(), Map.of(), catalog.collections());
+    return SchemaProtos.toProto(withoutTables).getSerializedSize()
+        + catalog.tables().values().stream()
+            .mapToInt(table -> TABLE_SIZES.computeIfAbsent(table, CatalogLimits::computeTableSize))
+            .sum();
+  }
+
+  private static int computeTableSize(Catalog.Table table) {
+    return SchemaProtos.toProto(new Catalog(0, 0, Map.of(table.schema().name(), table), Map.of()))
+        .getSerializedSize();
   }
 }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Scans an index for rows that violate its constraint. Writes already probe, so no violation
  * appears meanwhile, and the scan may span several snapshots (R164).
  */
-final class ConstraintCheck {
+final class ConstraintCheck implements RunningChecks.Check {
   private static final int PAGE_ROW_COUNT = 4_000;
 
   private final Catalog catalog;
@@ -32,6 +33,10 @@ final class ConstraintCheck {
   private final TableIndexes.Index index;
   private final SnapshotScan scan;
   private @Nullable Map<String, Value> lastRow;
+
+  /** Whether {@link #lastRow} is from another check, and so has only its key. */
+  private boolean isResumed;
+
   private @Nullable String violation;
 
   ConstraintCheck(
@@ -48,8 +53,27 @@ final class ConstraintCheck {
             .useIndex(index);
   }
 
+  @Override
+  public void trackPosition(
+      CheckProgress.@Nullable Position start, Consumer<CheckProgress.Position> listener) {
+    if (start != null) {
+      Map<String, Value> key = new LinkedHashMap<>();
+      listKeyNames(schema).forEach(name -> key.put(name, start.lastKey().get(key.size())));
+      lastRow = key;
+      isResumed = true;
+    }
+    scan.trackCursor(
+        start == null ? null : start.cursor(),
+        cursor -> {
+          if (lastRow != null) {
+            listener.accept(new CheckProgress.Position(cursor, listKey(lastRow)));
+          }
+        });
+  }
+
   /** Completes with the description of the first violation, if there is one. */
-  CompletableFuture<Optional<String>> findViolation() {
+  @Override
+  public CompletableFuture<Optional<String>> findViolation() {
     String parent = index.parentTable();
     if (parent != null && !catalog.tables().containsKey(parent)) {
       return CompletableFuture.completedFuture(Optional.of("table " + parent + " was detached"));
@@ -68,7 +92,11 @@ final class ConstraintCheck {
     for (int position = 0; position < rows.size() && violation == null; position++) {
       Map<String, Value> row = rows.get(position);
       List<Value> values = listValues(row);
-      boolean isRepeated = previous != null && values.equals(listValues(previous));
+      boolean isRepeated =
+          previous != null
+              && (isResumed && position == 0
+                  ? !listKey(previous).equals(listKey(row))
+                  : values.equals(listValues(previous)));
       if (!values.contains(Value.NULL)) {
         if (!isRepeated || position == 0) {
           firstHolders.add(row);
@@ -86,7 +114,11 @@ final class ConstraintCheck {
     Map<String, Value> newLastRow = previous;
     return boundaryCheck
         .thenCompose(_ -> checkParents(firstHolders))
-        .thenRun(() -> lastRow = newLastRow);
+        .thenRun(
+            () -> {
+              lastRow = newLastRow;
+              isResumed &= rows.isEmpty();
+            });
   }
 
   /** {@code earlier} is from the previous page, which may be of another snapshot. */
@@ -97,7 +129,7 @@ final class ConstraintCheck {
             reply -> {
               if (reply.results().getFirst() instanceof Result.Row current
                   && listValues(current.columns()).equals(listValues(row))) {
-                reportDuplicate(earlier, row);
+                reportDuplicate(current.columns(), row);
               }
             });
   }

@@ -13,21 +13,26 @@ import io.twofold.model.Result;
 import io.twofold.model.StoreName;
 import io.twofold.model.TableIndexes;
 import io.twofold.model.TransactionService;
+import io.twofold.model.Value;
 import io.twofold.runtime.ByteKey;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Is {@link ConstraintCheck} for a unique index of a collection. */
-final class DuplicateDocumentCheck {
+final class DuplicateDocumentCheck implements RunningChecks.Check {
   private static final int PAGE_DOCUMENT_COUNT = 2_000;
 
   private final String collectionName;
   private final DocumentIndex index;
   private final SnapshotScan scan;
+
+  /** Has no value if it is from another check. */
   private Result.@Nullable ScannedDocument lastDocument;
+
   private @Nullable String duplicate;
 
   DuplicateDocumentCheck(
@@ -46,8 +51,25 @@ final class DuplicateDocumentCheck {
             .selectPath(index.getReadPath());
   }
 
+  @Override
+  public void trackPosition(
+      CheckProgress.@Nullable Position start, Consumer<CheckProgress.Position> listener) {
+    if (start != null) {
+      lastDocument = new Result.ScannedDocument(start.lastKey().getFirst().asString(), null);
+    }
+    scan.trackCursor(
+        start == null ? null : start.cursor(),
+        cursor -> {
+          if (lastDocument != null) {
+            listener.accept(
+                new CheckProgress.Position(cursor, List.of(Value.of(lastDocument.key()))));
+          }
+        });
+  }
+
   /** Completes with the description of the first duplicate, if there is one. */
-  CompletableFuture<Optional<String>> findDuplicate() {
+  @Override
+  public CompletableFuture<Optional<String>> findViolation() {
     return scan.scanStores().thenApply(_ -> Optional.ofNullable(duplicate));
   }
 
@@ -64,7 +86,9 @@ final class DuplicateDocumentCheck {
   /** The previous page may be of another snapshot, so its last document is read again. */
   private CompletableFuture<?> checkBoundary(Result.ScannedDocument first) {
     Result.ScannedDocument previous = lastDocument;
-    if (previous == null || !areDuplicates(previous, first)) {
+    if (previous == null
+        || previous.key().equals(first.key())
+        || (previous.json() != null && !areDuplicates(previous, first))) {
       return CompletableFuture.allOf();
     }
     Operation get =

@@ -269,7 +269,8 @@ public final class Node implements AutoCloseable {
             externalStores,
             new FlushChecker(firstLoop, context),
             new PendingBounds(topology, gateway, catalogPublisher),
-            new RunningChecks(),
+            new RunningChecks(
+                new CheckProgress(firstLoop, () -> topology.getMetadata().listCurrentMemberIds())),
             firstLoop);
     importService =
         new ImportService(
@@ -508,15 +509,20 @@ public final class Node implements AutoCloseable {
         shard.role() == Role.DOCUMENT ? DocumentServices.getHostShard(shard, foundingMap) : shard;
   }
 
-  private CompletableFuture<Reply> serveSnapshotOrFeed(Request request, byte[] encodedRequest) {
+  private CompletableFuture<Reply> serveSnapshotOrFeed(
+      Request request, byte[] encodedRequest, boolean isFromNode) {
     Optional<Reply> refusal = findLossRefusal();
     if (refusal.isPresent()) {
       return CompletableFuture.completedFuture(refusal.get());
     }
-    CompletableFuture<Reply> reply =
-        request instanceof Request.FeedRequest feedRequest
-            ? feedService.submit(feedRequest)
-            : snapshotService.submit((Request.SnapshotRequest) request, encodedRequest);
+    CompletableFuture<Reply> reply;
+    if (request instanceof Request.FeedRequest feedRequest) {
+      reply = feedService.submit(feedRequest);
+    } else if (isFromNode) {
+      reply = snapshotService.submitForNode((Request.SnapshotRequest) request);
+    } else {
+      reply = snapshotService.submit((Request.SnapshotRequest) request, encodedRequest);
+    }
     // The request may have waited for the coordinators while the loss was found.
     return reply.thenApply(answer -> findLossRefusal().orElse(answer));
   }

@@ -12,7 +12,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -21,8 +23,35 @@ import java.util.function.UnaryOperator;
  * restores the old ones. The node that set them does so at once. In case it fails, the metadata
  * shard's leader does so too. Thread-safe.
  */
-record PendingBounds(Topology topology, Gateway gateway, CatalogPublisher publisher) {
+record PendingBounds(
+    Topology topology, Gateway gateway, CatalogPublisher publisher, Set<List<?>> passedScans) {
+  /** How long a passed first scan serves the repeats of its change. */
+  private static final int PASSED_SCAN_RETENTION_MS = 10_000;
+
   private static final int POLL_INTERVAL_MS = 5_000;
+
+  PendingBounds(Topology topology, Gateway gateway, CatalogPublisher publisher) {
+    this(topology, gateway, publisher, ConcurrentHashMap.newKeySet());
+  }
+
+  /**
+   * Checks the rows before {@code column} takes effect, unless that has just succeeded. A repeated
+   * creation cancels a change during this scan (R34), and would cancel each repeat during its own.
+   */
+  CompletableFuture<?> runFirstScan(Catalog.Table table, Column column, EventLoop loop) {
+    List<?> key = List.of(table.id(), table.alteredVersion(), column);
+    if (passedScans.contains(key)) {
+      return CompletableFuture.allOf();
+    }
+    return new BoundsCheck(gateway::submitPoll, table.schema(), column)
+        .run()
+        .thenRunAsync(
+            () -> {
+              passedScans.add(key);
+              loop.schedule(PASSED_SCAN_RETENTION_MS, () -> passedScans.remove(key));
+            },
+            loop);
+  }
 
   /** Returns the service of the metadata shard's leader. */
   LeaderService createService(EventLoop loop) {
@@ -48,7 +77,7 @@ record PendingBounds(Topology topology, Gateway gateway, CatalogPublisher publis
                 .allowExtendedYear(Objects.requireNonNullElse(checked.max(), Value.NULL)));
     return gateway
         .requireCatalogVersion(catalog.version())
-        .thenCompose(_ -> new BoundsCheck(gateway, table.schema(), column).run())
+        .thenCompose(_ -> new BoundsCheck(gateway::submitPoll, table.schema(), column).run())
         .thenCompose(
             _ ->
                 updateIfUnchanged(

@@ -77,8 +77,15 @@ record PendingIndexes(
         findNamedIndex(catalog, store, addition.name())
             .filter(found -> found.toAddition(store.name()).equals(addition))
             .orElseThrow(() -> createReplacedError(addition.name()));
-    return new PendingIndexes(changer, reads, store, store.getId(catalog), index, false)
-        .settleIndex(catalog);
+    int storeId = store.getId(catalog);
+    return changer
+        .runningChecks()
+        .joinAddition(
+            storeId,
+            index.id(),
+            () ->
+                new PendingIndexes(changer, reads, store, storeId, index, false)
+                    .settleIndex(catalog));
   }
 
   private CompletableFuture<Catalog> settleIndex(Catalog catalog) {
@@ -191,9 +198,9 @@ record PendingIndexes(
             catalog.version(),
             () ->
                 store.isTable()
-                    ? new ConstraintCheck(reads, catalog, store.name(), index)::findViolation
-                    : new DuplicateDocumentCheck(reads, catalog.getCollection(store.name()), index)
-                        ::findDuplicate);
+                    ? new ConstraintCheck(reads, catalog, store.name(), index)
+                    : new DuplicateDocumentCheck(
+                        reads, catalog.getCollection(store.name()), index));
   }
 
   private CompletableFuture<Catalog> changePhase(Catalog catalog, Phase phase) {

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,10 @@ final class RunningChecks {
   /** A scan of an index, which continues where it failed if it is run again. */
   interface Check {
     CompletableFuture<Optional<String>> findViolation();
+
+    /** Starts at {@code start}, if not null, and tells {@code listener} each later position. */
+    void trackPosition(
+        CheckProgress.@Nullable Position start, Consumer<CheckProgress.Position> listener);
   }
 
   /** The latest failed checks, by their key and the catalog version that they use. */
@@ -32,6 +37,15 @@ final class RunningChecks {
 
   private final Map<Key, CompletableFuture<Optional<String>>> resultsByKey =
       new ConcurrentHashMap<>();
+
+  private final Map<List<Integer>, CompletableFuture<Catalog>> additionsByIndex =
+      new ConcurrentHashMap<>();
+
+  private final CheckProgress progress;
+
+  RunningChecks(CheckProgress progress) {
+    this.progress = progress;
+  }
 
   record Key(boolean isTable, int storeId, TableIndexes.Index index, List<Long> parentRows) {
     static Key of(Catalog catalog, StoreName store, TableIndexes.Index index) {
@@ -43,14 +57,17 @@ final class RunningChecks {
     }
   }
 
-  /** Like {@link #joinOrStart}, but continues a failed check under the same catalog. */
+  /** Joins the running check of {@code key}, or else continues where the latest has ended. */
   CompletableFuture<Optional<String>> joinOrResume(
       Key key, long catalogVersion, Supplier<Check> factory) {
     List<?> resumeKey = List.of(key, catalogVersion);
     return joinOrStart(
+        resultsByKey,
         key,
         () -> {
-          Check check = Objects.requireNonNullElseGet(takeInterrupted(resumeKey), factory);
+          Check check =
+              Objects.requireNonNullElseGet(
+                  takeInterrupted(resumeKey), () -> startAtPosition(key, factory.get()));
           return check
               .findViolation()
               .whenComplete(
@@ -73,22 +90,34 @@ final class RunningChecks {
     }
   }
 
-  /** Returns the result of the running check of {@code key}, or else starts {@code check}. */
-  CompletableFuture<Optional<String>> joinOrStart(
-      Key key, Supplier<CompletableFuture<Optional<String>>> check) {
-    CompletableFuture<Optional<String>> result = new CompletableFuture<>();
-    CompletableFuture<Optional<String>> running = resultsByKey.putIfAbsent(key, result);
+  private Check startAtPosition(Key key, Check check) {
+    check.trackPosition(
+        progress.findPosition(key), position -> progress.publishPosition(key, position));
+    return check;
+  }
+
+  /** Lets all requests for one index share the polls of {@code addition}, which outlast them. */
+  CompletableFuture<Catalog> joinAddition(
+      int storeId, int indexId, Supplier<CompletableFuture<Catalog>> addition) {
+    return joinOrStart(additionsByIndex, List.of(storeId, indexId), addition);
+  }
+
+  /** Returns the result of the running task of {@code key}, or else starts {@code task}. */
+  private static <K, T> CompletableFuture<T> joinOrStart(
+      Map<K, CompletableFuture<T>> results, K key, Supplier<CompletableFuture<T>> task) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    CompletableFuture<T> running = results.putIfAbsent(key, result);
     if (running != null) {
       return running;
     }
     var _ =
         CompletableFuture.allOf()
-            .thenCompose(_ -> check.get())
+            .thenCompose(_ -> task.get())
             .whenComplete(
-                (violation, failure) -> {
-                  resultsByKey.remove(key);
+                (value, failure) -> {
+                  results.remove(key);
                   if (failure == null) {
-                    result.complete(violation);
+                    result.complete(value);
                   } else {
                     result.completeExceptionally(failure);
                   }

@@ -110,7 +110,16 @@ record SchemaChanger(
     return topology
         .getAdministration()
         .receive(
-            token, change, new ChangeSubject(describeSubject(change), listColumnNames(change)));
+            token,
+            change,
+            new ChangeSubject(
+                describeSubject(change), listColumnNames(change), isIndexAddition(change)));
+  }
+
+  private boolean isIndexAddition(SchemaChange change) {
+    return (change instanceof SchemaChange.AddIndex
+            || change instanceof SchemaChange.AddCollectionIndex)
+        && Feature.INDEX_CHANGE_SUBJECTS.isEnabledAt(loop.getClusterVersion());
   }
 
   /** Completes with whether none of {@code requests} was applied, and fails if one is stale. */
@@ -323,7 +332,7 @@ record SchemaChanger(
         !table.equals(catalog.getTable(change.table()))
             && !column.equals(table.getCheckedColumn(column.name()));
     return (needsFirstScan
-            ? new BoundsCheck(gateway, table.schema(), column).run()
+            ? pendingBounds.runFirstScan(catalog.getTable(change.table()), column, loop)
             : CompletableFuture.allOf())
         .thenCompose(_ -> recordChange(request, change))
         .thenCompose(recorded -> finishChange(recorded, pending -> settleBounds(pending, change)));

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ public final class SnapshotScan {
   private TableIndexes.@Nullable Index index;
   private String documentPath = ABSENT_PATH;
   private boolean isStopped;
+  private Consumer<String> cursorListener = _ -> {};
 
   /** The number of pages read from {@link #snapshot}. */
   private long pageCount;
@@ -72,6 +74,14 @@ public final class SnapshotScan {
   SnapshotScan selectPath(String path) {
     documentPath = path;
     return this;
+  }
+
+  /**
+   * Starts at {@code firstCursor}, and tells {@code listener} the cursor after each handled page.
+   */
+  void trackCursor(@Nullable String firstCursor, Consumer<String> listener) {
+    cursor = firstCursor;
+    cursorListener = listener;
   }
 
   /** Ends the scan once the handler of the current page has completed. */
@@ -202,6 +212,8 @@ public final class SnapshotScan {
     cursor = page instanceof Result.Rows rows ? rows.cursor() : ((Result.Documents) page).cursor();
     if (cursor == null) {
       remainingStores.remove();
+    } else if (!isStopped) {
+      cursorListener.accept(cursor);
     }
   }
 

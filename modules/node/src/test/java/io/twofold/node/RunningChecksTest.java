@@ -3,14 +3,18 @@ package io.twofold.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.TableIndexes;
+import io.twofold.simulation.SimulatedWorld;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 final class RunningChecksTest {
-  private final RunningChecks checks = new RunningChecks();
+  private final RunningChecks checks =
+      new RunningChecks(
+          new CheckProgress(new SimulatedWorld(1).addNode(0, _ -> {}).loop(), List::of));
   private final List<CompletableFuture<Optional<String>>> scans = new ArrayList<>();
 
   @Test
@@ -38,7 +42,8 @@ final class RunningChecksTest {
               version,
               () -> {
                 startedVersions.add(version);
-                return () -> CompletableFuture.failedFuture(new IllegalStateException("lost"));
+                return createCheck(
+                    CompletableFuture.failedFuture(new IllegalStateException("lost")));
               });
     }
 
@@ -53,11 +58,25 @@ final class RunningChecksTest {
   }
 
   private CompletableFuture<Optional<String>> checkIndex(int indexId) {
-    return checks.joinOrStart(
+    return checks.joinOrResume(
         createKey(indexId),
+        scans.size(),
         () -> {
           scans.add(new CompletableFuture<>());
-          return scans.getLast();
+          return createCheck(scans.getLast());
         });
+  }
+
+  private static RunningChecks.Check createCheck(CompletableFuture<Optional<String>> result) {
+    return new RunningChecks.Check() {
+      @Override
+      public CompletableFuture<Optional<String>> findViolation() {
+        return result;
+      }
+
+      @Override
+      public void trackPosition(
+          CheckProgress.Position start, Consumer<CheckProgress.Position> listener) {}
+    };
   }
 }

@@ -35,6 +35,7 @@ public enum Endpoint {
   public static final int FIRST_INSPECTION_NODE_ADDRESS = FIRST_NODE_ADDRESS + 512;
   public static final int FLUSH_CHECK_NODE_ADDRESS = FIRST_NODE_ADDRESS + 768;
   public static final int SEQUENCE_NODE_ADDRESS = FIRST_NODE_ADDRESS + 800;
+  public static final int CHECK_PROGRESS_NODE_ADDRESS = FIRST_NODE_ADDRESS + 896;
   public static final int FIRST_GATEWAY_NODE_ADDRESS = FIRST_NODE_ADDRESS + 1_024;
   public static final int FIRST_RELAY_NODE_ADDRESS = FIRST_NODE_ADDRESS + 65_536;
 

@@ -76,6 +76,18 @@ public final class SnapshotService {
   /** By catalog version, the fetch that reads wait for. It is empty if it fails or times out. */
   private final Map<Long, CompletableFuture<Optional<Catalog>>> sharedFetches = new HashMap<>();
 
+  /** The one lease beyond the limit of snapshots that this node's own scans hold, or null. */
+  private @Nullable Lease reservedLease;
+
+  private long reservedLeaseEndMs;
+
+  /** Who sends a request. */
+  private enum Sender {
+    CLIENT,
+    NODE,
+    IMPORT
+  }
+
   /** Creates the service on the {@code loop} of {@code client} and {@code scheduler}. */
   public SnapshotService(
       EventLoop loop,
@@ -94,34 +106,40 @@ public final class SnapshotService {
 
   /** {@code encodedRequest} is {@code request} as wire bytes. The future completes normally. */
   public CompletableFuture<Reply> submit(Request.SnapshotRequest request, byte[] encodedRequest) {
-    return submit(request, encodedRequest, false);
+    return submit(request, encodedRequest, Sender.CLIENT);
   }
 
-  /** Serves the node's own request, which may read the stores of an unfinished import. */
+  /** Serves the node's own request, for which clients cannot use up the snapshots. */
+  public CompletableFuture<Reply> submitForNode(Request.SnapshotRequest request) {
+    return submit(request, RequestWire.encode(request), Sender.NODE);
+  }
+
+  /** Like {@link #submitForNode}, but may read the stores of an unfinished import. */
   public CompletableFuture<Reply> submitForImport(Request.SnapshotRequest request) {
-    return submit(request, RequestWire.encode(request), true);
+    return submit(request, RequestWire.encode(request), Sender.IMPORT);
   }
 
   private CompletableFuture<Reply> submit(
-      Request.SnapshotRequest request, byte[] encodedRequest, boolean isForImport) {
+      Request.SnapshotRequest request, byte[] encodedRequest, Sender sender) {
     return CompletableFuture.completedFuture(request)
-        .thenComposeAsync(_ -> dispatch(request, encodedRequest, isForImport), loop)
+        .thenComposeAsync(_ -> dispatch(request, encodedRequest, sender), loop)
         .exceptionally(ShardResponse::toFailureReply);
   }
 
   private CompletableFuture<Reply> dispatch(
-      Request.SnapshotRequest request, byte[] encodedRequest, boolean isForImport) {
+      Request.SnapshotRequest request, byte[] encodedRequest, Sender sender) {
     return switch (request) {
       case Request.OpenSnapshot(int leaseMs) ->
-          takeCut(
-                  Limits.resolveDuration(leaseMs, DEFAULT_LEASE_MS, "lease_ms"),
-                  loop.nowMs() + OPEN_RETRY_MS)
+          openCut(Limits.resolveDuration(leaseMs, DEFAULT_LEASE_MS, "lease_ms"), sender)
               .thenApply(cut -> createReply(Status.ACTIVE, listFeedPage(cut), formatName(cut)));
       case Request.ReadSnapshot read ->
-          readSnapshot(read, encodedRequest, isForImport)
+          readSnapshot(read, encodedRequest, sender == Sender.IMPORT)
               .thenApply(results -> createReply(Status.COMMITTED, results, null));
       case Request.CloseSnapshot(String name) -> {
         Cut cut = parseName(name);
+        if (cut.lease().equals(reservedLease)) {
+          reservedLease = null;
+        }
         yield client
             .broadcastRequest(cut.views(), cut.createRequest(Kind.CLOSE))
             .thenApply(_ -> createReply(Status.COMMITTED, List.of(), null));
@@ -129,18 +147,43 @@ public final class SnapshotService {
     };
   }
 
-  /** Tries again until {@code deadlineMs}, since a node may just lag behind a schema change. */
-  private CompletableFuture<Cut> takeCut(int leaseMs, long deadlineMs) {
-    return scheduler
-        .requestSharedCut(new Lease(loop.random().nextLong(), leaseMs, false))
-        .exceptionallyComposeAsync(
+  /** A node takes one of the views that are kept for backups if it gets no other. */
+  private CompletableFuture<Cut> openCut(int leaseMs, Sender sender) {
+    CompletableFuture<Cut> cut = takeCut(leaseMs, false, loop.nowMs() + OPEN_RETRY_MS);
+    return sender == Sender.CLIENT
+        ? cut
+        : cut.exceptionallyComposeAsync(
             failure ->
-                loop.nowMs() < deadlineMs
-                        && failure.getCause() instanceof TwofoldException cause
-                        && cause.getError().code() == ErrorCode.UNAVAILABLE
-                    ? takeCut(leaseMs, deadlineMs)
-                    : CompletableFuture.failedFuture(failure),
+                hasErrorCode(failure, ErrorCode.OVERLOADED)
+                        && (reservedLease == null || loop.nowMs() >= reservedLeaseEndMs)
+                    ? takeCut(leaseMs, true, loop.nowMs() + OPEN_RETRY_MS)
+                    : cut,
+            loop);
+  }
+
+  /** Tries again until {@code deadlineMs}, since a node may just lag behind a schema change. */
+  private CompletableFuture<Cut> takeCut(int leaseMs, boolean isReserved, long deadlineMs) {
+    Lease lease = new Lease(loop.random().nextLong(), leaseMs, isReserved);
+    if (isReserved) {
+      reservedLease = lease;
+      reservedLeaseEndMs = loop.nowMs() + leaseMs;
+    }
+    return scheduler
+        .requestSharedCut(lease)
+        .exceptionallyComposeAsync(
+            failure -> {
+              if (lease.equals(reservedLease)) {
+                reservedLease = null;
+              }
+              return loop.nowMs() < deadlineMs && hasErrorCode(failure, ErrorCode.UNAVAILABLE)
+                  ? takeCut(leaseMs, isReserved, deadlineMs)
+                  : CompletableFuture.failedFuture(failure);
+            },
             task -> loop.schedule(OPEN_RETRY_DELAY_MS, task));
+  }
+
+  private static boolean hasErrorCode(Throwable failure, ErrorCode code) {
+    return failure.getCause() instanceof TwofoldException cause && cause.getError().code() == code;
   }
 
   private CompletableFuture<List<Result>> readSnapshot(
@@ -218,6 +261,9 @@ public final class SnapshotService {
   /** Renews the lease on all views, since a read reaches only some. */
   private void renewLease(Cut cut) {
     Lease lease = cut.lease();
+    if (lease.equals(reservedLease)) {
+      reservedLeaseEndMs = loop.nowMs() + lease.durationMs();
+    }
     if (renewedLeases.contains(lease)) {
       return;
     }

@@ -5,6 +5,7 @@ import io.twofold.model.ClusterChange;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.NodeState;
 import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
@@ -118,7 +119,11 @@ public final class Administration {
       @Override
       public CompletableFuture<ClusterMetadata> applyOnce(UnaryOperator<ClusterMetadata> update) {
         return arrival.thenCompose(
-            condition -> applyOrFence(condition, condition.guard(update, this::isTokenForeign)));
+            condition ->
+                applyOrFence(
+                    condition,
+                    condition.guard(update, this::isTokenForeign),
+                    request instanceof SchemaChange));
       }
 
       private boolean isTokenForeign() {
@@ -162,9 +167,10 @@ public final class Administration {
    * throws if a conflicting change preceded the fence.
    */
   private CompletableFuture<ClusterMetadata> applyOrFence(
-      Condition condition, UnaryOperator<ClusterMetadata> guarded) {
-    return topology
-        .updateMetadata(guarded)
+      Condition condition, UnaryOperator<ClusterMetadata> guarded, boolean isBatchable) {
+    return (isBatchable
+            ? topology.updateMetadataInBatch(guarded)
+            : topology.updateMetadata(guarded))
         .thenComposeAsync(
             metadata ->
                 metadata.changeLog().containsRequest(condition.requestId)

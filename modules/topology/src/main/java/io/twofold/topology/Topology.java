@@ -29,6 +29,7 @@ import io.twofold.topology.identity.ReplicaBootstrap;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.metadata.Member;
 import io.twofold.topology.metadata.MetadataCache;
+import io.twofold.topology.metadata.MetadataClient;
 import io.twofold.topology.metadata.MetadataFile;
 import io.twofold.topology.metadata.MetadataMaintenance;
 import io.twofold.topology.metadata.MetadataService;
@@ -245,6 +246,11 @@ public final class Topology {
   /** Changes the metadata atomically. {@code change} may run repeatedly and may throw. */
   public CompletableFuture<ClusterMetadata> updateMetadata(UnaryOperator<ClusterMetadata> change) {
     return cache.getClient().update(change);
+  }
+
+  /** See {@link MetadataClient#updateInBatch}. */
+  CompletableFuture<ClusterMetadata> updateMetadataInBatch(UnaryOperator<ClusterMetadata> change) {
+    return cache.getClient().updateInBatch(change);
   }
 
   public LeaderService createMetadataService() {

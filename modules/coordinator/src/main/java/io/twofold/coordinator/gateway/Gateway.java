@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class Gateway implements CallService {
   /** Serves a request about a snapshot or the feed. The future completes normally. */
   public interface SnapshotAndFeedService {
-    CompletableFuture<Reply> submit(Request request, byte[] encodedRequest);
+    CompletableFuture<Reply> submit(Request request, byte[] encodedRequest, boolean isFromNode);
   }
 
   private final ClusterContext context;
@@ -104,7 +104,7 @@ public final class Gateway implements CallService {
       }
       if (request.isAboutSnapshotOrFeed()) {
         snapshotsAndFeed
-            .submit(request.toRequest(), call.getEncodedRequest())
+            .submit(request.toRequest(), call.getEncodedRequest(), call.isPoll)
             .thenAccept(call::complete);
         return;
       }

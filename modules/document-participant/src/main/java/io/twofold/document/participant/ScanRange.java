@@ -89,7 +89,8 @@ record ScanRange(ByteKey fromKey, ByteKey toKey, byte @Nullable [] valueKey) {
     if (values.size() > Limits.MAX_INDEXED_BYTES) {
       throw TwofoldException.invalid(
           ErrorCode.TOO_LARGE,
-          "the values of a range exceed " + Limits.MAX_INDEXED_BYTES + " bytes");
+          "the values of key and a bound have %d bytes, counting 2 more for each string; the limit is %d"
+              .formatted(values.size(), Limits.MAX_INDEXED_BYTES));
     }
     return new ByteWriter().writeRaw(index.getPrefix()).writeRaw(values).toByteArray();
   }

@@ -1,5 +1,6 @@
 package io.twofold.server.grpc;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -14,7 +15,7 @@ import io.twofold.api.wire.StreamWire;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
 
-/** Refuses an oversize message before its generated class expands it. */
+/** Refuses an oversize message before its generated class expands it, and a malformed one. */
 final class MessageSizeLimit implements ServerInterceptor {
   private static final int MAX_SCHEMA_CHANGE_BYTES = 2 << 20;
   private static final int MAX_OTHER_BYTES = 256 << 10;
@@ -46,17 +47,26 @@ final class MessageSizeLimit implements ServerInterceptor {
         if (isRefused) {
           return;
         }
-        isRefused = ((byte[]) message).length > maxBytes;
-        if (isRefused) {
-          StatusRuntimeException refusal =
-              GrpcErrors.toGrpc(
-                  TwofoldException.invalid(
-                      ErrorCode.TOO_LARGE,
-                      "the request of " + methodName + " exceeds " + maxBytes + " bytes"));
-          call.close(refusal.getStatus(), refusal.getTrailers());
-        } else {
-          super.onMessage(message);
+        if (((byte[]) message).length > maxBytes) {
+          refuseRequest(ErrorCode.TOO_LARGE, "exceeds " + maxBytes + " bytes");
+          return;
         }
+        try {
+          super.onMessage(message);
+        } catch (StatusRuntimeException e) {
+          if (!(e.getCause() instanceof InvalidProtocolBufferException cause)) {
+            throw e;
+          }
+          refuseRequest(ErrorCode.MALFORMED, "is no valid message: " + cause.getMessage());
+        }
+      }
+
+      private void refuseRequest(ErrorCode code, String problem) {
+        isRefused = true;
+        StatusRuntimeException refusal =
+            GrpcErrors.toGrpc(
+                TwofoldException.invalid(code, "the request of " + methodName + " " + problem));
+        call.close(refusal.getStatus(), refusal.getTrailers());
       }
 
       @Override

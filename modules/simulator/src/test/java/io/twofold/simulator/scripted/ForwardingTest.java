@@ -321,6 +321,26 @@ final class ForwardingTest extends ScriptedCluster {
   }
 
   @Test
+  void timeInTransitCountsTowardTheTimeout() {
+    startCluster(StoreKind.ROWS);
+    Host gateway = findFollowerGateway();
+    callGateway(gateway, createOneShot(createId(), SHORT_TIMEOUT_MS, first.read()));
+    Interceptor forwards =
+        network.hold(envelope -> envelope.address() == Endpoint.FIRST_GATEWAY_NODE_ADDRESS);
+    CompletableFuture<Reply> reply =
+        gateway
+            .node()
+            .transactions()
+            .submit(createOneShot(ID, SHORT_TIMEOUT_MS, first.increment()));
+
+    world.runFor(2 * SHORT_TIMEOUT_MS);
+    forwards.release();
+
+    assertThat(waitFor(reply).error().message()).contains("the timeout passed in the queue");
+    assertThat(readCounts(first)).containsExactly(0L);
+  }
+
+  @Test
   void refusalAfterAnUnansweredSendIsUnknown() {
     startCluster(StoreKind.ROWS);
     beginWith(createId(), first.readForUpdate());

@@ -1,18 +1,24 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.Operation;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.TableIndexes;
+import io.twofold.replication.Endpoint;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Interceptor;
 import io.twofold.snapshot.cut.ShardRequest;
+import io.twofold.transaction.ParticipantRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The check of a new constraint should read each page of the existing rows about once. */
 final class InterruptedConstraintCheckTest extends ConstrainedCluster {
@@ -32,9 +38,6 @@ final class InterruptedConstraintCheckTest extends ConstrainedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the node that runs a check has its cursor",
-      withExceptions = MultipleFailuresError.class)
   void checkContinuesAtItsLastPageOnAnotherNode() {
     Interceptor reads = startCheck();
     world.runUntil(
@@ -43,8 +46,71 @@ final class InterruptedConstraintCheckTest extends ConstrainedCluster {
     getGateway().machine().crash(CrashMode.PROCESS_KILL);
     waitUntilValid();
 
-    int readCount = reads.messages().size();
-    assertAll(() -> assertThat(readCount).isLessThanOrEqualTo(SCAN_READ_COUNT * 3 / 2));
+    assertThat(reads.messages()).hasSizeLessThanOrEqualTo(SCAN_READ_COUNT * 3 / 2);
+  }
+
+  @Test
+  void checkContinuesAtItsLastPageAfterARename() {
+    Interceptor reads = startCheck();
+    world.runUntil(
+        "the scan nears its end", 10_000, () -> reads.messages().size() >= SCAN_READ_COUNT - 1);
+    getGateway().machine().crash(CrashMode.PROCESS_KILL);
+    world.runFor(2_000);
+    waitFor(getService().changeSchema(new SchemaChange.RenameColumn(CARS, "plate", "number")));
+
+    waitFor(
+        getService()
+            .changeSchema(
+                SchemaChange.AddIndex.ofUnique(CARS, UNIQUE_PLATE.name(), List.of("number"))));
+
+    assertThat(reads.messages()).hasSizeLessThanOrEqualTo(SCAN_READ_COUNT * 3 / 2);
+  }
+
+  /** The first page has 4,000 rows, or 2,000 documents. */
+  @ParameterizedTest
+  @CsvSource({"ROWS, 4000, true", "DOCUMENTS, 2000, true", "DOCUMENTS, 2000, false"})
+  void resumedCheckComparesItsFirstRecordWithTheLastCheckedOne(
+      StoreKind kind, int pageSize, boolean isDuplicate) {
+    createTables();
+    LongFunction<Operation> writes =
+        id -> {
+          long plate = isDuplicate ? Math.min(id, pageSize - 1) : id;
+          return kind == StoreKind.ROWS
+              ? putCar(id, plate)
+              : new Operation.DocumentPut(
+                  StoreKind.COLLECTION, "d" + id, "{\"plate\":" + plate + "}");
+        };
+    commit(LongStream.rangeClosed(0, pageSize).mapToObj(writes).toArray(Operation[]::new));
+    SchemaChange addition =
+        kind == StoreKind.ROWS
+            ? UNIQUE_PLATE
+            : new SchemaChange.AddCollectionIndex(
+                StoreKind.COLLECTION, "by_plate", List.of("/plate"), true);
+    Interceptor progress =
+        network.hold(envelope -> envelope.address() == Endpoint.CHECK_PROGRESS_NODE_ADDRESS);
+    var _ = getService().changeSchema(addition);
+    waitUntilCaptured(10_000, progress);
+    getGateway().machine().crash(CrashMode.PROCESS_KILL);
+    progress.release();
+    world.runFor(2_000);
+
+    CompletableFuture<Catalog> result = getService().changeSchema(addition);
+
+    world.runUntil("the check ends", 30_000, result::isDone);
+    assertThat(result.isCompletedExceptionally()).isEqualTo(isDuplicate);
+  }
+
+  @Test
+  void requestsForOneIndexShareTheirPolls() {
+    createTables();
+    Interceptor polls =
+        network.record(Messages.matchRequests(ParticipantRequest.Execute.class, SHARD_0));
+
+    List<CompletableFuture<Catalog>> additions =
+        Stream.generate(() -> getService().changeSchema(UNIQUE_PLATE)).limit(100).toList();
+
+    additions.forEach(this::waitFor);
+    assertThat(polls.messages()).hasSizeLessThan(additions.size() / 2);
   }
 
   /** Returns the record of the check's reads of one shard. */

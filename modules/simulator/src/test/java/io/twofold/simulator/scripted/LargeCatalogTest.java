@@ -1,7 +1,6 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
@@ -22,8 +21,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** The catalog travels only to a node that lacks it, and not again while it is on its way. */
 final class LargeCatalogTest extends ScriptedCluster {
@@ -109,13 +106,10 @@ final class LargeCatalogTest extends ScriptedCluster {
     List<CompletableFuture<Catalog>> replies = createCollections();
     replies.forEach(this::waitFor);
 
-    assertThat(proposals.messages().size()).isEqualTo(replies.size());
+    assertThat(proposals.messages().size()).isBetween(1, replies.size() / 4);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each creation needs its own proposal",
-      withExceptions = MultipleFailuresError.class)
   void concurrentCreationsSucceedDespiteSlowProposals() {
     startCluster(StoreKind.ROWS);
     cluster.changeSchema(createWideTable());
@@ -128,12 +122,31 @@ final class LargeCatalogTest extends ScriptedCluster {
       proposals.release();
     }
 
-    assertSoftly(
-        softly ->
-            softly
-                .assertThat(replies)
-                .extracting(Future::state)
-                .containsOnly(Future.State.SUCCESS));
+    assertThat(replies).extracting(Future::state).containsOnly(Future.State.SUCCESS);
+  }
+
+  @Test
+  void conflictingCreationsInOneBatchApplyOnlyOne() {
+    startCluster(StoreKind.ROWS);
+    createCollections();
+
+    List<CompletableFuture<Catalog>> replies =
+        Stream.of("a", "b")
+            .map(
+                key ->
+                    new SchemaChange.CreateTable(
+                        new TableSchema(
+                            "t",
+                            List.of(key),
+                            List.of(),
+                            List.of(Column.of(key, ColumnType.INT64)))))
+            .map(findFollowerGateway().node().cluster()::changeSchema)
+            .toList();
+    world.runFor(2_000);
+
+    assertThat(replies)
+        .extracting(Future::state)
+        .containsExactlyInAnyOrder(Future.State.SUCCESS, Future.State.FAILED);
   }
 
   @Test

@@ -36,14 +36,15 @@ final class Messages {
 
   static Predicate<Envelope> matchViewRequests(ShardRequest.Kind kind, ShardId shard) {
     return matchEndpoint(Endpoint.BACKUP, shard)
-        .and(
-            envelope -> {
-              ByteReader reader = envelope.openReader();
-              // Skips the response address and the call id.
-              reader.readVarint();
-              reader.readLong();
-              return ShardRequest.decode(reader).kind() == kind;
-            });
+        .and(envelope -> decodeViewRequest(envelope).kind() == kind);
+  }
+
+  static ShardRequest decodeViewRequest(Envelope envelope) {
+    ByteReader reader = envelope.openReader();
+    // Skips the response address and the call id.
+    reader.readVarint();
+    reader.readLong();
+    return ShardRequest.decode(reader);
   }
 
   static Predicate<Envelope> matchSender(Host host) {

@@ -10,7 +10,9 @@ import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.replication.Endpoint;
+import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Envelope;
+import io.twofold.simulator.Host;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse;
 import java.util.ArrayDeque;
@@ -22,6 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backlog of callers that retry should not lower the commit rate of a slow cluster. */
 final class OverloadGoodputTest extends ScriptedCluster {
@@ -114,6 +118,34 @@ final class OverloadGoodputTest extends ScriptedCluster {
         .isSubsetOf(Status.COMMITTED, Status.ABORTED);
   }
 
+  /**
+   * Each id has a copy in some queue, and a resolve through a follower is forwarded behind those.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {500, 10_000})
+  void resolvesAfterAPowerLossOfAllNodesTakeASecondWhateverTheBacklog(int callerCount) {
+    startCluster(StoreKind.DOCUMENTS);
+    limitMessageRate(Endpoint.PARTICIPANT);
+    startCallers(callerCount);
+    world.runFor(TIMEOUT_MS);
+    cluster.hosts().forEach(host -> host.machine().restart(CrashMode.POWER_LOSS));
+    world.runFor(300);
+    world.runUntil(
+        "the coordinator shard has a leader",
+        30_000,
+        () -> cluster.findLeader(getGateway(), COORDINATOR).isPresent());
+    assertThat(openIds).hasSizeGreaterThan(callerCount / 2);
+
+    Host gateway = findFollowerGateway();
+    List<CompletableFuture<Reply>> replies =
+        List.copyOf(openIds).stream().map(id -> resolveUntilFinal(gateway, id)).toList();
+    world.runFor(1_000);
+
+    assertThat(replies)
+        .extracting(reply -> reply.isDone() ? reply.join().status() : Status.UNKNOWN)
+        .isSubsetOf(Status.COMMITTED, Status.ABORTED);
+  }
+
   @Test
   void congestedShardsLimitNoTransactionOnOtherShards() {
     startCluster(StoreKind.DOCUMENTS);
@@ -195,6 +227,21 @@ final class OverloadGoodputTest extends ScriptedCluster {
     world.runFor(messageDelayMs);
 
     assertThat(countCommitsFor(2 * TIMEOUT_MS)).isGreaterThan(baselineCount * 9 / 10);
+  }
+
+  /** The follower refuses a request until it has heard of the leader. */
+  private CompletableFuture<Reply> resolveUntilFinal(Host gateway, String id) {
+    return gateway
+        .node()
+        .transactions()
+        .submit(new Request.Resolve(id))
+        .thenCompose(
+            reply ->
+                reply.status() == Status.RETRY
+                    ? CompletableFuture.completedFuture(id)
+                        .thenComposeAsync(
+                            _ -> resolveUntilFinal(gateway, id), task -> world.schedule(100, task))
+                    : CompletableFuture.completedFuture(reply));
   }
 
   private void congestDocumentShards() {

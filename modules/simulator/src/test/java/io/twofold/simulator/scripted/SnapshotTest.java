@@ -15,6 +15,7 @@ import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
+import io.twofold.model.Value;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Cancellable;
@@ -31,6 +32,7 @@ import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -187,6 +189,71 @@ final class SnapshotTest extends ScriptedCluster {
         .containsOnly(ErrorCode.OVERLOADED);
     world.runFor(5_000);
     assertThat(readCounts(snapshot, first)).containsExactly(0L);
+  }
+
+  /** The database serves five requests a second. */
+  @Test
+  void readsAtTwiceTheCapacityStillComplete() {
+    startCluster(StoreKind.DOCUMENTS, "document_store_servers=1");
+    Request read =
+        new Request.ReadSnapshot(openSnapshot(0), Collections.nCopies(8, first.read()), 2_000);
+    cluster.getDocumentDatabase().setSnapshotReadDurationMs(25);
+    List<CompletableFuture<Reply>> replies = new ArrayList<>();
+
+    for (int index = 0; index < 150; index++) {
+      replies.add(submit(read));
+      world.runFor(100);
+    }
+
+    assertThat(replies.subList(50, 150))
+        .map(this::waitFor)
+        .filteredOn(Reply::isCommitted)
+        .hasSizeGreaterThan(20);
+  }
+
+  @Test
+  void resendOfAReadHasOnlyTheRestOfItsTimeout() {
+    startCluster(StoreKind.ROWS);
+    String snapshot = openSnapshot(0);
+    Interceptor sends =
+        network.hold(Messages.matchViewRequests(ShardRequest.Kind.EXECUTE, first.shard()));
+
+    call(new Request.ReadSnapshot(snapshot, List.of(first.read()), 5_000));
+
+    assertThat(sends.messages())
+        .map(
+            send ->
+                ShardRequest.Reads.decode(new ByteReader(Messages.decodeViewRequest(send).body()))
+                        .timeoutMs()
+                    / 1_000)
+        .containsExactly(4L, 3L, 1L);
+  }
+
+  @Test
+  void checksOfTheNodeFindASnapshotAlthoughClientsHoldAll() {
+    startCluster(StoreKind.ROWS, "row_store_servers=1");
+    openSnapshot(LONG_TIMEOUT_MS);
+    openSnapshot(LONG_TIMEOUT_MS);
+    ClusterService service = getGateway().node().cluster();
+
+    waitFor(
+        service.changeSchema(
+            new SchemaChange.SetBounds(StoreKind.TABLE, "count", null, Value.of(9))));
+    commit(first.increment());
+    waitFor(
+        service.changeSchema(
+            SchemaChange.AddIndex.ofUnique(StoreKind.TABLE, "by_count", List.of("count"))));
+
+    assertThat(call(new Request.OpenSnapshot(0)).error().code()).isEqualTo(ErrorCode.OVERLOADED);
+  }
+
+  @Test
+  void openingWhoseHoldLapsesNeverCallsTheSnapshotLost() {
+    startCluster(StoreKind.ROWS);
+    getLeader(COORDINATOR).machine().setMaxWorkerDelayMs(3_000);
+
+    assertThat(Stream.generate(() -> call(new Request.OpenSnapshot(1_000)).error()).limit(10))
+        .noneMatch(error -> error != null && error.code() == ErrorCode.SNAPSHOT_LOST);
   }
 
   @Test

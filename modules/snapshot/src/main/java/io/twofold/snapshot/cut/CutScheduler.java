@@ -54,7 +54,7 @@ public final class CutScheduler {
   private final ClusterContext context;
   private final ViewClient client;
   private final Supplier<CompletableFuture<Catalog>> catalogFetcher;
-  private Map<Lease, CompletableFuture<Cut>> waiting = new LinkedHashMap<>();
+  private final Map<Lease, CompletableFuture<Cut>> waiting = new LinkedHashMap<>();
   private boolean isBusy;
   private long nextLogCutMs = Long.MIN_VALUE;
 
@@ -167,8 +167,11 @@ public final class CutScheduler {
     if (!isBusy) {
       return;
     }
-    Map<Lease, CompletableFuture<Cut>> served = waiting;
-    waiting = new LinkedHashMap<>();
+    // A client that shared a cut beyond the limit could keep its views from later backups.
+    boolean isForBackup = waiting.keySet().stream().anyMatch(Lease::isForBackup);
+    Map<Lease, CompletableFuture<Cut>> served = new LinkedHashMap<>(waiting);
+    served.keySet().removeIf(lease -> lease.isForBackup() != isForBackup);
+    waiting.keySet().removeAll(served.keySet());
     CutDriver driver =
         new CutDriver(loop, context, client, catalogFetcher, List.copyOf(served.keySet()));
     var _ =

@@ -124,6 +124,22 @@ public record ShardRequest(Kind kind, long cutId, long token, byte[] body) imple
     this(kind, cutId, token, new byte[0]);
   }
 
+  /** Returns the request for a resend, which must not run past the deadline of the first send. */
+  ShardRequest shortenTimeout(long elapsedMs) {
+    if (kind != Kind.EXECUTE) {
+      return this;
+    }
+    Reads reads = Reads.decode(new ByteReader(body));
+    Reads shortened =
+        new Reads(
+            reads.catalogVersion,
+            reads.commands,
+            reads.maxResultBytes,
+            Math.max(1, reads.timeoutMs - elapsedMs),
+            reads.callId);
+    return new ShardRequest(kind, cutId, token, shortened.toBytes());
+  }
+
   public static ShardRequest decode(ByteReader reader) {
     return new ShardRequest(
         reader.readEnum(KINDS), reader.readLong(), reader.readLong(), reader.readBytes());

@@ -164,7 +164,7 @@ public final class ViewClient {
                 sendUntilAnswered(
                     nodeId,
                     address,
-                    request,
+                    request instanceof ShardRequest read ? read.shortenTimeout(elapsedMs) : request,
                     2 * resendDelayMs,
                     timeoutMs - elapsedMs,
                     maxTimeoutMs - elapsedMs,

@@ -18,6 +18,7 @@ import io.twofold.replication.TransientLog;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteWindow;
+import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Message;
@@ -31,12 +32,12 @@ import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.Command;
 import io.twofold.transaction.ScanPage;
 import io.twofold.transaction.SnapshotRead;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -56,6 +57,11 @@ final class ViewReader {
 
   private static final InternalLimit MAX_WAITING_COUNT =
       new InternalLimit("waiting_view_read_count", 1_024, 1);
+
+  /**
+   * Once the oldest read has waited so long, the newest runs first. It has time left to complete.
+   */
+  private static final long MAX_ORDERED_WAIT_MS = 500;
 
   private static final long NO_DEADLINE = Long.MAX_VALUE;
 
@@ -78,7 +84,7 @@ final class ViewReader {
   /** The response to the latest copy of each pending READ or EXECUTE, by the call's id. */
   private final Map<Long, CompletableFuture<Message>> pendingResponses = new HashMap<>();
 
-  private final ArrayDeque<Execution> waiting = new ArrayDeque<>();
+  private final SequencedSet<Execution> waiting = new LinkedHashSet<>();
   private int runningCount;
   private boolean isClosed;
 
@@ -218,11 +224,13 @@ final class ViewReader {
     Execution execution = new Execution(reads);
     execution.reserveMemory(Command.countBytes(reads.commands()));
     waiting.add(execution);
+    Cancellable timeout = loop.schedule(reads.timeoutMs(), () -> expireIfWaiting(execution));
     startWaiting();
     return execution.future.whenCompleteAsync(
         (_, _) -> {
+          timeout.cancel();
           memory.release(execution.reservedBytes);
-          runningCount--;
+          runningCount -= execution.isStarted ? 1 : 0;
           startWaiting();
         },
         loop);
@@ -231,14 +239,25 @@ final class ViewReader {
   private void startWaiting() {
     if (runningCount < loop.getLimit(MAX_RUNNING_COUNT) && !waiting.isEmpty()) {
       runningCount++;
-      waiting.remove().runNextCommand();
+      boolean isOverloaded = loop.nowMs() - waiting.getFirst().arrivalTimeMs > MAX_ORDERED_WAIT_MS;
+      Execution next = isOverloaded ? waiting.removeLast() : waiting.removeFirst();
+      next.isStarted = true;
+      next.runNextCommand();
+    }
+  }
+
+  private void expireIfWaiting(Execution execution) {
+    if (waiting.remove(execution)) {
+      execution.failWithTimeout();
     }
   }
 
   /** Runs the commands of one request in order. */
   private final class Execution {
     final CompletableFuture<Message> future = new CompletableFuture<>();
+    final long arrivalTimeMs = loop.nowMs();
     long reservedBytes;
+    boolean isStarted;
     private final Reads reads;
     private final List<byte[]> results = new ArrayList<>();
     private final long deadlineMs;
@@ -270,14 +289,18 @@ final class ViewReader {
       retainedBytes = byteCount;
     }
 
+    void failWithTimeout() {
+      future.completeExceptionally(
+          createError(ErrorCode.OVERLOADED, "the timeout passed in the queue of its view"));
+    }
+
     void runNextCommand() {
       if (resultBytes > Limits.MAX_RESULT_BYTES || completedCount == reads.commands().size()) {
         future.complete(
             new ReadResults(
                 resultBytes, resultBytes > reads.maxResultBytes() ? List.of() : results));
       } else if (loop.nowMs() > deadlineMs) {
-        future.completeExceptionally(
-            createError(ErrorCode.OVERLOADED, "the timeout passed in the queue of its view"));
+        failWithTimeout();
       } else {
         var _ =
             CompletableFuture.completedFuture(reads.commands().get(completedCount))
@@ -351,7 +374,7 @@ final class ViewReader {
         (long) (shard.role() == Role.DOCUMENT ? Limits.MAX_DOCUMENT_BYTES : Limits.MAX_ROW_BYTES)
             + (query.maxCount() == 1 ? 0 : Math.min(query.maxBytes(), ScanPage.MAX_BYTES));
     return reserveReadMemory(byteCount)
-        .thenCompose(_ -> scanView(query, deadlineMs))
+        .thenCompose(_ -> scanView(query, deadlineMs, ErrorCode.SNAPSHOT_LOST))
         .thenApplyAsync(processor, worker)
         .whenCompleteAsync((_, _) -> readShare.releaseBytes(byteCount), loop);
   }
@@ -373,7 +396,8 @@ final class ViewReader {
     return scanView(
             new ShardView.Query(
                 range.from(), range.to(), false, Integer.MAX_VALUE, loop.getLimit(PAGE_BYTES)),
-            NO_DEADLINE)
+            NO_DEADLINE,
+            ErrorCode.UNAVAILABLE)
         .thenCompose(
             page -> {
               records.addAll(page.entries());
@@ -383,15 +407,15 @@ final class ViewReader {
             });
   }
 
-  private CompletableFuture<ShardView.Page> scanView(ShardView.Query query, long deadlineMs) {
+  /** {@code failureCode} is UNAVAILABLE while the cut is taken, which can be repeated. */
+  private CompletableFuture<ShardView.Page> scanView(
+      ShardView.Query query, long deadlineMs, ErrorCode failureCode) {
     CompletableFuture<ShardView.Page> page = new CompletableFuture<>();
     Consumer<String> onFailure =
         cause ->
             page.completeExceptionally(
                 createError(
-                    !isClosed && loop.nowMs() > deadlineMs
-                        ? ErrorCode.OVERLOADED
-                        : ErrorCode.SNAPSHOT_LOST,
+                    !isClosed && loop.nowMs() > deadlineMs ? ErrorCode.OVERLOADED : failureCode,
                     cause));
     if (isClosed) {
       onFailure.accept("its view has ended");

@@ -7,8 +7,10 @@ import java.util.List;
  *
  * @param name such as {@code table billing}
  * @param columns the columns that the request names, or empty if it concerns the whole subject
+ * @param isIndexAddition whether it commutes with the additions of other indexes, and so is logged
+ *     under its own index
  */
-public record ChangeSubject(String name, List<String> columns) {
+public record ChangeSubject(String name, List<String> columns, boolean isIndexAddition) {
   /** The only entry of {@code columns} for a table's attachment. It is no valid column name. */
   public static final String ATTACHMENT = "(attachment)";
 
@@ -20,9 +22,13 @@ public record ChangeSubject(String name, List<String> columns) {
 
   private static final String COLUMN_SEPARATOR = " column ";
 
+  public ChangeSubject(String name, List<String> columns) {
+    this(name, columns, false);
+  }
+
   /** Returns the log subject of a request that alters something. Policies change independently. */
   public String getLogSubject() {
-    return name.equals(EXPIRY) ? listFenceSubjects().getFirst() : name;
+    return name.equals(EXPIRY) || isIndexAddition ? listFenceSubjects().getFirst() : name;
   }
 
   /** Returns the log subjects that the request fences if it alters nothing. */
@@ -37,6 +43,11 @@ public record ChangeSubject(String name, List<String> columns) {
     if (isFence && columns.contains(ATTACHMENT)) {
       // An attachment keeps the definition that a repeated creation or addition has confirmed.
       return listFenceSubjects().contains(loggedSubject);
+    }
+    boolean isIndexAdded =
+        !isFence && !name.equals(EXPIRY) && loggedSubject.startsWith(name + COLUMN_SEPARATOR);
+    if (isIndexAdded && !isIndexAddition) {
+      return true;
     }
     // A delayed policy must not reach a table or collection that has replaced its own.
     boolean isStoreChange = name.equals(EXPIRY) && !isFence && columns.contains(loggedSubject);

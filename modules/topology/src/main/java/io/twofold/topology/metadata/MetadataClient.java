@@ -65,8 +65,22 @@ public final class MetadataClient {
 
   /** Applies {@code change} to the newest version, again if another change comes first. */
   public CompletableFuture<ClusterMetadata> update(UnaryOperator<ClusterMetadata> change) {
+    return startUpdate(change, false);
+  }
+
+  /**
+   * Like {@link #update}, for a change that may share its version with others of this kind, and
+   * that alters nothing once applied.
+   */
+  public CompletableFuture<ClusterMetadata> updateInBatch(UnaryOperator<ClusterMetadata> change) {
+    return startUpdate(change, true);
+  }
+
+  private CompletableFuture<ClusterMetadata> startUpdate(
+      UnaryOperator<ClusterMetadata> change, boolean isBatchable) {
     CompletableFuture<ClusterMetadata> result = new CompletableFuture<>();
-    loop.execute(() -> new Update(change, result, loop.nowMs() + TOTAL_TIMEOUT_MS).start());
+    loop.execute(
+        () -> new Update(change, isBatchable, result, loop.nowMs() + TOTAL_TIMEOUT_MS).start());
     return result;
   }
 
@@ -208,13 +222,17 @@ public final class MetadataClient {
     private final UnaryOperator<ClusterMetadata> change;
     private final CompletableFuture<ClusterMetadata> result;
     private final long deadlineMs;
+    private final boolean isBatchable;
     private @Nullable ClusterMetadata fetched;
+    private boolean isProposed;
 
     Update(
         UnaryOperator<ClusterMetadata> change,
+        boolean isBatchable,
         CompletableFuture<ClusterMetadata> result,
         long deadlineMs) {
       this.change = change;
+      this.isBatchable = isBatchable;
       this.result = result;
       this.deadlineMs = deadlineMs;
     }
@@ -245,12 +263,19 @@ public final class MetadataClient {
       return proposal != null;
     }
 
-    private void sendProposal(ClusterMetadata base, ClusterMetadata proposal) {
+    /** {@code changed} still has the version of {@code base}. */
+    private void sendProposal(ClusterMetadata base, ClusterMetadata changed) {
+      isProposed = true;
+      List<Update> followers = new ArrayList<>();
+      ClusterMetadata proposal =
+          (isBatchable ? addFollowers(changed, followers) : changed).withNextVersion();
       new LeaderCall(
               base,
               proposal,
               MetadataClient.this::expireProposers,
               () -> {
+                // The proposal may still apply, so no older version decides their results.
+                followers.forEach(Update::expire);
                 // The oldest may expire before any response, so the newest proposes next.
                 proposers.removeFirst();
                 if (!proposers.isEmpty()) {
@@ -259,6 +284,9 @@ public final class MetadataClient {
                 resumeNextProposer(base);
               },
               current -> {
+                if (current.equals(proposal)) {
+                  followers.forEach(follower -> follower.result.complete(current));
+                }
                 ClusterMetadata next = createProposal(proposal, current);
                 if (next == null) {
                   proposers.removeFirst();
@@ -270,7 +298,35 @@ public final class MetadataClient {
           .sendIfDue();
     }
 
-    /** Returns the successor of {@code current}, or completes {@link #result} and returns null. */
+    /** Applies the waiting changes too. One that fails or alters nothing keeps its own turn. */
+    private ClusterMetadata addFollowers(ClusterMetadata changed, List<Update> followers) {
+      ClusterMetadata batch = changed;
+      for (Update other : proposers) {
+        if (other.equals(this)
+            || !other.isBatchable
+            || other.result.isDone()
+            || requireNonNull(other.fetched).version() > changed.version()) {
+          continue;
+        }
+        try {
+          ClusterMetadata next = other.change.apply(batch);
+          if (!next.equals(batch)) {
+            other.isProposed = true;
+            followers.add(other);
+            batch = next;
+          }
+        } catch (TwofoldException _) {
+          // The error may rest on a change that is not committed yet.
+        }
+      }
+      return batch;
+    }
+
+    private void expire() {
+      result.completeExceptionally(createTimeoutError(isProposed ? Status.UNKNOWN : Status.RETRY));
+    }
+
+    /** Returns {@code current} with the change, or completes {@link #result} and returns null. */
     private @Nullable ClusterMetadata createProposal(
         @Nullable ClusterMetadata lastProposal, ClusterMetadata current) {
       if (result.isDone()) {
@@ -287,7 +343,7 @@ public final class MetadataClient {
         result.complete(current);
         return null;
       }
-      return changed.withNextVersion();
+      return changed;
     }
   }
 
@@ -301,9 +357,7 @@ public final class MetadataClient {
   private boolean expireProposers() {
     for (Update update : proposers) {
       if (!update.result.isDone() && loop.nowMs() >= update.deadlineMs) {
-        update.result.completeExceptionally(
-            createTimeoutError(
-                update.equals(proposers.getFirst()) ? Status.UNKNOWN : Status.RETRY));
+        update.expire();
       }
     }
     Update first = proposers.getFirst();

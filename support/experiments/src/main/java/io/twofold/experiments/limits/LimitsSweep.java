@@ -1,21 +1,20 @@
 package io.twofold.experiments.limits;
-import java.util.function.Function;
-import io.twofold.databases.PostgresServer;
-import io.twofold.model.SplitStatus;
-import io.twofold.model.SchemaChange;
-import io.twofold.model.Role;
-import io.twofold.model.ErrorCode;
-import io.twofold.model.ClusterChange;
 
 import static io.twofold.client.Operations.getRow;
 
 import io.twofold.client.TwofoldClient;
+import io.twofold.databases.PostgresServer;
 import io.twofold.experiments.limits.RawClient.Answer;
 import io.twofold.experiments.limits.SizeLimits.Limit;
+import io.twofold.model.ClusterChange;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
+import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.SplitStatus;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
@@ -27,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -34,6 +34,8 @@ import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /**
@@ -54,9 +56,10 @@ public final class LimitsSweep {
   private static final Duration MIXED_DURATION = Duration.ofSeconds(45);
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(40);
   private static final Duration AMPLIFIED_DURATION = Duration.ofSeconds(20);
-private static final Duration SPLIT_TIMEOUT = Duration.ofMinutes(5);
-private static final int SPLIT_SHARD_COUNT = 32;
-private static final int BACKOFF_MS = 500;
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration SPLIT_TIMEOUT = Duration.ofMinutes(5);
+  private static final int SPLIT_SHARD_COUNT = 32;
+  private static final int BACKOFF_MS = 500;
   private static final int IDLE_MS = 5_000;
 
   /** A little over 256 MiB, at 256 bytes a lock. */
@@ -72,10 +75,12 @@ private static final int BACKOFF_MS = 500;
 
   private final TlsCluster cluster;
   private final Pattern selection;
-  private final Queue<String> failures; private String caseName = "";
+  private final Queue<String> failures;
+  private String caseName = "";
   private long caseStartNanos;
 
-  private LimitsSweep(TlsCluster cluster, Pattern selection, Queue<String> failures) throws Exception {
+  private LimitsSweep(TlsCluster cluster, Pattern selection, Queue<String> failures)
+      throws Exception {
     this.cluster = cluster;
     this.selection = selection;
     this.failures = failures;
@@ -89,7 +94,8 @@ private static final int BACKOFF_MS = 500;
     int basePort = Integer.parseInt(arguments[2]);
     Pattern selection = Pattern.compile(arguments.length > 4 ? arguments[4] : "");
     Queue<String> failures = new ConcurrentLinkedQueue<>();
-    try (TlsCluster cluster = new TlsCluster(launcher, directory.resolve("built-in"), basePort, arguments[3])) {
+    try (TlsCluster cluster =
+        new TlsCluster(launcher, directory.resolve("built-in"), basePort, arguments[3])) {
       LimitsSweep sweep = new LimitsSweep(cluster, selection, failures);
       try (TwofoldClient client = cluster.connectClient()) {
         SizeLimits.loadData(client);
@@ -101,10 +107,17 @@ private static final int BACKOFF_MS = 500;
       sweep.runAmplifiedCases();
     }
     if (selection.matcher("dry runs").find() || selection.matcher("attachments").find()) {
-      try (PostgresServer postgres = new PostgresServer(directory.resolve("postgresql"), basePort + 10)) {
+      try (PostgresServer postgres =
+          new PostgresServer(directory.resolve("postgresql"), basePort + 10)) {
         postgres.start();
         AmplifiedRequests.createSqlTables(postgres);
-        try (TlsCluster cluster = new TlsCluster(launcher, directory.resolve("external"), basePort, arguments[3], "--row-store=" + postgres.getUrl())) {
+        try (TlsCluster cluster =
+            new TlsCluster(
+                launcher,
+                directory.resolve("external"),
+                basePort,
+                arguments[3],
+                "--row-store=" + postgres.getUrl())) {
           new LimitsSweep(cluster, selection, failures).runSqlCases();
         }
       }
@@ -114,67 +127,91 @@ private static final int BACKOFF_MS = 500;
   }
 
   private void runAmplifiedCases() throws Exception {
-    runCase("lookups", (index, tally) -> sendOneShots(AmplifiedRequests.createLookups(index), tally));
-    runCase("snapshots", (index, tally) -> readSnapshots(AmplifiedRequests.createLookups(index), tally));
-    runCase("probes", (index, tally) -> sendOneShots(AmplifiedRequests.createProbedWrites(index), tally));
-    runCase("splits", (index, tally) -> {
-      if (index == 0) {
-        splitRowShards(tally);
-      } else {
-        sendRequests(SizeLimits.WRITTEN_ROWS, Protocol.STREAM, index, 0, MIXED_DURATION, tally);
-      }
-    });
-    runCase("probes after splits", (index, tally) -> sendOneShots(AmplifiedRequests.createProbedWrites(index), tally));
+    try (TwofoldClient client = cluster.connectClient()) {
+      runAmplifiedCase(
+          "lookups",
+          index -> client.call(SizeLimits.createRequest(AmplifiedRequests.createLookups(index))));
+      runAmplifiedCase(
+          "snapshots", index -> readSnapshot(client, AmplifiedRequests.createLookups(index)));
+      IntFunction<Reply> probedWrite =
+          index ->
+              client.call(SizeLimits.createRequest(AmplifiedRequests.createProbedWrites(index)));
+      runAmplifiedCase("probes", probedWrite);
+      runCase(
+          "splits",
+          (index, tally) -> {
+            if (index == 0) {
+              splitRowShards(client, tally);
+            } else {
+              sendRequests(
+                  SizeLimits.WRITTEN_ROWS, Protocol.STREAM, index, 0, MIXED_DURATION, tally);
+            }
+          });
+      runAmplifiedCase("probes after splits", probedWrite);
+    }
   }
 
   private void runSqlCases() throws Exception {
-    runCase("attachments", (index, tally) -> attachTable("attached" + index % AmplifiedRequests.ATTACHED_TABLE_COUNT, tally));
-    attachTable(AmplifiedRequests.GENERATED_TABLE, new Tally());
-    runCase("dry runs", (index, tally) -> sendOneShots(AmplifiedRequests.createExpandedWrites(index), tally));
-  }
-
-  private void sendOneShots(List<Operation> operations, Tally tally) throws Exception {
-    repeatCall(client -> client.call(SizeLimits.createRequest(operations)), tally);
-  }
-
-  private void readSnapshots(List<Operation> operations, Tally tally) throws Exception {
-    repeatCall(client -> {
-      Reply opened = client.call(new Request.OpenSnapshot(0));
-      String snapshot = opened.handle();
-      if (snapshot == null) {
-        return opened;
-      }
-      Reply reply = client.call(new Request.ReadSnapshot(snapshot, operations, 0));
-      client.call(new Request.CloseSnapshot(snapshot));
-      return reply;
-    }, tally);
-  }
-
-  /** The data decides whether a call commits or is TOO_LARGE, but some client must learn which. */
-  private void repeatCall(Function<TwofoldClient, Reply> call, Tally tally) throws Exception {
     try (TwofoldClient client = cluster.connectClient()) {
-      do {
-        Reply reply = call.apply(client);
-        TransactionError error = reply.error();
-        Answer answer = new Answer(reply.status().name(), error == null ? "" : error.code().name(), error == null ? "" : error.message());
-        tally.addAnswer(answer.toString(), answer.message());
-        if (answer.isFinal() && error != null && error.code() != ErrorCode.TOO_LARGE) {
-          addFailure("got " + answer + ": " + answer.message());
-        }
-        Thread.sleep(BACKOFF_MS);
-      } while (!hasElapsed(hasFinalAnswer(tally) ? AMPLIFIED_DURATION : PROGRESS_TIMEOUT));
+      runCase(
+          "attachments",
+          (index, tally) ->
+              attachTable(
+                  client, "attached" + index % AmplifiedRequests.ATTACHED_TABLE_COUNT, tally));
+      attachTable(client, AmplifiedRequests.GENERATED_TABLE, new Tally());
+      runAmplifiedCase(
+          "dry runs",
+          index ->
+              client.call(SizeLimits.createRequest(AmplifiedRequests.createExpandedWrites(index))));
     }
-    if (!hasFinalAnswer(tally)) {
-      addFailure("no client got a final answer");
-    }
+  }
+
+  /**
+   * All clients call for a while, and then the first goes on alone until any has a final answer.
+   * The data decides whether that is COMMITTED or TOO_LARGE.
+   */
+  private void runAmplifiedCase(String name, IntFunction<Reply> call) throws Exception {
+    runCase(
+        name,
+        (index, tally) -> {
+          do {
+            Reply reply = call.apply(index);
+            TransactionError error = reply.error();
+            Answer answer =
+                new Answer(
+                    reply.status().name(),
+                    error == null ? "" : error.code().name(),
+                    error == null ? "" : error.message());
+            tally.addAnswer(answer.toString(), answer.message());
+            if (answer.isFinal() && error != null && error.code() != ErrorCode.TOO_LARGE) {
+              addFailure("got " + answer + ": " + answer.message());
+            }
+            Thread.sleep(BACKOFF_MS);
+          } while (!hasElapsed(
+              index > 0 || hasFinalAnswer(tally) ? AMPLIFIED_DURATION : RECOVERY_TIMEOUT));
+          if (index == 0 && !hasFinalAnswer(tally)) {
+            addFailure("no client got a final answer");
+          }
+        });
   }
 
   private static boolean hasFinalAnswer(Tally tally) {
     return tally.hasAnswer("COMMITTED") || tally.hasAnswer("ABORTED/TOO_LARGE");
   }
 
-  private void attachTable(String name, Tally tally) {
-    try (TwofoldClient client = cluster.connectClient()) {
+  private static Reply readSnapshot(TwofoldClient client, List<Operation> operations) {
+    Reply opened = client.call(new Request.OpenSnapshot(0));
+    String snapshot = opened.handle();
+    if (snapshot == null) {
+      return opened;
+    }
+    Reply reply = client.call(new Request.ReadSnapshot(snapshot, operations, 0));
+    client.call(new Request.CloseSnapshot(snapshot));
+    return reply;
+  }
+
+  private static void attachTable(TwofoldClient client, String name, Tally tally) {
+    try {
       client.await(client.changeSchema(new SchemaChange.AttachTable(name)));
       tally.addAnswer("attached", "");
     } catch (TwofoldException e) {
@@ -182,16 +219,14 @@ private static final int BACKOFF_MS = 500;
     }
   }
 
-  private void splitRowShards(Tally tally) {
-    try (TwofoldClient client = cluster.connectClient()) {
-      client.await(client.changeCluster(new ClusterChange.SplitRole(Role.ROW, SPLIT_SHARD_COUNT)));
-      boolean hasEnded = Waiting.waitUntil(SPLIT_TIMEOUT, this::isHealthy);
-      SplitStatus splits = client.await(client.getStatus()).splits();
-      tally.addAnswer(splits.completed().size() + " splits", "");
-      if (!hasEnded) {
-        addFailure(splits.pending().size() + " splits are still pending");
-      }
+  private void splitRowShards(TwofoldClient client, Tally tally) {
+    client.await(client.changeCluster(new ClusterChange.SplitRole(Role.ROW, SPLIT_SHARD_COUNT)));
+    Supplier<SplitStatus> splits = () -> client.await(client.getStatus()).splits();
+    if (!Waiting.waitUntil(SPLIT_TIMEOUT, () -> isHealthy() && splits.get().pending().isEmpty())) {
+      addFailure("splits are still pending");
     }
+    SplitStatus last = splits.get();
+    tally.addAnswer(last.completed().size() + " splits", Objects.toString(last.failure(), ""));
   }
 
   private void runSizeCases() throws Exception {

@@ -166,9 +166,15 @@ final class SizeLimits {
         writes.add(putTextRow(partition, index, STORED_ROW_BYTES));
       }
     }
-    writes.forEach(write -> commitWrite(client, write)); }
+    writes.forEach(write -> commitWrite(client, write));
+  }
 
-static void commitWrite(TwofoldClient client, Operation write) { Reply reply = client.call(createRequest(List.of(write))); if (!reply.isCommitted()) { throw new IllegalStateException("loading the data failed: " + reply.error()); } }
+  static void commitWrite(TwofoldClient client, Operation write) {
+    Reply reply = client.call(createRequest(List.of(write)));
+    if (!reply.isCommitted()) {
+      throw new IllegalStateException("loading the data failed: " + reply.error());
+    }
+  }
 
   static Request.OneShot createRequest(List<Operation> operations) {
     String id = operations.getFirst().isWrite() ? UUID.randomUUID().toString() : null;

@@ -45,15 +45,18 @@ final class TlsCluster implements AutoCloseable {
     this.javaOptions = javaOptions;
     grpcPort = basePort + 1;
     httpPort = basePort + 2;
-    List<String> arguments = new ArrayList<>(List.of("init",
-        "--dir=" + directory,
-        "--hosts=" + String.join(",", HOSTS),
-        "--base-port=" + basePort,
-        "--coordinator-shards=3",
-        "--set=security=tls",
-        "--set=log_retention_size=256MiB"));
-arguments.addAll(List.of(initOptions));
-runCommand(arguments.toArray(String[]::new));
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "init",
+                "--dir=" + directory,
+                "--hosts=" + String.join(",", HOSTS),
+                "--base-port=" + basePort,
+                "--coordinator-shards=3",
+                "--set=security=tls",
+                "--set=log_retention_size=256MiB"));
+    arguments.addAll(List.of(initOptions));
+    runCommand(arguments.toArray(String[]::new));
     token = Files.readString(directory.resolve("secrets/admin.token")).strip();
     tls = createTlsContext();
   }

@@ -94,7 +94,7 @@ final class ConstraintCheck implements RunningChecks.Check {
       List<Value> values = listValues(row);
       boolean isRepeated =
           previous != null
-              && (isResumed && position == 0
+              && ((isResumed && position == 0)
                   ? !listKey(previous).equals(listKey(row))
                   : values.equals(listValues(previous)));
       if (!values.contains(Value.NULL)) {

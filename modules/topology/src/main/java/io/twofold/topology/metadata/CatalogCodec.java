@@ -58,7 +58,9 @@ public final class CatalogCodec {
       encodeShardMap(shardMap, writer);
     }
     if (!catalog.formerDefinitions().isEmpty()) {
-      writer.writeList(catalog.formerDefinitions(), CatalogCodec::encode);
+      writer.writeList(
+          catalog.formerDefinitions(),
+          (former, output) -> encode(former.withoutImported(), output));
     }
   }
 

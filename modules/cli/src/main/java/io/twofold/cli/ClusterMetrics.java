@@ -39,7 +39,7 @@ final class ClusterMetrics implements AutoCloseable {
     Gauge.builder("twofold.disk.free.bytes", directory.toFile()::getUsableSpace).register(meters);
     Gauge.builder("twofold.disk.total.bytes", directory.toFile()::getTotalSpace).register(meters);
     countShards("twofold.shards.without.leader", shard -> shard.leader() == null);
-    countShards("twofold.shards.not.serving", shard -> !shard.isServing());
+    registerGauge("twofold.shards.not.serving", ClusterMetrics::countShardsNotServing);
     countShards("twofold.shards.unsettled", shard -> !shard.isSettled());
     countShards("twofold.shards.split.advised", shard -> shard.load().isSplitAdvised());
     registerGauge("twofold.shards.full", latest -> latest.listFullShards().size());
@@ -82,6 +82,12 @@ final class ClusterMetrics implements AutoCloseable {
               return latest == null ? Double.NaN : function.applyAsLong(latest);
             })
         .register(meters);
+  }
+
+  static long countShardsNotServing(ClusterStatus status) {
+    return status.shards().stream()
+        .filter(shard -> status.refusesTransactions() || !shard.isServing())
+        .count();
   }
 
   private static long countUnreachableReplicas(ClusterStatus status) {

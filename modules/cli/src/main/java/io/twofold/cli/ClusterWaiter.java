@@ -163,6 +163,9 @@ final class ClusterWaiter {
     if (shard.isStalled()) {
       return "commit";
     }
+    if (shard.warnings().contains(ClusterStatus.LOSS_WARNING)) {
+      return "serve: " + ClusterStatus.LOSS_WARNING;
+    }
     if (!shard.movingTo().isEmpty()) {
       return "move";
     }

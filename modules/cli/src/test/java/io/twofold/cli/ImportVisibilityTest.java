@@ -22,14 +22,18 @@ import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
+import io.twofold.model.StoreName;
 import io.twofold.model.Value;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.StdErr;
+import org.junitpioneer.jupiter.StdIo;
 
 /** Nothing shows a part of an export before its import is published. */
 class ImportVisibilityTest extends ExportTarget {
@@ -113,6 +117,37 @@ class ImportVisibilityTest extends ExportTarget {
     resumeImport();
     assertThat(CommandRun.run("status", "--connect", target.getGrpcAddress()).output())
         .doesNotContain("import");
+  }
+
+  /** The import copies the policies of its export in this way, before its indexes. */
+  @Test
+  void abortRemovesThePausedPoliciesOfItsStores() {
+    runStoppingImport();
+    changeSchema(target, new SchemaChange.CreateCollection("other"));
+    for (String name : List.of("trips", "other")) {
+      changeSchema(
+          target,
+          new SchemaChange.SetExpiry(StoreName.ofCollection(name), null, Duration.ofDays(1), true));
+    }
+
+    runImport(target, "--abort").assertSuccess();
+
+    assertThat(target.getService().getCatalog().join().mapExpiryPolicies())
+        .containsOnlyKeys(StoreName.ofCollection("other"));
+  }
+
+  @Test
+  @StdIo
+  void importNamesAPolicyThatItsExportLacks(StdErr errors) {
+    changeSchema(target, new SchemaChange.CreateCollection("trips"));
+    changeSchema(
+        target,
+        new SchemaChange.SetExpiry(
+            StoreName.ofCollection("trips"), null, Duration.ofDays(1), false));
+
+    runImport(target, export).assertSuccess();
+
+    assertThat(errors.capturedString()).contains("collection trips keeps its own expiry policy");
   }
 
   @Test

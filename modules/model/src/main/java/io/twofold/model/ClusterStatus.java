@@ -320,10 +320,12 @@ public record ClusterStatus(
 
   /** Returns whether every shard serves and accepts new data. */
   public boolean isHealthy() {
-    return isServing()
-        && listFullShards().isEmpty()
-        && !recovery.isSalvaged()
-        && !hasUnacceptedLoss();
+    return isServing() && listFullShards().isEmpty() && !refusesTransactions();
+  }
+
+  /** Returns whether a loss keeps even the shards that serve from taking a transaction. */
+  public boolean refusesTransactions() {
+    return recovery.isSalvaged() || hasUnacceptedLoss();
   }
 
   public boolean hasUnacceptedLoss() {

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -63,6 +64,7 @@ public record ExportImport(
         }
       }
       TraitOmissions.listOmissions(source, plannedCatalog).forEach(System.err::println);
+      reportOtherPolicies(source, plannedCatalog, files);
       sequences.advanceSequences();
     }
     ImportStep.Response begun = beginImport(digest, files.stream().map(DataFile::store).toList());
@@ -170,6 +172,24 @@ public record ExportImport(
     }
     findHeader().ifPresent(header -> copyExpiryPolicies(header.catalog()));
     return counts;
+  }
+
+  private static void reportOtherPolicies(Catalog source, Catalog target, List<DataFile> files) {
+    Map<StoreName, ExpiryPolicy> exportedPolicies = source.mapExpiryPolicies();
+    Map<StoreName, ExpiryPolicy> ownPolicies = target.mapExpiryPolicies();
+    for (DataFile data : files) {
+      ExpiryPolicy own = ownPolicies.get(data.store);
+      ExpiryPolicy exported = exportedPolicies.get(data.store);
+      if (own != null
+          && (exported == null
+              || exported.afterMs() != own.afterMs()
+              || !Objects.equals(exported.column(), own.column()))) {
+        System.err.println(
+            "The "
+                + data.store
+                + " keeps its own expiry policy, which the export does not have. See `twofold expiry status`.");
+      }
+    }
   }
 
   /** Adds the policies of {@code source}, paused (R84), to the stores that have none. */

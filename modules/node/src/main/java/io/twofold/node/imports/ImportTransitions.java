@@ -2,6 +2,8 @@ package io.twofold.node.imports;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.ExpiryChanges;
+import io.twofold.model.ExpiryPolicy;
 import io.twofold.model.ImportLog;
 import io.twofold.model.ImportRecord;
 import io.twofold.model.ImportRecord.Phase;
@@ -14,6 +16,7 @@ import io.twofold.model.TwofoldException;
 import io.twofold.node.CatalogLimits;
 import io.twofold.runtime.Feature;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -117,9 +120,24 @@ final class ImportTransitions {
     ImportRecord record = getRecord(catalog, token);
     return record.phase() == Phase.LOADING
         ? putRecord(
-            ImportLog.applyUnderLock(catalog, unlocked -> dropForeignKeys(unlocked, record)),
+            ImportLog.applyUnderLock(
+                catalog,
+                unlocked -> dropForeignKeys(removePausedPolicies(unlocked, record), record)),
             record.withPhase(Phase.ABORTING))
         : changePhase(catalog, token, Phase.CHECKING, Phase.ABORTED);
+  }
+
+  /** The import has copied them, and the data of the next one would expire by them. */
+  private static Catalog removePausedPolicies(Catalog catalog, ImportRecord record) {
+    Catalog changed = catalog;
+    for (Map.Entry<StoreName, ExpiryPolicy> entry : catalog.mapExpiryPolicies().entrySet()) {
+      if (entry.getValue().isPaused() && record.stores().contains(entry.getKey())) {
+        changed =
+            ExpiryChanges.applyChange(
+                changed, new SchemaChange.RemoveExpiry(entry.getKey()), () -> 0);
+      }
+    }
+    return changed;
   }
 
   /** The import has added them all, and they would reject the deletion of a parent row. */

@@ -486,8 +486,7 @@ final class Routes {
               boolean isReady =
                   isMember
                       && !status.isFromRemovedNode()
-                      && !status.recovery().isSalvaged()
-                      && !status.hasUnacceptedLoss()
+                      && !status.refusesTransactions()
                       && status.shards().stream().anyMatch(shard -> shard.leader() != null);
               return Response.ofJson(
                   isReady ? 200 : 503,

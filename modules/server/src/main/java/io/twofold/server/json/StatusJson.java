@@ -87,7 +87,7 @@ public final class StatusJson {
     return JsonOutput.ofObject(
         json -> {
           json.writeBooleanField("healthy", status.isHealthy());
-          json.writeBooleanField("serving", status.isServing());
+          json.writeBooleanField("serving", status.isServing() && !status.refusesTransactions());
           JsonOutput.writeStringsField(
               json, "shards_without_leader", listShards(status, shard -> shard.leader() == null));
           JsonOutput.writeStringsField(

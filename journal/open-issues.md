@@ -10,7 +10,6 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A table gets an expiry policy after all clocks have been ahead for over 10 minutes, and the caller sends no correct time. | [`transfer6-10`](bugs/policy-under-a-fast-clock-deleted-fresh-rows.md) | `RecordExpiryTest.rowPolicyDeletesNoFreshRowAfterAllClocksWereAheadFor11Minutes` |
 | The former directories of moved nodes reach a node that has not moved. | [`history7-3`](bugs/former-directories-join-the-lease-through-an-unmoved-node.md) | `NodeLeaseTest.formerDirectoryOfARunningNodeHaltsAlthoughItReachesAnUnmovedPeer` |
 | A cluster starts on old disks while its archive's store fails. | [`transfer6-11`](bugs/cluster-served-after-its-archive-diverged.md) | `ArchiveTest.clusterOnOldDisksServesNoStaleReadWhileTheStoreIsUnreachable` |
-| Before the upgrade from 0.6.0 is finalized, a shard's replicas start on old images while the other nodes are down. | [Old images](bugs/old-images-that-started-first-served-half-a-transaction.md) | `LastCopyTest.oldImagesStopBeforeTheUpgradeIsFinalized` |
 | The network repeats a forwarded request that was refused. | [`core7-4`](bugs/copy-of-a-refused-request-commits.md) | `ForwardingTest.copyOfARefusedRequestCommitsNothing` |
 | Two of five nodes miss a repeated restore. | [`imports7-6`](bugs/two-nodes-missed-a-repeated-restore.md) | `MembershipRepairTest.repeatedRestoreRecoversFromTwoMissedNodesOfFive` |
 
@@ -28,7 +27,6 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A shard had stopped under 0.6.0 in a detachment of over 16 tables. | `postgres6-9` | None has been written: it needs data of 0.6.0 |
 | Thousands of index lookups a second run on a hundred shards. | [Indexes](indexes.md#the-fan-out) | None: the simulator does not model CPU time, and on real processes the result depends on the machine |
 | All nodes restart under load, or nodes are short of CPU, while thousands of callers retry. | Entries 5, 17, 22 | None: the simulator does not model CPU time, and on real processes the result depends on the machine. `OverloadGoodputTest` models slow participants, and passes |
-| All nodes reboot, and one returns with an empty disk. | [`last7-1`](bugs/rebuild-after-a-reboot-stalls-requests.md) | None has been written |
 | A cluster of many machines is overloaded or grown near its capacity, or loses a coordinator or a disk on slow machines. | Entries 16, 21, 25, 26 | None: it was seen only on many machines near their capacity |
 | A site or a coordinator node fails under a high load. | [Failover](failover.md#where-the-time-went-in-050), [three sites](three-sites.md) | None: the delay is the JIT compilers' CPU time at 40,000 transactions a second or more |
 | A token bucket of over 64 KiB limits the nodes' links to about 10 Mbit/s. | `recheck2-core-3` | `FragmentWindowTest.largeTokenBucketDelaysNoHeartbeat`, `FragmentWindowTest.tokenBucketQueuesNoLongerThanAnyOtherLink` |

@@ -6,8 +6,8 @@
 
 **Cause.** The gaps are in the hard state, which a repair discards with the log. The replica catches up from its checkpoint by appends, and the leader sent its gaps only with a snapshot.
 
-**Fix.** The leader also sends its gaps before each append to a peer that has acknowledged no entry since its start.
+**Fix.** The leader also sends its gaps with each append to a peer that has acknowledged no entry since its start.
 
 **Tests.** `LastCopyTest.replicasThatRepairedTheirLogsAlsoStopOnceAnotherShardReturns`.
 
-**Cost.** One more small message for each such append, while the leader has gaps. The gaps are still not part of the checkpoint, so a replica that repairs its log depends on a leader that has them.
+**Cost.** Each such append is longer while the leader has gaps. The gaps are still not part of the checkpoint, so a replica that repairs its log depends on a leader that has them.

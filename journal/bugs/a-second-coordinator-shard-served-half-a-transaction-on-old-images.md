@@ -12,4 +12,4 @@
 
 **Tests.** `LastCopyTest.oldImagesThatStartFirstServeNoOtherCoordinatorShard` and `oldImagesThatStartWithAllNodesServeNoOtherCoordinatorShard`.
 
-**Cost.** The answer of cluster version 7 is longer. After a coordinator shard has lost a commit, intact shards that restarted without proof also stop serving, until a salvage or a restore; they have leaders and show no warning of their own. In a healthy cluster, a shard that still has gaps serves nobody while a reported log is older than a recorded position, until the next request for that log is answered. That pause was not measured. The check needs answers from a majority of the coordinator shard.
+**Cost.** The answer is longer. After a coordinator shard has lost a commit, intact shards that restarted without proof also stop serving, until a salvage or a restore; they have leaders and show no warning of their own. This fix first [stalled healthy shards](rebuild-after-a-reboot-stalls-requests.md). The check needs answers from a majority of the coordinator shard.

@@ -10,4 +10,4 @@ A lead of a tester of this round's repairs, reproduced in the simulator.
 
 **Tests.** `LastCopyTest.membersThatFirstReturnWithoutTheirVolumesConfirmNothing`.
 
-**Cost.** The answer is longer in cluster version 7. While gaps are stored, a node that copies a shard reads its logs about once a second.
+**Cost.** The answer is longer. While gaps are stored, a node that copies a shard reads its logs about once a second.

@@ -225,7 +225,6 @@ final class DiskRecovery {
     long minTerm = newest.term() + TermGaps.MIN_SKIPPED_TERM_COUNT;
     boolean skipsTerms =
         term < minTerm
-            && Feature.TERM_GAPS.isEnabledAt(state.loop.getClusterVersion())
             && lacksProof()
             && !state.getRollbackCheck().collectEvidence().coversAllMembers();
     // The lost entries may follow skipped terms too, so the count is random.

@@ -32,8 +32,7 @@ sealed interface RaftMessage extends Message {
     PROBE(reader -> new Probe(reader.readLong())),
     PROBE_REPLY(reader -> ProbeReply.decode(reader, false)),
     SUPERSEDED(_ -> new Superseded()),
-    DAMAGED_PROBE_REPLY(reader -> ProbeReply.decode(reader, true)),
-    GAP_NOTICE(reader -> new GapNotice(reader.readVarint(), TermGaps.decode(reader)));
+    DAMAGED_PROBE_REPLY(reader -> ProbeReply.decode(reader, true));
 
     private static final Kind[] VALUES = values();
 
@@ -321,14 +320,6 @@ sealed interface RaftMessage extends Message {
       if (discarded != null) {
         discarded.encode(writer);
       }
-    }
-  }
-
-  /** Gives a peer the leader's gaps, which a snapshot would skip. */
-  record GapNotice(long term, TermGaps gaps) implements TermMessage {
-    @Override
-    public void encode(ByteWriter writer) {
-      gaps.encode(writer.writeEnum(Kind.GAP_NOTICE).writeVarint(term));
     }
   }
 }

@@ -3,7 +3,6 @@ package io.twofold.raft;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.raft.RaftMessage.Append;
 import io.twofold.raft.RaftMessage.AppendReply;
-import io.twofold.raft.RaftMessage.GapNotice;
 import io.twofold.raft.RaftMessage.Probe;
 import io.twofold.raft.RaftMessage.ProbeReply;
 import io.twofold.raft.RaftMessage.SnapshotChunk;
@@ -334,6 +333,7 @@ public final class RaftReplica implements RaftGroup {
     recovery.onContact(senderNodeId);
     RaftMessage received = RaftMessage.decode(reader);
     Incarnations reported = Incarnations.decode(reader, state.getIncarnations());
+    TermGaps gaps = reader.hasRemaining() ? TermGaps.decode(reader) : TermGaps.NONE;
     boolean isSenderCurrent =
         reported.equals(state.getIncarnations()) || mergeIncarnations(senderNodeId, reported);
     switch (received) {
@@ -349,6 +349,9 @@ public final class RaftReplica implements RaftGroup {
             && !recovery.isProbing()
             && stateMachine.getInheritance() != Inheritance.UNDECIDED
             && checkTerm(senderNodeId, message)) {
+          if (!gaps.isEmpty()) {
+            state.saveTermGaps(state.getTermGaps().withGapsOf(gaps));
+          }
           dispatch(senderNodeId, message);
         }
       }
@@ -402,7 +405,6 @@ public final class RaftReplica implements RaftGroup {
         followLeader(senderNodeId);
         snapshotReceiver.onChunk(senderNodeId, chunk);
       }
-      case GapNotice notice -> state.saveTermGaps(state.getTermGaps().withGapsOf(notice.gaps()));
       case VoteRequest request -> onVoteRequest(senderNodeId, request);
       case TimeoutNow _ when canCampaign() -> {
         state.logInfo("campaigning because leader " + senderNodeId + " is handing over");

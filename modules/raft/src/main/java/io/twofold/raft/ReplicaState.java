@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.raft.HardState.Provenance;
 import io.twofold.raft.OutgoingMessage.Delivery;
 import io.twofold.raft.RaftMessage.DataMessage;
+import io.twofold.raft.RaftMessage.SnapshotChunk;
 import io.twofold.raft.log.GroupLog;
 import io.twofold.raft.log.LogEntry;
 import io.twofold.runtime.EventLoop;
@@ -511,8 +512,18 @@ final class ReplicaState {
   }
 
   private void send(int targetNodeId, RaftMessage message, Delivery delivery) {
+    // A snapshot skips the entries from which a peer derives the gaps.
+    send(targetNodeId, message, message instanceof SnapshotChunk ? getTermGaps() : TermGaps.NONE, delivery);
+  }
+
+  private void send(int targetNodeId, RaftMessage message, TermGaps gaps, Delivery delivery) {
     loop.send(
-        targetNodeId, options.address(), new OutgoingMessage(message, getIncarnations(), delivery));
+        targetNodeId, options.address(), new OutgoingMessage(message, getIncarnations(), gaps, delivery));
+  }
+
+  /** Sends an append to a peer that may have discarded its {@link TermGaps}. */
+  void sendWithTermGaps(int targetNodeId, RaftMessage.Append append) {
+    send(targetNodeId, append, getTermGaps(), Delivery.ORDERED);
   }
 
   /** Sends an empty append that overtakes the queued data. */

@@ -2,11 +2,9 @@ package io.twofold.raft;
 
 import io.twofold.raft.RaftMessage.Append;
 import io.twofold.raft.RaftMessage.AppendReply;
-import io.twofold.raft.RaftMessage.GapNotice;
 import io.twofold.raft.RaftMessage.Rejection;
 import io.twofold.raft.RaftMessage.SnapshotReply;
 import io.twofold.raft.log.LogEntry;
-import io.twofold.runtime.Feature;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
 import java.util.ArrayList;
@@ -205,7 +203,6 @@ final class Replicator {
       offerSnapshot();
     }
     if (snapshotSender != null) {
-      sendTermGaps();
       snapshotSender.onTick();
     }
     if (window.getPositionBeforeFragments() != null
@@ -317,16 +314,8 @@ final class Replicator {
     }
   }
 
-  private void sendTermGaps() {
-    if (!state.getTermGaps().isEmpty()
-        && Feature.TERM_GAPS.isEnabledAt(state.loop.getClusterVersion())) {
-      state.send(nodeId, new GapNotice(state.getTerm(), state.getTermGaps()));
-    }
-  }
-
   /** If the transfer must wait, the rejection of each later heartbeat tries again. */
   private void tryStartSnapshot() {
-    sendTermGaps();
     SnapshotSender sender =
         SnapshotSender.tryStart(state, stateMachine, nodeId, throttle, catchUp != null);
     enterMode(sender == null ? Mode.SEARCHING : Mode.SENDING_SNAPSHOT);
@@ -471,12 +460,13 @@ final class Replicator {
   }
 
   private void sendAppend(LogPosition previous, List<LogEntry> entries) {
+    sentRound = reads.getRound();
     if (matchIndex == 0) {
       // The peer may have discarded its gaps with its log, and have a checkpoint beyond them.
-      sendTermGaps();
+      state.sendWithTermGaps(nodeId, createAppend(previous, entries));
+    } else {
+      state.send(nodeId, createAppend(previous, entries));
     }
-    sentRound = reads.getRound();
-    state.send(nodeId, createAppend(previous, entries));
   }
 
   /** Leaves a new ReadIndex round to a heartbeat, which arrives sooner. */

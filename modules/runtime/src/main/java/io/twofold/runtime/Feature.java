@@ -44,8 +44,8 @@ public enum Feature {
   PRINTED_TYPES(7),
   /** The answer to a probe names the end of a log that its sender has lost. */
   DISCARDED_LOG_POSITIONS(7),
-  /** A shard that resumes while members are silent skips terms, and stores the gap. */
-  TERM_GAPS(7),
+  /** A commit tells each participant the log positions of the other voters. */
+  VOTER_POSITIONS(7),
 
   /** An import adds its indexes and constraints before it publishes its data. */
   IMPORT_INDEXES(7),

@@ -250,7 +250,12 @@ public sealed interface ParticipantRequest extends AttemptMessage {
     public static final int MAX_COUNT = Long.SIZE;
 
     private static final int TYPE = 2;
+    private static final int TYPE_WITH_VOTERS = 6;
 
+    /** Entries of {@link #encodeVoterPosition}. */
+    private final ByteSlice voterPositions = new ByteSlice();
+
+    private final ByteReader voterReader = new ByteReader(voterPositions.array());
     private final ByteSlice voteToken = new ByteSlice();
     private final ByteReader laterCommits = new ByteReader(voteToken.array());
     private long lockToken;
@@ -265,6 +270,30 @@ public sealed interface ParticipantRequest extends AttemptMessage {
      */
     public static ByteWriter encodePosition(long logTerm, long logIndex, ByteWriter writer) {
       return writer.writeByte(TYPE).writeVarint(logTerm).writeVarint(logIndex);
+    }
+
+    /**
+     * Like {@link #encodePosition}, with the positions of the commits' other voters. Those show
+     * that a voter has lost its prepare, also while the coordinator shard is unreachable (R39).
+     *
+     * @param voterPositions entries of {@link #encodeVoterPosition}, or none for the format of
+     *     cluster version 6
+     */
+    public static ByteWriter encodePositions(
+        long logTerm, long logIndex, ByteSlice voterPositions, ByteWriter writer) {
+      return voterPositions.length() == 0
+          ? encodePosition(logTerm, logIndex, writer)
+          : writer
+              .writeByte(TYPE_WITH_VOTERS)
+              .writeVarint(logTerm)
+              .writeVarint(logIndex)
+              .writeBytes(voterPositions);
+    }
+
+    /** Writes the position that {@code dependencies} has for the shard with {@code shardCode}. */
+    public static void encodeVoterPosition(
+        int shardCode, Dependencies dependencies, ByteWriter writer) {
+      dependencies.writePosition(shardCode, writer.writeVarint(shardCode));
     }
 
     /** Decodes, in place, a message that lacks its {@link #encodePosition}. */
@@ -317,9 +346,19 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       return this;
     }
 
+    /** See {@link #encodePositions}. */
+    public Commit setVoterPositions(byte[] array, int offset, int length) {
+      voterPositions.wrap(array, offset, length);
+      return this;
+    }
+
     @Override
     public void recordDependencies(Dependencies dependencies) {
       dependencies.recordPosition(getCoordinator().code(), logTerm, logIndex);
+      voterReader.wrap(voterPositions.array(), voterPositions.offset(), voterPositions.length());
+      while (voterReader.hasRemaining()) {
+        dependencies.readPosition(voterReader.readVarintAsInt(), voterReader);
+      }
     }
 
     /** Moves to the message's next commit, and returns whether there is one. */
@@ -350,9 +389,19 @@ public sealed interface ParticipantRequest extends AttemptMessage {
 
     @Override
     public void encode(ByteWriter writer) {
-      encodePrefix(this, deliveryNumber, encodePosition(logTerm, logIndex, writer));
+      encodePrefix(this, deliveryNumber, encodePositions(logTerm, logIndex, voterPositions, writer));
       encodeEntry(sequence(), lockToken, voteToken, stamp, writer);
       writer.writeRaw(laterCommits.array(), laterCommits.position(), laterCommits.remaining());
+    }
+
+    private Commit decodePositions(boolean hasVoters, ByteReader reader) {
+      setPosition(reader.readVarint(), reader.readVarint());
+      if (hasVoters) {
+        reader.readBytes(voterPositions);
+      } else {
+        setVoterPositions(reader.array(), 0, 0);
+      }
+      return this;
     }
 
     private Commit decode(ByteReader reader) {
@@ -431,8 +480,8 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       int type = reader.readByte();
       return switch (type) {
         case Execute.TYPE -> execute.decode(reader);
-        case Commit.TYPE ->
-            commit.setPosition(reader.readVarint(), reader.readVarint()).decode(reader);
+        case Commit.TYPE, Commit.TYPE_WITH_VOTERS ->
+            commit.decodePositions(type == Commit.TYPE_WITH_VOTERS, reader).decode(reader);
         case Confirm.TYPE ->
             new Confirm(
                 AttemptId.decode(reader),

@@ -2,13 +2,17 @@ package io.twofold.coordinator.commit;
 
 import io.twofold.coordinator.Enlistments;
 import io.twofold.coordinator.ParticipantLinks;
+import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.Feature;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.transaction.ParticipantRequest.Commit;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -23,9 +27,13 @@ final class CommitBatch {
   /** A commit that is not acknowledged, as a message of its own, and when it was first sent. */
   record PendingCommit(Commit message, long sentAtMs) {}
 
-  /** One message, whose bytes are at {@code offset} in those of the batch. */
+  /**
+   * One message, whose bytes are at {@code offset} in those of the batch.
+   *
+   * @param positionLength the size of the other voters' positions, which follow those bytes
+   */
   private record Delivery(
-      CommitStream stream, long firstNumber, int count, int offset, int length) {
+      CommitStream stream, long firstNumber, int count, int offset, int length, int positionLength) {
     boolean isAcknowledged() {
       return stream.areAcknowledged(firstNumber, count);
     }
@@ -40,9 +48,13 @@ final class CommitBatch {
     private static final int MAX_IDLE_BYTES = 256 << 10;
 
     private final IntFunction<CommitStream> streams;
+    private final ReplicatedStore store;
     private final int maxMessageBytes;
     private final ByteWriter writer = new ByteWriter();
     private final IntArrayList shardCodes = new IntArrayList();
+
+    /** The shard codes of all voters of one message's commits. */
+    private final BitSet voterCodes = new BitSet();
 
     /** The fields of each vote. Those of one participant form a list. */
     private final IntArrayList votes = new IntArrayList();
@@ -50,9 +62,10 @@ final class CommitBatch {
     /** By shard code. */
     private int[] firstVotes = new int[0];
 
-    Encoder(IntFunction<CommitStream> streams, int maxMessageBytes) {
+    Encoder(IntFunction<CommitStream> streams, ReplicatedStore store) {
       this.streams = streams;
-      this.maxMessageBytes = maxMessageBytes;
+      this.store = store;
+      this.maxMessageBytes = store.loop().getLimit(MAX_MESSAGE_BYTES);
     }
 
     /** {@code commits} are of one term. */
@@ -111,6 +124,7 @@ final class CommitBatch {
             commit.voters.getVoteToken(index),
             commit.stamp,
             writer);
+        markVoters(commit.voters);
         vote = votes.getInt(vote + NEXT_VOTE);
         count++;
       } while (vote != NO_VOTE
@@ -118,7 +132,27 @@ final class CommitBatch {
           && writer.size() - offset < maxMessageBytes);
       firstVotes[shardCode] = vote;
       stream.takeNumbers(count);
-      return new Delivery(stream, firstNumber, count, offset, writer.size() - offset);
+      int end = writer.size();
+      encodeOtherVoters(shardCode);
+      return new Delivery(stream, firstNumber, count, offset, end - offset, writer.size() - end);
+    }
+
+    private void markVoters(Enlistments voters) {
+      for (int index = 0; index < voters.count(); index++) {
+        if (voters.hasVoted(index)) {
+          voterCodes.set(voters.getShardCode(index));
+        }
+      }
+    }
+
+    private void encodeOtherVoters(int receiverCode) {
+      if (Feature.VOTER_POSITIONS.isEnabledAt(store.loop().getClusterVersion())) {
+        voterCodes.clear(receiverCode);
+        for (int code = voterCodes.nextSetBit(0); code >= 0; code = voterCodes.nextSetBit(code + 1)) {
+          Commit.encodeVoterPosition(code, store.getDependencies(), writer);
+        }
+      }
+      voterCodes.clear();
     }
   }
 
@@ -159,10 +193,12 @@ final class CommitBatch {
     this.logIndex = logIndex;
     sentAtMs = links.nowMs();
     for (Delivery delivery : deliveries) {
+      ByteSlice positions =
+          new ByteSlice().wrap(bytes, delivery.offset + delivery.length, delivery.positionLength);
       links.send(
           delivery.stream.shardCode,
           writer ->
-              Commit.encodePosition(logTerm, logIndex, writer)
+              Commit.encodePositions(logTerm, logIndex, positions, writer)
                   .writeRaw(bytes, delivery.offset, delivery.length));
     }
   }
@@ -208,6 +244,7 @@ final class CommitBatch {
           if (filter.test(commit) && !stream.areAcknowledged(commit.deliveryNumber(), 1)) {
             byte[] voteToken = commit.voteToken().toByteArray();
             Commit copy = Commit.create(commit, voteToken, commit.deliveryNumber(), commit.stamp());
+            copy.setVoterPositions(bytes, delivery.offset + delivery.length, delivery.positionLength);
             commits.add(new PendingCommit(copy.setPosition(logTerm, logIndex), sentAtMs));
           }
         } while (commit.advance());

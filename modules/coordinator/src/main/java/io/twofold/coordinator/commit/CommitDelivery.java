@@ -58,8 +58,7 @@ public final class CommitDelivery {
     this.preparedGauge = preparedGauge;
 
     this.encoder =
-        new CommitBatch.Encoder(
-            this::getStream, store.loop().getLimit(CommitBatch.MAX_MESSAGE_BYTES));
+new CommitBatch.Encoder(this::getStream, store);
   }
 
   /** Adds a commit whose record the caller has just logged. */

@@ -16,7 +16,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A repair, a start or a salvage destroys no log or checkpoint that may be the last copy. */
 final class LastCopyTest extends RecoverableCluster {
@@ -177,9 +176,6 @@ final class LastCopyTest extends RecoverableCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "history6-1: only cluster version 7 stores term gaps",
-      withExceptions = AssertionError.class)
   void oldImagesStopBeforeTheUpgradeIsFinalized() {
     bootCluster(StoreKind.ROWS);
     for (Host host : cluster.hosts()) {
@@ -368,10 +364,6 @@ final class LastCopyTest extends RecoverableCluster {
     for (int index = 0; index < count; index++) {
       commit(first.increment(), second.increment());
     }
-  }
-
-  private void stopAllNodes() {
-    cluster.hosts().forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
   }
 
   private long countBackedUpRows() throws IOException {

@@ -91,6 +91,10 @@ abstract class RecoverableCluster extends RestorableCluster {
     return leader;
   }
 
+  final void stopAllNodes() {
+    cluster.hosts().forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
+  }
+
   final void rebootOnImage(Host host, Host.Image image) {
     host.machine().crash(CrashMode.POWER_LOSS);
     host.restoreImage(image);

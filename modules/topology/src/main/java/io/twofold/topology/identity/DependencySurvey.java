@@ -10,7 +10,6 @@ import io.twofold.replication.Endpoint;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
-import io.twofold.runtime.Feature;
 import io.twofold.runtime.RpcClient;
 import io.twofold.runtime.RpcServer;
 import io.twofold.topology.health.Heartbeat;
@@ -18,6 +17,7 @@ import io.twofold.topology.health.PeerDirectory;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.placement.ShardPlacement;
 import io.twofold.topology.recovery.ReplicaReport;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ final class DependencySurvey {
   private final EventLoop loop;
   private final PeerDirectory peers;
   private final RpcClient client;
+  private final CoordinatorAudit audit;
   private final Map<Integer, Answer> answers = new TreeMap<>();
 
   /** For how long each member has been reachable and has left a request unanswered. */
@@ -57,46 +59,55 @@ final class DependencySurvey {
 
   private final Set<Integer> neededIds = new TreeSet<>();
 
-  /** The members whose {@link Answer#coordinatorLogs} are to be renewed. */
+  /** The members whose coordinator logs are to be renewed. */
   private final Set<Integer> neededLogIds = new TreeSet<>();
 
-  /** The result of {@link #listIncompleteCoordinators} until the next answer or heartbeat. */
-  private @Nullable List<ShardId> incompleteCoordinators;
-
-  /** Valid for one heartbeat interval. Every replica asks at each tick while a member is down. */
-  private final Map<List<Integer>, Coverage> coveragesByMissingIds = new HashMap<>();
-
-  /** Valid for as long as {@link #coveragesByMissingIds}. */
-  private boolean areAnswersComplete;
+  /** Valid until the next answer or heartbeat. Every replica with gaps asks at each tick. */
+  private @Nullable Summary summary;
 
   private long uptimeMs;
 
+  /**
+   * @param isComplete whether all replicas have answered, and the coordinators' logs agree
+   */
+  private record Summary(
+      boolean hasIncompleteCoordinator,
+      boolean isComplete,
+      Map<List<Integer>, Coverage> coveragesByMissingIds) {}
+
   private record Coverage(Set<Integer> nodeIds, boolean hasAllShards) {}
+
+  /**
+   * @param hasShard accepts the codes of the shards whose replica was not empty
+   */
+  private record Receipt(long requestTimeMs, IntPredicate hasShard) {
+    static final Receipt NONE = new Receipt(Long.MIN_VALUE, _ -> true);
+
+    Receipt expire() {
+      return new Receipt(Long.MIN_VALUE, hasShard);
+    }
+  }
 
   /** What a member has answered so far. */
   private static final class Answer {
     final RecordedPositions positions = new RecordedPositions();
-    long requestTimeMs = Long.MIN_VALUE;
+    Receipt latest = Receipt.NONE;
 
-    /** That of the member's heartbeats when the request was sent. */
+    /** The latest one whose positions need no newer log of a coordinator shard. */
+    Receipt audited = Receipt.NONE;
+
+    /** That of the member's heartbeats when the latest request was sent. */
     long incarnation;
 
-    /** Accepts the codes of the shards whose replica was not empty. */
-    IntPredicate hasShard = _ -> true;
-
-    List<CoordinatorLog> coordinatorLogs = List.of();
-
-    /** The time of the latest request for {@link #coordinatorLogs} alone. */
+    /** The time of the latest request for the coordinator logs alone. */
     long logRequestTimeMs = Long.MIN_VALUE;
-
-    /** The time of the request that {@link #coordinatorLogs} answer. */
-    long logTimeMs = Long.MIN_VALUE;
   }
 
   DependencySurvey(EventLoop loop, PeerDirectory peers) {
     this.loop = loop;
     this.peers = peers;
     this.client = new RpcClient(loop, RESPONSE_ADDRESS);
+    this.audit = new CoordinatorAudit(TIMEOUT_MS, peers::isReachable);
   }
 
   /** {@code reader} describes this node's replicas. */
@@ -113,26 +124,25 @@ final class DependencySurvey {
         });
   }
 
-  private void encodeAnswer(List<ReplicaReport> reports, ByteWriter writer) {
+  /** Release 0.6.0 sends and reads only the positions. */
+  private static void encodeAnswer(List<ReplicaReport> reports, ByteWriter writer) {
     writer.writeBytes(RecordedPositions.of(reports).toBytes());
-    if (Feature.TERM_GAPS.isEnabledAt(loop.getClusterVersion())) {
-      List<ReplicaReport> nonEmpty =
-          reports.stream().filter(report -> !report.log().isEmpty()).toList();
-      writer.writeList(nonEmpty, (report, output) -> output.writeVarint(report.shard().code()));
-      writer.writeList(
-          nonEmpty.stream()
-              .filter(report -> report.shard().role() == Role.COORDINATOR)
-              .map(CoordinatorLog::of)
-              .toList(),
-          CoordinatorLog::encode);
-    }
+    List<ReplicaReport> nonEmpty =
+        reports.stream().filter(report -> !report.log().isEmpty()).toList();
+    writer.writeList(nonEmpty, (report, output) -> output.writeVarint(report.shard().code()));
+    writer.writeList(
+        nonEmpty.stream()
+            .filter(report -> report.shard().role() == Role.COORDINATOR)
+            .map(CoordinatorLog::of)
+            .toList(),
+        CoordinatorLog::encode);
   }
 
   /** Called on the first loop. */
   synchronized void onHeartbeatInterval() {
     uptimeMs += Heartbeat.INTERVAL_MS;
     long requestTimeMs = uptimeMs;
-    coveragesByMissingIds.clear();
+    summary = null;
     waitedMsByNodeId.keySet().removeIf(nodeId -> !peers.isReachable(nodeId));
     neededIds.removeIf(nodeId -> !peers.isReachable(nodeId));
     for (int nodeId : neededIds) {
@@ -146,7 +156,6 @@ final class DependencySurvey {
           response -> onResponse(nodeId, requestTimeMs, incarnation, response));
     }
     neededIds.clear();
-    incompleteCoordinators = null;
     for (int nodeId : neededLogIds) {
       Answer answer = answers.get(nodeId);
       if (answer != null
@@ -158,7 +167,7 @@ final class DependencySurvey {
             REQUEST_ADDRESS,
             _ -> {},
             TIMEOUT_MS,
-            response -> onLogResponse(answer, requestTimeMs, response));
+            response -> onLogResponse(nodeId, requestTimeMs, response));
       }
     }
     neededLogIds.clear();
@@ -188,15 +197,18 @@ final class DependencySurvey {
   /** See {@link io.twofold.raft.RollbackCheck#collectEvidence}. */
   synchronized Evidence collectEvidence(
       ShardId shard, long sinceMs, ClusterMetadata metadata, boolean isMetadataCurrent) {
-    if (coveragesByMissingIds.isEmpty()) {
-      areAnswersComplete = renewPartialAnswers(metadata);
+    if (summary == null) {
+      summary = summarizeAnswers(metadata);
     }
-    List<Integer> missingIds = requestMissingAnswers(sinceMs, metadata);
-    if (dependsOnIncompleteCoordinator(shard, metadata)) {
+    requestMissingAnswers(sinceMs, metadata);
+    // Only a coordinator shard records the positions of participants, so one that has lost a commit
+    // hides the loss of its other parts. The metadata shard takes part in no transaction.
+    if (summary.hasIncompleteCoordinator && !shard.equals(ShardId.METADATA)) {
       return new Evidence(listPositions(shard), _ -> false, false, false);
     }
+    List<Integer> missingIds = listMembersWithout(answer -> answer.audited, sinceMs, metadata);
     Coverage coverage =
-        coveragesByMissingIds.computeIfAbsent(
+        summary.coveragesByMissingIds.computeIfAbsent(
             missingIds, _ -> computeCoverage(missingIds, metadata));
     // Metadata that is not current may lack members and moves.
     boolean coversAllNodes = coverage.hasAllShards && isMetadataCurrent;
@@ -204,45 +216,41 @@ final class DependencySurvey {
         listPositions(shard),
         nodeId -> coversAllNodes || coverage.nodeIds.contains(nodeId),
         coverage.hasAllShards,
-        missingIds.isEmpty() && areAnswersComplete);
+        missingIds.isEmpty() && summary.isComplete);
   }
 
-  /**
-   * Only a coordinator shard records the positions of participants, so one that has lost a commit
-   * hides the loss of its other parts. The metadata shard takes part in no transaction.
-   */
-  private boolean dependsOnIncompleteCoordinator(ShardId shard, ClusterMetadata metadata) {
-    return !shard.equals(ShardId.METADATA) && !listIncompleteCoordinators(metadata).isEmpty();
-  }
-
-  /**
-   * Returns the coordinator shards whose reported logs lack a recorded position, and asks their
-   * holders again, since a report may be older than the position.
-   */
-  private List<ShardId> listIncompleteCoordinators(ClusterMetadata metadata) {
-    if (incompleteCoordinators == null) {
-      incompleteCoordinators =
-          metadata.placement().keySet().stream()
-              .filter(shard -> shard.role() == Role.COORDINATOR && lacksCommit(shard, metadata))
-              .toList();
-      for (ShardId shard : incompleteCoordinators) {
-        neededLogIds.addAll(metadata.getPlacement(shard).getHolders());
+  /** Also asks the holders of each coordinator shard whose reported logs lack a position. */
+  private Summary summarizeAnswers(ClusterMetadata metadata) {
+    Map<ShardId, CoordinatorAudit.Result> openResults = new HashMap<>();
+    metadata
+        .placement()
+        .forEach(
+            (shard, placement) -> {
+              if (shard.role() == Role.COORDINATOR) {
+                CoordinatorAudit.Result result =
+                    audit.comparePositions(
+                        shard, placement.replicas(), listPositions(shard), uptimeMs);
+                if (result.lacksCommit() || result.hasUnconfirmed()) {
+                  openResults.put(shard, result);
+                  neededLogIds.addAll(placement.getHolders());
+                }
+              }
+            });
+    for (Answer answer : answers.values()) {
+      if (openResults.entrySet().stream()
+          .filter(entry -> !entry.getValue().lacksCommit())
+          .allMatch(
+              entry ->
+                  Collections.disjoint(
+                      answer.positions.listPositions(entry.getKey()),
+                      entry.getValue().awaited()))) {
+        answer.audited = answer.latest;
       }
     }
-    return incompleteCoordinators;
-  }
-
-  private boolean lacksCommit(ShardId coordinator, ClusterMetadata metadata) {
-    Map<Integer, CoordinatorLog> logsByNodeId = new TreeMap<>();
-    answers.forEach(
-        (nodeId, answer) ->
-            answer.coordinatorLogs.stream()
-                .filter(log -> log.shard().equals(coordinator))
-                .forEach(log -> logsByNodeId.put(nodeId, log)));
-    List<CoordinatorLog> logs = List.copyOf(logsByNodeId.values());
-    return hasMajority(metadata.getPlacement(coordinator).replicas(), logsByNodeId::containsKey)
-        && listPositions(coordinator).stream()
-            .anyMatch(position -> CoordinatorLog.isPositionMissing(logs, position));
+    return new Summary(
+        openResults.values().stream().anyMatch(CoordinatorAudit.Result::lacksCommit),
+        renewPartialAnswers(metadata) && openResults.isEmpty(),
+        new HashMap<>());
   }
 
   private Coverage computeCoverage(List<Integer> missingIds, ClusterMetadata metadata) {
@@ -267,7 +275,7 @@ final class DependencySurvey {
     return new Coverage(coveredIds, coversAllShards);
   }
 
-  private static boolean hasMajority(List<Integer> voters, IntPredicate isCounted) {
+  static boolean hasMajority(List<Integer> voters, IntPredicate isCounted) {
     return 2 * voters.stream().filter(isCounted::test).count() > voters.size();
   }
 
@@ -284,39 +292,32 @@ final class DependencySurvey {
     }
     Answer answer = answers.computeIfAbsent(nodeId, _ -> new Answer());
     answer.positions.mergeChunks(response.readBytes());
-    if (requestTimeMs > answer.requestTimeMs) {
-      answer.requestTimeMs = requestTimeMs;
+    IntPredicate hasShard = readReplicas(nodeId, requestTimeMs, response);
+    if (requestTimeMs > answer.latest.requestTimeMs) {
+      answer.latest = new Receipt(requestTimeMs, hasShard);
       answer.incarnation = incarnation;
-      answer.hasShard =
-          response.hasRemaining()
-              ? Set.copyOf(response.readList(ByteReader::readVarintAsInt))::contains
-              : _ -> true;
-      readCoordinatorLogs(answer, requestTimeMs, response);
     }
-    incompleteCoordinators = null;
     waitedMsByNodeId.remove(nodeId);
-    coveragesByMissingIds.clear();
   }
 
   /** Ignores the recorded positions: under load they could stay ahead of every reported log. */
   private synchronized void onLogResponse(
-      Answer answer, long requestTimeMs, @Nullable ByteReader response) {
-    if (response == null) {
-      return;
+      int nodeId, long requestTimeMs, @Nullable ByteReader response) {
+    if (response != null) {
+      var _ = response.readBytes();
+      var _ = readReplicas(nodeId, requestTimeMs, response);
     }
-    var _ = response.readBytes();
-    if (response.hasRemaining()) {
-      var _ = response.readList(ByteReader::readVarintAsInt);
-    }
-    readCoordinatorLogs(answer, requestTimeMs, response);
-    incompleteCoordinators = null;
   }
 
-  private static void readCoordinatorLogs(Answer answer, long requestTimeMs, ByteReader response) {
-    if (response.hasRemaining() && requestTimeMs > answer.logTimeMs) {
-      answer.logTimeMs = requestTimeMs;
-      answer.coordinatorLogs = response.readList(CoordinatorLog::decode);
+  /** Stores the coordinator logs of a response, and returns its {@link Receipt#hasShard}. */
+  private IntPredicate readReplicas(int nodeId, long requestTimeMs, ByteReader response) {
+    summary = null;
+    if (!response.hasRemaining()) {
+      return _ -> true;
     }
+    Set<Integer> shardCodes = Set.copyOf(response.readList(ByteReader::readVarintAsInt));
+    audit.addReport(nodeId, requestTimeMs, response.readList(CoordinatorLog::decode));
+    return shardCodes::contains;
   }
 
   /**
@@ -336,8 +337,10 @@ final class DependencySurvey {
     for (int nodeId : partialIds) {
       Answer answer = requireNonNull(answers.get(nodeId));
       if (getIncarnation(nodeId) != answer.incarnation) {
-        answer.requestTimeMs = Long.MIN_VALUE;
-      } else if (answer.requestTimeMs < uptimeMs - PARTIAL_ANSWER_VALIDITY_MS) {
+        answer.latest = answer.latest.expire();
+        answer.audited = answer.audited.expire();
+      } else if (answer.audited.equals(answer.latest)
+          && answer.latest.requestTimeMs < uptimeMs - PARTIAL_ANSWER_VALIDITY_MS) {
         neededIds.add(nodeId);
       }
     }
@@ -347,7 +350,7 @@ final class DependencySurvey {
   /** Is also true for a member that has never answered. */
   private boolean hasReportedShard(int nodeId, ShardId shard) {
     Answer answer = answers.get(nodeId);
-    return answer == null || answer.hasShard.test(shard.code());
+    return answer == null || answer.audited.hasShard.test(shard.code());
   }
 
   /** Returns 0 for an unreachable node. */
@@ -358,16 +361,20 @@ final class DependencySurvey {
 
   /** Returns the members without an answer since {@code sinceMs}, and asks the reachable ones. */
   private List<Integer> requestMissingAnswers(long sinceMs, ClusterMetadata metadata) {
-    List<Integer> missingIds =
-        metadata.listCurrentMemberIds().stream()
-            .filter(
-                nodeId -> {
-                  Answer answer = answers.get(nodeId);
-                  return answer == null || answer.requestTimeMs < sinceMs;
-                })
-            .toList();
+    List<Integer> missingIds = listMembersWithout(answer -> answer.latest, sinceMs, metadata);
     neededIds.addAll(missingIds);
     return missingIds;
+  }
+
+  private List<Integer> listMembersWithout(
+      Function<Answer, Receipt> receipt, long sinceMs, ClusterMetadata metadata) {
+    return metadata.listCurrentMemberIds().stream()
+        .filter(
+            nodeId -> {
+              Answer answer = answers.get(nodeId);
+              return answer == null || receipt.apply(answer).requestTimeMs < sinceMs;
+            })
+        .toList();
   }
 
   private boolean isAwaited(int nodeId) {

@@ -1,0 +1,115 @@
+package io.twofold.simulator.scripted;
+
+import static io.twofold.simulator.scripted.Messages.matchEndpoint;
+import static io.twofold.simulator.scripted.Messages.matchReceiver;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.model.Operation;
+import io.twofold.model.Role;
+import io.twofold.model.ShardId;
+import io.twofold.model.Status;
+import io.twofold.replication.Endpoint;
+import io.twofold.simulation.CrashMode;
+import io.twofold.simulator.Host;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A shard that has resumed without proof compares its log with answers that arrive under load. */
+final class LateAnswerTest extends RecoverableCluster {
+  /** The kinds of Raft's append and of a snapshot's chunk. */
+  private static final Set<Integer> DATA_MESSAGE_KINDS = Set.of(0, 6);
+
+  private ShardId stoppedCoordinator;
+  private ShardId runningCoordinator;
+
+  @Test
+  void rebuildAfterARebootOfAllNodesDelaysNoRequest() {
+    nodeRoles = new ArrayList<>(Collections.nCopies(3, List.of(Role.COORDINATOR, Role.ROW)));
+    nodeRoles.addAll(Collections.nCopies(3, List.of(Role.DOCUMENT)));
+    startCluster(StoreKind.ROWS);
+    Tally document = createTallyInOtherStore();
+    stopAllNodes();
+    getHost(5).eraseDisk();
+    network.drop(
+        matchEndpoint(Endpoint.RAFT, new ShardId(Role.DOCUMENT, 1))
+            .and(matchReceiver(getHost(5)))
+            .and(envelope -> DATA_MESSAGE_KINDS.contains(envelope.openReader().readByte())));
+    startAllNodes();
+    world.runFor(8_000);
+
+    for (int index = 0; index < 200; index++) {
+      long startMs = world.nowMs();
+      commit(first.increment(), document.increment());
+      assertThat(world.nowMs() - startMs).isLessThan(100);
+    }
+  }
+
+  @Test
+  void answerThatAnUnreachableCoordinatorShardCannotConfirmStopsNoShard() {
+    startWithDisjointCoordinators();
+    Tally document = createTallyInOtherStore();
+    stopAllNodes();
+    network.partition(List.of(11), List.of(6, 7, 8));
+    startAllNodes();
+    world.runFor(8_000);
+    commitOn(stoppedCoordinator, document);
+    world.runFor(300);
+    stopCoordinator();
+
+    network.heal();
+    world.runFor(3_000);
+
+    commitOn(runningCoordinator, first);
+  }
+
+  @Test
+  void oldImagesServeNoHalfTransactionWhileItsCoordinatorShardIsDown() {
+    startWithDisjointCoordinators();
+    Tally document = createTallyInOtherStore();
+    List<Host> rowHosts = cluster.hosts().subList(6, 9);
+    List<Host.Image> images = rowHosts.stream().map(Host::takeImage).toList();
+    commitOn(stoppedCoordinator, first, document);
+    world.runFor(300);
+    stopCoordinator();
+    rowHosts.forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
+    rowHosts.forEach(host -> rebootOnImage(host, images.get(host.id() - 6)));
+
+    String id = createIdOn(runningCoordinator);
+    assertThat(call(createOneShot(id, 2_000, first.read(), document.read())).results()).isEmpty();
+    commitOn(runningCoordinator, document);
+  }
+
+  /** Nodes 0 to 5 are coordinators, 6 to 8 hold the rows and 9 to 11 the documents. */
+  private void startWithDisjointCoordinators() {
+    coordinatorShardCount = 2;
+    nodeRoles = new ArrayList<>(Collections.nCopies(3, List.of(Role.COORDINATOR)));
+    ALL_ROLES.forEach(role -> nodeRoles.addAll(Collections.nCopies(3, List.of(role))));
+    startCluster(StoreKind.ROWS);
+    cluster.waitUntilSettled();
+    ShardId other = new ShardId(Role.COORDINATOR, 1);
+    boolean holdsMetadata =
+        listReplicaNodeIds(COORDINATOR).stream()
+                .filter(listReplicaNodeIds(ShardId.METADATA)::contains)
+                .count()
+            > 1;
+    stoppedCoordinator = holdsMetadata ? other : COORDINATOR;
+    runningCoordinator = holdsMetadata ? COORDINATOR : other;
+    assertThat(listReplicaNodeIds(COORDINATOR))
+        .doesNotContainAnyElementsOf(listReplicaNodeIds(other));
+  }
+
+  private void stopCoordinator() {
+    listReplicaNodeIds(stoppedCoordinator)
+        .forEach(nodeId -> getHost(nodeId).machine().crash(CrashMode.POWER_LOSS));
+  }
+
+  private void commitOn(ShardId coordinator, Tally... tallies) {
+    Operation[] increments = Stream.of(tallies).map(Tally::increment).toArray(Operation[]::new);
+    assertThat(call(createOneShot(createIdOn(coordinator), 2_000, increments)).status())
+        .isEqualTo(Status.COMMITTED);
+  }
+}

@@ -10,4 +10,4 @@
 
 **Tests.** `RestoreTest.nodeThatMissedARepeatedRestoreIsNamedAndNotFollowed`.
 
-**Cost.** With one replica the case looks like an ordinary founding, and is not detected.
+**Cost.** This missed one replica and several missed nodes, which [a later fix](two-nodes-missed-a-repeated-restore.md) covers.

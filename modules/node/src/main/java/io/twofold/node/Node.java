@@ -82,6 +82,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
@@ -369,6 +370,11 @@ public final class Node implements AutoCloseable {
   boolean isFormerMember(int nodeId) {
     return topology.getEpoch().expelledIds().contains(nodeId)
         || topology.getMetadata().listRemovedNodeIds().contains(nodeId);
+  }
+
+  /** See {@link io.twofold.topology.identity.ReplicaBootstrap#setCopyCheck}. */
+  void setCopyCheck(BooleanSupplier mayBeCopy) {
+    topology.getBootstrap().setCopyCheck(mayBeCopy);
   }
 
   public ClusterService cluster() {

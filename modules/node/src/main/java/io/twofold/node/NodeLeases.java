@@ -10,6 +10,7 @@ import io.twofold.topology.ChecksummedFile;
 import io.twofold.topology.identity.ClusterIdentityException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,9 @@ public final class NodeLeases implements NodeLease.Registry {
   private static final int HOLDER_REQUEST_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 56;
   private static final int HOLDER_RESPONSE_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 57;
   private static final long ACQUISITION_INTERVAL_MS = 250;
+
+  /** For how long a database that does not answer delays the replicas that resume without proof. */
+  private static final Duration FIRST_POLL_TIMEOUT = Duration.ofSeconds(2);
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
@@ -85,6 +89,15 @@ public final class NodeLeases implements NodeLease.Registry {
     if (leases.isEmpty()) {
       return;
     }
+    long startNanos = nanoClock.getAsLong();
+    node.setCopyCheck(
+        () ->
+            leases.stream()
+                .anyMatch(
+                    lease ->
+                        lease.hasPolled()
+                            ? lease.mayBeCopy()
+                            : nanoClock.getAsLong() - startNanos < FIRST_POLL_TIMEOUT.toNanos()));
     Executor worker = runtime.createWorker("node-lease", leases.size());
     loop.execute(
         () -> {

@@ -2,7 +2,10 @@ package io.twofold.simulator;
 
 import io.twofold.simulation.SimulatedDisk;
 import io.twofold.simulation.SimulatedNode;
+import io.twofold.simulation.CrashMode;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Map;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -116,8 +119,17 @@ final class DiskFaultInjector {
     if (!tryMarkDamaged(host)) {
       return () -> {};
     }
+    boolean wasIntact = !host.isCorrupted();
     host.corruptLog(random);
-    return () -> host.machine().restart(choices.pickCrashMode());
+    int damageCount = host.getDamageCount();
+    return () -> {
+      host.machine().crash(choices.pickCrashMode());
+      if (wasIntact && host.getDamageCount() == damageCount) {
+        // A repair during the start replaces the whole log.
+        host.awaitLogRepair();
+      }
+      host.machine().start();
+    };
   }
 
   /** The node keeps running, so it finds the damage if it reads the entry or happens to restart. */
@@ -128,14 +140,68 @@ final class DiskFaultInjector {
     return () -> {};
   }
 
-  /** Lets a round, which begins with a settled cluster, damage the peers of a repaired node. */
-  void forgetRepairedLogs() {
-    for (Host host : List.copyOf(damagedHosts)) {
-      if (host.tryForgetRepairedEntry()) {
-        timeline.count("disk.repaired_entry");
-        damagedHosts.remove(host);
-      }
+  /** Stops a peer, and damages what {@code host} has logged meanwhile before it restarts the peer. */
+  Runnable corruptUnsentEntries(Host host) {
+    List<Host> peers = pickPeers(host);
+    if (peers.isEmpty() || host.isMisconfigured()) {
+      return () -> {};
     }
+    SimulatedNode lagging = peers.getFirst().machine();
+    lagging.crash(CrashMode.PROCESS_KILL);
+    Map<String, byte[]> earlierSegments = host.readSegments();
+    return () -> {
+      if (!host.isCorrupted() && host.machine().isRunning() && tryMarkDamaged(host)) {
+        host.corruptEntriesSince(earlierSegments);
+      }
+      lagging.start();
+    };
+  }
+
+  /**
+   * Makes a repaired node the only intact holder of some commits: one peer misses them, and another
+   * loses its disk in a restart of all three.
+   */
+  Runnable damagePeerOfRepairedHost(Host repaired) {
+    List<Host> peers = pickPeers(repaired);
+    if (peers.size() < 2 || !tryMarkDamaged(peers.getLast())) {
+      return () -> {};
+    }
+    timeline.count("disk.fault_after_repair");
+    timeline.log("FAULT after the repair of %s: %s lags, %s loses its disk", repaired, peers.getFirst(), peers.getLast());
+    Runnable diskLoss =
+        random.nextBoolean()
+            ? replaceWithEmptyDisk(peers.getLast())
+            : replaceWithOldDisk(peers.getLast());
+    peers.getFirst().machine().crash(choices.pickCrashMode());
+    return () -> {
+      repaired.machine().restart(choices.pickCrashMode());
+      diskLoss.run();
+      peers.getFirst().machine().start();
+    };
+  }
+
+  /** Returns the other hosts of one of the replica sets of {@code host}, in a random order. */
+  private List<Host> pickPeers(Host host) {
+    List<List<Host>> sets =
+        cluster.listReplicaSets().stream().filter(set -> set.contains(host)).toList();
+    List<Host> peers = new ArrayList<>(sets.isEmpty() ? List.of() : choices.pick(sets));
+    peers.remove(host);
+    Collections.shuffle(peers, random);
+    return peers;
+  }
+
+  /**
+   * Lets a round, which begins with a settled cluster, damage the peers of the repaired nodes, and
+   * returns those nodes.
+   */
+  List<Host> forgetRepairedLogs() {
+    List<Host> repairedHosts = damagedHosts.stream().filter(Host::tryForgetRepairedEntry).toList();
+    repairedHosts.forEach(
+        host -> {
+          timeline.count("disk.repaired_entry");
+          damagedHosts.remove(host);
+        });
+    return repairedHosts;
   }
 
   /** Permits no further damage in this round. */

@@ -30,6 +30,8 @@ enum Fault {
   DAMAGED_LOG,
   /** One bit flips in a log. Once the node has repaired that, another disk may fail. */
   DAMAGED_LOG_ENTRY,
+  /** The entries that a stopped peer has missed are damaged, and then read for it. */
+  DAMAGED_UNSENT_ENTRIES,
   TWO_DAMAGED_DISKS,
   FAILING_ROW_DATABASE,
   OLD_ROW_DATABASE,

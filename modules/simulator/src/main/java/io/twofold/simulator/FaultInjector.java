@@ -55,7 +55,7 @@ final class FaultInjector {
   }
 
   void start() {
-    disks.forgetRepairedLogs();
+    List<Host> repairedHosts = disks.forgetRepairedLogs();
     recoveries.startRound();
     if (!operator.isChangingReplicaCount()) {
       disks.setReplicaCount(operator.getReplicaCount());
@@ -63,6 +63,9 @@ final class FaultInjector {
     if (scenario.faults().contains(Fault.SPLIT_SHARD)) {
       // A split needs all replicas to begin, which later faults rarely allow.
       operator.splitShard(choices.pick(cluster.getShardMap().listAllShards()));
+    }
+    if (!repairedHosts.isEmpty()) {
+      scheduleRepair(disks.damagePeerOfRepairedHost(choices.pick(repairedHosts)), drawDurationMs(200));
     }
     pendingRepairs.add(
         network.stallAttempts(
@@ -89,7 +92,7 @@ final class FaultInjector {
   private void injectNext() {
     Fault fault = choices.pick(scenario.faults());
     ShardId shard = choices.pick(cluster.getShardMap().listAllShards());
-    boolean needsLeader = fault == Fault.DEPOSE_LEADER || fault == Fault.STALE_LEADER;
+    boolean needsLeader = fault == Fault.DEPOSE_LEADER || fault == Fault.STALE_LEADER || fault == Fault.DAMAGED_UNSENT_ENTRIES;
     Host anyHost = choices.pick(cluster.hosts());
     Host host =
         needsLeader || random.nextBoolean()
@@ -102,14 +105,18 @@ final class FaultInjector {
     timeline.count("fault." + fault.name().toLowerCase(Locale.ROOT));
     timeline.log("FAULT %s on %s (%s) for %d ms", fault, host, shard, durationMs);
     Runnable undo = inject(fault, host, shard);
-    Runnable repair =
+    scheduleRepair(
         () -> {
           timeline.log("END %s on %s", fault, host);
           undo.run();
-        };
-    pendingRepairs.add(repair);
-    world.schedule(durationMs, () -> runRepair(repair));
+        },
+        durationMs);
     scheduleNext();
+  }
+
+  private void scheduleRepair(Runnable repair, int delayMs) {
+    pendingRepairs.add(repair);
+    world.schedule(delayMs, () -> runRepair(repair));
   }
 
   /** Draws log-uniformly, so that faults both shorter and longer than each timeout are common. */
@@ -158,6 +165,7 @@ final class FaultInjector {
       case BIT_ROT -> disks.corrupt(host);
       case DAMAGED_LOG -> disks.corruptLog(host);
       case DAMAGED_LOG_ENTRY -> disks.corruptLogEntry(host);
+      case DAMAGED_UNSENT_ENTRIES -> disks.corruptUnsentEntries(host);
       case TWO_DAMAGED_DISKS -> disks.damageWithPeer(host);
       case FAILING_ROW_DATABASE ->
           disturbRowDatabase(database -> database.failCalls(choices.pick(5, 30, 100)));

@@ -2,6 +2,8 @@ package io.twofold.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import static java.util.Objects.requireNonNullElse;
+import org.jspecify.annotations.Nullable;
 import io.micrometer.core.instrument.Counter;
 import io.twofold.archive.store.ObjectStore;
 import io.twofold.node.ExternalDatabases;
@@ -22,13 +24,20 @@ import io.twofold.topology.identity.BootstrapRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One machine of a simulated cluster: a node with its log disk and its storage engine. */
 public final class Host implements MachineLoad {
+  /** Smaller than most records of the log. */
+  private static final int DAMAGE_STRIDE = 16;
+
   /** Both parts of a data directory at one moment. */
   public record Image(SimulatedDisk.Image files, MemoryStorageEngine engine, boolean corrupted) {
     Image withEngineOf(Image other) {
@@ -49,6 +58,8 @@ public final class Host implements MachineLoad {
   private ClusterConfig clusterConfig;
   private @Nullable Node node;
   private String directoryPath = "/data";
+  private @Nullable String bootId;
+  private int damageCount;
   private boolean corrupted;
 
   /** Whether the only flipped bit is one of {@link #corruptLogEntry} that the node has repaired. */
@@ -120,6 +131,11 @@ public final class Host implements MachineLoad {
     directoryPath = path;
   }
 
+  /** Gives the node's next lease holder {@code id} in place of its machine's boot id. */
+  public void setBootId(String id) {
+    bootId = id;
+  }
+
   /** Replaces the databases that the node connects to at its next start. */
   public void setDatabases(ExternalDatabases newDatabases) {
     databases = newDatabases;
@@ -154,6 +170,7 @@ public final class Host implements MachineLoad {
     machine.disk().restoreImage(image.files);
     engine = image.engine.copy();
     corrupted = image.corrupted;
+    damageCount++;
     isEntryRepaired = () -> false;
   }
 
@@ -167,12 +184,14 @@ public final class Host implements MachineLoad {
   /** Flips a bit in the log or the metadata. The node repairs it or stops when it reads the bit. */
   void corruptFile() {
     corrupted |= machine.disk().flipRandomBit();
+    damageCount++;
     isEntryRepaired = () -> false;
   }
 
   /** Flips a bit in each segment of the log. */
   void corruptLog(RandomGenerator random) {
     corruptSegments(machine.disk().list(SharedLog.DIRECTORY), random);
+    damageCount++;
     isEntryRepaired = () -> false;
   }
 
@@ -185,13 +204,65 @@ public final class Host implements MachineLoad {
     if (!names.isEmpty()) {
       corruptSegments(
           List.of(new Choices(random).pick(names.subList(0, (names.size() + 1) / 2))), random);
-      double repairCount = countLogRepairs();
-      isEntryRepaired = () -> countLogRepairs() > repairCount;
+      awaitLogRepair();
     }
   }
 
+  /** Returns the contents of the log's segments by path. */
+  Map<String, byte[]> readSegments() {
+    Map<String, byte[]> segments = new TreeMap<>();
+    for (String name : machine.disk().list(SharedLog.DIRECTORY)) {
+      String path = SharedLog.DIRECTORY + "/" + name;
+      if (name.endsWith(".wal")) {
+        try (DiskFile file = machine.disk().open(path)) {
+          ByteBuffer contents = ByteBuffer.allocate((int) file.size());
+          file.read(0, contents);
+          segments.put(path, contents.array());
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    }
+    return segments;
+  }
+
+  /** Damages the records of the first segment that has changed since {@link #readSegments}. */
+  void corruptEntriesSince(Map<String, byte[]> earlierSegments) {
+    for (Map.Entry<String, byte[]> segment : readSegments().entrySet()) {
+      byte[] earlier = earlierSegments.getOrDefault(segment.getKey(), new byte[0]);
+      byte[] current = segment.getValue();
+      int[] changedPositions =
+          IntStream.range(0, current.length)
+              .filter(index -> current[index] != (index < earlier.length ? earlier[index] : 0))
+              .toArray();
+      try {
+        for (int index = 0; index < changedPositions.length; index += DAMAGE_STRIDE) {
+          machine.disk().flipBit(segment.getKey(), changedPositions[index]);
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      if (changedPositions.length > 0) {
+        corrupted = true;
+        awaitLogRepair();
+        return;
+      }
+    }
+  }
+
+  /** Counts the injected damage that one repair of the log may not remove. */
+  int getDamageCount() {
+    return damageCount;
+  }
+
+  /** Declares that the next repair of the log removes all damage. */
+  void awaitLogRepair() {
+    double repairCount = countLogRepairs();
+    isEntryRepaired = () -> countLogRepairs() > repairCount;
+  }
+
   /**
-   * Returns whether the node has repaired the bit of {@link #corruptLogEntry}, and so is intact.
+   * Returns whether the node has repaired the damage before {@link #awaitLogRepair}, and so is intact.
    */
   boolean tryForgetRepairedEntry() {
     boolean isRepaired = corrupted && isEntryRepaired.getAsBoolean();
@@ -252,7 +323,7 @@ public final class Host implements MachineLoad {
           new NodeLeases(
               runtime,
               LeaseHolder.formatHolder(
-                  config.name(), directoryPath, "(dev=1,ino=2)", world.getNode(id()).getBootId()),
+                  config.name(), directoryPath, "(dev=1,ino=2)", requireNonNullElse(bootId, world.getNode(id()).getBootId())),
               () -> 1_000 * world.nowUs());
       ExternalDatabases leased =
           new LeasedDatabases(

@@ -61,20 +61,22 @@ record Scenario(
             choices.pick(200, 700, 1_500));
     boolean changesReplicaCount = random.nextInt(6) == 0;
     ClusterConfig config = drawConfig(choices, changesReplicaCount);
+    // A fault can follow a repair only in a later round.
+    boolean repairsLogs = config.replicationFactor() > 1 && random.nextInt(6) == 0;
     return new Scenario(
         config,
         choices.pick(1, 2, 3),
         choices.pick(300, 2_000, 10_000),
         workload.withExternalDocuments(
             config.settings().get(TopologySettings.DOCUMENT_STORE_SERVERS) > 0),
-        drawFaults(choices, changesReplicaCount),
+        drawFaults(choices, changesReplicaCount, repairsLogs),
         choices.pick(0, 0, 2, 8),
         choices.pick(200, 700, 2_000),
-        choices.pick(2_000, 4_000, 8_000),
-        choices.pick(1, 1, 1, 1, 3));
+        repairsLogs ? 6_000 : choices.pick(2_000, 4_000, 8_000),
+        repairsLogs ? 3 : choices.pick(1, 1, 1, 1, 3));
   }
 
-  private static List<Fault> drawFaults(Choices choices, boolean changesReplicaCount) {
+  private static List<Fault> drawFaults(Choices choices, boolean changesReplicaCount, boolean repairsLogs) {
     int percent = choices.pick(0, 10, 30, 100);
     List<Fault> faults = new ArrayList<>(List.of(choices.pick(LEADER_FAULTS)));
     // Among many other faults, every survivor rarely answers a recovery.
@@ -88,6 +90,10 @@ record Scenario(
     }
     if (changesReplicaCount) {
       faults.addAll(Collections.nCopies(1 + faults.size() / 4, Fault.CHANGE_REPLICA_COUNT));
+    }
+    if (repairsLogs) {
+      Fault damage = choices.pick(List.of(Fault.DAMAGED_LOG, Fault.DAMAGED_UNSENT_ENTRIES, Fault.DAMAGED_UNSENT_ENTRIES));
+      faults.addAll(Collections.nCopies(1 + faults.size() / 2, damage));
     }
     if (choices.random().nextInt(3) == 0) {
       faults.addAll(Collections.nCopies(1 + faults.size() / 4, Fault.SPLIT_SHARD));

@@ -26,6 +26,12 @@ final class ManifestFile {
   private static final int MAX_RECORD_TYPE = 4;
   private static final int CHECKSUM_MASK_DELTA = 0xa282ead8;
 
+  private enum BlockState {
+    INTACT,
+    TORN,
+    DAMAGED
+  }
+
   private ManifestFile() {}
 
   /**
@@ -38,13 +44,9 @@ final class ManifestFile {
     for (Path file : Directories.list(directory)) {
       if (isManifest(file)) {
         try (InputStream input = Files.newInputStream(file)) {
-          for (byte[] block = input.readNBytes(BLOCK_BYTES);
-              block.length > 0;
-              block = input.readNBytes(BLOCK_BYTES)) {
-            if (isBlockDamaged(block, mayBeTorn)) {
-              throw new DamagedDataException(
-                  "a record of " + file + " has a wrong length, type or checksum");
-            }
+          if (isDamaged(input, mayBeTorn)) {
+            throw new DamagedDataException(
+                "a record of " + file + " has a wrong length, type or checksum");
           }
         }
       }
@@ -55,7 +57,28 @@ final class ManifestFile {
     return String.valueOf(file.getFileName()).startsWith("MANIFEST-");
   }
 
-  private static boolean isBlockDamaged(byte[] block, boolean mayBeTorn) {
+  /** Only zeros may follow a torn record. RocksDB would skip it, and apply the later edits. */
+  private static boolean isDamaged(InputStream input, boolean mayBeTorn) throws IOException {
+    boolean hasEnded = false;
+    for (byte[] block = input.readNBytes(BLOCK_BYTES);
+        block.length > 0;
+        block = input.readNBytes(BLOCK_BYTES)) {
+      BlockState state = hasEnded ? classifyTail(block, 0) : classifyBlock(block);
+      hasEnded = state == BlockState.TORN;
+      if (state == BlockState.DAMAGED || (hasEnded && !mayBeTorn)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static BlockState classifyTail(byte[] block, int offset) {
+    return IntStream.range(offset, block.length).allMatch(index -> block[index] == 0)
+        ? BlockState.TORN
+        : BlockState.DAMAGED;
+  }
+
+  private static BlockState classifyBlock(byte[] block) {
     ByteBuffer fields = ByteBuffer.wrap(block).order(ByteOrder.LITTLE_ENDIAN);
     int offset = 0;
     while (block.length - offset >= HEADER_BYTES) {
@@ -63,22 +86,22 @@ final class ManifestFile {
       int start = offset + HEADER_BYTES;
       int end = start + Short.toUnsignedInt(fields.getShort(offset + LENGTH_OFFSET));
       if (end > block.length || !hasChecksum(block, start, end, end, checksum)) {
-        return !mayBeTorn || !isTorn(block, offset, end, checksum);
+        return classifyBadRecord(block, offset, end, checksum);
       }
       offset = end;
     }
-    return !mayBeTorn && offset < block.length && block.length < BLOCK_BYTES;
+    return offset < block.length && block.length < BLOCK_BYTES ? BlockState.TORN : BlockState.INTACT;
   }
 
   /** RocksDB's reader never returns from a record of an unexpected type. */
-  private static boolean isTorn(byte[] block, int offset, int end, int checksum) {
+  private static BlockState classifyBadRecord(byte[] block, int offset, int end, int checksum) {
     int start = offset + HEADER_BYTES;
     if (end <= block.length) {
-      return IntStream.range(offset, block.length).allMatch(index -> block[index] == 0);
+      return classifyTail(block, offset);
     }
     // The checksum does not cover the length, so a complete record matches at another one.
     return Byte.toUnsignedInt(block[start - 1]) <= MAX_RECORD_TYPE
-        && !hasChecksum(block, start, start, block.length, checksum);
+        && !hasChecksum(block, start, start, block.length, checksum) ? BlockState.TORN : BlockState.DAMAGED;
   }
 
   /**

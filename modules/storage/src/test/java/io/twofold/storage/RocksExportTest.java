@@ -143,6 +143,20 @@ class RocksExportTest {
   }
 
   @Test
+  void manifestWithZerosBeforeALaterBlockDoesNotOpen() throws IOException {
+    commitKey(SECOND_KEY);
+    database.close();
+    byte[] records = Files.readAllBytes(findManifest());
+    Files.write(findManifest(), Arrays.copyOf(records, 64 << 10));
+    ManifestFile.verifyRecords(findManifest().getParent(), true);
+
+    Files.write(findManifest(), records, StandardOpenOption.APPEND);
+
+    assertThatThrownBy(() -> ManifestFile.verifyRecords(findManifest().getParent(), true))
+        .isInstanceOf(DamagedDataException.class);
+  }
+
+  @Test
   void tableThatACutManifestOmitsIsKeptUntilItIsReleased() throws IOException {
     long manifestBytes = Files.size(findManifest());
     List<Path> earlierFiles = Directories.list(findManifest().getParent());

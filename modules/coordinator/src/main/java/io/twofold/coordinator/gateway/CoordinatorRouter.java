@@ -64,7 +64,8 @@ final class CoordinatorRouter {
               clockId));
     }
     EventLoop serverLoop = loops.getLast();
-    RpcServer.register(
+    // A copy of a refused request could commit after its sender has answered RETRY.
+    RpcServer.registerWithoutDuplicates(
         serverLoop,
         REQUEST_ADDRESS,
         (reader, responder) -> onForwarded(serverLoop, reader, responder));

@@ -1,5 +1,7 @@
 package io.twofold.replication.external;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.model.TwofoldException;
 import java.time.Duration;
 import java.util.Collection;
@@ -21,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The processes that share a <em>generation</em> of the lease each renew a record. A process
  * joins that generation only if one of those records is its own or a peer's. It starts the next
  * generation only once no record has changed for a timeout, and only if one was written from its
- * own or a peer's data directory, or an operator has accepted a move.
+ * own or a peer's data directory, or an operator has accepted a move. It replaces its node's record
+ * from another directory only once that has not changed for a timeout.
  */
 public final class NodeLease {
   /** For how long all records must stay unchanged before a new generation. */
@@ -109,6 +112,13 @@ public final class NodeLease {
   /** The {@link Store#countConnections} before the last poll that succeeded. */
   private volatile long polledConnectionCount;
 
+  /** See {@link #mayBeCopy}. */
+  private volatile boolean isRecordContested;
+
+  /** This node's record from another directory, and when it was first read in that state. */
+  private @Nullable State predecessorState;
+
+  private long predecessorNanos;
   private boolean hasLastPollFailed;
   private volatile long pollCount;
   private int foreignRenewalCount;
@@ -127,6 +137,16 @@ public final class NodeLease {
 
   public boolean isHeld() {
     return heldGeneration != NO_GENERATION;
+  }
+
+  /** Returns whether a poll has ended. */
+  public boolean hasPolled() {
+    return pollCount > 0;
+  }
+
+  /** Returns whether a process in another directory may still be renewing this node's record. */
+  public boolean mayBeCopy() {
+    return isRecordContested;
   }
 
   /**
@@ -184,13 +204,21 @@ public final class NodeLease {
       long startNanos = nanoClock.getAsLong();
       Map<Integer, State> states = store.readStates(foundingId);
       long generation = findGeneration(states);
+      isRecordContested = observePredecessor(states, generation, startNanos);
       if (states.isEmpty()) {
         // The database may not record the cluster yet, or have lost the records in a failover.
         if (isHeld() || authority != Authority.NONE) {
           writeRecords(foundingId, states, Math.max(heldGeneration, 1));
         }
       } else if (hasOwnOrPeerRecord(states, String::equals)) {
-        writeRecords(foundingId, states, Math.max(heldGeneration, generation));
+        if (isRecordContested) {
+          problem =
+              TwofoldException.unavailable(
+                  "node %d awaits the expiry of its lease from %s"
+                      .formatted(claimant.nodeId(), requireNonNull(predecessorState).holder()));
+        } else {
+          writeRecords(foundingId, states, Math.max(heldGeneration, generation));
+        }
       } else if (observedStates == null
           || !omitFormerMembers(states).equals(omitFormerMembers(observedStates))) {
         observeForeignHolders(states, generation);
@@ -204,11 +232,34 @@ public final class NodeLease {
     } catch (TwofoldException e) {
       hasLastPollFailed = true;
       observedStates = null;
+      predecessorState = null;
+      isRecordContested = false;
       timeout = TIMEOUT_AFTER_FAILURE;
       problem = e;
     } finally {
       pollCount++;
     }
+  }
+
+  /**
+   * Returns whether this node's record is from another directory, and has changed within the
+   * timeout. A peer's record proves nothing then: the peer may have been left behind by a move.
+   */
+  private boolean observePredecessor(Map<Integer, State> states, long generation, long startNanos) {
+    State state = states.get(claimant.nodeId());
+    if (isHeld()
+        || state == null
+        || state.generation() != generation
+        || LeaseHolder.haveSameDirectory(state.holder(), claimant.holder())) {
+      predecessorState = null;
+      return false;
+    }
+    if (!state.equals(predecessorState)) {
+      predecessorState = state;
+      observeForeignHolders(states, generation);
+      predecessorNanos = observedNanos;
+    }
+    return startNanos - predecessorNanos < timeout.toNanos();
   }
 
   /**
@@ -223,6 +274,7 @@ public final class NodeLease {
       store.compareAndSet(foundingId, GENERATION_RECORD_ID, state, state);
       if (nanoClock.getAsLong() - startNanos > MAX_PROBE_DURATION.toNanos()) {
         observedStates = null;
+        predecessorState = null;
       }
     }
   }

@@ -14,8 +14,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class NodeLeaseTest {
   private static final String FOUNDING_ID = "founding";
@@ -206,7 +204,10 @@ class NodeLeaseTest {
   @Test
   void directoryThatStartedTheGenerationIsKeptOutOnceItsNodeHasMoved() {
     original.requireHeld(FOUNDING_ID);
-    createLease(7, "copy", "original").requireHeld(FOUNDING_ID);
+    NodeLease moved = createLease(7, "copy", "original");
+    assertRefused(moved);
+    nowNanos += NodeLease.TIMEOUT.toNanos();
+    moved.requireHeld(FOUNDING_ID);
 
     for (NodeLease former : List.of(createLease("original"), createLease("rebooted"))) {
       assertRefused(former);
@@ -216,9 +217,6 @@ class NodeLeaseTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "history7-3: a peer's record admits a process although another renews as its node",
-      withExceptions = MultipleFailuresError.class)
   void formerDirectoryOfARunningNodeHaltsAlthoughItReachesAnUnmovedPeer() {
     original.requireHeld(FOUNDING_ID);
     createLease(8, "peer", "original").requireHeld(FOUNDING_ID);
@@ -232,6 +230,7 @@ class NodeLeaseTest {
     for (int round = 0; round < 5; round++) {
       former.pollStore(FOUNDING_ID);
       heldResults.add(former.isHeld());
+      assertThat(former.mayBeCopy()).isTrue();
       nowNanos += NodeLease.TIMEOUT.dividedBy(3).toNanos();
       moved.pollStore(FOUNDING_ID);
     }

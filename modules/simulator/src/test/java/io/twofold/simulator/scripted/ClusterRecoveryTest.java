@@ -10,6 +10,7 @@ import io.twofold.model.ClusterChange;
 import io.twofold.model.SchemaChange;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.Cancellable;
+import io.twofold.model.ServedHistory;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
@@ -272,6 +273,36 @@ final class ClusterRecoveryTest extends RecoverableCluster {
     recoverWithout(getHost(0), getHost(5));
 
     commit(first.increment());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memberTakesNoEpochThatAnExpelledDriverHasStoredAlone(boolean isDiskEmpty) {
+    startCluster(StoreKind.ROWS);
+    getHost(5).machine().crash(CrashMode.PROCESS_KILL);
+    world.runFor(2_000);
+    Host.Image earlier = getHost(8).takeImage();
+    ServedHistory history = getHost(0).node().getServedHistory();
+    var _ = requestRecovery(getHost(0), false, getHost(5));
+    world.runUntil(
+        "the driver has stored its epoch",
+        10_000,
+        () -> !getHost(0).node().getServedHistory().equals(history));
+    getHost(0).machine().crash(CrashMode.POWER_LOSS);
+    world.runFor(2_000);
+    assertThat(recoverWithout(getHost(0), getHost(5)).recovery().epoch()).isEqualTo(1);
+    getHost(0).machine().start();
+    world.runFor(2_000);
+
+    if (isDiskEmpty) {
+      rebootOnEmptyDisk(getHost(8));
+    } else {
+      rebootOnImage(getHost(8), earlier);
+    }
+    world.runFor(5_000);
+
+    assertThat(getNodeWarnings(getHost(1), getHost(8))).isEmpty();
+    assertThat(getNodeWarnings(getHost(0), getHost(0))).contains("was expelled");
   }
 
   @Test

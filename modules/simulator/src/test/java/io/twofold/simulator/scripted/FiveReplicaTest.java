@@ -186,6 +186,33 @@ class FiveReplicaTest extends ScriptedCluster {
   }
 
   @Test
+  void growthThatSupersedesAnUnreportedReductionAlsoAwaitsEveryVoter() {
+    startFiveNodesOfEachRole(5, "moves_per_node=8");
+    Cancellable lostReports =
+        network.drop(
+            Messages.matchEndpoint(Endpoint.METADATA, ShardId.METADATA)
+                .and(sent -> sent.senderNodeId() / 5 == ROLES.indexOf(Role.ROW)));
+    waitFor(requestReplicaCount(3));
+    world.runFor(3_000);
+    assertThat(fetchShardStatus().movingTo()).hasSize(3);
+    String followerName = fetchShardStatus().movingTo().getLast();
+    Cancellable lostMessages =
+        network.drop(
+            Messages.matchEndpoint(Endpoint.RAFT, first.shard())
+                .and(sent -> followerName.equals("node-" + sent.receiverNodeId())));
+    world.runFor(2_000);
+
+    waitFor(requestReplicaCount(5));
+    world.runFor(1_000);
+    lostReports.cancel();
+    world.runFor(10_000);
+    assertThat(fetchShardStatus().movingTo()).hasSize(5);
+
+    lostMessages.cancel();
+    cluster.waitUntilSettled();
+  }
+
+  @Test
   void replacedLeaderIsNotTakenForAnOlderCopyOfTheOnlyReplica() {
     nodeLayout = NodeLayout.ONE_HOST;
     nodeRoles = Collections.nCopies(3, ROLES);
@@ -260,11 +287,11 @@ class FiveReplicaTest extends ScriptedCluster {
     }
   }
 
-  private void startFiveNodesOfEachRole(int replicaCount) {
+  private void startFiveNodesOfEachRole(int replicaCount, String... overrides) {
     replicationFactor = replicaCount;
     nodeRoles =
         ROLES.stream().flatMap(role -> Collections.nCopies(5, List.of(role)).stream()).toList();
-    startCluster(StoreKind.ROWS);
+    startCluster(StoreKind.ROWS, overrides);
     commitIncrement();
     world.runFor(1_000);
     cluster.waitUntilSettled();

@@ -1,7 +1,6 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
@@ -24,8 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A node that does not lead a request's shard forwards it, over a network that loses messages. */
 final class ForwardingTest extends ScriptedCluster {
@@ -71,9 +68,6 @@ final class ForwardingTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "core7-4: a leader does not recognize the copy of a request that it has refused",
-      withExceptions = MultipleFailuresError.class)
   void copyOfARefusedRequestCommitsNothing() {
     startCluster(StoreKind.ROWS);
     Host rowLeader = getLeader(first.shard());
@@ -88,7 +82,7 @@ final class ForwardingTest extends ScriptedCluster {
     forwarded.replay();
     world.runFor(1_000);
 
-    assertAll(() -> assertThat(readCounts(first)).containsExactly(0L));
+    assertThat(readCounts(first)).containsExactly(0L);
   }
 
   @Test

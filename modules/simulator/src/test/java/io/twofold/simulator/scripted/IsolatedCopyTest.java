@@ -123,6 +123,37 @@ final class IsolatedCopyTest extends ScriptedCluster {
     assertThat(disk.list("")).doesNotContain(NodeLease.ACCEPT_MOVE_FILE_NAME);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2_000})
+  void formerDirectoriesElectNoNodeThatARollingMoveHasLeftBehind(long delayMs) {
+    List<Host> unmoved = cluster.hosts().stream().filter(host -> host.id() % 3 == 2).toList();
+    for (Host host : cluster.hosts()) {
+      if (!unmoved.contains(host)) {
+        host.machine().crash(CrashMode.POWER_LOSS);
+        host.setDirectoryPath("/moved");
+        host.machine().start();
+        world.runFor(4_000);
+      }
+    }
+    assertOriginalIsIntact();
+    world.runFor(2_000);
+    crashHosts(unmoved, CrashMode.PROCESS_KILL);
+    copy.hosts().forEach(host -> host.setDirectoryPath("/data"));
+    for (Host host : unmoved) {
+      Host twin = copy.hosts().get(host.id());
+      twin.restoreImage(host.takeImage());
+      twin.setBootId(host.machine().getBootId());
+      twin.machine().start();
+    }
+    runBothFor(delayMs);
+
+    startHosts(copy.hosts());
+    runBothFor(10_000);
+
+    assertThat(haltedCopyIds).containsExactly(0, 1, 3, 4, 6, 7);
+    assertOriginalIsIntact();
+  }
+
   @Test
   void rebootedNodeInAPartitionWaitsAndDoesNotHalt() {
     Host rebooted = getLeader(first.shard());

@@ -3,6 +3,9 @@ package io.twofold.simulator.scripted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.backup.Backup;
+import io.twofold.model.ClusterChange;
+import io.twofold.model.ClusterService;
+import io.twofold.model.ClusterStatus;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.simulation.CrashMode;
@@ -245,6 +248,51 @@ final class LastCopyTest extends RecoverableCluster {
       host.machine().start();
       world.runFor(10_000);
     }
+
+    startAllNodes();
+    world.runFor(5_000);
+
+    assertThat(tryReadCounts(first, document)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replicasThatMovedOrLostTheirLogsAlsoStopOnceAnotherShardReturns(boolean isMoved) throws IOException {
+    List<Role> roles = List.of(Role.COORDINATOR, Role.ROW);
+    nodeRoles = new ArrayList<>(Collections.nCopies(3, roles));
+    nodeRoles.addAll(Collections.nCopies(3, List.of(Role.DOCUMENT)));
+    startCluster(StoreKind.ROWS);
+    Tally document = createTallyInOtherStore();
+    List<Host> hosts = List.copyOf(cluster.hosts().subList(0, 3));
+    List<Host.Image> images = hosts.stream().map(Host::takeImage).toList();
+    commit(first.increment(), document.increment());
+    world.runFor(300);
+    stopAllNodes();
+    hosts.forEach(host -> rebootOnImage(host, images.get(host.id())));
+    commitIncrements(2 * COMMIT_COUNT);
+    if (isMoved) {
+      List<ClusterChange.NewNode> added =
+          hosts.stream().map(_ -> cluster.startJoiningHost(roles).config().toNewNode()).toList();
+      ClusterService service = getGateway().node().cluster();
+      waitFor(service.changeCluster(new ClusterChange.AddNodes(added)));
+      waitFor(
+          service.changeCluster(
+              new ClusterChange.DrainNodes(hosts.stream().map(Host::toString).toList())));
+      world.runFor(30_000);
+      assertThat(getStatus(getGateway()).shards())
+          .flatMap(ClusterStatus.ShardStatus::replicas)
+          .doesNotContain("node-0", "node-1", "node-2");
+    } else {
+      for (Host host : hosts) {
+        host.machine().crash(CrashMode.POWER_LOSS);
+        for (String path : listLogFiles(host, "")) {
+          host.machine().disk().delete(path);
+        }
+        host.machine().start();
+        world.runFor(10_000);
+      }
+    }
+    assertThat(tryReadCounts(first)).containsExactly(2L * COMMIT_COUNT);
 
     startAllNodes();
     world.runFor(5_000);

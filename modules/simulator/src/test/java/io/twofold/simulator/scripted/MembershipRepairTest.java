@@ -13,7 +13,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that join or return after others were removed or have lost their disks. */
 final class MembershipRepairTest extends SplittableCluster {
@@ -87,7 +86,6 @@ final class MembershipRepairTest extends SplittableCluster {
   }
 
   @Test
-  @ExpectedToFail(value = "operator7-7 with one replica", withExceptions = AssertionError.class)
   void repeatedRestoreWithOneReplicaRecoversFromAMissedNode() throws IOException {
     nodeRoles = Collections.nCopies(2, ALL_ROLES);
     replicationFactor = 1;
@@ -113,7 +111,6 @@ final class MembershipRepairTest extends SplittableCluster {
   }
 
   @Test
-  @ExpectedToFail(value = "imports7-6", withExceptions = AssertionError.class)
   void repeatedRestoreRecoversFromTwoMissedNodesOfFive() throws IOException {
     assertRepeatedRestoreRecovers(2);
   }

@@ -74,7 +74,7 @@ class RestoreTest extends RestorableCluster {
                 .get(1)
                 .warnings()
                 .toString())
-        .contains("only the data directory of " + missed + " has served");
+        .contains("the data directories of " + missed + " are from another restore");
 
     missed.machine().crash(CrashMode.POWER_LOSS);
     missed.restoreImage(restored);

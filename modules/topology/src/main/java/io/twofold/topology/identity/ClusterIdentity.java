@@ -203,6 +203,13 @@ public record ClusterIdentity(
                         || findAdoptable(peer).isPresent()));
   }
 
+  /** Returns whether {@code peer} is of this cluster, and its epoch supersedes that of {@code nodeId}. */
+  boolean isEpochSupersededBy(PeerIdentity peer, int nodeId) {
+    Epoch other = parseEpoch(peer);
+    return other.supersedes(epoch, nodeId)
+        && withEpoch(other).listRequirements().equals(peer.requirements());
+  }
+
   private Epoch parseEpoch(PeerIdentity peer) {
     String text = peer.attributes().get(EPOCH_KEY);
     if (text == null) {

@@ -75,6 +75,7 @@ public final class ClusterIdentityFile {
    * first node to found.
    */
   public void recordRestore(String backupId) throws IOException {
+    new RestoreIds(disk).createOwnId();
     write(emptyClusterIdentity.withBackup(backupId).withRequiredVersion(supportedVersions.max()));
     if (nodeId == config.nodes().getFirst().id()) {
       new BootstrapRequest(disk).write(BootstrapRequest.NO_DEADLINE);

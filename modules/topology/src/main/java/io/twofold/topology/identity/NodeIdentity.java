@@ -28,6 +28,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,7 @@ public final class NodeIdentity {
   private final Executor worker;
   private final Map<String, String> attributes;
   private final LegacyUpgrade legacyUpgrade;
+  private final RestoreIds restoreIds;
 
   /** Used if this process founds the cluster, or gives a legacy cluster its id. */
   private final String drawnFoundingId;
@@ -104,6 +106,8 @@ public final class NodeIdentity {
     isOriginalDirectory = new BootstrapRequest(runtime.disk()).isOriginalAt(loop.wallClockMs());
     legacyUpgrade = new LegacyUpgrade(runtime, config, storedMetadata);
     attributes.putAll(legacyUpgrade.readAttributes(clusterIdentity));
+    restoreIds = new RestoreIds(runtime.disk());
+    attributes.putAll(restoreIds.readAttributes());
     runtime.setIdentity(clusterIdentity.toIdentity(attributes));
   }
 
@@ -150,7 +154,18 @@ public final class NodeIdentity {
 
   private boolean isExpelled() {
     return streamLaterEpochs(nodeId -> !getEpoch().expelledIds().contains(nodeId))
-        .anyMatch(epoch -> epoch.expelledIds().contains(runtime.nodeId()));
+        .anyMatch(epoch -> epoch.expelledIds().contains(runtime.nodeId()))
+        || isEpochSuperseded(clusterIdentity, runtime.nodeId());
+  }
+
+  /** A driver that fails may be the only holder of its epoch, and be expelled by another one. */
+  private boolean isEpochSuperseded(ClusterIdentity identity, int nodeId) {
+    return identity.epoch().number() > 0
+        && runtime.getPeerIdentities().entrySet().stream()
+            .anyMatch(
+                peer ->
+                    !identity.epoch().expelledIds().contains(peer.getKey())
+                        && identity.isEpochSupersededBy(peer.getValue(), nodeId));
   }
 
   private Stream<Epoch> streamLaterEpochs(IntPredicate isTrusted) {
@@ -161,6 +176,7 @@ public final class NodeIdentity {
                 own
                     .findLaterEpoch(peer.getValue())
                     .filter(_ -> isTrusted.test(peer.getKey()))
+                    .filter(_ -> !isEpochSuperseded(own.parsePeerClusterIdentity(peer.getValue()), peer.getKey()))
                     .stream());
   }
 
@@ -241,7 +257,7 @@ public final class NodeIdentity {
                     peer -> isRemovedBy(peer) && clusterIdentity.findAdoptable(peer).isPresent())) {
           chooseClusterIdentity(offers)
               .filter(chosen -> getVersionRange().contains(chosen.requiredVersion()))
-              .ifPresent(chosen -> runOnWorker(() -> store(chosen)));
+              .ifPresent(this::adoptClusterIdentity);
         }
       } else if (!clusterIdentity.isFounded()
           && runtime.nodeId() == config.nodes().getFirst().id()) {
@@ -251,9 +267,42 @@ public final class NodeIdentity {
   }
 
   private List<ClusterIdentity> listOffers() {
-    return runtime.getPeerIdentities().values().stream()
-        .flatMap(peer -> clusterIdentity.findAdoptable(peer).stream())
+    return runtime.getPeerIdentities().entrySet().stream()
+        .flatMap(
+            peer ->
+                clusterIdentity
+                    .findAdoptable(peer.getValue())
+                    .filter(offer -> !isEpochSuperseded(offer, peer.getKey()))
+                    .stream())
+        .filter(offer -> !isFromAnotherRestore(offer))
         .toList();
+  }
+
+  /** A founding awaits all founders, so one that it has not seen was restored separately. */
+  private boolean isFromAnotherRestore(ClusterIdentity offer) {
+    return config.getFoundingNodes().stream().anyMatch(node -> node.id() == runtime.nodeId())
+        && listMembers(offer).stream()
+            .anyMatch(member -> RestoreIds.isFoundedWithout(member, attributes));
+  }
+
+  private List<PeerIdentity> listMembers(ClusterIdentity offer) {
+    return runtime.getPeerIdentities().values().stream()
+        .filter(
+            peer ->
+                clusterIdentity
+                    .findAdoptable(peer)
+                    .filter(other -> other.foundingId().equals(offer.foundingId()))
+                    .isPresent())
+        .toList();
+  }
+
+  private void adoptClusterIdentity(ClusterIdentity offer) {
+    List<PeerIdentity> members = listMembers(offer);
+    runOnWorker(
+        () -> {
+          attributes.putAll(restoreIds.copyFounders(members));
+          store(offer);
+        });
   }
 
   private VersionRange getVersionRange() {
@@ -400,15 +449,16 @@ public final class NodeIdentity {
           + VersionRefusals.describeRefusal(
               unsupportedVersion.get(), ProductVersions.RELEASE, getVersionRange());
     }
+    List<Integer> foreignIds = listOfferingNodeIds(this::isFromAnotherRestore);
+    if (!foreignIds.isEmpty()) {
+      return ("waiting, because the data directories of nodes %s are from another restore of this backup."
+              + " If they are left from an earlier one, restore those nodes again. To join their cluster, start this node with an empty directory")
+          .formatted(foreignIds);
+    }
     if (isEarlierRestore(listOffers())) {
-      List<Integer> peerIds =
-          runtime.getPeerIdentities().entrySet().stream()
-              .filter(peer -> clusterIdentity.findAdoptable(peer.getValue()).isPresent())
-              .map(Map.Entry::getKey)
-              .toList();
       return ("waiting, because only the data directory of nodes %s has served since a restore of this backup."
               + " If it is left from an earlier restore, restore that node again; otherwise start the other nodes")
-          .formatted(peerIds);
+          .formatted(listOfferingNodeIds(_ -> true));
     }
     return hasBootstrapRequest
         ? "waiting for nodes %s to found the cluster".formatted(listMissingFounderIds())
@@ -416,6 +466,13 @@ public final class NodeIdentity {
             + " check that its volume is mounted. If the disk was replaced and other nodes are lost, see `twofold cluster recover`."
             + " If the cluster is new, run `twofold cluster found` on "
             + config.nodes().getFirst().name());
+  }
+
+  private List<Integer> listOfferingNodeIds(Predicate<ClusterIdentity> filter) {
+    return runtime.getPeerIdentities().entrySet().stream()
+        .filter(peer -> clusterIdentity.findAdoptable(peer.getValue()).filter(filter).isPresent())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private Optional<PeerIdentity> findIdentity(int nodeId) {
@@ -461,7 +518,7 @@ public final class NodeIdentity {
 
   /**
    * Returns whether a single peer offers this restored directory a cluster that has served, which
-   * takes a second node. That peer has missed a repetition of the restore.
+   * takes a second node. That peer has missed a repetition of the restore. This needs no {@link RestoreIds}.
    */
   private boolean isEarlierRestore(List<ClusterIdentity> offers) {
     return clusterIdentity.isRestored()
@@ -478,10 +535,13 @@ public final class NodeIdentity {
             .mapToInt(node -> getMaxClusterVersion(node.id()))
             .min()
             .orElseThrow();
+    List<PeerIdentity> founders =
+        config.getFoundingNodes().stream().flatMap(node -> findIdentity(node.id()).stream()).toList();
     runOnWorker(
         () -> {
           hasBootstrapRequest = new BootstrapRequest(runtime.disk()).isValidAt(wallClockMs);
           if (hasBootstrapRequest && areFoundersReady) {
+            attributes.putAll(restoreIds.recordFounders(founders));
             store(
                 clusterIdentity
                     .withFounding(drawnFoundingId, ProductVersions.NO_CLUSTER)

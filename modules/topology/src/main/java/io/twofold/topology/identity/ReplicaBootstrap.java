@@ -39,6 +39,7 @@ public final class ReplicaBootstrap {
   private final DependencySurvey dependencySurvey;
   private CompletableFuture<List<ReplicaReport>> reportRead =
       CompletableFuture.completedFuture(List.of());
+  private volatile BooleanSupplier mayBeCopy = () -> false;
 
   public ReplicaBootstrap(
       NodeRuntime runtime,
@@ -83,6 +84,14 @@ public final class ReplicaBootstrap {
                         watermarks.mergeDependencies(
                             RecordedPositions.of(reports).toBytes(), cache.getMetadata())));
     dependencySurvey.listen(() -> readReports(replicas));
+  }
+
+  /**
+   * While {@code check} is true, another process may run as this node, and no replica resumes
+   * without a recovered majority: copies could elect a peer that their originals have left behind.
+   */
+  public void setCopyCheck(BooleanSupplier check) {
+    mayBeCopy = check;
   }
 
   public void onHeartbeatInterval() {
@@ -160,7 +169,11 @@ public final class ReplicaBootstrap {
 
       @Override
       public @Nullable String findFloorWaitReason(LogPosition newest) {
-        return dependencySurvey.findWaitReason(shard, newest, surveyStartMs, cache.getMetadata());
+        String reason =
+            dependencySurvey.findWaitReason(shard, newest, surveyStartMs, cache.getMetadata());
+        return reason == null && mayBeCopy.getAsBoolean()
+            ? "checking that no other data directory renews this node's lease on the databases"
+            : reason;
       }
 
       @Override

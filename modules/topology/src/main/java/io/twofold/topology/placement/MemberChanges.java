@@ -19,6 +19,7 @@ public final class MemberChanges {
   /** Adds nodes. Those that are members return to service, with the given zone and client ports. */
   public static ClusterMetadata addNodes(ClusterMetadata metadata, List<NodeConfig> nodes) {
     List<Member> members = new ArrayList<>(metadata.members());
+    Set<Role> rezonedRoles = EnumSet.noneOf(Role.class);
     for (NodeConfig node : nodes) {
       node.findValidationError()
           .ifPresent(
@@ -41,12 +42,16 @@ public final class MemberChanges {
                     existing.node().name(),
                     existing.id()));
       } else {
+        if (!existing.node().zone().equals(node.zone())) {
+          rezonedRoles.addAll(node.roles());
+        }
         members.set(
             members.indexOf(existing),
             new Member(
                 node, existing.state() == NodeState.DEAD ? NodeState.DEAD : NodeState.ACTIVE));
       }
     }
+    rezonedRoles.forEach(role -> requireZoneBalance(metadata, members, role));
     return metadata.withMembers(members);
   }
 

@@ -110,7 +110,8 @@ public final class Rebalancer {
       ShardPlacement placement = metadata.getPlacement(shard);
       List<Integer> voters = targets.selectVoters(shard, result);
       if (Set.copyOf(placement.getEventualReplicas()).equals(Set.copyOf(voters))
-          || !isFeasible(shard, placement, voters)) {
+          || !isFeasible(shard, placement, voters)
+          || reversesReduction(shard, placement, voters)) {
         continue;
       }
       ShardPlacement started = placement.startMove(metadata.version() + 1, voters);
@@ -123,6 +124,16 @@ public final class Rebalancer {
       }
     }
     return result;
+  }
+
+  /**
+   * Raft may have finished a reduction that it has not reported. A move back would then be a growth
+   * that does not look like one, and would end before every voter knows of it.
+   */
+  private boolean reversesReduction(ShardId shard, ShardPlacement placement, List<Integer> voters) {
+    List<Integer> pending = placement.getEventualReplicas();
+    return pending.size() < Math.min(voters.size(), placement.replicas().size())
+        && isFeasible(shard, placement, pending);
   }
 
   /** A node whose code is not yet compiled, or not yet in use, takes one shard at a time. */

@@ -57,6 +57,14 @@ public record Epoch(
     return isSalvaged() && source != null && source.nodeId == nodeId;
   }
 
+  /**
+   * Returns whether this epoch has replaced {@code other}, which the node {@code holderId} stored
+   * before it failed, by expelling that node.
+   */
+  public boolean supersedes(Epoch other, int holderId) {
+    return id != other.id && previousId == other.previousId && number == other.number && expelledIds.contains(holderId);
+  }
+
   /** Returns the end of the newest log of {@code shard} at the start of this epoch. */
   public LogPosition getFloor(ShardId shard) {
     Source source = sources.get(shard);

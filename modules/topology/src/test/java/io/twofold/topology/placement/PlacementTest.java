@@ -111,6 +111,26 @@ class PlacementTest {
   }
 
   @Test
+  void changeOfAZoneThatWouldGiveOneAMajorityIsRefused() {
+    ClusterMetadata metadata = createZonedMetadata("aabbc", 5);
+    NodeConfig moved = createZonedMetadata("aaabc", 5).members().get(2).node();
+
+    assertThatThrownBy(() -> MemberChanges.addNodes(metadata, List.of(moved)))
+        .hasMessageContaining("one zone would hold a majority of the 5 replicas");
+  }
+
+  @Test
+  void nodeOfAThirdZoneEndsAMajorityAlthoughAnotherNodeIsDead() {
+    ClusterMetadata metadata = withState(createZonedMetadata("acc", 3), 0, NodeState.DEAD);
+    NodeConfig added = createZonedMetadata("accb", 3).members().get(3).node();
+
+    assertThat(MemberChanges.addNodes(metadata, List.of(added)).placement().values())
+        .allSatisfy(
+            placement ->
+                assertThat(listZones("accb", placement)).containsExactlyInAnyOrder('a', 'b', 'c'));
+  }
+
+  @Test
   void restoredSplitShardsHaveBalancedLeaders() {
     ClusterMetadata metadata = createZonedMetadata("abc", 3);
     ShardMap shardMap = ShardMap.createFounding(new ShardCounts(4, 4, 4));

@@ -56,4 +56,4 @@ In a second run those took 20 s and 28 s, but the free space fell to 98 MiB. The
 The workspace was measured only after a checkpoint or a manual compaction, so it stayed too high on an idle shard after a background compaction.
 Reclamation now measures it at each poll.
 
-**Open.** A full follower that the quorum needs for long, because the third replica is reachable but far behind, can still fill its disk completely.
+A full follower that the quorum needs for long, because the third replica is reachable but far behind, could still fill its disk completely. Such a shard now refuses new data after 1 s (`FullDiskTest.shardTakesNoNewDataWhileOnlyAFullFollowerKeepsUp`).

@@ -337,6 +337,26 @@ final class OutdatedDirectoryTest extends RecoverableCluster {
   }
 
   @Test
+  void firstCommitAfterAnImageIsStoredByAPeerBeforeTheNextHeartbeat() {
+    nodeRoles = List.of(List.of(Role.COORDINATOR, Role.ROW), List.of(Role.DOCUMENT));
+    replicationFactor = 1;
+    startCluster(StoreKind.ROWS);
+    // A new coordinator leader logs entries of its own for about a second.
+    world.runFor(3_000);
+    waitUntilCaptured(
+        network.record(
+            matchSender(getHost(1))
+                .and(envelope -> envelope.address() == Endpoint.FIRST_NODE_ADDRESS)));
+    Host.Image image = getHost(0).takeImage();
+    commit(first.increment());
+
+    getHost(1).machine().restart(CrashMode.POWER_LOSS);
+    rebootOnImage(getHost(0), image);
+
+    assertThat(tryReadCounts(first)).isEmpty();
+  }
+
+  @Test
   void removedFoundersOnOldImagesLoseNoCommitWhileTheMembersRun() {
     List<Host> founders = replaceAndRollBackFounders();
 

@@ -38,6 +38,18 @@ final class SplitTest extends SplittableCluster {
   @EnumSource(names = {"ROW", "DOCUMENT", "COORDINATOR"})
   void everyWriteCommitsOnceAndWithinThePause(Role role) {
     startWithParent(role == Role.DOCUMENT ? StoreKind.DOCUMENTS : StoreKind.ROWS);
+    assertSplitsPauseBriefly(role);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ROWS", "DOCUMENTS"})
+  void splitOnAnExternalDatabaseAwaitsNoResend(StoreKind kind) {
+    startWithParent(kind, "row_store_servers=1", "document_store_servers=1");
+    cluster.hosts().forEach(host -> host.machine().setMaxWorkerDelayMs(5));
+    assertSplitsPauseBriefly(kind.role);
+  }
+
+  private void assertSplitsPauseBriefly(Role role) {
     changeCluster(new ClusterChange.SplitRole(role, 5));
     long count = 0;
     for (; countSplits() < 3 || !getStatus(getGateway()).isSettled(); count++) {

@@ -31,7 +31,8 @@ import org.slf4j.LoggerFactory;
  * are the only evidence that another node's directory is an older copy. With more they stay empty.
  *
  * <p>Each commit is announced at once. All positions are also sent and stored once in each
- * heartbeat interval, on the first loop.
+ * heartbeat interval, on the first loop. The first one after an interval without any is stored at
+ * once, since it alone may contradict an image of any age.
  */
 public final class CommitWatermarks implements Message {
   private static final Logger logger = LoggerFactory.getLogger(CommitWatermarks.class);
@@ -50,6 +51,9 @@ public final class CommitWatermarks implements Message {
 
   private final AtomicBoolean isStoring = new AtomicBoolean();
   private volatile byte[] storedBytes;
+
+  /** Whether the last heartbeat interval had nothing to store, and nothing was stored since. */
+  private boolean isIdle;
 
   public CommitWatermarks(NodeRuntime runtime, int address) throws IOException {
     this.loop = runtime.loops().getFirst();
@@ -79,6 +83,9 @@ public final class CommitWatermarks implements Message {
         (senderNodeId, reader) -> {
           if (isTrusted.test(senderNodeId)) {
             mergePositions(reader);
+            if (isIdle) {
+              storeIfChanged(toBytes());
+            }
           }
         });
   }
@@ -174,9 +181,14 @@ public final class CommitWatermarks implements Message {
         metadata.listCurrentMemberIds().stream().filter(nodeId -> nodeId != loop.nodeId()).toList();
     byte[] bytes = toBytes();
     peerIds.forEach(nodeId -> loop.send(nodeId, address, writer -> writer.writeRaw(bytes)));
-    if (!peerIds.isEmpty()
-        && !Arrays.equals(bytes, storedBytes)
-        && isStoring.compareAndSet(false, true)) {
+    if (!peerIds.isEmpty()) {
+      storeIfChanged(bytes);
+    }
+  }
+
+  private void storeIfChanged(byte[] bytes) {
+    isIdle = Arrays.equals(bytes, storedBytes);
+    if (!isIdle && isStoring.compareAndSet(false, true)) {
       worker.execute(() -> storePositions(bytes));
     }
   }

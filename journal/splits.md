@@ -36,4 +36,11 @@ Nine nodes on 4 shared cores, so these are no benchmarks. One client sent transa
 | Built-in | 185, 685, 220 and 179 ms |
 | PostgreSQL and MongoDB | 748, 825, 616 and 612 ms |
 
-**The target of 250 ms is not met.** With the databases, each child had its state 86 to 181 ms after the drain began. The rest matches the 500 ms of `ResendTimer`, but that cause is unconfirmed. Large shards were not measured.
+**The target of 250 ms is not met.** With the databases, each child had its state 86 to 181 ms after the drain began. Large shards were not measured.
+
+The rest was suspected to be the 500 ms of `ResendTimer`. It is the first leadership of a role on a node. With 0.7.0, three nodes on four shared cores and both databases, one run of eight splits each gave:
+
+| Shards of each store before the splits | Longest wait for a split |
+|---|---|
+| One. The first four children were led by a node that had led no such shard | 220, 724, 345 and 918 ms; then 98 to 184 ms |
+| Three, so that every node led one | 118 to 241 ms |

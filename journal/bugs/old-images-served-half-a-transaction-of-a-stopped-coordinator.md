@@ -1,6 +1,6 @@
 # Old images served half a transaction while its coordinator shard was down
 
-A lead of a tester of client histories, beside `history7-2`. It was shown in the simulator.
+`core8-1`, found by a tester of the core after a lead of a tester of client histories.
 
 **Symptom.** The nodes of one of two coordinator shards stopped, and the row nodes rebooted on images that lacked its last transaction. A read through the other coordinator shard returned the new document with the old row, although the document nodes were up.
 

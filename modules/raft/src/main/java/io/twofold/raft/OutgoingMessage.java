@@ -9,7 +9,8 @@ import io.twofold.runtime.Message;
  *
  * @param gaps follow those unless they are empty. Release 0.6.0 ignores them.
  */
-record OutgoingMessage(RaftMessage message, Incarnations incarnations, TermGaps gaps, Delivery delivery)
+record OutgoingMessage(
+    RaftMessage message, Incarnations incarnations, TermGaps gaps, Delivery delivery)
     implements Message {
   enum Delivery {
     /** Overtakes queued data. */

@@ -513,12 +513,18 @@ final class ReplicaState {
 
   private void send(int targetNodeId, RaftMessage message, Delivery delivery) {
     // A snapshot skips the entries from which a peer derives the gaps.
-    send(targetNodeId, message, message instanceof SnapshotChunk ? getTermGaps() : TermGaps.NONE, delivery);
+    send(
+        targetNodeId,
+        message,
+        message instanceof SnapshotChunk ? getTermGaps() : TermGaps.NONE,
+        delivery);
   }
 
   private void send(int targetNodeId, RaftMessage message, TermGaps gaps, Delivery delivery) {
     loop.send(
-        targetNodeId, options.address(), new OutgoingMessage(message, getIncarnations(), gaps, delivery));
+        targetNodeId,
+        options.address(),
+        new OutgoingMessage(message, getIncarnations(), gaps, delivery));
   }
 
   /** Sends an append to a peer that may have discarded its {@link TermGaps}. */

@@ -1,13 +1,13 @@
 package io.twofold.simulator;
 
+import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.SimulatedDisk;
 import io.twofold.simulation.SimulatedNode;
-import io.twofold.simulation.CrashMode;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Map;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -140,7 +140,9 @@ final class DiskFaultInjector {
     return () -> {};
   }
 
-  /** Stops a peer, and damages what {@code host} has logged meanwhile before it restarts the peer. */
+  /**
+   * Stops a peer, and damages what {@code host} has logged meanwhile before it restarts the peer.
+   */
   Runnable corruptUnsentEntries(Host host) {
     List<Host> peers = pickPeers(host);
     if (peers.isEmpty() || host.isMisconfigured()) {
@@ -167,7 +169,9 @@ final class DiskFaultInjector {
       return () -> {};
     }
     timeline.count("disk.fault_after_repair");
-    timeline.log("FAULT after the repair of %s: %s lags, %s loses its disk", repaired, peers.getFirst(), peers.getLast());
+    timeline.log(
+        "FAULT after the repair of %s: %s lags, %s loses its disk",
+        repaired, peers.getFirst(), peers.getLast());
     Runnable diskLoss =
         random.nextBoolean()
             ? replaceWithEmptyDisk(peers.getLast())

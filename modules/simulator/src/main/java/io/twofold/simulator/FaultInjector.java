@@ -65,7 +65,8 @@ final class FaultInjector {
       operator.splitShard(choices.pick(cluster.getShardMap().listAllShards()));
     }
     if (!repairedHosts.isEmpty()) {
-      scheduleRepair(disks.damagePeerOfRepairedHost(choices.pick(repairedHosts)), drawDurationMs(200));
+      scheduleRepair(
+          disks.damagePeerOfRepairedHost(choices.pick(repairedHosts)), drawDurationMs(200));
     }
     pendingRepairs.add(
         network.stallAttempts(
@@ -92,7 +93,10 @@ final class FaultInjector {
   private void injectNext() {
     Fault fault = choices.pick(scenario.faults());
     ShardId shard = choices.pick(cluster.getShardMap().listAllShards());
-    boolean needsLeader = fault == Fault.DEPOSE_LEADER || fault == Fault.STALE_LEADER || fault == Fault.DAMAGED_UNSENT_ENTRIES;
+    boolean needsLeader =
+        fault == Fault.DEPOSE_LEADER
+            || fault == Fault.STALE_LEADER
+            || fault == Fault.DAMAGED_UNSENT_ENTRIES;
     Host anyHost = choices.pick(cluster.hosts());
     Host host =
         needsLeader || random.nextBoolean()

@@ -1,9 +1,8 @@
 package io.twofold.simulator;
 
 import static java.util.Objects.requireNonNull;
-
 import static java.util.Objects.requireNonNullElse;
-import org.jspecify.annotations.Nullable;
+
 import io.micrometer.core.instrument.Counter;
 import io.twofold.archive.store.ObjectStore;
 import io.twofold.node.ExternalDatabases;
@@ -23,14 +22,14 @@ import io.twofold.topology.NodeConfig;
 import io.twofold.topology.identity.BootstrapRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One machine of a simulated cluster: a node with its log disk and its storage engine. */
@@ -262,7 +261,8 @@ public final class Host implements MachineLoad {
   }
 
   /**
-   * Returns whether the node has repaired the damage before {@link #awaitLogRepair}, and so is intact.
+   * Returns whether the node has repaired the damage before {@link #awaitLogRepair}, and so is
+   * intact.
    */
   boolean tryForgetRepairedEntry() {
     boolean isRepaired = corrupted && isEntryRepaired.getAsBoolean();
@@ -323,7 +323,10 @@ public final class Host implements MachineLoad {
           new NodeLeases(
               runtime,
               LeaseHolder.formatHolder(
-                  config.name(), directoryPath, "(dev=1,ino=2)", requireNonNullElse(bootId, world.getNode(id()).getBootId())),
+                  config.name(),
+                  directoryPath,
+                  "(dev=1,ino=2)",
+                  requireNonNullElse(bootId, world.getNode(id()).getBootId())),
               () -> 1_000 * world.nowUs());
       ExternalDatabases leased =
           new LeasedDatabases(

@@ -76,7 +76,8 @@ record Scenario(
         repairsLogs ? 3 : choices.pick(1, 1, 1, 1, 3));
   }
 
-  private static List<Fault> drawFaults(Choices choices, boolean changesReplicaCount, boolean repairsLogs) {
+  private static List<Fault> drawFaults(
+      Choices choices, boolean changesReplicaCount, boolean repairsLogs) {
     int percent = choices.pick(0, 10, 30, 100);
     List<Fault> faults = new ArrayList<>(List.of(choices.pick(LEADER_FAULTS)));
     // Among many other faults, every survivor rarely answers a recovery.
@@ -92,7 +93,10 @@ record Scenario(
       faults.addAll(Collections.nCopies(1 + faults.size() / 4, Fault.CHANGE_REPLICA_COUNT));
     }
     if (repairsLogs) {
-      Fault damage = choices.pick(List.of(Fault.DAMAGED_LOG, Fault.DAMAGED_UNSENT_ENTRIES, Fault.DAMAGED_UNSENT_ENTRIES));
+      Fault damage =
+          choices.pick(
+              List.of(
+                  Fault.DAMAGED_LOG, Fault.DAMAGED_UNSENT_ENTRIES, Fault.DAMAGED_UNSENT_ENTRIES));
       faults.addAll(Collections.nCopies(1 + faults.size() / 2, damage));
     }
     if (choices.random().nextInt(3) == 0) {

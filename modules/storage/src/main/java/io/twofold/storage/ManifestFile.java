@@ -90,7 +90,9 @@ final class ManifestFile {
       }
       offset = end;
     }
-    return offset < block.length && block.length < BLOCK_BYTES ? BlockState.TORN : BlockState.INTACT;
+    return offset < block.length && block.length < BLOCK_BYTES
+        ? BlockState.TORN
+        : BlockState.INTACT;
   }
 
   /** RocksDB's reader never returns from a record of an unexpected type. */
@@ -101,7 +103,9 @@ final class ManifestFile {
     }
     // The checksum does not cover the length, so a complete record matches at another one.
     return Byte.toUnsignedInt(block[start - 1]) <= MAX_RECORD_TYPE
-        && !hasChecksum(block, start, start, block.length, checksum) ? BlockState.TORN : BlockState.DAMAGED;
+            && !hasChecksum(block, start, start, block.length, checksum)
+        ? BlockState.TORN
+        : BlockState.DAMAGED;
   }
 
   /**

@@ -389,7 +389,8 @@ public sealed interface ParticipantRequest extends AttemptMessage {
 
     @Override
     public void encode(ByteWriter writer) {
-      encodePrefix(this, deliveryNumber, encodePositions(logTerm, logIndex, voterPositions, writer));
+      encodePrefix(
+          this, deliveryNumber, encodePositions(logTerm, logIndex, voterPositions, writer));
       encodeEntry(sequence(), lockToken, voteToken, stamp, writer);
       writer.writeRaw(laterCommits.array(), laterCommits.position(), laterCommits.remaining());
     }

@@ -5,8 +5,8 @@ import io.twofold.coordinator.ParticipantLinks;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
-import io.twofold.runtime.Feature;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Feature;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.transaction.ParticipantRequest.Commit;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -33,7 +33,12 @@ final class CommitBatch {
    * @param positionLength the size of the other voters' positions, which follow those bytes
    */
   private record Delivery(
-      CommitStream stream, long firstNumber, int count, int offset, int length, int positionLength) {
+      CommitStream stream,
+      long firstNumber,
+      int count,
+      int offset,
+      int length,
+      int positionLength) {
     boolean isAcknowledged() {
       return stream.areAcknowledged(firstNumber, count);
     }
@@ -148,7 +153,9 @@ final class CommitBatch {
     private void encodeOtherVoters(int receiverCode) {
       if (Feature.VOTER_POSITIONS.isEnabledAt(store.loop().getClusterVersion())) {
         voterCodes.clear(receiverCode);
-        for (int code = voterCodes.nextSetBit(0); code >= 0; code = voterCodes.nextSetBit(code + 1)) {
+        for (int code = voterCodes.nextSetBit(0);
+            code >= 0;
+            code = voterCodes.nextSetBit(code + 1)) {
           Commit.encodeVoterPosition(code, store.getDependencies(), writer);
         }
       }
@@ -244,7 +251,8 @@ final class CommitBatch {
           if (filter.test(commit) && !stream.areAcknowledged(commit.deliveryNumber(), 1)) {
             byte[] voteToken = commit.voteToken().toByteArray();
             Commit copy = Commit.create(commit, voteToken, commit.deliveryNumber(), commit.stamp());
-            copy.setVoterPositions(bytes, delivery.offset + delivery.length, delivery.positionLength);
+            copy.setVoterPositions(
+                bytes, delivery.offset + delivery.length, delivery.positionLength);
             commits.add(new PendingCommit(copy.setPosition(logTerm, logIndex), sentAtMs));
           }
         } while (commit.advance());

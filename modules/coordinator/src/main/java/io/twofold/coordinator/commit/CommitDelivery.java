@@ -57,8 +57,7 @@ public final class CommitDelivery {
     this.links = links;
     this.preparedGauge = preparedGauge;
 
-    this.encoder =
-new CommitBatch.Encoder(this::getStream, store);
+    this.encoder = new CommitBatch.Encoder(this::getStream, store);
   }
 
   /** Adds a commit whose record the caller has just logged. */

@@ -8,9 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.model.ClusterChange;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.ServedHistory;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.Cancellable;
-import io.twofold.model.ServedHistory;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;

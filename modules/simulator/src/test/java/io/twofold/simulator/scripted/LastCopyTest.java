@@ -257,7 +257,8 @@ final class LastCopyTest extends RecoverableCluster {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void replicasThatMovedOrLostTheirLogsAlsoStopOnceAnotherShardReturns(boolean isMoved) throws IOException {
+  void replicasThatMovedOrLostTheirLogsAlsoStopOnceAnotherShardReturns(boolean isMoved)
+      throws IOException {
     List<Role> roles = List.of(Role.COORDINATOR, Role.ROW);
     nodeRoles = new ArrayList<>(Collections.nCopies(3, roles));
     nodeRoles.addAll(Collections.nCopies(3, List.of(Role.DOCUMENT)));

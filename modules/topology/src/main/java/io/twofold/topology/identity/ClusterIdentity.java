@@ -203,7 +203,10 @@ public record ClusterIdentity(
                         || findAdoptable(peer).isPresent()));
   }
 
-  /** Returns whether {@code peer} is of this cluster, and its epoch supersedes that of {@code nodeId}. */
+  /**
+   * Returns whether {@code peer} is of this cluster, and its epoch supersedes that of {@code
+   * nodeId}.
+   */
   boolean isEpochSupersededBy(PeerIdentity peer, int nodeId) {
     Epoch other = parseEpoch(peer);
     return other.supersedes(epoch, nodeId)

@@ -55,7 +55,8 @@ final class CoordinatorAudit {
     if (hasMajorityReportedAfter(shard, voters, Long.MIN_VALUE)) {
       positions.stream()
           .filter(position -> logs.stream().noneMatch(log -> log.last().reaches(position)))
-          .forEach(position -> timesMs.put(position, previousTimesMs.getOrDefault(position, nowMs)));
+          .forEach(
+              position -> timesMs.put(position, previousTimesMs.getOrDefault(position, nowMs)));
     }
     arrivalTimesMs.put(shard, timesMs);
     boolean lacksCommit =

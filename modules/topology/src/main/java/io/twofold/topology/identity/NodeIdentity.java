@@ -154,7 +154,7 @@ public final class NodeIdentity {
 
   private boolean isExpelled() {
     return streamLaterEpochs(nodeId -> !getEpoch().expelledIds().contains(nodeId))
-        .anyMatch(epoch -> epoch.expelledIds().contains(runtime.nodeId()))
+            .anyMatch(epoch -> epoch.expelledIds().contains(runtime.nodeId()))
         || isEpochSuperseded(clusterIdentity, runtime.nodeId());
   }
 
@@ -176,7 +176,10 @@ public final class NodeIdentity {
                 own
                     .findLaterEpoch(peer.getValue())
                     .filter(_ -> isTrusted.test(peer.getKey()))
-                    .filter(_ -> !isEpochSuperseded(own.parsePeerClusterIdentity(peer.getValue()), peer.getKey()))
+                    .filter(
+                        _ ->
+                            !isEpochSuperseded(
+                                own.parsePeerClusterIdentity(peer.getValue()), peer.getKey()))
                     .stream());
   }
 
@@ -518,7 +521,8 @@ public final class NodeIdentity {
 
   /**
    * Returns whether a single peer offers this restored directory a cluster that has served, which
-   * takes a second node. That peer has missed a repetition of the restore. This needs no {@link RestoreIds}.
+   * takes a second node. That peer has missed a repetition of the restore. This needs no {@link
+   * RestoreIds}.
    */
   private boolean isEarlierRestore(List<ClusterIdentity> offers) {
     return clusterIdentity.isRestored()
@@ -536,7 +540,9 @@ public final class NodeIdentity {
             .min()
             .orElseThrow();
     List<PeerIdentity> founders =
-        config.getFoundingNodes().stream().flatMap(node -> findIdentity(node.id()).stream()).toList();
+        config.getFoundingNodes().stream()
+            .flatMap(node -> findIdentity(node.id()).stream())
+            .toList();
     runOnWorker(
         () -> {
           hasBootstrapRequest = new BootstrapRequest(runtime.disk()).isValidAt(wallClockMs);

@@ -44,12 +44,17 @@ final class RestoreIds {
     return storeFounderIds(listValues(founders, OWN_ID_KEY));
   }
 
-  /** Blocks. Stores the ids that {@code members} of one founding present, and returns all attributes. */
+  /**
+   * Blocks. Stores the ids that {@code members} of one founding present, and returns all
+   * attributes.
+   */
   Map<String, String> copyFounders(List<PeerIdentity> members) throws IOException {
     return storeFounderIds(listValues(members, FOUNDER_IDS_KEY));
   }
 
-  /** Returns whether {@code member} was founded without the directory that has {@code attributes}. */
+  /**
+   * Returns whether {@code member} was founded without the directory that has {@code attributes}.
+   */
   static boolean isFoundedWithout(PeerIdentity member, Map<String, String> attributes) {
     String ownId = attributes.get(OWN_ID_KEY);
     List<String> founderIds = listValues(List.of(member), FOUNDER_IDS_KEY);

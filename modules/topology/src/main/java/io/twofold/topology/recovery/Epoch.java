@@ -62,7 +62,10 @@ public record Epoch(
    * before it failed, by expelling that node.
    */
   public boolean supersedes(Epoch other, int holderId) {
-    return id != other.id && previousId == other.previousId && number == other.number && expelledIds.contains(holderId);
+    return id != other.id
+        && previousId == other.previousId
+        && number == other.number
+        && expelledIds.contains(holderId);
   }
 
   /** Returns the end of the newest log of {@code shard} at the start of this epoch. */

@@ -53,4 +53,4 @@ Ten mutations, at least one of each rule, fail `ArchiveTest`. Those of B2 and B3
 
 The workload of the restore checks was changed once. Its transfers first named three absent documents, and 3 of 900 seeds then made no progress, with or without the archive.
 Those that were traced had drawn `absent_version_count=1`, at which an abort that removes two intents raises the version of every absent key and so fails its own retry. The limit is 48,000 in production.
-It keeps its small value, and each transaction of the workload now names one absent document. Every assertion is unchanged.
+That was [a bug](bugs/absent-documents-made-no-progress.md), and the first workload is back.

@@ -18,7 +18,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | Several holders go idle on a row, one after another, while a conflicting request waits for it, and at least half of the row's recent interactive transactions are that slow. | `recheck-tools-4` | `LockTableTest.successiveIdleAddersDelayNoOtherAdder` |
 | One request makes thousands of edits to a very large document. | Entry 20 | None: the cost is the CPU time of moving an array's elements, which takes no simulated time and has no counter. A timed test would depend on the machine |
 | One transaction writes several hundred thousand documents while other programs take the nodes' cores. | `stress-5` | None: it needs long pauses of the garbage collector, which a test cannot schedule |
-| Tens of thousands of transactions queue for one absent document. | [Absent documents](bugs/absent-documents-made-no-progress.md) | None: the cause is unconfirmed, and the scripted `AbsentDocumentsTest` passes |
+| A shard deletes 48,000 documents while a transaction that has only read an absent one is open. | [Absent documents](bugs/absent-documents-made-no-progress.md) | `AbsentDocumentsTest.deletionsOfOtherDocumentsFailNoReadOfAnAbsentOne` |
 | MongoDB fails over within seconds of a new member's initial sync. | `databases-1` | None: the script failed once on an overloaded machine, and passed its next run, as on 0.6.0. The cause was not examined |
 | A replay meets a rejected row of a table that is being detached, or that a split has moved. | `tables7-3` | None has been written |
 | A shard had stopped under 0.6.0 in a detachment of over 16 tables. | `postgres6-9` | None has been written: it needs data of 0.6.0 |

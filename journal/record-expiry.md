@@ -43,7 +43,7 @@ There is no `expiry_rate`. A pass spreads the previous pass's record count over 
 Outcomes are keyed by id, so an index by time would cost each commit a write, and would miss the outcomes of earlier releases. A read filters by the watermark instead,
 and a pass rewrites the stored outcomes 20 times in each retention. An abort's message can quote a column, and an abort has no time, so the first pass stamps it.
 With a retention of 300 ms, 11 of 240 simulator seeds then failed, because the checker expected every commit's results. It now accepts `results_omitted` in runs with a short retention,
-and skips the checks of absent reads for a register whose chain of values has such a gap.
+under [the conditions of R17](bugs/simulator-excused-clock-faults.md).
 
 ## Disk space
 

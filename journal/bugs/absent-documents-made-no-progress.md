@@ -1,9 +1,17 @@
 # Transactions on absent documents made no progress
 
-**Open. Found by** the simulator, when the restore checks' transfers still named three absent documents.
+Found by the simulator, when the restore checks' transfers still named three absent documents.
 
-**Symptom.** With that workload put back, 3 of 900 seeds time out. Each has `document_participant_placement=coordinator` and a lowered `absent_version_count`, and its transfers queue for one absent document that all of them delete.
+**Symptom.** 3 of 900 seeds timed out, and 2 of 400 once that workload was put back (110 and 395). Each had `document_participant_placement=coordinator` and a lowered `absent_version_count`.
 
-**Suspected cause.** A transfer reads its absent journal and then waits for that document. Each abort removes intents, which raises the version of all absent keys once more are remembered than the limit allows. So the waiting transfers fail in turn. At the limit of 48,000, a queue would need about that many intents.
+**Cause.** A store remembers 48,000 deletions, and then raises the version of all absent keys. The removal of an aborted intent counts as one. A transfer read its absent journal, waited for a document that all of them deleted,
+and failed its compare-and-set on the journal. Its abort raised the version for the next one. At the real limit, any 48,000 deletions on a shard failed every insertion that was in progress there.
 
-**What failed.** `AbsentDocumentsTest` scripts such a queue at a limit of 1, and passes. So the cause is not confirmed, and the workload stays as it is.
+**Fix.** If a document was absent and still is, its intent is written on the new version. The intent keeps it absent until the decision, and all other reads are confirmed after the last vote, so the transaction is serializable there.
+
+**Tests.** `AbsentDocumentsTest.deletionsOfOtherDocumentsFailNoInsertion`. The restore checks' transfers name three absent documents again.
+
+**Open.** A transaction that only reads an absent document still gets LOCK_LOST then. Accepting "absent again" is unsound without an intent: the document may have existed in between, at the only time at which the other reads held.
+`deletionsOfOtherDocumentsFailNoReadOfAnAbsentOne` shows it, and is expected to fail.
+
+**Cost.** One more compare-and-set in that case.

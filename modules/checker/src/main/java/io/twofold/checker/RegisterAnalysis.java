@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +37,17 @@ final class RegisterAnalysis extends KeyAnalysis {
 
   /**
    * The key certainly existed at some time before {@code existedBy} and after {@code existedAfter}.
+   * A writer whose results have expired starts a chain of its own, which is then part of a
+   * lifetime.
+   *
+   * @param lastWriter the deleter, or the last that is known of a chain that may continue, or null
    */
   private record Lifetime(
-      Transaction creator, @Nullable Transaction deleter, long existedBy, long existedAfter) {}
+      Transaction creator,
+      @Nullable Transaction deleter,
+      @Nullable Transaction lastWriter,
+      long existedBy,
+      long existedAfter) {}
 
   private record Replacement(Transaction writer, long oldValue, long newValue) {}
 
@@ -86,16 +95,9 @@ final class RegisterAnalysis extends KeyAnalysis {
   void analyze() {
     replacements.forEach(this::linkVersion);
     reads.stream().filter(read -> read.value != ABSENT).forEach(this::orderValueRead);
-    if (replacements.stream().anyMatch(replacement -> replacement.oldValue == Access.UNKNOWN)) {
-      // The chains have a gap, so the key's lifetimes are unknown, and any value may have been
-      // replaced.
-      mismatches.stream()
-          .filter(mismatch -> hasKnownReplacer(mismatch.value))
-          .forEach(this::checkMismatch);
-      return;
-    }
     for (Replacement replacement : replacements) {
-      if (replacement.oldValue == ABSENT) {
+      if (replacement.oldValue == ABSENT
+          || (replacement.oldValue == Access.UNKNOWN && replacement.newValue != ABSENT)) {
         lifetimes.add(traceLifetime(requireNonNull(versions.get(replacement.newValue))));
       }
     }
@@ -104,9 +106,14 @@ final class RegisterAnalysis extends KeyAnalysis {
     mismatches.forEach(this::checkMismatch);
   }
 
-  private boolean hasKnownReplacer(long value) {
-    Version version = versions.get(value);
-    return version != null && version.replacer != null;
+  /** Returns the writers that may have replaced {@code version} without a result that shows it. */
+  private Stream<Transaction> listHiddenReplacers(Version version) {
+    return version.replacer != null
+        ? Stream.empty()
+        : replacements.stream()
+            .filter(replacement -> replacement.oldValue == Access.UNKNOWN)
+            .map(Replacement::writer)
+            .filter(writer -> !writer.equals(version.writer) && !writer.precedes(version.writer));
   }
 
   private void linkVersion(Replacement replacement) {
@@ -139,15 +146,17 @@ final class RegisterAnalysis extends KeyAnalysis {
   private Lifetime traceLifetime(Version first) {
     long existedBy = first.writer.completedAt();
     long existedAfter = first.writer.invokedAt();
-    Transaction deleter = null;
+    Version last = first;
     for (Version version = first; version != null; version = versions.get(version.nextValue)) {
       for (Transaction reader : version.readers) {
         existedBy = Math.min(existedBy, reader.completedAt());
         existedAfter = Math.max(existedAfter, reader.invokedAt());
       }
-      deleter = version.replacer;
+      last = version;
     }
-    return new Lifetime(first.writer, deleter, existedBy, existedAfter);
+    Transaction lastWriter =
+        listHiddenReplacers(last).findAny().isPresent() ? last.writer : last.replacer;
+    return new Lifetime(first.writer, last.replacer, lastWriter, existedBy, existedAfter);
   }
 
   private void orderAbsentRead(Observation read) {
@@ -158,10 +167,10 @@ final class RegisterAnalysis extends KeyAnalysis {
       if (lifetime.creator.equals(reader)) {
         continue;
       }
-      if (lifetime.deleter == null || reader.completedAt() < lifetime.existedAfter) {
+      if (lifetime.lastWriter == null || reader.completedAt() < lifetime.existedAfter) {
         requireOrder(reader, lifetime.creator);
       } else if (lifetime.existedBy < reader.invokedAt()) {
-        requireOrder(lifetime.deleter, reader);
+        requireOrder(lifetime.lastWriter, reader);
       }
     }
   }
@@ -190,7 +199,8 @@ final class RegisterAnalysis extends KeyAnalysis {
       heldThroughout =
           version != null
               && version.writer.precedes(rejected)
-              && (version.replacer == null || rejected.precedes(version.replacer));
+              && (version.replacer == null || rejected.precedes(version.replacer))
+              && listHiddenReplacers(version).allMatch(rejected::precedes);
     }
     if (heldThroughout) {
       report(Violation.Kind.FALSE_REJECTION, "the value was always " + mismatch.value, rejected);

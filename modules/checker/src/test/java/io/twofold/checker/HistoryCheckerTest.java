@@ -121,6 +121,23 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void absentReadAfterAWriteWithExpiredResultsIsACycle() {
+    replace(1, 2, "r", ABSENT, 1);
+    replace(3, 4, "r", Access.UNKNOWN, 2);
+    commit(5, 6, new RegisterRead("r", ABSENT));
+    assertViolations(Kind.CYCLE);
+  }
+
+  @Test
+  void absentReadFitsAfterADeletionWithExpiredResults() {
+    replace(1, 2, "r", ABSENT, 1);
+    replace(3, 4, "r", Access.UNKNOWN, ABSENT);
+    commit(5, 6, new RegisterRead("r", ABSENT));
+    replace(7, 8, "r", Access.UNKNOWN, 2);
+    assertViolations();
+  }
+
+  @Test
   void twoInsertsOfOneKeyAreACycle() {
     replace(1, 10, "r", ABSENT, 1);
     replace(2, 9, "r", ABSENT, 2);

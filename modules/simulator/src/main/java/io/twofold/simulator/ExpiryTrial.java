@@ -1,45 +1,35 @@
 package io.twofold.simulator;
 
 import io.twofold.checker.workload.ExpiryWorkload;
-import io.twofold.checker.workload.ExpiryWorkload.ClockFault;
 import io.twofold.model.StoreName;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /** Runs an {@link ExpiryWorkload} on each store, and tells it about the nodes' clocks. */
 final class ExpiryTrial {
-  private static final long CLOCK_POLL_INTERVAL_MS = 10;
-
-  /** A heartbeat may report a wrong clock for this long after it was corrected. */
-  private static final long MAX_HEARTBEAT_AGE_MS = 4_000;
-
   private final SimulatedCluster cluster;
-  private final SimulatedClient client;
+  private final ClockMonitor clocks;
   private final Timeline timeline;
   private final List<ExpiryWorkload> workloads = new ArrayList<>();
-  private final Map<Integer, Long> lastWrongTimesByNodeId = new TreeMap<>();
-  private ClockFault worstClockFault = ClockFault.NONE;
 
-  private ExpiryTrial(SimulatedCluster cluster, SimulatedClient client, Timeline timeline) {
+  private ExpiryTrial(SimulatedCluster cluster, ClockMonitor clocks, Timeline timeline) {
     this.cluster = cluster;
-    this.client = client;
+    this.clocks = clocks;
     this.timeline = timeline;
   }
 
   /** Starts a trial in a third of the seeds. */
   static Optional<ExpiryTrial> startAtRandom(
-      SimulatedCluster cluster, SimulatedClient client, Timeline timeline) {
+      SimulatedCluster cluster, SimulatedClient client, ClockMonitor clocks, Timeline timeline) {
     RandomGenerator random = cluster.world().random();
     if (random.nextInt(3) != 0) {
       return Optional.empty();
     }
     ExpiryWorkload.SCHEMA.forEach(cluster::changeSchema);
-    ExpiryTrial trial = new ExpiryTrial(cluster, client, timeline);
+    ExpiryTrial trial = new ExpiryTrial(cluster, clocks, timeline);
     for (StoreName store : ExpiryWorkload.STORES) {
       trial.workloads.add(
           new ExpiryWorkload(
@@ -50,10 +40,10 @@ final class ExpiryTrial {
                           service -> call.apply(service).thenApply(Object.class::cast)),
                   client,
                   random.nextLong(),
-                  () -> trial.worstClockFault)
+                  clocks)
               .start());
     }
-    trial.pollClocks();
+
     return Optional.of(trial);
   }
 
@@ -62,6 +52,7 @@ final class ExpiryTrial {
   }
 
   void checkDeletions() {
+    clocks.awaitRightClocks();
     for (CompletableFuture<ExpiryWorkload.Report> end :
         workloads.stream().map(ExpiryWorkload::finish).toList()) {
       ExpiryWorkload.Report report = cluster.waitFor("every expired record is deleted", end);
@@ -72,22 +63,5 @@ final class ExpiryTrial {
         throw new AssertionError(report.violations().getFirst());
       }
     }
-  }
-
-  private void pollClocks() {
-    long timeMs = client.wallClockMs();
-    cluster.hosts().stream()
-        .filter(host -> host.machine().getWallClockOffsetMs() != 0)
-        .forEach(host -> lastWrongTimesByNodeId.put(host.id(), timeMs));
-    lastWrongTimesByNodeId.values().removeIf(wrongMs -> wrongMs < timeMs - MAX_HEARTBEAT_AGE_MS);
-    if (!lastWrongTimesByNodeId.isEmpty() && worstClockFault != ClockFault.MAJORITY) {
-      // A leader may hear only a quorum of its own shard.
-      int minReplicaCount = cluster.listReplicaSets().stream().mapToInt(List::size).min().orElse(1);
-      worstClockFault =
-          2 * lastWrongTimesByNodeId.size() >= minReplicaCount
-              ? ClockFault.MAJORITY
-              : ClockFault.MINORITY;
-    }
-    client.schedule(CLOCK_POLL_INTERVAL_MS, this::pollClocks);
   }
 }

@@ -1,6 +1,5 @@
 package io.twofold.simulator;
 
-import io.twofold.coordinator.CoordinatorSettings;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
@@ -10,7 +9,6 @@ import io.twofold.model.Status;
 import io.twofold.model.TimeRange;
 import io.twofold.topology.metadata.UnusedIdTimes;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
@@ -24,12 +22,11 @@ record FreshIdCheck(SimulatedCluster cluster, SimulatedClient client, Timeline t
   private static final int MAX_ATTEMPT_COUNT = 100;
   private static final long RETRY_DELAY_MS = 200;
 
-  void checkWatermarks() {
+  void checkWatermarks(boolean hasErrorOutlastedRetention) {
     if (!timeline.counts().containsKey("fault.clock_jump") || !hasFutureWatermark()) {
       return;
     }
-    long retentionMs = cluster.config().settings().get(CoordinatorSettings.OUTCOME_RETENTION);
-    if (retentionMs >= TimeUnit.HOURS.toMillis(1)) {
+    if (!hasErrorOutlastedRetention) {
       throw new AssertionError(
           "a clock error shorter than outcome_retention has expired fresh ids");
     }

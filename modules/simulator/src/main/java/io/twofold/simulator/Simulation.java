@@ -29,7 +29,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -65,6 +64,7 @@ public final class Simulation {
   private final SimulatedCluster cluster;
   private final UpgradeInjector upgrades;
   private final SimulatedClient client;
+  private final ClockMonitor clocks;
   private final Workload workload;
   private final ChangingSchemaWriter schemaWriter;
 
@@ -78,6 +78,7 @@ public final class Simulation {
     this.cluster = new SimulatedCluster(world, scenario.config(), scenario.loopCount());
     this.upgrades = new UpgradeInjector(cluster, timeline, seed);
     this.client = new SimulatedClient(cluster, timeline);
+    this.clocks = new ClockMonitor(cluster, client);
     this.workload =
         new Workload(
             client,
@@ -106,12 +107,13 @@ public final class Simulation {
     return new Report(seed, failure, world.network().getTraceHash(), counters);
   }
 
-  /** A wrong clock can shorten a retention that is no longer than the fault. */
+  /** Returns whether an id or its results may have expired at an age (R17, R85). */
   private boolean mayResultsExpireAtAge(long ageMs) {
-    long retentionMs = scenario.config().settings().get(CoordinatorSettings.OUTCOME_RETENTION);
-    return ageMs >= retentionMs
-        || (retentionMs < TimeUnit.HOURS.toMillis(1)
-            && timeline.counts().containsKey("fault.clock_jump"));
+    return ageMs + clocks.getWatermarkLeadMs(getRetentionMs()) >= getRetentionMs();
+  }
+
+  private long getRetentionMs() {
+    return scenario.config().settings().get(CoordinatorSettings.OUTCOME_RETENTION);
   }
 
   private void runAndLogFinalState() {
@@ -124,6 +126,7 @@ public final class Simulation {
 
   private void runPhases() {
     cluster.waitUntilHealthy();
+    clocks.start();
     Workload.SCHEMA.forEach(cluster::changeSchema);
     if (world.random().nextBoolean()) {
       timeline.count("feed.enabled");
@@ -139,7 +142,7 @@ public final class Simulation {
         world.random().nextInt(3) == 0 ? startImports()::runFor : world::runFor;
     Optional<DryRunTrial> dryRuns = DryRunTrial.startAtRandom(cluster, client);
     DetachmentWorkload detachments = startDetachments();
-    Optional<ExpiryTrial> expiry = ExpiryTrial.startAtRandom(cluster, client, timeline);
+    Optional<ExpiryTrial> expiry = ExpiryTrial.startAtRandom(cluster, client, clocks, timeline);
     FaultInjector faults = new FaultInjector(cluster, scenario, timeline);
     workload.start();
     if (world.random().nextInt(3) == 0) {
@@ -180,7 +183,8 @@ public final class Simulation {
     checkHistory(finishWorkload());
     checkDetachments(cluster.waitFor("all is attached again and read", detachmentReport));
     cluster.waitUntilSettled();
-    new FreshIdCheck(cluster, client, timeline).checkWatermarks();
+    new FreshIdCheck(cluster, client, timeline)
+        .checkWatermarks(clocks.getWatermarkLeadMs(getRetentionMs()) > 0);
     expiry.ifPresent(ExpiryTrial::checkDeletions);
     archive.ifPresent(ArchiveTrial::checkArchive);
     upgrades.awaitRequestedFinalization();

@@ -1,6 +1,7 @@
 package io.twofold.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
@@ -31,8 +32,10 @@ class FreshIdCheckTest {
     FreshIdCheck check =
         new FreshIdCheck(cluster, new SimulatedClient(cluster, timeline), timeline);
 
-    check.checkWatermarks();
-    check.checkWatermarks();
+    assertThatThrownBy(() -> check.checkWatermarks(false))
+        .hasMessageContaining("has expired fresh ids");
+    check.checkWatermarks(true);
+    check.checkWatermarks(true);
 
     assertThat(timeline.counts()).containsEntry("operator.unused_id_times", 1L);
   }

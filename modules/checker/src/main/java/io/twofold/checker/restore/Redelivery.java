@@ -50,7 +50,7 @@ public final class Redelivery {
   private CompletableFuture<Report> redeliverAll(TransferData restored) {
     violations.addAll(workload.findPrefixViolations(restored));
     CompletableFuture<?>[] clients = new CompletableFuture<?>[TransferWorkload.CLIENT_COUNT];
-    Arrays.fill(clients, TransferWorkload.createRecords(resender));
+    Arrays.fill(clients, resender.sendUntilFinal(TransferWorkload.CREATE_ACCOUNTS));
     for (Transfer transfer : workload.listTransfers()) {
       clients[transfer.client] =
           clients[transfer.client].thenCompose(

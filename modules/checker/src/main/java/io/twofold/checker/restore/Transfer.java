@@ -3,7 +3,6 @@ package io.twofold.checker.restore;
 import io.twofold.model.Operation;
 import io.twofold.model.Request;
 import io.twofold.model.Value;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -64,19 +63,17 @@ public final class Transfer {
   }
 
   Request toRequest(boolean isDerived) {
-    List<Operation> operations =
-        new ArrayList<>(
-            List.of(
-                new Operation.RowPut(TRANSFERS, toKey(number), Map.of("client", Value.of(client))),
-                addToBalance(getSourceAccount(), -number),
-                addToBalance(getTargetAccount(), number),
-                new Operation.DocumentAppend(
-                    JOURNALS, "" + number % JOURNAL_COUNT, "", "" + number, true),
-                new Operation.DocumentPut(RECEIPTS, "" + number, "{}")));
-    if (previous >= 0) {
-      operations.add(new Operation.DocumentDelete(RECEIPTS, "" + previous));
-    }
-    return new Request.OneShot(getId(isDerived), operations, TIMEOUT_MS);
+    return new Request.OneShot(
+        getId(isDerived),
+        List.of(
+            new Operation.RowPut(TRANSFERS, toKey(number), Map.of("client", Value.of(client))),
+            addToBalance(getSourceAccount(), -number),
+            addToBalance(getTargetAccount(), number),
+            new Operation.DocumentAppend(
+                JOURNALS, "" + number % JOURNAL_COUNT, "", "" + number, true),
+            new Operation.DocumentDelete(RECEIPTS, "" + previous),
+            new Operation.DocumentPut(RECEIPTS, "" + number, "{}")),
+        TIMEOUT_MS);
   }
 
   private static Operation addToBalance(int account, long delta) {

@@ -34,7 +34,7 @@ public final class TransferWorkload {
           new SchemaChange.CreateCollection(Transfer.RECEIPTS));
 
   static final int CLIENT_COUNT = 6;
-  private static final Request CREATE_ACCOUNTS =
+  static final Request CREATE_ACCOUNTS =
       new Request.OneShot(
           "accounts",
           IntStream.range(0, Transfer.ACCOUNT_COUNT)
@@ -63,7 +63,8 @@ public final class TransferWorkload {
 
   /** Completes once the accounts exist and the clients run. May be called from any thread. */
   public CompletableFuture<?> start() {
-    return createRecords(resender)
+    return resender
+        .sendUntilFinal(CREATE_ACCOUNTS)
         .thenRunAsync(
             () -> IntStream.range(0, CLIENT_COUNT).forEach(client -> runClient(client, -1)),
             task -> resender.scheduler().schedule(0, task));
@@ -146,23 +147,6 @@ public final class TransferWorkload {
               : (first == Status.COMMITTED) != data.numbers.contains(transfer.number);
         },
         "has outcomes that do not match its data");
-  }
-
-  /**
-   * Creates the accounts and the journals. No transaction of this workload names two absent
-   * documents: at the smallest {@code absent_version_count}, its abort would invalidate its retry.
-   */
-  static CompletableFuture<?> createRecords(Resender resender) {
-    CompletableFuture<?> created = resender.sendUntilFinal(CREATE_ACCOUNTS);
-    for (int index = 0; index < Transfer.JOURNAL_COUNT; index++) {
-      Request request =
-          new Request.OneShot(
-              "journal-" + index,
-              List.of(new Operation.DocumentPut(Transfer.JOURNALS, "" + index, "[]")),
-              Transfer.TIMEOUT_MS);
-      created = CompletableFuture.allOf(created, resender.sendUntilFinal(request));
-    }
-    return created;
   }
 
   List<Transfer> listTransfers() {

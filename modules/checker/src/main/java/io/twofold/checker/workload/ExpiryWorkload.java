@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +67,7 @@ public final class ExpiryWorkload {
   private final DetachmentWorkload.ClusterCaller cluster;
   private final Scheduler scheduler;
   private final RandomGenerator random;
-  private final Supplier<ClockFault> worstClockFault;
+  private final ClockErrors clockErrors;
   private final ExpiryAnalysis analysis = new ExpiryAnalysis();
   private final List<String> violations = new ArrayList<>();
   private final CompletableFuture<Report> report = new CompletableFuture<>();
@@ -79,21 +78,34 @@ public final class ExpiryWorkload {
   private volatile boolean isStopped;
   private final CompletableFuture<Boolean> finishSignal = new CompletableFuture<>();
 
-  /** How many of the nodes have had a wrong clock at the same time. */
-  public enum ClockFault {
-    NONE,
-    /** A record may be deleted late. */
-    MINORITY,
-    /** A row may also be deleted early, but still only under a running policy. */
-    MAJORITY
+  /** What the nodes' wrong clocks excuse. The defaults are those of right clocks. */
+  public interface ClockErrors {
+    ClockErrors NONE = new ClockErrors() {};
+
+    /** Returns how early a row with {@code rowTimeMs} may be deleted (R83). */
+    default long getCutoffLeadMs(long rowTimeMs) {
+      return 0;
+    }
+
+    /** Returns whether a document that is written now may get a time in the future (R82). */
+    default boolean hasClockBeenAhead() {
+      return false;
+    }
   }
 
   public record Report(int deletionCount, List<String> violations) {}
 
   /**
    * A record that existed at {@code presentMs}, and whose age counts from {@code timeMs} or later.
+   *
+   * @param mayBeDatedAhead whether it is a document that may count from a wrong clock's time
+   * @param deadlineMs that of a record which was written after the final policy, or else 0
    */
-  private record Presence(long timeMs, long presentMs) {}
+  private record Presence(long timeMs, long presentMs, boolean mayBeDatedAhead, long deadlineMs) {
+    Presence withPresentMs(long newPresentMs) {
+      return new Presence(timeMs, newPresentMs, mayBeDatedAhead, deadlineMs);
+    }
+  }
 
   public ExpiryWorkload(
       StoreName store,
@@ -101,13 +113,13 @@ public final class ExpiryWorkload {
       DetachmentWorkload.ClusterCaller cluster,
       Scheduler scheduler,
       long seed,
-      Supplier<ClockFault> worstClockFault) {
+      ClockErrors clockErrors) {
     this.store = store;
     this.transactions = transactions;
     this.cluster = cluster;
     this.scheduler = scheduler;
     this.random = new SplittableRandom(seed);
-    this.worstClockFault = worstClockFault;
+    this.clockErrors = clockErrors;
   }
 
   /** Needs {@link #SCHEMA}. */
@@ -211,6 +223,7 @@ public final class ExpiryWorkload {
 
   private void writeRecord(int key) {
     long sentMs = scheduler.wallClockMs();
+    boolean isFinal = finalDeadlineMs != ExpiryAnalysis.NEVER;
     boolean isNull = store.isTable() && random.nextInt(8) == 0;
     Operation put =
         store.isTable()
@@ -221,7 +234,14 @@ public final class ExpiryWorkload {
             : new Operation.DocumentPut(NAME, Integer.toString(key), "{}");
     commitRequest(
         new Request.OneShot(store + "-" + writeCount++, List.of(put), TIMEOUT_MS),
-        _ -> scheduleAccess(key, new Presence(isNull ? ExpiryAnalysis.NEVER : sentMs, sentMs)));
+        _ ->
+            scheduleAccess(
+                key,
+                new Presence(
+                    isNull ? ExpiryAnalysis.NEVER : sentMs,
+                    sentMs,
+                    !isFinal && !store.isTable() && clockErrors.hasClockBeenAhead(),
+                    isFinal ? scheduler.wallClockMs() + FINAL_DELETION_TIMEOUT_MS : 0)));
   }
 
   private void readRecord(int key, Presence presence) {
@@ -236,29 +256,25 @@ public final class ExpiryWorkload {
           if (reply.results().getFirst().equals(Result.NONE)) {
             checkDeletion(key, presence);
             scheduleAccess(key, null);
-          } else if (isStopped
-              && (presence.timeMs == ExpiryAnalysis.NEVER
-                  || (!store.isTable() && worstClockFault.get() != ClockFault.NONE))) {
+          } else if (isStopped && presence.timeMs == ExpiryAnalysis.NEVER) {
             finishKey();
-          } else if (sentMs > finalDeadlineMs) {
+          } else if (presence.mayBeDatedAhead && finalDeadlineMs != ExpiryAnalysis.NEVER) {
+            writeRecord(key);
+          } else if (sentMs > Math.max(finalDeadlineMs, presence.deadlineMs)) {
             violations.add(
                 "key %d of %s was not deleted in time: %s".formatted(key, store, presence));
             finishKey();
           } else {
-            scheduleAccess(key, new Presence(presence.timeMs, sentMs));
+            scheduleAccess(key, presence.withPresentMs(sentMs));
           }
         });
   }
 
   private void checkDeletion(int key, Presence presence) {
     deletionCount++;
-    boolean isAgeUnknown =
-        worstClockFault.get() == ClockFault.MAJORITY
-            && store.isTable()
-            && presence.timeMs != ExpiryAnalysis.NEVER;
+    long leadMs = store.isTable() ? clockErrors.getCutoffLeadMs(presence.timeMs) : 0;
     long absentMs = scheduler.wallClockMs();
-    if (!analysis.allowsDeletion(
-        isAgeUnknown ? 0 : presence.timeMs, presence.presentMs, absentMs)) {
+    if (!analysis.allowsDeletion(presence.timeMs - leadMs, presence.presentMs, absentMs)) {
       violations.add(
           "no policy allowed the deletion of key %d of %s before %d: %s, %s"
               .formatted(key, store, absentMs, presence, analysis));

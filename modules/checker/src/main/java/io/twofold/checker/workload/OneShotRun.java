@@ -85,6 +85,7 @@ final class OneShotRun {
     }
   }
 
+  /** The session checks the time and the order of each EXPIRED. */
   private boolean isRepetition(Reply reply, Reply first) {
     return reply.status() == Status.EXPIRED
         || first.status() == Status.EXPIRED

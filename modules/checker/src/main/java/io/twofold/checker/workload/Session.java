@@ -36,6 +36,7 @@ final class Session {
       new History(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
   private final Map<String, Long> replyCounts = new TreeMap<>();
   private final Map<String, Long> firstCommitTimes = new HashMap<>();
+  private final Map<String, Long> firstExpiryTimes = new HashMap<>();
   private final CompletableFuture<History> completion = new CompletableFuture<>();
   private int timeoutMs;
   private long time;
@@ -235,6 +236,11 @@ final class Session {
       if ((status == Status.INVALID && !IndexClient.isIndexAbsent(reply))
           || (status == Status.EXPIRED && !Workload.isTimedId(id))) {
         reportReply("the request is valid", request, reply);
+      } else if (status == Status.EXPIRED) {
+        firstExpiryTimes.putIfAbsent(requireNonNull(id), advanceTime());
+        if (!mayResultsHaveExpired(Long.parseLong(id.substring(id.indexOf('@') + 1)))) {
+          reportReply("the id is younger than outcome_retention", request, reply);
+        }
       } else if (status == Status.UNKNOWN
           && !isTimedOut
           && id == null
@@ -244,6 +250,9 @@ final class Session {
           && (status == Status.COMMITTED
               || status == Status.ABORTED
               || status == Status.UNDECIDED)) {
+        if (firstExpiryTimes.getOrDefault(id, Long.MAX_VALUE) < sentAt) {
+          reportReply("the id had expired before the request", request, reply);
+        }
         long receivedAt = advanceTime();
         history.reports().add(new OutcomeReport(id, status, sentAt, receivedAt));
         if (status == Status.COMMITTED) {

@@ -96,7 +96,7 @@ public record Verification(
                             call -> call.apply(historyClient),
                             Scheduler.of(executor),
                             store.isTable() ? seed : ~seed,
-                            () -> ExpiryWorkload.ClockFault.NONE))
+                            ExpiryWorkload.ClockErrors.NONE))
                 .toList();
         return runLoads(client, workload, detachments, expiry, injectFaults);
       } finally {

@@ -53,6 +53,9 @@ final class DocumentHold extends Hold
   /** Whether the compare-and-set in progress applies the intent, rather than writes it. */
   boolean isCommitting;
 
+  /** The version that the latest write of the intent has expected. */
+  long expectedVersion;
+
   /** The version of the document with that intent. */
   long intentVersion;
 

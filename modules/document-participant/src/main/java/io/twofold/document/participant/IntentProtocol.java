@@ -98,20 +98,24 @@ final class IntentProtocol {
     InheritedIntent earlier = hold.branch.getInheritedIntents().get(hold.key);
     if (earlier != null && earlier.version() == hold.version) {
       // A repeated prepare has read the first one's intent, and rewrites nothing (R6).
-      verifyIntent(hold, earlier.baseVersion());
+      verifyIntent(hold, earlier.baseVersion(), false);
     } else if ((hold.intentPatch.editCount() == 1 && !indexUpdate.hasKeys())
         || worker.isInline(hold.intentPatch.size())) {
-      attachIntent(hold, hold.encodeIntent());
+      attachIntent(hold, hold.version, hold.encodeIntent());
     } else {
-      worker.run(hold.intentPatch.size(), hold::encodeIntent, intent -> attachIntent(hold, intent));
+      worker.run(
+          hold.intentPatch.size(),
+          hold::encodeIntent,
+          intent -> attachIntent(hold, hold.version, intent));
     }
   }
 
-  private void attachIntent(DocumentHold hold, byte[] intent) {
+  private void attachIntent(DocumentHold hold, long expectedVersion, byte[] intent) {
+    hold.expectedVersion = expectedVersion;
     compareAndSet(
         hold.branch.getCoordinator(),
         hold.key,
-        hold.version,
+        expectedVersion,
         Patch.EMPTY,
         intent,
         hold.indexUpdate.selectAdditions(),
@@ -137,7 +141,7 @@ final class IntentProtocol {
 
   void onIntentWritten(DocumentHold hold, long version) {
     if (version == CONFLICT) {
-      verifyIntent(hold, hold.version);
+      verifyIntent(hold, hold.version, !hold.wasPresent);
       return;
     }
     hold.intentVersion = version;
@@ -146,8 +150,14 @@ final class IntentProtocol {
     onIntentSettled(hold.branch);
   }
 
-  /** Finds out whether a retransmission or another participant has stored the same intent. */
-  private void verifyIntent(DocumentHold hold, long baseVersion) {
+  /**
+   * Finds out whether a retransmission or another participant has stored the same intent.
+   *
+   * <p>The version of an absent key also rises when the store forgets other deletions, which the
+   * abort of this attempt would add to. With {@code acceptsAbsence}, the intent is written on such
+   * a version. That keeps the key absent until the decision, and so at the last vote (R13).
+   */
+  private void verifyIntent(DocumentHold hold, long baseVersion, boolean acceptsAbsence) {
     store.get(
         hold.key,
         null,
@@ -157,6 +167,12 @@ final class IntentProtocol {
               Intent.encode(hold.branch, baseVersion, hold.intentPatch, hold.indexUpdate);
           if (Arrays.equals(document.attachment(), intent)) {
             onIntentWritten(hold, document.version());
+          } else if (acceptsAbsence
+              && !document.outline().exists()
+              && !document.hasAttachment()
+              && document.version() != hold.expectedVersion
+              && hold.branch.deferredResolution == null) {
+            attachIntent(hold, document.version(), intent);
           } else {
             onIntentSettled(hold.branch);
           }

@@ -1,6 +1,7 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
@@ -8,9 +9,14 @@ import io.twofold.model.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Transactions on absent documents progress, although an abort changes absent versions. */
 final class AbsentDocumentsTest extends ScriptedCluster {
@@ -53,6 +59,38 @@ final class AbsentDocumentsTest extends ScriptedCluster {
     world.runFor(10_000);
 
     assertThat(replies).allMatch(reply -> reply.isDone() && reply.join().isCommitted());
+  }
+
+  /** The deletions make the store forget them, which changes the version of every absent key. */
+  @ParameterizedTest
+  @EnumSource(names = {"DOCUMENTS", "DOCUMENTS_AT_COORDINATOR"})
+  void deletionsOfOtherDocumentsFailNoInsertion(StoreKind kind) {
+    Reply reply = commitAfterDeletions(kind, Tally::insert);
+
+    assertThat(reply.isCommitted()).as("%s", reply).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only its version confirms the read of an absent document",
+      withExceptions = MultipleFailuresError.class)
+  void deletionsOfOtherDocumentsFailNoReadOfAnAbsentOne() {
+    Reply reply = commitAfterDeletions(StoreKind.DOCUMENTS, Tally::read);
+
+    assertAll(() -> assertThat(reply.isCommitted()).as("%s", reply).isTrue());
+  }
+
+  private Reply commitAfterDeletions(StoreKind kind, Function<Tally, Operation> absentAccess) {
+    world.setLimits(
+        limit -> limit.name().equals("absent_version_count") ? 1 : limit.defaultValue());
+    startCluster(kind);
+    Operation[] deletions = {
+      createTally(first.shard()).delete(), createTally(first.shard()).delete()
+    };
+    String handle =
+        beginWith(ID, absentAccess.apply(findAbsentTally(first.shard())), first.increment());
+    commit(deletions);
+    return call(createCommit(handle));
   }
 
   private CompletableFuture<Reply> submitUntilFinal(String id, Operation[] operations) {

@@ -100,6 +100,30 @@ class AttachedImportTest {
   }
 
   @Test
+  void generatedAddressOfAnEarlierExportIsImported() throws SQLException {
+    attachTable(
+        "CREATE TABLE t (id int8 PRIMARY KEY, address inet, gateway text); INSERT INTO t VALUES (1, '10.0.0.1', '10.0.0.2/32')");
+    Path export = ImportFixtures.exportCluster(cluster, directory);
+    dropTable();
+    attachTable(
+        "CREATE TABLE t (id int8 PRIMARY KEY, address inet, gateway inet GENERATED ALWAYS AS (address + 1) STORED)");
+
+    ImportFixtures.runImport(cluster, export).assertSuccess();
+
+    assertThat(listValues("gateway")).containsExactly(Value.of("10.0.0.2"));
+  }
+
+  @Test
+  void refusedImportMovesNoSequence() throws SQLException {
+    attachTable("CREATE TABLE t (id serial PRIMARY KEY); INSERT INTO t VALUES (2147483647)");
+    Path export = ImportFixtures.exportCluster(cluster, directory);
+
+    ImportFixtures.runImport(cluster, export).assertFailure("Nothing was imported");
+
+    assertThat(cluster.getService().fetchNextValues("t", "id", 1).join()).containsExactly(1L);
+  }
+
+  @Test
   void exportIsNotPublishedIfTheTableGeneratesOtherValues() throws SQLException {
     attachTable("CREATE TABLE t (id int8 PRIMARY KEY, next int8); INSERT INTO t VALUES (1, 7)");
     Path export = ImportFixtures.exportCluster(cluster, directory);

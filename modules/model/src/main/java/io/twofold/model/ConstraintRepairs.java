@@ -71,6 +71,42 @@ public final class ConstraintRepairs {
   }
 
   /**
+   * Returns the next version, in which the constraints are pending whose records may have been
+   * accepted while nothing could revalidate them, or {@code catalog} if it has none.
+   */
+  public static Catalog markEarlierAcceptances(Catalog catalog) {
+    long newVersion = catalog.version() + 1;
+    Map<String, Catalog.Table> tables = new LinkedHashMap<>(catalog.tables());
+    tables.replaceAll(
+        (name, table) ->
+            table.withIndexes(
+                markConstraints(
+                    table.indexes(),
+                    index -> {
+                      Catalog.Table parent = catalog.tables().get(index.parentTable());
+                      return (table.attachedVersion() > 0 && mayHaveRenewed(table.indexes()))
+                          || (parent != null
+                              && (parent.attachedVersion() > 0 || table.attachedVersion() > 0));
+                    })));
+    Catalog marked =
+        tables.equals(catalog.tables()) ? catalog : catalog.withTables(newVersion, tables);
+    for (Catalog.DocumentCollection collection : catalog.collections().values()) {
+      TableIndexes indexes =
+          markConstraints(collection.indexes(), index -> mayHaveRenewed(collection.indexes()));
+      if (!indexes.equals(collection.indexes())) {
+        marked = marked.withCollection(newVersion, collection.withIndexes(indexes));
+      }
+    }
+    return marked;
+  }
+
+  /** An acceptance gives every index a new id, so the first id is then unused. */
+  private static boolean mayHaveRenewed(TableIndexes indexes) {
+    return indexes.definitions().stream()
+        .noneMatch(index -> index.id() == TableIndexes.NONE.nextId());
+  }
+
+  /**
    * Returns whether an enforced foreign key of {@code table} has a parent that does not list it.
    */
   public static boolean isUnlinked(Catalog catalog, String table, Index index) {
@@ -95,8 +131,12 @@ public final class ConstraintRepairs {
     tables.replaceAll(
         (name, table) -> {
           Catalog.Table old = before.tables().get(name);
+          // PostgreSQL has validated a new table's foreign key only if its parent was unmanaged
+          // too.
           return old == null
-              ? table
+              ? table.withIndexes(
+                  markConstraints(
+                      table.indexes(), index -> before.tables().containsKey(index.parentTable())))
               : table.withIndexes(
                   markConstraints(
                       table.indexes(),

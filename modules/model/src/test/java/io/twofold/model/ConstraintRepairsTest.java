@@ -57,6 +57,22 @@ class ConstraintRepairsTest {
     assertThat(after.getCollection("trips").getIndex("i").phase()).isEqualTo(Phase.REVALIDATING);
   }
 
+  @Test
+  void finalizationMakesOnlyTheConstraintsOfEarlierAcceptancesPending() {
+    Catalog attached =
+        Catalog.EMPTY
+            .apply(createTable("vans", ColumnType.INT64))
+            .apply(new SchemaChange.AttachTable("vans"))
+            .apply(
+                new SchemaChange.AdoptIndex(
+                    SchemaChange.AddIndex.ofUnique("vans", "i", List.of("id"))));
+    Catalog accepted = attached.apply(new SchemaChange.AttachTable("vans"));
+
+    assertThat(ConstraintRepairs.markEarlierAcceptances(attached)).isSameAs(attached);
+    assertThat(getPhase(ConstraintRepairs.markEarlierAcceptances(accepted)))
+        .isEqualTo(Phase.REVALIDATING);
+  }
+
   private static Phase getPhase(Catalog catalog) {
     return catalog.getTable("vans").indexes().definitions().get(0).phase();
   }

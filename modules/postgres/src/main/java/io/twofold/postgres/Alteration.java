@@ -21,4 +21,16 @@ record Alteration(
   Alteration(String table, String subject, String sql, String undoSql) {
     this(table, table, "", subject, sql, undoSql, "", "");
   }
+
+  Alteration withStatementsOf(Alteration other) {
+    return new Alteration(
+        table,
+        otherTable,
+        relation,
+        subject,
+        other.sql,
+        other.undoSql,
+        other.fallbackSql,
+        indexName);
+  }
 }

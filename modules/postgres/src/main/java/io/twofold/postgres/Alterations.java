@@ -2,6 +2,8 @@ package io.twofold.postgres;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +23,14 @@ record Alterations(SqlSession session, String foundingId) {
         undo_sql text NOT NULL, fallback_sql text NOT NULL, index_name text NOT NULL,
         ordinal int8 GENERATED ALWAYS AS IDENTITY, PRIMARY KEY (founding_id, table_name, subject))
       """;
+
+  private static final Pattern UNVALIDATED_ADDITION =
+      Pattern.compile(
+          "ALTER TABLE ((?:[^\" ]++|\"[^\"]*+\")++)( ADD CONSTRAINT .*? NOT VALID)",
+          Pattern.DOTALL);
+
+  private static final String PARTITIONS_BEFORE_18 =
+      "SELECT relid::text FROM pg_partition_tree(?::regclass) WHERE isleaf AND level > 0 AND current_setting('server_version_num')::int < 180000";
 
   private static final String FOREIGN_KEY_VIOLATION = "23503";
 
@@ -120,7 +130,7 @@ record Alterations(SqlSession session, String foundingId) {
             "Restoring {} as NOT VALID, because another program has violated it: {}",
             alteration.subject(),
             e.getMessage());
-        session.execute(alteration.fallbackSql());
+        restoreAsNotValid(alteration.fallbackSql());
       } else if (isDropped(tables, alteration, state)) {
         logger.warn(
             "Not restoring {}, because it or its table is missing. Its undo was: {}",
@@ -139,6 +149,21 @@ record Alterations(SqlSession session, String foundingId) {
       }
     }
     deleteRecord(alteration);
+  }
+
+  /** Before version 18, only each partition of a partitioned table can have such a foreign key. */
+  private void restoreAsNotValid(String fallbackSql) throws SQLException {
+    Matcher addition = UNVALIDATED_ADDITION.matcher(fallbackSql);
+    List<String> partitions =
+        addition.lookingAt()
+            ? session.queryStrings(PARTITIONS_BEFORE_18, addition.group(1))
+            : List.of();
+    if (partitions.isEmpty()) {
+      session.execute(fallbackSql);
+    }
+    for (String partition : partitions) {
+      session.execute("ALTER TABLE " + partition + addition.group(2));
+    }
   }
 
   /**

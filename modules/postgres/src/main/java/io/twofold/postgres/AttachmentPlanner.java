@@ -11,7 +11,6 @@ import io.twofold.model.TwofoldException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,7 +36,7 @@ final class AttachmentPlanner {
   private final List<String> tableNames;
 
   /** The foreign keys that an earlier attachment had altered, whose other table may be managed. */
-  private final Set<String> revertedSubjects = new HashSet<>();
+  private final Map<String, Alteration> revertedBySubject = new HashMap<>();
 
   private final List<ForeignKey> foreignKeys;
 
@@ -56,7 +55,7 @@ final class AttachmentPlanner {
       }
       for (Alteration alteration : tables.getAlterations().listAlterations(name)) {
         tables.getAlterations().revertAlteration(tables, alteration);
-        revertedSubjects.add(alteration.subject());
+        revertedBySubject.put(alteration.subject(), alteration);
       }
     }
     this.foreignKeys = ForeignKey.queryAll(session, tables.schemaName());
@@ -112,10 +111,16 @@ final class AttachmentPlanner {
     if (key.defect() != null) {
       plan.refuseSubject(table, key.subject(), key.defect(), key.formatDrop() + " removes it");
     } else if (plan.getTableNames().contains(other)
-        || (revertedSubjects.contains(key.subject()) && tables.isRecorded(other))) {
-      plan.addAlteration(
+        || (revertedBySubject.containsKey(key.subject()) && tables.isRecorded(other))) {
+      Alteration alteration =
           key.toAlteration(
-              plan.addIndex(key.table(), key.name(), key.columns(), key.parentTable())));
+              plan.addIndex(key.table(), key.name(), key.columns(), key.parentTable()));
+      // The other table's unflushed rows may have made the key return as NOT VALID.
+      plan.addAlteration(
+          tables.isRecorded(other)
+              ? alteration.withStatementsOf(
+                  revertedBySubject.getOrDefault(key.subject(), alteration))
+              : alteration);
     } else {
       plan.refuseSubject(
           table,

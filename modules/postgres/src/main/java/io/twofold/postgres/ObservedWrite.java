@@ -65,20 +65,29 @@ final class ObservedWrite {
 
   /** Returns the id of the written row, or null if a trigger skips it. */
   @Nullable String runWrite(String write) throws SQLException {
+    return runStatement(write + " RETURNING ctid");
+  }
+
+  /**
+   * Returns the only value of {@code statement}, which must need no escape in {@code COPY}, or
+   * null.
+   */
+  @Nullable String runStatement(String statement) throws SQLException {
     session.hasResult(
         SET_PARAMETERS, session.createArray("text", parameters.toArray(String[]::new)));
-    // The aggregate completes the write before the report is read.
+    // The aggregate completes the statement before the report is read.
     String[] fields =
         session
             .copyOut(
                 """
-                COPY (WITH written AS (%s RETURNING ctid)
-                      SELECT coalesce(min(ctid::text), ''), CASE WHEN pg_stat_clear_snapshot()::text = '' THEN
+                COPY (WITH observed(result) AS MATERIALIZED (%s)
+                      SELECT coalesce(min(result::text), ''), CASE WHEN pg_stat_clear_snapshot()::text = '' THEN
                         EXISTS (SELECT FROM pg_stat_progress_copy WHERE pid = pg_backend_pid()) END
-                      FROM written) TO STDOUT
+                      FROM observed) TO STDOUT
                 """
-                    .formatted(write))
+                    .formatted(statement))
             .split("[\t\n]", -1);
+
     // With track_activities = off there is never a report.
     mayHaveCaughtError = !fields[1].equals("t");
     return fields[0].isEmpty() ? null : fields[0];

@@ -404,7 +404,7 @@ public final class PostgresDatabase implements RowDatabase {
         T result = call.run(session);
         pool.release(session);
         return result;
-      } catch (SQLException | DatabaseException | TwofoldException e) {
+      } catch (SQLException | DatabaseException | RuntimeException e) {
         pool.rollBackAndRelease(session);
         throw e;
       }

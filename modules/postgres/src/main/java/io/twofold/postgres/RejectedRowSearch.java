@@ -4,7 +4,9 @@ import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.rowstore.external.DatabaseException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Finds, by bisection, the rows of one table because of which PostgreSQL has rejected a flush. */
@@ -17,6 +19,13 @@ final class RejectedRowSearch {
   private final List<byte[]> rejectedKeys = new ArrayList<>();
   private @Nullable SQLException firstFailure;
   private int statementCount;
+
+  /**
+   * Whether the search stops at the first rejected row, and leaves the rest in {@link #laterRows}.
+   */
+  private boolean isFirstSearch = true;
+
+  private final List<Entry> laterRows = new ArrayList<>();
 
   /** {@code session} must be in a flush's transaction, which the caller rolls back. */
   RejectedRowSearch(SqlSession session, SqlTable table) {
@@ -32,6 +41,13 @@ final class RejectedRowSearch {
           "it has rejected rows of table %s only once".formatted(table.getLayout().getName()),
           null);
     }
+    isFirstSearch = false;
+    if (!laterRows.isEmpty()) {
+      // Each retry starts elsewhere, so that the same rejected rows do not use up all statements.
+      Collections.rotate(laterRows, ThreadLocalRandom.current().nextInt(laterRows.size()));
+      tryRows(laterRows);
+    }
+
     return DatabaseException.ofRejectedRows(
         "it rejects the committed %s: %s; put or delete that row, or remove the cause"
             .formatted(
@@ -42,6 +58,10 @@ final class RejectedRowSearch {
   }
 
   private void tryRows(List<Entry> rows) throws SQLException {
+    if (isFirstSearch && firstFailure != null) {
+      laterRows.addAll(rows);
+      return;
+    }
     if (++statementCount > MAX_STATEMENT_COUNT && firstFailure != null) {
       rows.forEach(row -> rejectedKeys.add(row.key()));
       return;

@@ -317,7 +317,7 @@ final class RowCalls {
       } catch (SQLException e) {
         throw diagnoseFailure(
             session, caller, tables == null ? List.of() : selectTables.apply(tables), e);
-      } catch (DatabaseException | TwofoldException e) {
+      } catch (DatabaseException | RuntimeException e) {
         pool.rollBackAndRelease(session);
         throw e;
       }

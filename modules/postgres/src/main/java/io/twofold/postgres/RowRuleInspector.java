@@ -42,7 +42,7 @@ record RowRuleInspector(SqlSession session, String qualifiedName, StoredDefiniti
             ARRAY(SELECT attname::text FROM unnest(indkey) k JOIN pg_attribute ON attrelid = indrelid AND attnum = k),
             amname IN ('btree', 'hash', 'gin') OR amname = 'gist' AND NOT EXISTS (
               SELECT FROM pg_opclass WHERE oid = ANY (indclass) AND (opcname <> 'tsvector_ops' OR oid >= 16384)),
-            f.relispartition
+            f.relispartition, concat(indexprs::text)
           FROM family f JOIN pg_index ON indrelid = f.oid JOIN pg_class i ON i.oid = indexrelid JOIN pg_am am ON am.oid = i.relam
           WHERE NOT i.relispartition ORDER BY i.relname
           """;
@@ -51,7 +51,7 @@ record RowRuleInspector(SqlSession session, String qualifiedName, StoredDefiniti
   private static final String PARTITION_STORAGE =
       TableInspector.WITH_FAMILY
           + """
-          SELECT format('partition %I has another COMPRESSION or STORAGE than its parent for the indexed column %I', f.relname, own.attname)
+          SELECT format('partition %I has another COMPRESSION or STORAGE than its parent for the indexed column %I; ALTER TABLE %s ALTER %2$I SET COMPRESSION or SET STORAGE aligns it', f.relname, own.attname, f.oid::regclass)
           FROM t JOIN pg_attribute parent ON parent.attrelid = t.oid, family f JOIN pg_attribute own ON own.attrelid = f.oid
           WHERE own.attname = parent.attname AND own.attname = ANY (?::name[])
             AND (own.attcompression, own.attstorage) <> (parent.attcompression, parent.attstorage)
@@ -59,11 +59,13 @@ record RowRuleInspector(SqlSession session, String qualifiedName, StoredDefiniti
 
   private record Expression(String name, String text, ExpressionTree tree) {}
 
+  /** {@code tree} has the predicate, which {@code entryTree} lacks. */
   private record Index(
       String name,
       String qualifiedName,
       String method,
       ExpressionTree tree,
+      ExpressionTree entryTree,
       List<String> columnNames,
       boolean dependsOnOneRow,
       boolean isOfPartition) {}
@@ -96,6 +98,7 @@ record RowRuleInspector(SqlSession session, String qualifiedName, StoredDefiniti
                     row.getString(2),
                     row.getString(3),
                     new ExpressionTree(row.getString(4)),
+                    new ExpressionTree(row.getString(8)),
                     List.of((String[]) row.getArray(5).getArray()),
                     row.getBoolean(6),
                     row.getBoolean(7)),
@@ -170,7 +173,8 @@ record RowRuleInspector(SqlSession session, String qualifiedName, StoredDefiniti
       }
       if (index.method().equals("btree")) {
         stored.longIndexedNames.addAll(index.columnNames());
-        stored.longIndexedNames.addAll(stored.listColumnNames(index.tree().listColumnNumbers()));
+        stored.longIndexedNames.addAll(
+            stored.listColumnNames(index.entryTree().listColumnNumbers()));
       }
     }
   }

@@ -36,7 +36,8 @@ final class SessionSettings {
       max_parallel_workers_per_gather = 0; plan_cache_mode = force_generic_plan;
       timezone = 'UTC'; extra_float_digits = 3; standard_conforming_strings = on;
       row_security = off; client_min_messages = warning; quote_all_identifiers = off;
-      intervalstyle = postgres; xmloption = content; bytea_output = hex; search_path = pg_catalog
+      intervalstyle = postgres; xmloption = content; bytea_output = hex; array_nulls = on;
+      search_path = pg_catalog
       """
           .formatted(LOCK_TIMEOUT_MS);
 

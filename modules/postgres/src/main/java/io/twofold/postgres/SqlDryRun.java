@@ -72,9 +72,7 @@ final class SqlDryRun {
     } catch (SQLException e) {
       return toRejection(e);
     }
-    if (dryRun.computesOnlyDefaults()) {
-      copy.dropRules(dryRun.omittedIndexes());
-    }
+
     boolean isUpdate = hasTriggers && dryRun.oldRow() != null;
     RowDryRun.Outcome outcome = runsUserCode ? runUserCode(isUpdate) : insertRow();
     // An update keeps the stored form of the other columns, whereas a flush sets each afresh.
@@ -110,7 +108,7 @@ final class SqlDryRun {
 
   private List<Entry> insertNewRow(ObservedWrite write) throws SQLException {
     return dryRun.computesOnlyDefaults()
-        ? copy.insertDefaults(dryRun, write)
+        ? copy.computeDefaults(dryRun, write)
         : copy.insertRow(dryRun, write);
   }
 

@@ -2,6 +2,7 @@ package io.twofold.postgres;
 
 import static io.twofold.postgres.SqlSession.quoteName;
 import static io.twofold.postgres.SqlSession.quoteText;
+import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.Column;
 import io.twofold.model.Limits;
@@ -46,6 +47,16 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
       SELECT format('ALTER TABLE %s DROP CONSTRAINT %I', id, conname) FROM copy JOIN pg_constraint ON conrelid = id AND contype = 'c'
       UNION ALL SELECT format('DROP INDEX %s', indexrelid::regclass) FROM copy JOIN pg_index ON indrelid = id AND NOT indisunique
       """;
+
+  /** A column's default as its type without domains, whose checks apply only to a stored value. */
+  private static final String DEFAULT =
+      """
+      SELECT format('(%%s)::%%s', coalesce(pg_get_expr(adbin, adrelid), pg_get_expr(typdefaultbin, 0), 'NULL'), format_type(base.id, base.modifier))
+      FROM pg_attribute JOIN pg_type y ON y.oid = atttypid
+        LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum), LATERAL %s base
+      WHERE attrelid = ?::regclass AND attname = ?
+      """
+          .formatted(ColumnInspector.BASE_TYPE);
 
   private static final String LIMIT_EXCEEDED_STATE = "54000";
 
@@ -99,18 +110,6 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
     session.execute(String.join("; ", session.queryStrings(RULE_DROPS, getCopyName())));
   }
 
-  /** Also lets the columns of {@code valueIndexes} be null. The caller rolls this back. */
-  void dropRules(BitSet valueIndexes) throws SQLException {
-    List<String> statements = new ArrayList<>(session.queryStrings(RULE_DROPS, getCopyName()));
-    for (int index : valueIndexes.stream().toArray()) {
-      statements.add(
-          "ALTER TABLE %s ALTER %s DROP NOT NULL"
-              .formatted(
-                  getCopyName(), quoteName(table.getLayout().getValueColumns().get(index).name())));
-    }
-    session.execute(String.join("; ", statements));
-  }
-
   void deleteRowsAndSkipTriggers() throws SQLException {
     session.execute(
         "SET LOCAL %s = on; DELETE FROM %s".formatted(RowTrigger.SKIP_SETTING, getCopyName()));
@@ -161,30 +160,36 @@ record TableCopy(SqlSession session, String foundingId, String schemaName, SqlTa
     return readRow(runInsert(dryRun, write));
   }
 
-  /** Is {@link #insertRow} after {@link #dropRules}, and returns only the defaults of numbers. */
-  List<Entry> insertDefaults(RowDryRun dryRun, ObservedWrite write) throws SQLException {
+  /**
+   * Returns the new row with the defaults of its omitted columns, which must be numbers. It is not
+   * written, since an add starts from these values, and only its sums must satisfy the rules.
+   */
+  List<Entry> computeDefaults(RowDryRun dryRun, ObservedWrite write) throws SQLException {
     List<Column> columns = table.getLayout().getValueColumns();
-    List<Integer> indexes =
-        dryRun.omittedIndexes().stream()
-            .filter(index -> columns.get(index).type().isNumeric())
-            .boxed()
-            .toList();
-    String rowId = runInsert(dryRun, write);
+    int[] indexes = dryRun.omittedIndexes().stream().toArray();
+    List<String> expressions = new ArrayList<>();
+    List<String> outputs = new ArrayList<>();
+    for (int index : indexes) {
+      String type = SqlType.getName(columns.get(index));
+      String expression =
+          session.queryStrings(DEFAULT, getCopyName(), columns.get(index).name()).getFirst();
+      expressions.add("%s::%s::text".formatted(expression, type));
+      outputs.add("texts[%d]::%s".formatted(expressions.size(), type));
+    }
     return session.query(
-        formatSelect(
-            String.join(
-                ", ",
-                indexes.stream().map(index -> quoteName(columns.get(index).name())).toList())),
+        "SELECT %s FROM (SELECT ?::text::text[]) given(texts)"
+            .formatted(String.join(", ", outputs)),
         row -> {
           Value[] values = table.getLayout().decodeValues(dryRun.newRow().bytes());
-          for (int position = 0; position < indexes.size(); position++) {
-            Column column = columns.get(indexes.get(position));
+          for (int position = 0; position < indexes.length; position++) {
+            Column column = columns.get(indexes[position]);
             Value value = SqlType.readValue(row, position + 1, column);
-            values[indexes.get(position)] = value == null ? Value.NULL : column.toStored(value);
+            values[indexes[position]] = value == null ? Value.NULL : column.toStored(value);
           }
           return new Entry(dryRun.key().bytes(), RowCodec.encode(values));
         },
-        Collections.singletonList(rowId).toArray());
+        requireNonNull(
+            write.runStatement("SELECT ARRAY[%s]".formatted(String.join(", ", expressions)))));
   }
 
   /** Returns the id of the row, for {@link #updateRow}. */

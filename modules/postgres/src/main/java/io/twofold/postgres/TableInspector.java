@@ -270,7 +270,7 @@ final class TableInspector {
                 .formatted(
                     stored.traitReasons.getOrDefault(column.name(), "its generation has changed"),
                     column.name()));
-      } else if (!widest.isAsWideAs(column)) {
+      } else if (!widest.isAsWideAs(column) && !column.traits().isChecked()) {
         violations.add(
             "the bounds of column %s exceed those of a CHECK constraint, or of its type smallint, integer or varchar"
                 .formatted(column.name()));

@@ -7,16 +7,26 @@ import io.twofold.rowstore.external.SequenceRequest;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The sequences of a table's serial and identity columns, and those that its defaults call. */
 record TableSequences(SqlSession session, String qualifiedName) {
+  /**
+   * A call of {@code nextval} within casts. Any other default gives other values than its sequence.
+   */
+  private static final Pattern PLAIN_DEFAULT =
+      Pattern.compile(
+          "\\(*nextval\\(\\(?(?:'[^']*')+(?:::text\\))?::regclass\\)(?:\\)|::[\\w .\"]+(?:\\([\\d,]+\\))?)*");
+
   /** A column without a default has that of its domain. */
   private static final String SEQUENCES =
       """
       SELECT seqrelid::regclass::text, quote_ident(attname), seqincrement, seqmin, seqmax,
         has_sequence_privilege(seqrelid, 'SELECT') AND has_sequence_privilege(seqrelid, 'UPDATE'), attname,
-        concat(current_setting('twofold.system_identifier', true), '/', seqrelid), seqcycle
+        concat(current_setting('twofold.system_identifier', true), '/', seqrelid), seqcycle,
+        coalesce((SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum),
+                 (SELECT pg_get_expr(typdefaultbin, 0) FROM pg_type WHERE oid = atttypid), '')
       FROM pg_attribute, LATERAL %s base, LATERAL (
         SELECT objid FROM pg_depend WHERE (classid, refclassid) = ('pg_class'::regclass, 'pg_class'::regclass)
           AND refobjid = attrelid AND refobjsubid = attnum
@@ -39,7 +49,8 @@ record TableSequences(SqlSession session, String qualifiedName) {
       boolean isWritable,
       String columnName,
       String id,
-      boolean isCyclic) {
+      boolean isCyclic,
+      String defaultExpression) {
     boolean contains(long value) {
       return minValue <= value && value <= maxValue;
     }
@@ -150,19 +161,27 @@ record TableSequences(SqlSession session, String qualifiedName) {
   }
 
   private List<Sequence> querySequences() throws SQLException {
-    return session.query(
-        SEQUENCES,
-        row ->
-            new Sequence(
-                row.getString(1),
-                row.getString(2),
-                row.getLong(3),
-                row.getLong(4),
-                row.getLong(5),
-                row.getBoolean(6),
-                row.getString(7),
-                row.getString(8),
-                row.getBoolean(9)),
-        qualifiedName);
+    return session
+        .query(
+            SEQUENCES,
+            row ->
+                new Sequence(
+                    row.getString(1),
+                    row.getString(2),
+                    row.getLong(3),
+                    row.getLong(4),
+                    row.getLong(5),
+                    row.getBoolean(6),
+                    row.getString(7),
+                    row.getString(8),
+                    row.getBoolean(9),
+                    row.getString(10)),
+            qualifiedName)
+        .stream()
+        .filter(
+            each ->
+                each.defaultExpression().isEmpty()
+                    || PLAIN_DEFAULT.matcher(each.defaultExpression()).matches())
+        .toList();
   }
 }

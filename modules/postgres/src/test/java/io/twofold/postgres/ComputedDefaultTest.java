@@ -101,4 +101,50 @@ class ComputedDefaultTest extends TestServer {
     return new Request.OneShot(
         id, List.of(new Operation.RowInsert("orders", KEY, Map.of("cents", Value.of(cents)))));
   }
+
+  /** Only the defaults violate the domain and divide by zero. */
+  @Test
+  void addCreatesARowFromDefaultsOfNarrowTypes() {
+    String url = createDatabase();
+    runSql(
+        url,
+        """
+        CREATE DOMAIN positive AS int2 CHECK (VALUE > 0);
+        CREATE TABLE totals (id int8 PRIMARY KEY, cents int NOT NULL DEFAULT 10 * 100,
+          trips positive NOT NULL DEFAULT 1 - 1, level real NOT NULL DEFAULT 1 / 4.0, sample real DEFAULT random(),
+          mean int GENERATED ALWAYS AS (cents / trips) STORED)
+        """);
+    try (RowCluster cluster = RowCluster.createOnPostgres(1, url)) {
+      cluster.changeSchema(new SchemaChange.AttachTable("totals"));
+      Map<String, Value> deltas =
+          Map.of("cents", Value.of(10), "trips", Value.of(2), "level", Value.of(1.0));
+
+      cluster.commit(new Operation.RowBoundedAdd("totals", KEY, deltas, true, Map.of(), Map.of()));
+
+      assertThat(cluster.scanTable("totals").getFirst())
+          .containsEntry("mean", Value.of(505))
+          .containsEntry("level", Value.of(1.25));
+    }
+  }
+
+  @Test
+  void defaultThatViolatesItsBoundAbortsOnlyTheWritesThatOmitIt() {
+    String url = createDatabase();
+    runSql(
+        url,
+        "CREATE TABLE t (id int8 PRIMARY KEY, quantity int NOT NULL DEFAULT 0 CHECK (quantity > 0))");
+    try (RowCluster cluster = RowCluster.createOnPostgres(1, url)) {
+      cluster.changeSchema(new SchemaChange.AttachTable("t"));
+
+      assertThat(cluster.execute(List.of(new Operation.RowPut("t", KEY, Map.of()))).status())
+          .isEqualTo(Status.ABORTED);
+      cluster.commit(new Operation.RowPut("t", KEY, Map.of("quantity", Value.of(1))));
+      assertThat(
+              cluster
+                  .execute(
+                      List.of(new Operation.RowAdd("t", KEY, Map.of("quantity", Value.of(-1)))))
+                  .status())
+          .isEqualTo(Status.ABORTED);
+    }
+  }
 }

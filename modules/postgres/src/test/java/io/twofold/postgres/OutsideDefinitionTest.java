@@ -243,4 +243,36 @@ class OutsideDefinitionTest extends AttachedCluster {
     runSql(url, repair);
     cluster.world.runFor(3_000);
   }
+
+  @Test
+  void violatedForeignKeyOfAPartitionedTableReturnsAsNotValid() {
+    attachTables(
+        """
+        CREATE TABLE parents (id int PRIMARY KEY);
+        CREATE TABLE t (id int PRIMARY KEY, parent int REFERENCES parents) PARTITION BY RANGE (id);
+        CREATE TABLE rest PARTITION OF t DEFAULT
+        """);
+    cluster.changeSchema(new SchemaChange.DetachTable("t"));
+    runSql(url, "INSERT INTO t VALUES (1, 7)");
+
+    cluster.changeSchema(new SchemaChange.DetachTable("parents"));
+
+    assertThatThrownBy(() -> runSql(url, "INSERT INTO t VALUES (2, 8)"))
+        .hasMessageContaining("foreign key");
+  }
+
+  @Test
+  void childThatReturnsWithAnOrphanIsReportedAndItsKeyIsValidatedInTheEnd() {
+    attachTables(
+        "CREATE TABLE parents (id int PRIMARY KEY); CREATE TABLE t (id int PRIMARY KEY, parent int REFERENCES parents)");
+    cluster.changeSchema(new SchemaChange.DetachTable("t"));
+    runSql(url, "INSERT INTO t VALUES (1, 7)");
+
+    assertThatThrownBy(this::attachAll).hasMessageContaining("which is no key of table parents");
+    cluster.commit(createPut("parents", 7));
+    cluster.changeSchema(new SchemaChange.DetachTables(List.of("t", "parents")));
+
+    assertThat(runSql(url, "SELECT convalidated FROM pg_constraint WHERE contype = 'f'"))
+        .containsExactly("t");
+  }
 }

@@ -15,8 +15,10 @@ import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.Value;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -68,6 +70,72 @@ class RejectedFlushTest extends AttachedCluster {
     cluster.waitUntilFlushed();
     cluster.commit(createPut("t", 7, "state", "new"));
     assertThat(cluster.listDatabases()).allMatch(state -> state.problem() == null);
+  }
+
+  @Test
+  void validRowsBehindManyRejectedOnesAreFlushed() {
+    attachTables(ORDERS);
+    cluster.waitUntilFlushed();
+    cluster.commit(
+        IntStream.range(0, 330)
+            .mapToObj(id -> createPut("t", id, "state", id < 300 ? "void" : "new"))
+            .toArray(Operation[]::new));
+    runSql(url, "ALTER TABLE t ADD CHECK (state <> 'void')");
+
+    cluster.cluster.waitUntil(
+        "the valid rows are flushed",
+        120_000,
+        () ->
+            cluster.listDatabases().stream().mapToLong(state -> state.unflushedCount()).sum()
+                == 300);
+
+    assertThat(runSql(url, "TABLE t")).hasSize(30);
+  }
+
+  @Test
+  void nullElementSurvivesADatabaseThatReadsItAsText() {
+    attachTables(
+        "CREATE TABLE t (id int PRIMARY KEY, state text, tags text[]); INSERT INTO t VALUES (1, '', '{NULL}')");
+    runSql(url, "ALTER DATABASE %s SET array_nulls = off".formatted(getDatabaseName(url)));
+    cluster.restartNodes();
+
+    cluster.commit(new Operation.RowUpdate("t", createKey(1), Map.of("state", Value.of("new"))));
+    cluster.waitUntilFlushed();
+
+    assertThat(runSql(url, "SELECT state FROM t WHERE tags[1] ISNULL")).containsExactly("new");
+  }
+
+  @Test
+  void partitionsCompressionOfAColumnInAnIndexPredicateRefusesNothing() {
+    attachTables(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, note text) PARTITION BY RANGE (id);
+        CREATE TABLE rest PARTITION OF t DEFAULT; ALTER TABLE t ALTER note SET COMPRESSION pglz;
+        CREATE INDEX ON t (id) WHERE note IS NOT NULL
+        """);
+
+    cluster.commit(createPut("t", 1, "note", "text"));
+  }
+
+  @Test
+  void unexpectedFailureOfACallHaltsNoNode() {
+    List<RuntimeException> defects = new ArrayList<>();
+    attachTables(ORDERS);
+    cluster.world.setDefectHandler(defects::add);
+    Set<String> failedCalls = new HashSet<>();
+    cluster.beforeCall =
+        name -> {
+          if (List.of("tryWrite", "write").contains(name) && failedCalls.add(name)) {
+            throw new ClassCastException("injected");
+          }
+        };
+
+    assertFails(createPut("t", 1, "state", "new"), ErrorCode.TYPE_MISMATCH, "ClassCastException");
+    cluster.commit(createPut("t", 1, "state", "new"));
+    cluster.waitUntilFlushed();
+
+    assertThat(runSql(url, "TABLE t")).hasSize(1);
+    assertThat(defects).hasSize(2);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.twofold.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.model.SchemaChange;
 import java.util.List;
@@ -69,5 +70,18 @@ class SequenceTest extends AttachedCluster {
   private List<Long> fetchNextValues(int count) {
     return cluster.cluster.waitFor(
         "values arrive", cluster.getService().fetchNextValues("t", "id", count));
+  }
+
+  @Test
+  void defaultThatComputesWithASequenceLeavesItAlone() {
+    attachTables(
+        """
+        CREATE TABLE t (id serial PRIMARY KEY);
+        ALTER TABLE t ALTER id SET DEFAULT 1000 + nextval('t_id_seq'); INSERT INTO t DEFAULT VALUES
+        """);
+
+    assertThatThrownBy(() -> fetchNextValues(1)).hasMessageContaining("has no sequence");
+    cluster.changeSchema(new SchemaChange.DetachTable("t"));
+    assertThat(runSql(url, "INSERT INTO t DEFAULT VALUES RETURNING id")).containsExactly("1002");
   }
 }

@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The triggers and defaults that dry runs execute (R170). */
 class UserCodeTest extends AttachedCluster {
@@ -253,12 +255,13 @@ class UserCodeTest extends AttachedCluster {
     assertThat(readRow("t", 1)).containsEntry("tenant", Value.of("public"));
   }
 
-  @Test
-  void triggerThatPassesItsRowToAFunctionIsNotAttached() {
+  @ParameterizedTest
+  @ValueSource(strings = {"compute_total(NEW)", "compute_total(NEW.*)", "(NEW).compute_total"})
+  void triggerThatPassesItsRowToAFunctionIsNotAttached(String call) {
     assertAttachmentRefused(
         TABLE
             + "CREATE FUNCTION compute_total(item t) RETURNS int LANGUAGE sql AS 'SELECT item.id';"
-            + formatTrigger("NEW.total = compute_total(NEW)"),
+            + formatTrigger("NEW.total = " + call),
         "calls public.compute_total(public.t)");
   }
 

@@ -90,9 +90,9 @@ final class WriteCompleter {
    */
   @Nullable Map<Integer, Value> findDefaults(RowBranch branch, TableLayout layout, RowCommand add)
       throws Rejection {
-    BitSet computedIndexes = layout.getDryRunColumns().listOmittedIndexes(new BitSet());
+
     BitSet indexes = DryRunColumns.listIndexes(add.getValues());
-    indexes.and(computedIndexes);
+    indexes.and(layout.getDryRunColumns().listOmittedIndexes(new BitSet()));
     if (indexes.isEmpty()) {
       return Map.of();
     }
@@ -100,7 +100,7 @@ final class WriteCompleter {
         RowDryRun.ofDefaults(
             new ByteKey(add.getKey().toByteArray()),
             new ByteKey(RowCodec.encode(layout.createDefaultValues())),
-            computedIndexes);
+            indexes);
     byte[] row = findAcceptedRow(branch, layout, add, dryRun);
     if (row == null) {
       return null;
@@ -184,13 +184,22 @@ final class WriteCompleter {
     changedIndexes.and(DryRunColumns.listIndexes(command.getValues()));
     for (int index : changedIndexes.stream().toArray()) {
       Column column = layout.getValueColumns().get(index);
-      if (column.traits().isGenerated()) {
+      if (column.traits().isGenerated()
+          && !hasGainedNetmask(
+              column, layout.decodeValues(exportedRow)[index], layout.decodeValues(row)[index])) {
         throw new Rejection(
             ErrorCode.TYPE_MISMATCH,
             "PostgreSQL generates another value than the exported one for column %s of %s"
                 .formatted(column.name(), RowEvaluator.describeRow(layout, command)));
       }
     }
+  }
+
+  /** An {@code inet} that was attached before cluster version 7 is exported with every netmask. */
+  private static boolean hasGainedNetmask(Column column, Value exported, Value generated) {
+    return column.traits().type().equals("pg_catalog.inet")
+        && generated instanceof Value.Text(String text)
+        && exported.equals(Value.of(text + (text.contains(":") ? "/128" : "/32")));
   }
 
   private static byte[] roundReals(TableLayout layout, byte[] row, BitSet writtenIndexes)

@@ -65,11 +65,11 @@ public record ExportImport(
       }
       TraitOmissions.listOmissions(source, plannedCatalog).forEach(System.err::println);
       reportOtherPolicies(source, plannedCatalog, files);
-      sequences.advanceSequences();
     }
     ImportStep.Response begun = beginImport(digest, files.stream().map(DataFile::store).toList());
     return switch (begun.phase()) {
       case LOADING -> {
+        sequences.advanceSequences();
         FileImport.Counts counts = loadOrReportLock(begun.token(), indexes);
         // In a first run, only a resend finds its batch written.
         yield begun.isRepeated() ? counts : new FileImport.Counts(recordCount, 0);

@@ -45,8 +45,10 @@ public final class TraitOmissions {
 
   private static List<String> listOmissions(SqlTraits source, SqlTraits kept) {
     List<String> omissions = new ArrayList<>();
-    if (!source.type().isEmpty() && !source.type().equals(kept.type())) {
-      omissions.add("the type " + (source.type().equals(SqlTraits.CHAR) ? "char" : source.type()));
+    // An attachment qualifies some built-in types from cluster version 7 on.
+    String type = source.type().replace("pg_catalog.", "");
+    if (!type.isEmpty() && !type.equals(kept.type().replace("pg_catalog.", ""))) {
+      omissions.add("the type " + (type.equals(SqlTraits.CHAR) ? "char" : type));
     }
     if (source.isGenerated() && !kept.isGenerated()) {
       omissions.add("its generation");

@@ -70,7 +70,7 @@ final class SimulatedLoop implements EventLoop {
 
   @Override
   public void reportDefect(RuntimeException failure) {
-    throw new AssertionError("a computation on a request's data failed", failure);
+    process.reportDefect(failure);
   }
 
   @Override

@@ -291,4 +291,8 @@ final class SimulatedProcess implements NodeRuntime {
   int getLimit(InternalLimit limit) {
     return world.getLimit(limit);
   }
+
+  void reportDefect(RuntimeException failure) {
+    world.reportDefect(failure);
+  }
 }

@@ -45,6 +45,10 @@ public final class SimulatedWorld {
   private final NavigableMap<Integer, SimulatedNode> nodes = new TreeMap<>();
   private final Map<PeerIdentity, PeerIdentity> identities = new HashMap<>();
   private BiConsumer<SimulatedNode, Throwable> haltHandler = this::failOnHalt;
+  private Consumer<RuntimeException> defectHandler =
+      defect -> {
+        throw new AssertionError("a computation on a request's data failed", defect);
+      };
   private ToIntFunction<InternalLimit> limits = InternalLimit::defaultValue;
   private @Nullable AllocationLimit allocationLimit;
   private @Nullable AssertionError failure;
@@ -193,6 +197,15 @@ public final class SimulatedWorld {
     if (failure != null) {
       throw failure;
     }
+  }
+
+  /** Replaces the failure of the run at an {@link io.twofold.runtime.EventLoop#reportDefect}. */
+  public void setDefectHandler(Consumer<RuntimeException> handler) {
+    defectHandler = handler;
+  }
+
+  void reportDefect(RuntimeException defect) {
+    defectHandler.accept(defect);
   }
 
   private void failOnHalt(SimulatedNode node, Throwable cause) {

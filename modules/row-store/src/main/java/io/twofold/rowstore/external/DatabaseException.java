@@ -16,7 +16,8 @@ public final class DatabaseException extends Exception {
     CONNECTION_LIMIT,
     REJECTION,
     REJECTED_ROWS,
-    UNREADABLE_ROWS
+    UNREADABLE_ROWS,
+    DEFECT
   }
 
   private final Kind kind;
@@ -95,6 +96,18 @@ public final class DatabaseException extends Exception {
 
   public static DatabaseException ofConnectionLimit(String message, Throwable cause) {
     return new DatabaseException(message, cause, Kind.CONNECTION_LIMIT, null);
+  }
+
+  static DatabaseException ofDefect(RuntimeException cause) {
+    return new DatabaseException(
+        "a call failed with %s; see the node's log".formatted(cause.getClass().getSimpleName()),
+        cause,
+        Kind.DEFECT,
+        null);
+  }
+
+  boolean isDefect() {
+    return kind == Kind.DEFECT;
   }
 
   boolean isConnectionLimit() {

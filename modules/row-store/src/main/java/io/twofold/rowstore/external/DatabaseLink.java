@@ -71,6 +71,13 @@ record DatabaseLink(
             loop.execute(() -> onResult.accept(result));
           } catch (DatabaseException e) {
             loop.execute(() -> onFailure.accept(e));
+          } catch (RuntimeException e) {
+            // A call changes nothing but the database, where any failure leaves it undecided.
+            loop.execute(
+                () -> {
+                  loop.reportDefect(e);
+                  onFailure.accept(DatabaseException.ofDefect(e));
+                });
           }
         });
   }

@@ -1,5 +1,6 @@
 package io.twofold.rowstore.external;
 
+import io.twofold.model.ErrorCode;
 import io.twofold.rowstore.RowDryRun;
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
@@ -46,8 +47,10 @@ final class DryRunQueue {
             failure ->
                 finishTask(
                     task,
-                    new RowDryRun.Failed(
-                        link.createError("a dry run failed: " + failure.getMessage()))));
+                    failure.isDefect()
+                        ? new RowDryRun.Rejected(ErrorCode.TYPE_MISMATCH, failure.getMessage())
+                        : new RowDryRun.Failed(
+                            link.createError("a dry run failed: " + failure.getMessage()))));
       }
     }
   }

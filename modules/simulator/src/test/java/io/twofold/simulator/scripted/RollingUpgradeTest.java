@@ -3,6 +3,7 @@ package io.twofold.simulator.scripted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
@@ -14,7 +15,9 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
+import io.twofold.model.StoreName;
 import io.twofold.model.UpgradeStatus;
+import io.twofold.runtime.Feature;
 import io.twofold.runtime.Settings;
 import io.twofold.runtime.VersionRange;
 import io.twofold.simulation.CrashMode;
@@ -64,6 +67,29 @@ class RollingUpgradeTest {
     assertThat(UpgradeStatus.findUpgrade(getStatus(gateway))).isEmpty();
     assertThat(startAndAwaitHalt(lastHost, OLD))
         .hasMessageContaining("requires cluster version " + NEW);
+  }
+
+  @Test
+  void finalizationChecksTheConstraintsOfRecordsThatWereAcceptedBefore() {
+    int version = Feature.CONSTRAINT_REVALIDATION.getVersion();
+    cluster.hosts().forEach(host -> restartHost(host, version - 1));
+    cluster.changeSchema(new SchemaChange.CreateCollection("trips"));
+    for (String name : List.of("first", "second")) {
+      cluster.changeSchema(
+          new SchemaChange.AddCollectionIndex("trips", name, List.of("/" + name), true));
+    }
+    // Like an acceptance, this leaves the first index id unused.
+    cluster.changeSchema(StoreName.ofCollection("trips").createIndexDrop("first"));
+    restartInTurn(version);
+    long catalogVersion =
+        cluster.waitFor("the catalog arrives", gateway.node().cluster().getCatalog()).version();
+
+    finalizeUpgrade();
+    world.runFor(10_000);
+
+    Catalog catalog = cluster.waitFor("the catalog arrives", gateway.node().cluster().getCatalog());
+    assertThat(catalog.version()).isEqualTo(catalogVersion + 2);
+    assertThat(catalog.getCollection("trips").getIndex("second").isPending()).isFalse();
   }
 
   /** Release 0.6.0 sends no version, and would write a manifest that it restores itself. */

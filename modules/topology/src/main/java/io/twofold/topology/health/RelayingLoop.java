@@ -96,6 +96,11 @@ final class RelayingLoop implements EventLoop {
   }
 
   @Override
+  public void reportDefect(RuntimeException failure) {
+    loop.reportDefect(failure);
+  }
+
+  @Override
   public int getLimit(InternalLimit limit) {
     return loop.getLimit(limit);
   }

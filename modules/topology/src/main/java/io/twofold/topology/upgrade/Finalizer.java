@@ -1,5 +1,6 @@
 package io.twofold.topology.upgrade;
 
+import io.twofold.model.ConstraintRepairs;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.NodeState;
 import io.twofold.model.TwofoldException;
@@ -133,10 +134,15 @@ public final class Finalizer {
   private static ClusterMetadata commitVersion(
       ClusterMetadata metadata, int version, Set<Integer> confirmedIds) {
     ClusterState state = metadata.state();
-    return version > state.clusterVersion()
-            && confirmedIds.containsAll(metadata.listCurrentMemberIds())
-        ? metadata.withState(state.withFounding(state.foundingId(), version))
-        : metadata;
+    if (version <= state.clusterVersion()
+        || !confirmedIds.containsAll(metadata.listCurrentMemberIds())) {
+      return metadata;
+    }
+    ClusterMetadata raised = metadata.withState(state.withFounding(state.foundingId(), version));
+    return Feature.CONSTRAINT_REVALIDATION.isEnabledAt(version)
+            && !Feature.CONSTRAINT_REVALIDATION.isEnabledAt(state.clusterVersion())
+        ? raised.withCatalog(ConstraintRepairs.markEarlierAcceptances(metadata.catalog()))
+        : raised;
   }
 
   private static String formatMembers(ClusterMetadata metadata, IntPredicate isSelected) {

@@ -10,6 +10,7 @@ import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Role;
+import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionService;
 import io.twofold.simulation.CrashMode;
@@ -364,7 +365,12 @@ class WriteGroupTest extends ScriptedCluster {
         Stream.generate(() -> submit(createOneShot(createId(), 10_000, append, first.increment())))
             .limit(COUNT)
             .toList();
-    // The group starts after 2 s, and its first deadline on the row is 4 s later.
+    // The group starts after 2 s. Its waits for the row and the document both end 4 s later, and
+    // the row's refusal must be first.
+    for (int index = 0; index < documentShardCount; index++) {
+      network.drop(
+          matchResponses(ParticipantResponse.Refused.class, ShardId.of(Role.DOCUMENT, index)));
+    }
     world.runFor(7_000);
     assertThat(world.getCounter("twofold.lock.waits")).isLessThan(COUNT / 2);
 

@@ -7,7 +7,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 
 | Trigger | Name | Test |
 |---|---|---|
-| A table gets an expiry policy after all clocks have been ahead for over 10 minutes, and the caller sends no correct time. | [`transfer6-10`](bugs/policy-under-a-fast-clock-deleted-fresh-rows.md) | `RecordExpiryTest.rowPolicyDeletesNoFreshRowAfterAllClocksWereAheadFor11Minutes` |
+| A table gets an expiry policy while most clocks have been ahead since the node's start, and the caller sends no correct time. | [`transfer6-10`](bugs/policy-under-a-fast-clock-deleted-fresh-rows.md) | `RecordExpiryTest.rowPolicyDeletesNoFreshRowAfterAStartUnderFastClocks` |
 | A cluster starts on old disks while its archive's store fails. | [`transfer6-11`](bugs/cluster-served-after-its-archive-diverged.md) | `ArchiveTest.clusterOnOldDisksServesNoStaleReadWhileTheStoreIsUnreachable` |
 
 ## Other issues
@@ -28,7 +28,6 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A site or a coordinator node fails under a high load. | [Failover](failover.md#where-the-time-went-in-050), [three sites](three-sites.md) | None: the delay is the JIT compilers' CPU time at 40,000 transactions a second or more |
 | A token bucket of over 64 KiB limits the nodes' links to about 10 Mbit/s. | `recheck2-core-3` | `FragmentWindowTest.largeTokenBucketDelaysNoHeartbeat`, `FragmentWindowTest.tokenBucketQueuesNoLongerThanAnyOtherLink` |
 | A node stops while it holds a snapshot. | Entry 27 | `SnapshotTest.survivesTheStopOfOneNode` |
-| A shard's leader changes about 1,000 times. | Entry 42 | `FeedEpochsTest.retainedStampStaysReadableAfter1100Leaderships` |
 | Over 2,048 expired rows reference each other in one cycle. | [`user6-6`](bugs/rows-in-a-cycle-never-expired.md) | `ReferencedRowExpiryTest.ringBeyondTheLimitOfASearchIsDeleted` |
 | A shard is split. | [Splits](splits.md#the-pause-on-real-processes) | None: the long pauses were measured on shared cores, and the simulator does not model CPU time |
 | A unique index or foreign key is added while the nodes are short of CPU. | [Independent check](independent-check.md#the-built-in-stores) | None: the check [no longer starts again](bugs/constraint-check-started-again.md), and the simulator does not model CPU time |

@@ -10,6 +10,8 @@
 
 The first fix read only one page of children, so a row with 100 of them kept its cycle (`stores7-2`, found by a tester of the stores). The search now follows the cursor.
 
-**Tests.** `ReferencedRowExpiryTest.cycleIsDeletedOnceAllThatReferenceItHaveExpired`, `ringsOfOneTableAreDeleted`, `ringWhoseRowsAllReferenceOneOfThemIsDeleted`.
+It also ignored a pending foreign key, which is enforced, so a cycle under one stayed (a lead of the same tester). And a cycle beyond the search's limit stayed unnoticed: such a pass no longer counts as completed, so the policy becomes overdue.
 
-**Cost.** A search reads up to 2,048 rows, so a larger cycle still stays. `ringBeyondTheLimitOfASearchIsDeleted` shows that, and is expected to fail.
+**Tests.** `ReferencedRowExpiryTest.cycleIsDeletedOnceAllThatReferenceItHaveExpired`, `ringsOfOneTableAreDeleted`, `ringWhoseRowsAllReferenceOneOfThemIsDeleted`, `ringUnderAPendingForeignKeyIsDeleted`, `ringBeyondTheLimitOfASearchIsOverdueUntilItIsOpened`.
+
+**Cost.** A search reads up to 2,048 rows, so a larger cycle still stays. `ringBeyondTheLimitOfASearchIsDeleted` shows that, and is expected to fail. A chain of more expired rows that a live row keeps is reported as overdue too, since the search cannot tell it from a cycle.

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Every committed transaction and schema change, once and whole, in an order that replays to the
- * live data. Thread-safe. A call that fails throws {@link TwofoldException}.
+ * live data. Indexes, expiry policies and the batches of an export's import have no entry.
+ * Thread-safe. A call that fails throws {@link TwofoldException}.
  */
 public final class ChangeFeed {
   private final TwofoldClient client;

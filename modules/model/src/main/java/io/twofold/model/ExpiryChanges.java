@@ -36,6 +36,27 @@ public final class ExpiryChanges {
     return createNextVersion(catalog, policies);
   }
 
+  /**
+   * Makes each table's policy that {@code change} has set or unpaused start {@code delayMs} behind
+   * the clocks. Resuming a policy that runs states that the clocks are right.
+   */
+  public static Catalog delayTablePolicies(
+      Catalog before, Catalog after, SchemaChange.ExpiryChange change, long delayMs) {
+    List<ExpiryPolicy> policies = new ArrayList<>(after.expiryPolicies());
+    policies.replaceAll(
+        policy -> {
+          ExpiryPolicy old = before.findExpiryPolicy(policy.storeId()).orElse(null);
+          boolean isStarted =
+              !policy.isPaused()
+                  && !policy.equals(old)
+                  && (old == null || old.isPaused() || change instanceof SchemaChange.SetExpiry);
+          return isStarted && policy.column() != null
+              ? policy.toResumed(Math.max(1, policy.changeTimeMs() - delayMs))
+              : policy;
+        });
+    return after.withExpiryPolicies(policies);
+  }
+
   /** Returns the next version, or {@code catalog} if no policy runs. */
   public static Catalog pausePolicies(Catalog catalog) {
     return createNextVersion(

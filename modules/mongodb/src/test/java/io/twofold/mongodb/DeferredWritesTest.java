@@ -1232,6 +1232,29 @@ final class DeferredWritesTest extends MongoStoreContract {
     assertThat(findBodies()).hasSize(repair.equals("delete") ? 1 : 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unstorableDocumentHasItsWriteTime(boolean hasRecord) {
+    long writeTimeMs = 1_000_000;
+    external.setWriteClock(() -> writeTimeMs);
+    if (hasRecord) {
+      writeAndFlushArray();
+    }
+    long version = compareAndSet(KEY, get(KEY, null).version(), ATTACHMENT);
+    compareAndSet(
+        KEY,
+        version,
+        DocumentStore.NO_ATTACHMENT,
+        replace("{\"fare\":17.0850000000000000000000000000000034}"));
+    awaitUnstorable("cannot store the number");
+
+    List<WriteTimeStore.Stamp> stamps =
+        await(callback -> external.scanWriteTimes(DocumentKeys.encode(1, ""), 10, callback));
+
+    assertThat(stamps)
+        .containsExactly(new WriteTimeStore.Stamp(KEY, get(KEY, null).version(), writeTimeMs));
+  }
+
   @Test
   void manyRejectedCommitsAdmitOnlyRepairsAndDelayNoOtherCollection() {
     catalog = catalog.apply(new SchemaChange.CreateCollection("other"));

@@ -281,7 +281,10 @@ record SchemaChanger(
           "the nodes' clocks have jumped ahead by %d s, so rows could expire early; correct them, or wait until the jump is %d minutes old"
               .formatted(jumpMs / 1_000, ClockJumpDetector.CONFIRMATION_MS / 60_000));
     }
-    return changed;
+    long unslewedMs = topology.getUnslewedClockJumpMs();
+    return unslewedMs == 0
+        ? changed
+        : ExpiryChanges.delayTablePolicies(catalog, changed, change, unslewedMs);
   }
 
   private long readAgreedTimeMs() {

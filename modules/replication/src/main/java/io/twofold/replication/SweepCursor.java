@@ -18,6 +18,10 @@ public final class SweepCursor implements Message {
 
   private ByteKey nextKey = FIRST_KEY;
   private boolean isInPass;
+
+  /** Not stored, so a change of leader may let one such pass count. */
+  private boolean isIncomplete;
+
   private long passStartMs;
   private long completedPassStartMs;
   private long scannedCount;
@@ -45,6 +49,7 @@ public final class SweepCursor implements Message {
   public ByteKey beginPage(long timeMs) {
     if (!isInPass) {
       isInPass = true;
+      isIncomplete = false;
       passStartMs = timeMs;
       scannedCount = 0;
     }
@@ -58,8 +63,13 @@ public final class SweepCursor implements Message {
     if (followingKey == null) {
       isInPass = false;
       previousCount = scannedCount;
-      completedPassStartMs = passStartMs;
+      completedPassStartMs = isIncomplete ? completedPassStartMs : passStartMs;
     }
+  }
+
+  /** Keeps the current pass from counting as completed, since it has had to omit a record. */
+  public void markIncomplete() {
+    isIncomplete = true;
   }
 
   /** Returns the start of the latest pass, or 0. */

@@ -68,6 +68,9 @@ public enum Feature {
   /** The times of restore points may step back, and the metadata shard records each point. */
   ARCHIVE_POINT_RUNS(7),
 
+  /** A coordinator shard stores the feed's epochs under a key of their own, and keeps more. */
+  SEPARATE_FEED_EPOCHS(7),
+
   /** A request's fingerprint has a cryptographic hash. */
   STRONG_FINGERPRINTS(7),
 

@@ -281,6 +281,11 @@ public final class Topology {
         : clockJumps.measureJumpMs(getLatestClusterTimeMs(), loop.nowMs());
   }
 
+  /** See {@link ClockJumpDetector#getUnslewedMs}. */
+  public long getUnslewedClockJumpMs() {
+    return clockJumps.getUnslewedMs();
+  }
+
   /** Returns the reachable leader of {@code shard}, or {@link ShardRouter#NO_LEADER}. */
   public int getLiveLeaderNodeId(ShardId shard) {
     return directory.getLiveLeaderNodeId(shard);

@@ -2,6 +2,7 @@ package io.twofold.coordinator.feed;
 
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Feature;
 import io.twofold.runtime.Message;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,11 @@ public record FeedEpochs(List<Epoch> epochs) implements Message {
   /** Covers the stamps of format 1, whose cursors have the digest 0. */
   static final FeedEpochs INITIAL = new FeedEpochs(List.of(new Epoch(0, Long.MIN_VALUE)));
 
-  static final int MAX_COUNT = 1_024;
+  /** Before cluster version 7, each batch with an entry stores all epochs again. */
+  static final int VERSION_6_MAX_COUNT = 1_024;
+
+  /** Bounds an answer to 1 MiB. In a week's retention, that is a new leader every 10 s. */
+  static final int MAX_COUNT = 65_536;
 
   static FeedEpochs decode(ByteReader reader) {
     return new FeedEpochs(reader.readList(input -> new Epoch(input.readLong(), input.readLong())));
@@ -26,11 +31,14 @@ public record FeedEpochs(List<Epoch> epochs) implements Message {
   /**
    * Adds an epoch, and omits those that cover no stamp from {@code floor} on or exceed the limit.
    */
-  FeedEpochs withEpoch(long id, long watermark, long floor) {
+  FeedEpochs withEpoch(long id, long watermark, long floor, int clusterVersion) {
+    int maxCount =
+        Feature.SEPARATE_FEED_EPOCHS.isEnabledAt(clusterVersion) ? MAX_COUNT : VERSION_6_MAX_COUNT;
     List<Epoch> kept = new ArrayList<>(epochs);
     kept.removeIf(epoch -> epoch.afterStamp == watermark);
     kept.add(new Epoch(id, watermark));
-    while (kept.size() > MAX_COUNT || (kept.size() > 1 && kept.get(1).afterStamp < floor)) {
+    while (kept.size() > Math.max(maxCount, epochs.size())
+        || (kept.size() > 1 && kept.get(1).afterStamp < floor)) {
       kept.removeFirst();
     }
     return new FeedEpochs(List.copyOf(kept));

@@ -1,5 +1,7 @@
 package io.twofold.coordinator.feed;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.coordinator.CoordinatorKeys;
 import io.twofold.coordinator.outcome.Retention;
 import io.twofold.model.Catalog;
@@ -11,11 +13,13 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Feature;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
 import io.twofold.runtime.Message;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One coordinator shard's part of the feed. An entry is written atomically with its decision.
@@ -32,7 +36,14 @@ public final class FeedLog {
               + " bytes");
 
   private static final byte[] STATE_KEY = {CoordinatorKeys.FEED_STATE};
+  private static final byte[] EPOCHS_KEY = {CoordinatorKeys.FEED_STATE, 1};
   private static final int FORMAT_VERSION = 3;
+
+  /** The epochs are under {@link #EPOCHS_KEY}, which is written only when they change. */
+  private static final int SEPARATE_EPOCHS_FORMAT_VERSION = 4;
+
+  private static final InternalLimit MAX_INLINE_EPOCH_COUNT =
+      new InternalLimit("feed_inline_epoch_count", 64, 1);
   private static final int COUNTER_BITS = 16;
   private static final InternalLimit CHUNK_BYTES =
       new InternalLimit("feed_chunk_bytes", 32 << 10, 64);
@@ -74,6 +85,9 @@ public final class FeedLog {
   private long newestStamp;
   private FeedEpochs epochs = FeedEpochs.INITIAL;
 
+  /** The value that this leader has written under {@link #EPOCHS_KEY}. */
+  private @Nullable FeedEpochs separateEpochs;
+
   /** The catalog version of the last schema change that this shard has appended. */
   private long lastChangeVersion;
 
@@ -98,12 +112,8 @@ public final class FeedLog {
   }
 
   public void load(Runnable onLoaded) {
-    store.get(
-        STATE_KEY,
-        value -> {
-          if (value != null) {
-            decodeState(new ByteReader(value));
-          }
+    loadState(
+        () -> {
           if (isEnabled()) {
             beginEpoch();
           }
@@ -111,6 +121,26 @@ public final class FeedLog {
           onTick();
           loop.scheduleRepeating(TICK_MS, this::onTick);
           onLoaded.run();
+        });
+  }
+
+  private void loadState(Runnable onLoaded) {
+    store.get(
+        STATE_KEY,
+        value -> {
+          if (value != null) {
+            decodeState(new ByteReader(value));
+          }
+          if (value == null || value[0] != SEPARATE_EPOCHS_FORMAT_VERSION) {
+            onLoaded.run();
+            return;
+          }
+          store.get(
+              EPOCHS_KEY,
+              stored -> {
+                epochs = FeedEpochs.decode(new ByteReader(requireNonNull(stored)));
+                onLoaded.run();
+              });
         });
   }
 
@@ -129,7 +159,7 @@ public final class FeedLog {
             log.deletedStamp = 0;
             log.newestStamp = 0;
             log.epochs = FeedEpochs.INITIAL;
-            store.put(STATE_KEY, log.encodeState());
+            log.storeState();
           }
           onWritten.run();
         });
@@ -229,7 +259,9 @@ public final class FeedLog {
 
   /** The epoch is logged with the next watermark, before which it covers no stamp. */
   private void beginEpoch() {
-    epochs = epochs.withEpoch(loop.random().nextLong(), watermark, getState().floor());
+    epochs =
+        epochs.withEpoch(
+            loop.random().nextLong(), watermark, getState().floor(), loop.getClusterVersion());
   }
 
   private void respondWithState(Consumer<Message> responder) {
@@ -313,7 +345,7 @@ public final class FeedLog {
           () -> {
             isWritePending = false;
             writeChunk();
-            store.put(STATE_KEY, encodeState());
+            storeState();
           });
     }
   }
@@ -328,9 +360,20 @@ public final class FeedLog {
     }
   }
 
-  private byte[] encodeState() {
+  private void storeState() {
+    boolean isSeparate =
+        epochs.epochs().size() > loop.getLimit(MAX_INLINE_EPOCH_COUNT)
+            && Feature.SEPARATE_FEED_EPOCHS.isEnabledAt(loop.getClusterVersion());
+    if (isSeparate && !epochs.equals(separateEpochs)) {
+      separateEpochs = epochs;
+      store.put(EPOCHS_KEY, epochs.toBytes());
+    }
+    store.put(STATE_KEY, encodeState(isSeparate));
+  }
+
+  private byte[] encodeState(boolean omitsEpochs) {
     return new ByteWriter()
-        .writeByte(FORMAT_VERSION)
+        .writeByte(omitsEpochs ? SEPARATE_EPOCHS_FORMAT_VERSION : FORMAT_VERSION)
         .writeVarint(catalogVersion)
         .writeLong(feedId)
         .writeLong(startStamp)
@@ -339,16 +382,19 @@ public final class FeedLog {
         .writeLong(newestStamp)
         .writeVarint(lastChangeVersion)
         .writeVarint(retentionClockMs)
-        .writeRaw(epochs.toBytes())
+        .writeRaw(omitsEpochs ? new byte[0] : epochs.toBytes())
         .toByteArray();
   }
 
   /** Formats 1 and 2 have no age samples, so the first new sample covers all of their entries. */
   private void decodeState(ByteReader reader) {
     int version = reader.readByte();
-    if (version < 1 || version > FORMAT_VERSION) {
+    if (version < 1 || version > SEPARATE_EPOCHS_FORMAT_VERSION) {
       throw new DecodingException(
-          "the feed has format version " + version + ", expected " + FORMAT_VERSION);
+          "the feed has format version "
+              + version
+              + ", expected 1 to "
+              + SEPARATE_EPOCHS_FORMAT_VERSION);
     }
     catalogVersion = reader.readVarint();
     feedId = reader.readLong();
@@ -359,7 +405,7 @@ public final class FeedLog {
     if (version > 1) {
       lastChangeVersion = reader.readVarint();
       retentionClockMs = reader.readVarint();
-      epochs = FeedEpochs.decode(reader);
+      epochs = version == SEPARATE_EPOCHS_FORMAT_VERSION ? epochs : FeedEpochs.decode(reader);
     }
   }
 

@@ -39,9 +39,9 @@ public record FeedState(long feedId, long floor, long watermark, FeedEpochs epoc
 
   /** Returns why a cursor below {@link #floor} has expired. */
   String describeFloor() {
-    return epochs.epochs().size() == FeedEpochs.MAX_COUNT && floor == epochs.getFloor()
+    return epochs.epochs().size() >= FeedEpochs.VERSION_6_MAX_COUNT && floor == epochs.getFloor()
         ? "the cursor precedes the last "
-            + FeedEpochs.MAX_COUNT
+            + epochs.epochs().size()
             + " leaderships of a coordinator shard"
         : "transactions after the cursor were older than feed_retention, and are deleted";
   }

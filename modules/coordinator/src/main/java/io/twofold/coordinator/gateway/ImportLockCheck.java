@@ -5,6 +5,7 @@ import io.twofold.api.wire.RequestView;
 import io.twofold.api.wire.RowOperationView;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.ExpiryPolicy;
 import io.twofold.model.ImportLog;
 import io.twofold.model.ImportRecord;
 import io.twofold.model.StoreName;
@@ -48,7 +49,10 @@ final class ImportLockCheck {
     return null;
   }
 
-  /** Throws if a client writes under a batch's id, whose outcome a backup would omit. */
+  /**
+   * Throws if a client writes under a batch's id, whose outcome a backup would omit, or starts a
+   * transaction under that of a deletion by expiry, whose abort is not stored.
+   */
   static void requireUnreservedId(CoordinatorRequest bound, ClientCall call) {
     String id = bound.id();
     if (id != null
@@ -57,6 +61,14 @@ final class ImportLockCheck {
         && ImportRecord.isBatchId(id)) {
       throw TwofoldException.invalid(
           ErrorCode.MALFORMED, "id " + id + " is reserved for the batch of an import");
+    }
+    if (id != null
+        && call.expiryPolicies == null
+        && (bound instanceof CoordinatorRequest.OneShot
+            || bound instanceof CoordinatorRequest.Begin)
+        && ExpiryPolicy.isDeletionId(id)) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED, "id " + id + " is reserved for a deletion by expiry");
     }
   }
 }

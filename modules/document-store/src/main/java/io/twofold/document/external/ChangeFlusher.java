@@ -11,6 +11,8 @@ import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.Outline;
 import io.twofold.document.json.WriteTimes;
+import io.twofold.document.store.Document;
+import io.twofold.document.store.WriteTimeStore;
 import io.twofold.runtime.ByteKey;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -55,6 +57,23 @@ final class ChangeFlusher {
     this.store = store;
     this.session = store.session;
     this.changes = changes;
+  }
+
+  /** Returns the version and the write time with which an unflushed document would be stored. */
+  WriteTimeStore.Stamp getStamp(ByteKey key) {
+    List<Change> unflushed = changes.get(key);
+    List<Edit> edits = Change.listEditsAfter(DocumentDatabase.NO_RECORD, unflushed);
+    // A change has no time until it is durable.
+    if (edits.isEmpty() || unflushed.getLast().version() > durableVersion) {
+      return WriteTimeScan.createPendingStamp(key);
+    }
+    Document document = unflushed.getLast().result();
+    return document.hasAttachment() || !document.outline().exists()
+        ? WriteTimeScan.createPendingStamp(key)
+        : new WriteTimeStore.Stamp(
+            key,
+            document.version(),
+            edits.getLast().resolveWriteTimeMs(requireNonNull(writeTimesByKey.get(key))));
   }
 
   /** Schedules a change that is durable, as all with lower versions then are. */

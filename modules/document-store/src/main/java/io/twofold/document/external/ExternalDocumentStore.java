@@ -46,6 +46,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -427,16 +428,31 @@ public final class ExternalDocumentStore
     DatabaseCalls.await(
         loop,
         WriteTimeScan.readPage(database, collections.getCatalog(), fromKey, limit),
-        stamps ->
-            callback.accept(
-                stamps.stream()
-                    .map(
-                        stamp ->
-                            changes.get(stamp.key()).isEmpty() && problems.find(stamp.key()) == null
-                                ? stamp
-                                : WriteTimeScan.createPendingStamp(stamp.key()))
-                    .toList()),
+        stamps -> callback.accept(addUnflushedStamps(fromKey, limit, stamps)),
         _ -> {});
+  }
+
+  /**
+   * Only an unstorable document stays unflushed for long enough to expire. It may lack a record.
+   */
+  private List<WriteTimeStore.Stamp> addUnflushedStamps(
+      ByteKey fromKey, int limit, List<WriteTimeStore.Stamp> stored) {
+    NavigableMap<ByteKey, WriteTimeStore.Stamp> stampsByKey = new TreeMap<>();
+    for (WriteTimeStore.Stamp stamp : stored) {
+      ByteKey key = stamp.key();
+      stampsByKey.put(
+          key, changes.get(key).isEmpty() ? stamp : WriteTimeScan.createPendingStamp(key));
+    }
+    for (ByteKey key : problems.mapUnstorable(fromKey).keySet()) {
+      if (key.compareTo(fromKey) >= 0
+          && (stored.isEmpty() || key.compareTo(stored.getLast().key()) <= 0)) {
+        stampsByKey.put(key, flusher.getStamp(key));
+      }
+    }
+    if (problems.find(fromKey) != null) {
+      stampsByKey.replaceAll((key, _) -> WriteTimeScan.createPendingStamp(key));
+    }
+    return stampsByKey.values().stream().limit(limit).toList();
   }
 
   @Override

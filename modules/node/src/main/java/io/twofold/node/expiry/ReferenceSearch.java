@@ -35,8 +35,13 @@ final class ReferenceSearch {
   private static final int CHILD_PAGE_SIZE = 100;
   private static final int MAX_LOOKUPS_PER_READ = 256;
 
-  /** With {@code isTruncated}, further rows may be deletable beyond {@link #MAX_ROW_COUNT}. */
-  record Deletion(List<Candidate> rows, boolean isTruncated) {}
+  /**
+   * The rows that one transaction can delete.
+   *
+   * @param isTruncated whether further rows may be deletable beyond {@link #MAX_ROW_COUNT}
+   * @param isUndecided whether a single candidate leads to more rows than that, and to no deletion
+   */
+  record Deletion(List<Candidate> rows, boolean isTruncated, boolean isUndecided) {}
 
   private static final class Row {
     final Candidate candidate;
@@ -58,6 +63,7 @@ final class ReferenceSearch {
   private final Map<Operation, Row> rowsByDeletion = new LinkedHashMap<>();
   private final Deque<Lookup> lookups = new ArrayDeque<>();
   private final CompletableFuture<Deletion> result = new CompletableFuture<>();
+  private int candidateCount;
   private boolean isTruncated;
 
   /** {@code cutoffsByTable} has the tables with a running policy. */
@@ -73,6 +79,7 @@ final class ReferenceSearch {
   }
 
   CompletableFuture<Deletion> findDeletion(List<Candidate> candidates) {
+    candidateCount = candidates.size();
     candidates.forEach(this::addRow);
     readChildren();
     return result;
@@ -90,7 +97,7 @@ final class ReferenceSearch {
           isAncestor(child, schema.name(), new HashSet<>()) ? cutoffsByTable.get(child) : null;
       for (TableIndexes.Index index :
           catalog.getTable(child).indexes().listForeignKeys(schema.name())) {
-        if (!index.isPending()) {
+        if (index.phase() != TableIndexes.Phase.BUILDING) {
           Map<String, Value> key = new LinkedHashMap<>();
           keyNames.forEach(
               name ->
@@ -128,13 +135,13 @@ final class ReferenceSearch {
       batch.add(lookups.remove());
     }
     if (batch.isEmpty()) {
+      List<Candidate> rows =
+          rowsByDeletion.values().stream()
+              .filter(row -> !row.isKept)
+              .map(row -> row.candidate)
+              .toList();
       result.complete(
-          new Deletion(
-              rowsByDeletion.values().stream()
-                  .filter(row -> !row.isKept)
-                  .map(row -> row.candidate)
-                  .toList(),
-              isTruncated));
+          new Deletion(rows, isTruncated, isTruncated && rows.isEmpty() && candidateCount == 1));
       return;
     }
     var _ =

@@ -323,6 +323,9 @@ final class StoreSweep {
                           if (failure != null) {
                             deleteSeparately(candidates, current, onCompleted);
                           } else if (deletion.rows().isEmpty()) {
+                            if (deletion.isUndecided()) {
+                              cursor.markIncomplete();
+                            }
                             onCompleted.run();
                           } else {
                             deleteRecords(
@@ -350,7 +353,8 @@ final class StoreSweep {
               int count = Math.ceilDiv(candidates.size(), SEARCH_REDUCTION_FACTOR);
               int start = loop.random().nextInt(candidates.size() - count + 1);
               return searchReferences(catalog, cutoffs, candidates.subList(start, start + count))
-                  .thenApply(part -> new ReferenceSearch.Deletion(part.rows(), true));
+                  .thenApply(
+                      part -> new ReferenceSearch.Deletion(part.rows(), true, part.isUndecided()));
             });
   }
 

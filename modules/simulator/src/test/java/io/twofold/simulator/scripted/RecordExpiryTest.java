@@ -170,24 +170,48 @@ final class RecordExpiryTest extends RestorableCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "transfer6-10: a jump of all clocks is evidence for only 10 minutes",
-      withExceptions = MultipleFailuresError.class)
   void rowPolicyDeletesNoFreshRowAfterAllClocksWereAheadFor11Minutes() {
-    nodeRoles = List.of(List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT));
-    replicationFactor = 1;
-    startCluster(StoreKind.ROWS);
-    createStores();
-    commit(createPut(0));
-    setAllClockOffsets(YEAR_MS);
+    startNodeWithRowAndFastClock();
     world.runFor(Duration.ofMinutes(11).toMillis());
 
     cluster.changeSchema(SchemaChange.SetExpiry.ofTable(NAME, COLUMN, Duration.ofDays(1)));
     world.runFor(MAX_DELAY_MS);
-    setAllClockOffsets(0);
+    cluster.changeSchema(new SchemaChange.PauseExpiry());
+    cluster.changeSchema(new SchemaChange.ResumeExpiry());
+    world.runFor(MAX_DELAY_MS);
+
+    assertThat(countRecords(1)).isOne();
+    assertThat(cluster.sumGauge("twofold.expiry.overdue.seconds")).isPositive();
+    // Resuming a policy that runs is the operator's statement that the clocks are right.
+    cluster.changeSchema(new SchemaChange.ResumeExpiry());
+    world.runFor(MAX_DELAY_MS);
+    assertThat(countRecords(1)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "transfer6-10: clocks that are ahead at a start look like downtime",
+      withExceptions = MultipleFailuresError.class)
+  void rowPolicyDeletesNoFreshRowAfterAStartUnderFastClocks() {
+    startNodeWithRowAndFastClock();
+    restartNodes(Role.ROW);
+    cluster.waitUntilHealthy();
+
+    cluster.changeSchema(SchemaChange.SetExpiry.ofTable(NAME, COLUMN, Duration.ofDays(1)));
+    world.runFor(MAX_DELAY_MS);
 
     long rowCount = countRecords(1);
     assertAll(() -> assertThat(rowCount).isOne());
+  }
+
+  @Test
+  void clientCannotUseTheIdOfADeletion() {
+    startCluster(StoreKind.ROWS);
+    String id = ExpiryPolicy.ID_PREFIX + "row-0/0123456789abcdef@" + getTimeMs();
+
+    assertThat(waitFor(submit(id, first.increment())).status()).isEqualTo(Status.INVALID);
+    assertThatThrownBy(() -> beginWith(id, first.read())).hasMessageContaining("INVALID");
+    assertThat(call(new Request.GetOutcome(id)).status()).isEqualTo(Status.UNDECIDED);
   }
 
   @Test
@@ -380,6 +404,15 @@ final class RecordExpiryTest extends RestorableCluster {
         .isEqualTo(
             new TransactionError(
                 ErrorCode.CHECK_FAILED, "the details are older than outcome_retention", 0));
+  }
+
+  private void startNodeWithRowAndFastClock() {
+    nodeRoles = List.of(List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT));
+    replicationFactor = 1;
+    startCluster(StoreKind.ROWS);
+    createStores();
+    commit(createPut(0));
+    setAllClockOffsets(YEAR_MS);
   }
 
   private void startWithPolicy(StoreKind kind, String... settings) {

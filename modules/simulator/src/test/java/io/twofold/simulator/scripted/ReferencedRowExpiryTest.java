@@ -8,8 +8,10 @@ import io.twofold.model.ExpiryStatus;
 import io.twofold.model.Operation;
 import io.twofold.model.Result;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.TableIndexes;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
+import io.twofold.replication.Endpoint;
 import io.twofold.simulation.SimulatedWorld;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -67,16 +69,50 @@ final class ReferencedRowExpiryTest extends ConstrainedCluster {
 
   @Test
   @ExpectedToFail(
-      value = "user6-6: a search of references ends after 2,048 rows",
+      value = "user6-6: a search of references has a limit",
       withExceptions = AssertionFailedError.class)
   void ringBeyondTheLimitOfASearchIsDeleted() {
+    createRingBeyondTheLimit();
+    world.runFor(MAX_DELAY_MS);
+
+    assertThat(countRows(SHIFTS, 400)).isEqualTo(0);
+  }
+
+  @Test
+  void ringBeyondTheLimitOfASearchIsOverdueUntilItIsOpened() {
+    createRingBeyondTheLimit();
+    world.runFor(3 * MAX_DELAY_MS);
+
+    assertThat(countRows(SHIFTS, 400)).isEqualTo(400);
+    assertThat(cluster.sumGauge("twofold.expiry.overdue.seconds")).isPositive();
+
+    commit(putRow(SHIFTS, 0, 0, PAST));
+    world.runFor(3 * MAX_DELAY_MS);
+    assertThat(countRows(SHIFTS, 400)).isZero();
+    assertThat(cluster.sumGauge("twofold.expiry.overdue.seconds")).isZero();
+  }
+
+  /** The check of the earlier rows needs a snapshot, so the foreign key stays pending. */
+  @Test
+  void ringUnderAPendingForeignKeyIsDeleted() {
     createLinkedTables(SHIFTS);
-    commit(createPuts(2_100, id -> List.of(putRow(SHIFTS, id, (id + 1) % 2_100, PAST))));
+    cluster.changeSchema(new SchemaChange.DropIndex(SHIFTS, "by_other"));
+    commit(createPuts(30, id -> List.of(putRow(SHIFTS, id, (id + 1) % 30, PAST))));
+    network.hold(envelope -> envelope.address() == Endpoint.BACKUP_NODE_ADDRESS + 1);
+    var _ =
+        getService()
+            .changeSchema(
+                SchemaChange.AddIndex.ofForeignKey(
+                    SHIFTS, "by_other", List.of("other_id"), SHIFTS));
+    world.runFor(2_000);
 
     setPolicy(SHIFTS);
     world.runFor(MAX_DELAY_MS);
 
-    assertThat(countRows(SHIFTS, 2_100)).isEqualTo(0);
+    assertThat(waitFor(getService().getCatalog()).getTable(SHIFTS).indexes().definitions())
+        .extracting(TableIndexes.Index::phase)
+        .containsExactly(TableIndexes.Phase.VALIDATING);
+    assertThat(countRows(SHIFTS, 30)).isZero();
   }
 
   @Test
@@ -112,6 +148,8 @@ final class ReferencedRowExpiryTest extends ConstrainedCluster {
                 directory.resolve("backup/" + COORDINATOR + ".data"), StandardCharsets.ISO_8859_1))
         .doesNotContain("twofold-expiry/");
     assertThat(world.getCounter("twofold.expiry.failed.batches")).isBetween(1L, 20L);
+    world.runFor(MAX_DELAY_MS);
+    assertThat(cluster.sumGauge("twofold.expiry.overdue.seconds")).isZero();
   }
 
   @Test
@@ -125,6 +163,14 @@ final class ReferencedRowExpiryTest extends ConstrainedCluster {
     world.runFor(2_000);
 
     assertThat(waitFor(getService().getStatus()).expiry().getFirst().deletedCount()).isEqualTo(100);
+  }
+
+  private void createRingBeyondTheLimit() {
+    world.setLimits(
+        limit -> limit.name().equals("expiry_search_row_count") ? 300 : limit.defaultValue());
+    createLinkedTables(SHIFTS);
+    commit(createPuts(400, id -> List.of(putRow(SHIFTS, id, (id + 1) % 400, PAST))));
+    setPolicy(SHIFTS);
   }
 
   /** Each table references the next, and the last one the first. */

@@ -18,11 +18,26 @@ public final class ClockJumpDetector {
 
   private long lastJumpAtMs;
 
+  /** Follows {@link #confirmedOffsetMs} upward by one second each second. */
+  private long slewedOffsetMs;
+
+  private long slewedAtMs;
+
+  /**
+   * Returns by how much the last reading is ahead of a clock that catches up with each jump by one
+   * second each second, or 0.
+   */
+  public synchronized long getUnslewedMs() {
+    long unslewedMs = lastOffsetMs == null ? 0 : lastOffsetMs - slewedOffsetMs;
+    return unslewedMs > TOLERANCE_MS ? unslewedMs : 0;
+  }
+
   /** Takes a reading, and returns by how much an unconfirmed jump has put it ahead, or 0. */
   public synchronized long measureJumpMs(long clusterTimeMs, long nowMs) {
     long offsetMs = clusterTimeMs - nowMs;
     if (lastOffsetMs == null) {
       confirmedOffsetMs = offsetMs;
+      slewedOffsetMs = offsetMs;
     } else if (Math.abs(offsetMs - lastOffsetMs) > TOLERANCE_MS) {
       lastJumpAtMs = nowMs;
     }
@@ -31,6 +46,8 @@ public final class ClockJumpDetector {
         || nowMs - lastJumpAtMs >= CONFIRMATION_MS) {
       confirmedOffsetMs = offsetMs;
     }
+    slewedOffsetMs = Math.min(confirmedOffsetMs, slewedOffsetMs + Math.max(0, nowMs - slewedAtMs));
+    slewedAtMs = nowMs;
     return Math.max(0, offsetMs - confirmedOffsetMs);
   }
 }

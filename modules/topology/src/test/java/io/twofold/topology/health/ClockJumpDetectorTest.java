@@ -27,6 +27,18 @@ class ClockJumpDetectorTest {
     assertThat(measureJumpMs(DAY_MS + 100, 0)).isZero();
   }
 
+  @Test
+  void confirmedJumpIsSlewedByOneSecondEachSecond() {
+    measureJumpMs(0, 0);
+    for (long nowMs = 1_000; nowMs <= CONFIRMATION_MS + DAY_MS / 2; nowMs += 1_000) {
+      measureJumpMs(nowMs, DAY_MS);
+    }
+    assertThat(detector.getUnslewedMs()).isEqualTo(DAY_MS / 2);
+
+    measureJumpMs(CONFIRMATION_MS + DAY_MS / 2 + 1, 0);
+    assertThat(detector.getUnslewedMs()).isZero();
+  }
+
   private long measureJumpMs(long nowMs, long errorMs) {
     return detector.measureJumpMs(START_MS + nowMs + errorMs, nowMs);
   }

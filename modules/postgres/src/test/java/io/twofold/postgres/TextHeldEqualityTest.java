@@ -283,6 +283,12 @@ class TextHeldEqualityTest extends AttachedCluster {
         () ->
             assertThat(runCondition("total == rate && total in ['1', '0.9e1'] && total != '8'"))
                 .isEqualTo(Status.COMMITTED),
+        () ->
+            assertThat(runCondition("(id == 0 ? total : '007') != '7'"))
+                .isEqualTo(Status.COMMITTED),
+        () ->
+            assertThat(runCondition("(id == 1 ? total : '007') == '9'"))
+                .isEqualTo(Status.COMMITTED),
         () -> assertThat(runCondition("string(total) == '9'")).isEqualTo(Status.ABORTED),
         () ->
             assertThat(listIds(createFilter("rate", "9.00"))).containsExactlyInAnyOrder(1L, 2L, 3L),
@@ -292,7 +298,9 @@ class TextHeldEqualityTest extends AttachedCluster {
 
   private void addIndexes() {
     addIndex("total", "customer");
-    addIndex("rate", "customer");
+    addIndex("rate");
+    cluster.changeSchema(
+        new SchemaChange.AddIndex("bills", "by_rate", List.of("rate", "customer")));
     addIndex("term");
   }
 
@@ -320,9 +328,14 @@ class TextHeldEqualityTest extends AttachedCluster {
                 .containsExactly(1L),
         () ->
             assertFails(
-                createLookup("rate", toValues("rate", "9"), customer),
+                createLookup("by_rate", toValues("rate", "9"), customer),
                 ErrorCode.TYPE_MISMATCH,
-                "end key with it"),
+                "an index that ends with it"),
+        () ->
+            assertFails(
+                createLookup("by_rate", toValues("rate", "9"), NONE),
+                ErrorCode.TYPE_MISMATCH,
+                "an index that ends with it"),
         () ->
             assertFails(
                 createLookup("term", toValues("term", "1 day"), NONE),

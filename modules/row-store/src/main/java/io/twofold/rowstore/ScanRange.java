@@ -89,10 +89,8 @@ record ScanRange(byte[] key, byte[] fromKey, byte[] toKey, List<ShardId> shards)
       TextHeldType type = TextHeldType.findType(column);
       if (type != null && value instanceof Value.Text(String text)) {
         String key = requireNonNull(type.findKey(text));
-        if (type.hasVariableScale()
-            && values.size() == scan.key().size() - 1
-            && scan.lowerBound().isEmpty()
-            && scan.upperBound().isEmpty()) {
+        // The spellings would otherwise take precedence over a later column's order.
+        if (type.hasVariableScale() && values.size() == index.getColumnNames().size() - 1) {
           return new ScanRange(
               index.getPrefix(),
               encodeBound(index, values, key),
@@ -119,7 +117,7 @@ record ScanRange(byte[] key, byte[] fromKey, byte[] toKey, List<ShardId> shards)
                   column.name(),
                   type.getName(),
                   type.isNumeric()
-                      ? "end key with it and omit from and to, or attach it again with a scale"
+                      ? "use an index that ends with it, or attach it again with a scale"
                       : "give it in filter"));
     }
   }

@@ -59,7 +59,21 @@ final class ForeignKeyCheck {
       }
     }
     return (write.kind() == Kind.UPDATE || write.kind() == Kind.ADD)
-        && columns.stream().anyMatch(column -> isWritten(write, column));
+        && columns.stream()
+            .anyMatch(
+                column ->
+                    column.traits().isGenerated()
+                        ? hasDryRun(write, schema)
+                        : isWritten(write, column));
+  }
+
+  /** Only a dry run computes a generated column again (R170). */
+  private static boolean hasDryRun(RowOperationView update, TableSchema schema) {
+    return schema.columns().stream()
+        .anyMatch(
+            column ->
+                column.traits().hasUpdateTrigger()
+                    || (column.traits().isChecked() && isWritten(update, column)));
   }
 
   private static boolean isSetToNull(RowOperationView write, Column column) {
@@ -69,12 +83,14 @@ final class ForeignKeyCheck {
 
   private static boolean isWritten(RowOperationView write, Column column) {
     return write.values().find(column.name()) != null
-        || write.expressions().columnExpressions().containsKey(column.name())
-        || column.traits().isGenerated();
+        || write.expressions().columnExpressions().containsKey(column.name());
   }
 
   /** Returns whether a new row has a value in {@code column} even if its write names none. */
   private static boolean hasDefault(Column column) {
-    return !column.nullable() || column.defaultValue() != null || column.traits().isComputed();
+    return !column.nullable()
+        || column.defaultValue() != null
+        || column.traits().isComputed()
+        || column.traits().isGenerated();
   }
 }

@@ -79,11 +79,32 @@ class ScopeTest {
                     .hasMessageContaining("foreign key"));
   }
 
+  @Test
+  void generatedReferenceRefusesOnlyAWriteThatMayChangeIt() {
+    Map<String, Value> key = Map.of("id", Value.of(1));
+    SqlTraits generated = SqlTraits.NONE.withGeneration();
+
+    checkForeignKeys(new Operation.RowAdd("trips", key, Map.of("stops", Value.of(1))), generated);
+    assertThat(
+            List.<Operation>of(
+                new Operation.RowAdd("trips", key, Map.of("cents", Value.of(1))),
+                new Operation.RowPut("trips", key, Map.of())))
+        .allSatisfy(
+            write ->
+                assertThatThrownBy(() -> checkForeignKeys(write, generated))
+                    .hasMessageContaining("foreign key"));
+  }
+
   private static void checkForeignKeys(Operation write) {
+    checkForeignKeys(write, SqlTraits.NONE);
+  }
+
+  private static void checkForeignKeys(Operation write, SqlTraits depotTraits) {
     List<Column> columns =
         List.of(
             Column.of("id", ColumnType.INT64),
-            Column.of("depot", ColumnType.INT64).withNullable(),
+            Column.of("depot", ColumnType.INT64).withNullable().withTraits(depotTraits),
+            Column.of("stops", ColumnType.INT64).withNullable(),
             Column.of("cents", ColumnType.INT64)
                 .withNullable()
                 .withTraits(SqlTraits.NONE.withCheck()));

@@ -5,6 +5,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Value;
 import io.twofold.transaction.textheld.TextHeldType;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ public final class Evaluator {
   private final Scope scope;
   private final long maxExaminedBytes;
   private long examinedBytes;
+
+  /** The branch from which each conditional last took a text. Most evaluations have none. */
+  private @Nullable IdentityHashMap<Node, Node> textBranchesByConditional;
 
   public Evaluator(Scope scope, long maxExaminedBytes) {
     this.scope = scope;
@@ -127,8 +131,10 @@ public final class Evaluator {
                 when bound.bindings.get(reference.variableIndex())
                     instanceof BoundExpression.Slot(int number) ->
                 scope.findTextHeldType(number);
-            case Node.Conditional(Node _, Node whenTrue, Node whenFalse) ->
-                findTextHeldType(List.of(whenTrue, whenFalse), bound);
+            case Node.Conditional conditional when textBranchesByConditional != null -> {
+              Node branch = textBranchesByConditional.get(conditional);
+              yield branch == null ? null : findTextHeldType(List.of(branch), bound);
+            }
             default -> null;
           };
       if (type != null) {
@@ -178,13 +184,18 @@ public final class Evaluator {
   private Object evaluateConditional(Node.Conditional conditional, BoundExpression bound)
       throws EvaluationException {
     boolean isTrue = evaluateBoolean("?", conditional.condition(), bound);
-    Object result = evaluateNode(isTrue ? conditional.whenTrue() : conditional.whenFalse(), bound);
+    Node branch = isTrue ? conditional.whenTrue() : conditional.whenFalse();
+    Object result = evaluateNode(branch, bound);
     if (!Arithmetic.isNumber(result) && !(result instanceof Value.Text)) {
       return result;
     }
     ColumnType otherType =
         inferType(isTrue ? conditional.whenFalse() : conditional.whenTrue(), bound);
     if (result instanceof Value.Text(String text)) {
+      if (textBranchesByConditional == null) {
+        textBranchesByConditional = new IdentityHashMap<>();
+      }
+      textBranchesByConditional.put(conditional, branch);
       Value parsed =
           otherType != null && Operands.isWrittenAsText(otherType)
               ? otherType.parseValue(text)

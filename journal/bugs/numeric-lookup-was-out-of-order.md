@@ -1,0 +1,13 @@
+# A lookup of a `numeric` returned its rows out of order
+
+Entry: `clients8-10`. Found by a tester of the clients.
+
+**Symptom.** With an index on (`amount`, `day`) and the spellings 9, 9.0 and 9.00, a reversed lookup of 9 gave the days 3, 1, 5.
+
+**Cause.** The fix of [equal numbers](equal-numbers-differed-as-text.md) reads all spellings as one range, which is ordered by the spelling first.
+
+**Fix.** Such a lookup is INVALID unless the `numeric` is the index's last column. There the order of its equal values is by spelling and then by key, which the manual says. Index entries without the spelling would serve both, but need a new format and a rebuild of each index; that was not tried.
+
+**Tests.** `TextHeldEqualityTest.lookupFindsEachSpellingOfANumber`.
+
+**Cost.** A lookup by a `numeric` without a scale, or one that 0.6.0 attached, needs an index that ends with it.

@@ -7,7 +7,7 @@ import io.twofold.document.json.JsonScanner;
 import io.twofold.document.json.JsonTree;
 import io.twofold.document.json.StringDecoder;
 import io.twofold.document.json.ValueMapping;
-import io.twofold.document.store.index.WrappedScalar;
+import io.twofold.document.json.WrappedScalar;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Value;

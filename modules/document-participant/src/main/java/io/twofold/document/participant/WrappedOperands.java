@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twofold.document.json.ValueMapping;
 import io.twofold.document.json.ValueMapping.FractionType;
-import io.twofold.document.store.index.WrappedScalar;
+import io.twofold.document.json.WrappedScalar;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Value;
 import io.twofold.transaction.expression.EvaluationException;

@@ -2,7 +2,6 @@ package io.twofold.document.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.twofold.document.store.index.WrappedScalar;
 import io.twofold.runtime.ByteWriter;
 import java.math.BigDecimal;
 import java.util.Arrays;

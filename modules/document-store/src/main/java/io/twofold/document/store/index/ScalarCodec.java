@@ -3,6 +3,7 @@ package io.twofold.document.store.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twofold.document.json.StringDecoder;
+import io.twofold.document.json.WrappedScalar;
 import io.twofold.runtime.ByteWriter;
 import java.util.HexFormat;
 

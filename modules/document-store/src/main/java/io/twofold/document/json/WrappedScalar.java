@@ -1,11 +1,8 @@
-package io.twofold.document.store.index;
+package io.twofold.document.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.document.json.JsonScanner;
-import io.twofold.document.json.JsonTree;
-import io.twofold.document.json.StringDecoder;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.OffsetDateTime;

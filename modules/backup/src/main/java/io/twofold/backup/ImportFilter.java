@@ -7,6 +7,7 @@ import io.twofold.coordinator.outcome.OutcomeImport;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.model.Catalog;
+import io.twofold.model.ImportDefinitions;
 import io.twofold.model.ImportLog;
 import io.twofold.model.ImportRecord;
 import io.twofold.model.Role;
@@ -34,17 +35,21 @@ final class ImportFilter {
     visibility = new ImportVisibility(cutCatalog);
     hasImports = !cutCatalog.imports().listRecords().isEmpty();
     List<ImportRecord> keptRecords = new ArrayList<>();
+    Catalog remaining = cutCatalog;
     for (ImportRecord record : cutCatalog.imports().listRecords()) {
       if (record.isUnfinished() && !record.mayHoldOtherData()) {
         omittedTokens.add(record.token());
         record.stores().stream()
             .filter(store -> record.hidesStores() && store.existsIn(cutCatalog))
             .forEach(store -> omittedStoreIds.add(store.getId(cutCatalog)));
+        if (record.hidesStores()) {
+          remaining = ImportDefinitions.removeDefinitions(remaining, record);
+        }
       } else if (record.phase() != ImportRecord.Phase.ABORTED && !record.exportDigest().isEmpty()) {
         keptRecords.add(record);
       }
     }
-    catalog = cutCatalog.withImports(new ImportLog(keptRecords)).withVersion(cutCatalog.version());
+    catalog = remaining.withImports(new ImportLog(keptRecords)).withVersion(remaining.version());
   }
 
   /** Returns the catalog of the backup. */

@@ -16,6 +16,7 @@ import io.twofold.client.Operations;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.FeedTransaction;
 import io.twofold.model.ImportRecord;
+import io.twofold.model.ImportStep;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
@@ -194,10 +195,21 @@ class ImportVisibilityTest extends ExportTarget {
     changeSchema(target, new SchemaChange.CreateCollection("other"));
     target.commit("own", PUT_OTHER);
     runStoppingImport();
+    // What an import adds between its records and its publication.
+    long token =
+        target.getService().getCatalog().join().imports().listUnfinished().getFirst().token();
+    SchemaChange foreignKey =
+        new SchemaChange.AddIndex("stock", "by_id", List.of("id"), false, "stock");
+    target.getService().runImportStep(new ImportStep.AddIndex(token, foreignKey)).join();
+    changeSchema(
+        target,
+        new SchemaChange.SetExpiry(
+            StoreName.ofCollection("trips"), null, Duration.ofDays(1), true));
 
     try (EmbeddedCluster copy = copyTarget(isRestore)) {
       assertThat(countRecords(copy)).containsExactly(0, 0);
       assertThat(getStatus(copy, "own")).isEqualTo(Status.COMMITTED);
+      assertThat(copy.getService().getCatalog().join().expiryPolicies()).isEmpty();
       assertThat(getStatus(copy, "setup")).isEqualTo(Status.UNDECIDED);
       assertThat(getStatus(copy, "resolved")).isEqualTo(Status.UNDECIDED);
 

@@ -2,8 +2,7 @@ package io.twofold.node.imports;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
-import io.twofold.model.ExpiryChanges;
-import io.twofold.model.ExpiryPolicy;
+import io.twofold.model.ImportDefinitions;
 import io.twofold.model.ImportLog;
 import io.twofold.model.ImportRecord;
 import io.twofold.model.ImportRecord.Phase;
@@ -11,12 +10,10 @@ import io.twofold.model.ImportStep;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.SqlTraits;
 import io.twofold.model.StoreName;
-import io.twofold.model.TableIndexes;
 import io.twofold.model.TwofoldException;
 import io.twofold.node.CatalogLimits;
 import io.twofold.runtime.Feature;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -120,39 +117,8 @@ final class ImportTransitions {
     ImportRecord record = getRecord(catalog, token);
     return record.phase() == Phase.LOADING
         ? putRecord(
-            ImportLog.applyUnderLock(
-                catalog,
-                unlocked -> dropForeignKeys(removePausedPolicies(unlocked, record), record)),
-            record.withPhase(Phase.ABORTING))
+            ImportDefinitions.removeDefinitions(catalog, record), record.withPhase(Phase.ABORTING))
         : changePhase(catalog, token, Phase.CHECKING, Phase.ABORTED);
-  }
-
-  /** The import has copied them, and the data of the next one would expire by them. */
-  private static Catalog removePausedPolicies(Catalog catalog, ImportRecord record) {
-    Catalog changed = catalog;
-    for (Map.Entry<StoreName, ExpiryPolicy> entry : catalog.mapExpiryPolicies().entrySet()) {
-      if (entry.getValue().isPaused() && record.stores().contains(entry.getKey())) {
-        changed =
-            ExpiryChanges.applyChange(
-                changed, new SchemaChange.RemoveExpiry(entry.getKey()), () -> 0);
-      }
-    }
-    return changed;
-  }
-
-  /** The import has added them all, and they would reject the deletion of a parent row. */
-  private static Catalog dropForeignKeys(Catalog catalog, ImportRecord record) {
-    Catalog changed = catalog;
-    for (StoreName store : record.stores()) {
-      if (store.existsIn(catalog)) {
-        for (TableIndexes.Index index : store.getIndexes(catalog).definitions()) {
-          if (index.parentTable() != null) {
-            changed = changed.apply(store.createIndexDrop(index.name()));
-          }
-        }
-      }
-    }
-    return changed;
   }
 
   /** Decides to publish. {@code source} is the catalog of the import's outcomes. */

@@ -1,0 +1,13 @@
+# A backup kept an unfinished import's foreign keys
+
+Entry: a lead without a script. Found by two testers of the fixes for imports.
+
+**Symptom.** After the restore of a backup from an import's last phase, the same export was refused with "a foreign key links table t". The empty stores also had its expiry policies.
+
+**Cause.** A backup omitted the import's records and ids, but not the definitions that it adds before its publication.
+
+**Fix.** A backup removes what an abort removes.
+
+**Tests.** `ImportVisibilityTest.copyOfTheClusterOmitsAnUnfinishedImport`.
+
+**Cost.** None.

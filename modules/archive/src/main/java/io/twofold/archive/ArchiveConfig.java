@@ -33,6 +33,9 @@ public record ArchiveConfig(ArchiveTarget target, String retention, Mode mode) {
   private static final String ID_KEY = "archive_id";
   private static final String MODE_KEY = "archive_mode";
 
+  /** The id of the last diverged archive that an operator has stopped. */
+  private static final String ACCEPTED_KEY = "archive_accepted_divergence";
+
   /** Precedes the id of each archive that another has replaced. The value is "MODE RETENTION". */
   private static final String FORMER_KEY_PREFIX = "archive_former_";
 
@@ -118,6 +121,26 @@ public record ArchiveConfig(ArchiveTarget target, String retention, Mode mode) {
     return hasLoss(metadata)
         ? metadata.withState(metadata.state().withSetting(ClusterStatus.LOSS_KEY, "false"))
         : metadata;
+  }
+
+  static ClusterMetadata acceptDivergence(ClusterMetadata metadata) {
+    return hasUnacceptedDivergence(metadata)
+        ? metadata.withState(
+            metadata
+                .state()
+                .withSetting(ACCEPTED_KEY, requireNonNull(find(metadata)).target.archiveId()))
+        : metadata;
+  }
+
+  /** Returns whether the archive has diverged, and no operator has stopped it since. */
+  static boolean hasUnacceptedDivergence(ClusterMetadata metadata) {
+    ArchiveConfig config = find(metadata);
+    return config != null
+        && config.mode == Mode.DIVERGED
+        && !config
+            .target
+            .archiveId()
+            .equals(metadata.state().settings().overrides().get(ACCEPTED_KEY));
   }
 
   static String getDefaultRetention() {

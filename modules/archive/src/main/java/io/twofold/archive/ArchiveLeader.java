@@ -88,7 +88,7 @@ final class ArchiveLeader implements LeaderService {
     ArchiveTarget target = ledger == null ? null : ArchiveConfig.findRunningTarget(metadata);
     ArchiveDriver current = driver;
     ArchiveConfig config = ArchiveConfig.find(metadata);
-    if (ledger == null || config == null || config.mode() != ArchiveConfig.Mode.DIVERGED) {
+    if (ledger == null || config == null || !ArchiveConfig.hasUnacceptedDivergence(metadata)) {
       divergedSinceMs = null;
     } else if (divergedSinceMs == null) {
       startDivergedLag(config, current == null ? 0 : current.getLagMs());
@@ -103,7 +103,8 @@ final class ArchiveLeader implements LeaderService {
   }
 
   /**
-   * A diverged archive gets no further point, so its lag grows until an operator starts another.
+   * A diverged archive gets no further point, so its lag grows until an operator stops it or starts
+   * another.
    */
   private void startDivergedLag(ArchiveConfig config, long minLagMs) {
     divergedSinceMs = loop.nowMs() - minLagMs;
@@ -137,6 +138,7 @@ final class ArchiveLeader implements LeaderService {
                 metadata ->
                     job == null
                         ? getStatus(ArchiveConfig.find(metadata))
+                            .thenApply(status -> markIfAccepted(status, metadata))
                             .thenApply(status -> ArchiveProtos.toProto(status).toByteArray())
                         : verifications
                             .pollProgress(ArchiveConfig.find(metadata), job)
@@ -172,6 +174,22 @@ final class ArchiveLeader implements LeaderService {
       throw TwofoldException.unavailable("the archive is moving to another node");
     }
     return current.getStatus(config.retention());
+  }
+
+  /** A diverged archive needs no further attention once an operator has stopped it. */
+  private static ArchiveStatus markIfAccepted(ArchiveStatus status, ClusterMetadata metadata) {
+    return status.state() != ArchiveStatus.State.DIVERGED
+            || ArchiveConfig.hasUnacceptedDivergence(metadata)
+        ? status
+        : new ArchiveStatus(
+            ArchiveStatus.State.STOPPED,
+            status.url(),
+            status.retention(),
+            status.earliestTime(),
+            status.latestTime(),
+            null,
+            0,
+            "it has commits that the cluster lacks, so it cannot be resumed");
   }
 
   private ArchiveStatus inspectStore(ArchiveConfig config) throws IOException {

@@ -7,8 +7,6 @@ import io.twofold.archive.driver.ArchiveDriver;
 import io.twofold.archive.driver.DriverContext;
 import io.twofold.archive.format.Archive;
 import io.twofold.archive.format.ArchiveHeader;
-import io.twofold.archive.format.PointSearch;
-import io.twofold.archive.format.RestorePoint;
 import io.twofold.archive.store.ArchiveUrl;
 import io.twofold.archive.store.ObjectStore;
 import io.twofold.model.ArchiveService;
@@ -53,6 +51,7 @@ public final class ClusterArchive implements ArchiveService, AutoCloseable {
   private final Topology topology;
   private final ArchiveLeader leader;
   private final StartupCheck startupCheck;
+  private final ArchivedPositionReader positionReader;
   private final ObjectStore.Factory stores;
 
   /** Creates the service. Deep verifications use {@code engine} for their temporary database. */
@@ -82,6 +81,7 @@ public final class ClusterArchive implements ArchiveService, AutoCloseable {
             new VerificationRunner(
                 runtime, runtime.getMemoryPlan(settings), context.connection(), engine));
     startupCheck = new StartupCheck(context);
+    positionReader = new ArchivedPositionReader(context);
   }
 
   public StartupCheck getStartupCheck() {
@@ -99,28 +99,9 @@ public final class ClusterArchive implements ArchiveService, AutoCloseable {
    */
   public CompletableFuture<Dependencies> readLatestPositions() {
     ArchiveConfig config = ArchiveConfig.find(topology.getMetadata());
-    ArchiveTarget target =
-        config == null || config.mode() == ArchiveConfig.Mode.DIVERGED ? null : config.target();
-    return context.submitTask(
-        target == null ? "" : target.url(),
-        () -> {
-          RestorePoint point =
-              target == null
-                  ? null
-                  : new PointSearch(context.connection().reopenArchive(target)).findLatestPoint();
-          Dependencies positions = new Dependencies();
-          if (point != null) {
-            point
-                .shards()
-                .forEach(
-                    state ->
-                        positions.recordPosition(
-                            state.shard().code(),
-                            state.end().position().term(),
-                            state.end().position().index()));
-          }
-          return positions;
-        });
+    return config == null || config.mode() == ArchiveConfig.Mode.DIVERGED
+        ? CompletableFuture.completedFuture(new Dependencies())
+        : positionReader.readPositions(config.target());
   }
 
   public ArchiveConnection getConnection() {
@@ -143,8 +124,9 @@ public final class ClusterArchive implements ArchiveService, AutoCloseable {
         .receive(token, "stop", SUBJECT)
         .applyOnce(
             metadata ->
-                ArchiveConfig.acceptLoss(
-                    ArchiveConfig.endArchive(metadata, ArchiveConfig.Mode.STOPPED)))
+                ArchiveConfig.acceptDivergence(
+                    ArchiveConfig.acceptLoss(
+                        ArchiveConfig.endArchive(metadata, ArchiveConfig.Mode.STOPPED))))
         .thenCompose(_ -> getArchiveStatus());
   }
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import javax.xml.stream.XMLStreamException;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -241,7 +242,15 @@ public final class S3ObjectStore implements ObjectStore {
                         access.accessKeyId(), access.secretAccessKey(), access.sessionToken())))
         .defaultsMode(DefaultsMode.STANDARD)
         .overrideConfiguration(
-            override -> override.defaultProfileFile(ProfileFile.aggregator().build()))
+            override ->
+                override
+                    .defaultProfileFile(ProfileFile.aggregator().build())
+                    // The SDK takes a listing whose connection is cut for malformed XML.
+                    .retryStrategy(
+                        retries ->
+                            retries.retryOnExceptionOrCauseInstanceOf(XMLStreamException.class)))
+        .dualstackEnabled(false)
+        .fipsEnabled(false)
         .httpClientBuilder(
             Apache5HttpClient.builder().socketTimeout(SOCKET_TIMEOUT).expectContinueEnabled(false))
         // Other services lack virtual hosts and the newer checksums. Each object has its own.

@@ -1,5 +1,6 @@
 package io.twofold.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,14 +18,18 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The requests that a service on loopback gets, which ends downloads early. */
 class S3ObjectStoreTest {
   private final byte[] object = new byte[1_000];
   private final List<String> uploadDigests = new CopyOnWriteArrayList<>();
+  private final AtomicInteger listingCount = new AtomicInteger();
   private volatile int bytesPerResponse;
   private HttpServer server;
   private S3ObjectStore store;
@@ -75,12 +80,46 @@ class S3ObjectStoreTest {
         .hasMessageContaining("s3://bucket/fleet/part");
   }
 
+  @Test
+  void interruptedListingIsRepeated() throws IOException {
+    assertThat(store.listChildren("points")).containsExactly("1");
+    assertThat(listingCount).hasValue(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"aws.useDualstackEndpoint", "aws.useFipsEndpoint"})
+  void settingOfAnotherProgramDoesNotConflictWithTheEndpoint(String property) throws IOException {
+    stopServer();
+    System.setProperty(property, "true");
+    try {
+      startServer();
+      assertThat(store.putObjectIfAbsent("point", new byte[] {'a'})).isTrue();
+    } finally {
+      System.clearProperty(property);
+    }
+  }
+
+  private void answerListing(HttpExchange exchange) throws IOException {
+    byte[] body =
+        "<ListBucketResult><Contents><Key>fleet/points/1</Key></Contents></ListBucketResult>"
+            .getBytes(UTF_8);
+    exchange.sendResponseHeaders(200, body.length);
+    exchange
+        .getResponseBody()
+        .write(body, 0, listingCount.incrementAndGet() == 1 ? 30 : body.length);
+    exchange.getResponseBody().flush();
+  }
+
   private void answerRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
       if (exchange.getRequestMethod().equals("PUT")) {
         exchange.getRequestBody().readAllBytes();
         uploadDigests.add(String.valueOf(exchange.getRequestHeaders().getFirst("Content-MD5")));
         exchange.sendResponseHeaders(200, -1);
+        return;
+      }
+      if (exchange.getRequestURI().getQuery() != null) {
+        answerListing(exchange);
         return;
       }
       String range = exchange.getRequestHeaders().getFirst("Range");

@@ -48,7 +48,7 @@ public final class Host implements MachineLoad {
   private final NodeConfig config;
   private ExternalDatabases databases;
   private final SimulatedNode machine;
-  private final ObjectStore objectStore;
+  private ObjectStore objectStore;
 
   /** One for each start. */
   private final List<Counter> logRepairCounters = new ArrayList<>();
@@ -138,6 +138,11 @@ public final class Host implements MachineLoad {
   /** Replaces the databases that the node connects to at its next start. */
   public void setDatabases(ExternalDatabases newDatabases) {
     databases = newDatabases;
+  }
+
+  /** Takes effect when the node next opens an archive's location. */
+  public void setObjectStore(ObjectStore newStore) {
+    objectStore = newStore;
   }
 
   /** Makes the node believe that its JIT compiler is busy. */

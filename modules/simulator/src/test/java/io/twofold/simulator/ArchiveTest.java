@@ -178,9 +178,8 @@ class ArchiveTest {
     List<String> names = listObjects("");
     store.setCondition(Condition.HEALTHY);
     world.runFor(3_000);
-    stopArchive();
-
     assertThat(getStatus().state()).isEqualTo(State.DIVERGED);
+    stopArchive();
     assertThat(getStatus().latestTime()).isEqualTo(before.getTime());
     assertThat(listObjects("")).isEqualTo(names);
     assertThatThrownBy(() -> callStart(ArchiveTrial.URL, null))
@@ -447,7 +446,10 @@ class ArchiveTest {
         .isFalse();
     stopArchive();
     assertThat(readRow().isCommitted()).isTrue();
-    assertThat(getStatus().state()).isEqualTo(State.DIVERGED);
+    world.runFor(2_000);
+    assertThat(getStatus().state()).isEqualTo(State.STOPPED);
+    assertThat(getStatus().problem()).contains("cannot be resumed");
+    assertThat(cluster.sumGauge("twofold.archive.lag.seconds")).isZero();
   }
 
   /** B11. The requests arrive before any shard has a leader. */
@@ -652,8 +654,8 @@ class ArchiveTest {
 
   /** R40. The images predate either a recovery, or the resumption of their stopped archive. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void recoveryOfOldImagesIsRefusedByTheArchive(boolean isStopped) {
+  @CsvSource({"false,true", "true,true", "true,false"})
+  void recoveryOfOldImagesIsRefusedByTheArchive(boolean isStopped, boolean isMountedOnDriver) {
     startArchive("14d");
     trial.awaitNextPoint();
     finishWorkload();
@@ -681,6 +683,9 @@ class ArchiveTest {
         .filter(SimulatedNode::isRunning)
         .forEach(machine -> machine.crash(CrashMode.POWER_LOSS));
     survivors.forEach(host -> host.restoreImage(images.get(host.id())));
+    if (!isMountedOnDriver) {
+      survivors.getFirst().setObjectStore(new SimulatedObjectStore(world.random()));
+    }
     survivors.forEach(host -> host.machine().start());
     world.runFor(5_000);
 
@@ -763,6 +768,20 @@ class ArchiveTest {
 
     assertThat(listObjects("/points/")).hasSizeLessThan(pointCount * 3 / 4);
     store.setCondition(Condition.HEALTHY);
+    trial.checkArchive();
+  }
+
+  /** B7. A request of a deposed leader arrives after its point has been deleted. */
+  @Test
+  void prunedPointThatIsWrittenAgainIsPrunedAgain() {
+    startArchive("2s", "archive_base_interval", "1s");
+    RestorePoint first = trial.awaitNextPoint();
+    world.runFor(8_000);
+
+    assertThat(trial.<Boolean>readArchive(archive -> archive.putPoint(first))).isTrue();
+    world.runFor(1_000);
+
+    assertThat(getStatus().earliestTime()).isAfter(first.getTime().plusSeconds(5));
     trial.checkArchive();
   }
 

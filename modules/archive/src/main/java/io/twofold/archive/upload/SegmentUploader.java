@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Uploads the committed entries of one replica's log, one segment at a time. */
 final class SegmentUploader {
@@ -42,6 +43,10 @@ final class SegmentUploader {
 
   private String memoryUrl = "";
   private boolean isStopped;
+
+  /** The end that this replica has last stored or confirmed, and so need not read again. */
+  private @Nullable ChainEnd confirmedEnd;
+
   private final PolledJob<Message> job;
   private Cancellable unpinTimer = () -> {};
 
@@ -85,7 +90,8 @@ final class SegmentUploader {
       return CompletableFuture.completedFuture(new SegmentResult(SegmentResult.Kind.DIVERGED, end));
     }
     // The chain's last entry is read again for its checksum, if the log still has it.
-    long firstIndex = Math.max(end.getIndex(), log.getBaseIndex() + 1);
+    long firstIndex =
+        Math.max(end.getIndex() + (end.equals(confirmedEnd) ? 1 : 0), log.getBaseIndex() + 1);
     if (firstIndex > maxIndex) {
       return CompletableFuture.completedFuture(
           new SegmentResult(SegmentResult.Kind.CONTINUED, end));
@@ -105,6 +111,7 @@ final class SegmentUploader {
             (result, _) -> {
               share.releaseBytes(byteCount);
               if (result != null) {
+                confirmedEnd = result.kind() == SegmentResult.Kind.CONTINUED ? result.end() : null;
                 pinUnarchivedEntries(result.end().getIndex());
               }
             })

@@ -80,7 +80,7 @@ public final class ArchiveCommand {
   @Command(
       name = "status",
       description =
-          "Show the times that can be restored. Exits with 1 if the archive is behind or has a gap.")
+          "Show the times that can be restored. Exits with 1 unless the archive is current or stopped.")
   int printStatus(@Mixin ClusterOption cluster, @Mixin OutputOption output) {
     try (TwofoldClient client = cluster.connect()) {
       ArchiveStatus status = client.await(client.getArchive().getArchiveStatus());

@@ -210,7 +210,7 @@ final class RecordExpiryTest extends RestorableCluster {
     String id = ExpiryPolicy.ID_PREFIX + "row-0/0123456789abcdef@" + getTimeMs();
 
     assertThat(waitFor(submit(id, first.increment())).status()).isEqualTo(Status.INVALID);
-    assertThatThrownBy(() -> beginWith(id, first.read())).hasMessageContaining("INVALID");
+    assertThat(call(new Request.Begin(id, 1_000, null)).error().message()).contains("reserved");
     assertThat(call(new Request.GetOutcome(id)).status()).isEqualTo(Status.UNDECIDED);
   }
 

@@ -204,7 +204,12 @@ public final class Topology {
     String value = getMetadata().state().settings().overrides().get(ClusterStatus.LOSS_KEY);
     return Boolean.parseBoolean(value)
         ? Optional.of(new TransactionError(ErrorCode.UNAVAILABLE, ClusterStatus.LOSS_WARNING))
-        : findSalvageError();
+        : findSalvageError()
+            .or(() -> findCoordinatorLoss().map(text -> new TransactionError(ErrorCode.UNAVAILABLE, text)));
+  }
+
+  private Optional<String> findCoordinatorLoss() {
+    return bootstrap.getCoordinatorLoss().findWarning().filter(_ -> !getEpoch().isSalvaged());
   }
 
   /**
@@ -318,6 +323,7 @@ public final class Topology {
     List<String> warnings = new ArrayList<>();
     recoveryMember.findWarning().ifPresent(warnings::add);
     recoveryDriver.findWarning().ifPresent(warnings::add);
+    findCoordinatorLoss().ifPresent(warnings::add);
     addressCheck.findIgnoredEntry(getMetadata()).ifPresent(warnings::add);
     if (getMetadata().state().hasFoundingId()) {
       warnings.addAll(sharedSettings.listContradictions(config.settings(), getMetadata().state()));
@@ -341,6 +347,7 @@ public final class Topology {
     identity.advanceClusterIdentity(getMetadata().state());
     identity.exchangeRemovedNodes(getMetadata());
     bootstrap.onHeartbeatInterval();
+    bootstrap.getCoordinatorLoss().onHeartbeatInterval(shard -> getLiveLeaderNodeId(shard) != ShardRouter.NO_LEADER);
     recoveryMember.onHeartbeatInterval();
     maintenance.updateIfLeader(getMetadata());
     if (directory.getLiveLeaderNodeId(ShardId.METADATA) == runtime.nodeId()) {

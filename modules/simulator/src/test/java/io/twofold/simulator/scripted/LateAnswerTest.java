@@ -2,6 +2,7 @@ package io.twofold.simulator.scripted;
 
 import static io.twofold.simulator.scripted.Messages.matchEndpoint;
 import static io.twofold.simulator.scripted.Messages.matchReceiver;
+import static io.twofold.simulator.scripted.Messages.matchRequests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.Operation;
@@ -9,7 +10,9 @@ import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.replication.Endpoint;
+import io.twofold.runtime.Cancellable;
 import io.twofold.simulation.CrashMode;
+import io.twofold.transaction.ParticipantRequest;
 import io.twofold.simulator.Host;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -78,9 +81,68 @@ final class LateAnswerTest extends RecoverableCluster {
     rowHosts.forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
     rowHosts.forEach(host -> rebootOnImage(host, images.get(host.id() - 6)));
 
-    String id = createIdOn(runningCoordinator);
-    assertThat(call(createOneShot(id, 2_000, first.read(), document.read())).results()).isEmpty();
+    assertThat(readOn(runningCoordinator, first, document)).isEmpty();
     commitOn(runningCoordinator, document);
+  }
+
+  @Test
+  void otherCoordinatorShardServesNothingOnceOneHasLostACommit() {
+    startWithDisjointCoordinators();
+    Tally document = createTallyInOtherStore();
+    List<Host> oldHosts = listReplicaNodeIds(stoppedCoordinator).stream().map(this::getHost).toList();
+    List<Host> otherHosts = listReplicaNodeIds(runningCoordinator).stream().map(this::getHost).toList();
+    List<Host.Image> images = oldHosts.stream().map(Host::takeImage).toList();
+    Cancellable lostCommits =
+        network.drop(matchRequests(ParticipantRequest.Commit.class, document.shard()));
+    commitOn(stoppedCoordinator, first, document);
+    world.runFor(100);
+    cluster.hosts().subList(6, 9).forEach(host -> host.machine().crash(CrashMode.PROCESS_KILL));
+    stopCoordinator();
+    lostCommits.cancel();
+    oldHosts.forEach(host -> rebootOnImage(host, images.get(oldHosts.indexOf(host))));
+    assertThat(readOn(runningCoordinator, document)).hasSize(1);
+
+    startAllNodes();
+    world.runFor(3_000);
+    assertThat(readOn(runningCoordinator, first, document)).isEmpty();
+    assertThat(getNodeWarnings(otherHosts.getFirst(), otherHosts.getFirst()))
+        .contains(stoppedCoordinator + " has lost a commit");
+
+    stopCoordinator();
+    otherHosts.forEach(host -> host.machine().restart(CrashMode.PROCESS_KILL));
+    world.runFor(10_000);
+    assertThat(readOn(runningCoordinator, first, document)).isEmpty();
+  }
+
+  @Test
+  void clusterServesAgainOnceACoordinatorShardHasItsCurrentDisks() {
+    startWithDisjointCoordinators();
+    List<Host> oldHosts = listReplicaNodeIds(stoppedCoordinator).stream().map(this::getHost).toList();
+    List<Host.Image> images = oldHosts.stream().map(Host::takeImage).toList();
+    commitOn(stoppedCoordinator, first);
+    world.runFor(300);
+    cluster.hosts().subList(6, 9).forEach(host -> host.machine().crash(CrashMode.PROCESS_KILL));
+    stopCoordinator();
+    List<Host.Image> currentImages = oldHosts.stream().map(Host::takeImage).toList();
+    oldHosts.forEach(host -> rebootOnImage(host, images.get(oldHosts.indexOf(host))));
+    startAllNodes();
+    world.runFor(3_000);
+    assertThat(readOn(runningCoordinator, first)).isEmpty();
+
+    stopAllNodes();
+    oldHosts.forEach(host -> host.restoreImage(currentImages.get(oldHosts.indexOf(host))));
+    startAllNodes();
+    world.runFor(10_000);
+
+    assertThat(readOn(runningCoordinator, first)).containsExactly(1L);
+  }
+
+  /** Returns an empty list if the cluster refuses the read. */
+  private List<Long> readOn(ShardId coordinator, Tally... tallies) {
+    Operation[] reads = Stream.of(tallies).map(Tally::read).toArray(Operation[]::new);
+    return call(createOneShot(createIdOn(coordinator), 2_000, reads)).results().stream()
+        .map(Tally::parseCount)
+        .toList();
   }
 
   /** Nodes 0 to 5 are coordinators, 6 to 8 hold the rows and 9 to 11 the documents. */

@@ -1,5 +1,6 @@
 package io.twofold.topology.identity;
 
+import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.raft.Expulsion;
 import io.twofold.raft.LogPosition;
@@ -37,6 +38,7 @@ public final class ReplicaBootstrap {
   private final OlderCopyDetector olderCopyDetector;
   private final RollbackDetector rollbackDetector;
   private final DependencySurvey dependencySurvey;
+  private final CoordinatorLoss coordinatorLoss;
   private CompletableFuture<List<ReplicaReport>> reportRead =
       CompletableFuture.completedFuture(List.of());
   private volatile BooleanSupplier mayBeCopy = () -> false;
@@ -52,6 +54,7 @@ public final class ReplicaBootstrap {
     this.identity = identity;
     this.cache = cache;
     dependencySurvey = new DependencySurvey(runtime.loops().getFirst(), peers);
+    coordinatorLoss = new CoordinatorLoss(runtime, () -> cache.getMetadata().listCurrentMemberIds());
     watermarks = new CommitWatermarks(runtime, WATERMARK_ADDRESS);
     survey =
         new MetadataSurvey(
@@ -70,6 +73,7 @@ public final class ReplicaBootstrap {
   public void start(
       IntPredicate isTrusted, BooleanSupplier hasMetadataReplica, RecoverableReplicas replicas) {
     watermarks.listen(isTrusted);
+    coordinatorLoss.listen(isTrusted);
     survey.listen(
         () ->
             new MetadataSurvey.Answer(
@@ -115,6 +119,10 @@ public final class ReplicaBootstrap {
     return isNeeded;
   }
 
+  public CoordinatorLoss getCoordinatorLoss() {
+    return coordinatorLoss;
+  }
+
   public OlderCopyDetector getOlderCopyDetector() {
     return olderCopyDetector;
   }
@@ -152,6 +160,9 @@ public final class ReplicaBootstrap {
       @Override
       public void onCommitLost(LogPosition position) {
         olderCopyDetector.recordLostPosition(shard, position);
+        if (shard.role() == Role.COORDINATOR) {
+          coordinatorLoss.onLocalLoss(shard);
+        }
       }
 
       @Override

@@ -26,7 +26,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | All nodes restart under load, or nodes are short of CPU, while thousands of callers retry. | Entries 5, 17, 22 | None: the simulator does not model CPU time, and on real processes the result depends on the machine. `OverloadGoodputTest` models slow participants, and passes |
 | A cluster of many machines is overloaded or grown near its capacity, or loses a coordinator or a disk on slow machines. | Entries 16, 21, 25, 26 | None: it was seen only on many machines near their capacity |
 | A site or a coordinator node fails under a high load. | [Failover](failover.md#where-the-time-went-in-050), [three sites](three-sites.md) | None: the delay is the JIT compilers' CPU time at 40,000 transactions a second or more |
-| A token bucket of over 64 KiB limits the nodes' links to about 10 Mbit/s. | `recheck2-core-3` | `FragmentWindowTest.largeTokenBucketDelaysNoHeartbeat`, `FragmentWindowTest.tokenBucketQueuesNoLongerThanAnyOtherLink` |
+| A token bucket of over 256 KiB limits the nodes' links to about 10 Mbit/s. | `recheck2-core-3` | `FragmentWindowTest.largeTokenBucketDelaysNoHeartbeat`, `FragmentWindowTest.tokenBucketQueuesNoLongerThanAnyOtherLink`. They show the delay, not the elections |
 | A node stops while it holds a snapshot. | Entry 27 | `SnapshotTest.survivesTheStopOfOneNode` |
 | Over 2,048 expired rows reference each other in one cycle. | [`user6-6`](bugs/rows-in-a-cycle-never-expired.md) | `ReferencedRowExpiryTest.ringBeyondTheLimitOfASearchIsDeleted` |
 | A shard is split. | [Splits](splits.md#the-pause-on-real-processes) | None: the long pauses were measured on shared cores, and the simulator does not model CPU time |

@@ -18,6 +18,7 @@ final class ElectionTimer {
   private final int timeoutTicks;
   private int leaderNodeId = ReplicaState.NO_NODE;
   private int elapsedTicks;
+  private int extensionTicks;
   private boolean isLeaderDown;
   private @Nullable Cancellable expiry;
 
@@ -40,6 +41,8 @@ final class ElectionTimer {
       reset();
       isLeaderDown = true;
       elapsedTicks = timeoutTicks;
+    } else if (mayHeartbeatBeQueued()) {
+      extensionTicks++;
     } else if (elapsedTicks < timeoutTicks) {
       elapsedTicks++;
     }
@@ -53,12 +56,24 @@ final class ElectionTimer {
     }
   }
 
+  /**
+   * Extends the timeout while the leader's node delivers bulk data, up to the leader's own timeout
+   * for its quorum. It begins at the last tick of the lease, so a node that fails delays nothing.
+   */
+  private boolean mayHeartbeatBeQueued() {
+    return leaderNodeId != ReplicaState.NO_NODE
+        && elapsedTicks == state.timing.leaderLeaseTicks() - 1
+        && extensionTicks < state.timing.unreachableTicks() - state.timing.electionTicks()
+        && state.loop.isReceivingFragments(leaderNodeId);
+  }
+
   void setLeader(int nodeId) {
     leaderNodeId = nodeId;
   }
 
   void reset() {
     elapsedTicks = 0;
+    extensionTicks = 0;
     isLeaderDown = false;
     if (expiry != null) {
       expiry.cancel();

@@ -45,6 +45,23 @@ class ElectionTest {
     assertThat(durationsMs.getLast()).isLessThan(360);
   }
 
+  @Test
+  void bulkDataFromTheLeadersNodeExtendsTheTimeoutOnce() {
+    RaftCluster cluster = RaftCluster.startWithLeader(1);
+    long electionCount = cluster.getCounter("elections");
+    cluster.network.setFragmentSenders(nodeId -> nodeId == 1);
+    Interceptor queued = cluster.network.hold(envelope -> envelope.senderNodeId() == 1);
+    cluster.world.runFor(450);
+    queued.release();
+    cluster.world.runFor(1_000);
+    assertThat(cluster.getCounter("elections")).isEqualTo(electionCount);
+
+    long crashMs = cluster.world.nowMs();
+    cluster.getNode(1).crash(POWER_LOSS);
+    cluster.awaitLeader();
+    assertThat(cluster.world.nowMs() - crashMs).isLessThan(660);
+  }
+
   /** R155. */
   @Test
   void leaderWhoseHostRefusesConnectionsIsReplacedWithoutATimeout() {

@@ -151,6 +151,11 @@ final class TermEventLoop implements EventLoop {
   }
 
   @Override
+  public boolean isReceivingFragments(int peerNodeId) {
+    return loop.isReceivingFragments(peerNodeId);
+  }
+
+  @Override
   public boolean isPeerDown(int peerNodeId) {
     return loop.isPeerDown(peerNodeId);
   }

@@ -56,6 +56,9 @@ public interface EventLoop extends Executor {
   /** Returns whether a transfer to or from a peer is advancing, but limited by the link. */
   boolean isLinkSaturated(int peerNodeId);
 
+  /** Returns whether a peer's bulk data is arriving, behind which its other messages may wait. */
+  boolean isReceivingFragments(int peerNodeId);
+
   /**
    * Returns for how long a backlog of ordinary messages has awaited a peer, or 0. Bulk transfers do
    * not count. Messages for other addresses overtake that backlog, and so cannot measure it.

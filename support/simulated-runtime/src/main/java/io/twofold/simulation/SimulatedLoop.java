@@ -132,6 +132,11 @@ final class SimulatedLoop implements EventLoop {
   }
 
   @Override
+  public boolean isReceivingFragments(int peerNodeId) {
+    return network.isSendingFragments(peerNodeId);
+  }
+
+  @Override
   public boolean isPeerDown(int peerNodeId) {
     return network.isRefused(nodeId(), peerNodeId);
   }

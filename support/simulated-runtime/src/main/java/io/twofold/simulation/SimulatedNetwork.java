@@ -11,6 +11,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiPredicate;
 import java.util.function.IntBinaryOperator;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public final class SimulatedNetwork {
   private BiPredicate<Integer, Integer> saturatedLinks = (_, _) -> false;
   private BiPredicate<Integer, Integer> bulkBacklogLinks = (_, _) -> false;
   private IntBinaryOperator linkDelaysMs = (_, _) -> 0;
+  private IntPredicate fragmentSenders = _ -> false;
   private boolean reportsRefusals;
   private long deliveredCount;
   private long traceHash;
@@ -82,6 +84,15 @@ public final class SimulatedNetwork {
 
   boolean isSaturated(int nodeId, int peerNodeId) {
     return saturatedLinks.test(nodeId, peerNodeId) || saturatedLinks.test(peerNodeId, nodeId);
+  }
+
+  /** Selects the nodes whose peers report that fragments are arriving. It delays no message. */
+  public void setFragmentSenders(IntPredicate nodeIds) {
+    fragmentSenders = nodeIds;
+  }
+
+  boolean isSendingFragments(int nodeId) {
+    return fragmentSenders.test(nodeId);
   }
 
   /** Selects the links with a bulk backlog by sender and receiver id. It delays no message. */

@@ -226,6 +226,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         retryDeferredFragments(source.getPeerNodeId());
       }
       send(FragmentWindow.createAcknowledgement(LoopThread.readClockNs()));
+      source.onFragmentReceived();
       if (fragmentAssembler.isSenderSaturated()) {
         source.markSaturated();
       }

@@ -27,6 +27,9 @@ final class PeerLink implements FlushScheduler.Link {
   /** A larger run travels in fragments, so that it delays no other address. */
   private static final int MAX_UNFRAGMENTED_RUN_BYTES = FragmentWindow.MIN_BYTES;
 
+  /** A full frame takes about this long if two peers share a link of 10 Mbit/s. */
+  private static final long MAX_FRAGMENT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(120);
+
   /** Leaves time for the reply to the last message of a saturated queue. */
   private static final long SATURATION_LIFETIME_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -44,6 +47,7 @@ final class PeerLink implements FlushScheduler.Link {
   private final FragmentQueue fragmentQueue;
 
   private volatile long saturationEndNs = Long.MIN_VALUE;
+  private volatile long fragmentStreamEndNs = Long.MIN_VALUE;
 
   /** The established connections, best first. */
   private final ArrayDeque<PeerConnection> connections = new ArrayDeque<>();
@@ -127,6 +131,14 @@ final class PeerLink implements FlushScheduler.Link {
   /** Records that a fragment from a saturated queue has just been sent or received. */
   void markSaturated() {
     saturationEndNs = LoopThread.readClockNs() + SATURATION_LIFETIME_NS;
+  }
+
+  void onFragmentReceived() {
+    fragmentStreamEndNs = LoopThread.readClockNs() + MAX_FRAGMENT_INTERVAL_NS;
+  }
+
+  boolean isReceivingFragments() {
+    return LoopThread.readClockNs() < fragmentStreamEndNs;
   }
 
   boolean isSaturated() {

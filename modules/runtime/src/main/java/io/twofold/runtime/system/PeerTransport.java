@@ -311,6 +311,11 @@ final class PeerTransport {
     return link != null && link.isSaturated();
   }
 
+  boolean isReceivingFragments(int nodeId) {
+    PeerLink link = links.get(nodeId);
+    return link != null && link.isReceivingFragments();
+  }
+
   long getOverloadDurationMs(int nodeId) {
     PeerLink link = links.get(nodeId);
     return link == null ? 0 : link.getOverloadDurationMs();

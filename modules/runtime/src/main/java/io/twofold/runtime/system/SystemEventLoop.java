@@ -163,6 +163,11 @@ final class SystemEventLoop implements EventLoop {
   }
 
   @Override
+  public boolean isReceivingFragments(int peerNodeId) {
+    return outbox.getTransport().isReceivingFragments(peerNodeId);
+  }
+
+  @Override
   public boolean isPeerDown(int peerNodeId) {
     return outbox.getTransport().isPeerDown(peerNodeId);
   }

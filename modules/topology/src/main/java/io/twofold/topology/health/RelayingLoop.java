@@ -36,6 +36,11 @@ final class RelayingLoop implements EventLoop {
   }
 
   @Override
+  public boolean isReceivingFragments(int peerNodeId) {
+    return loop.isReceivingFragments(peerNodeId);
+  }
+
+  @Override
   public boolean isPeerDown(int peerNodeId) {
     return loop.isPeerDown(peerNodeId);
   }

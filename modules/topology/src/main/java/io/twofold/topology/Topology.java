@@ -205,7 +205,10 @@ public final class Topology {
     return Boolean.parseBoolean(value)
         ? Optional.of(new TransactionError(ErrorCode.UNAVAILABLE, ClusterStatus.LOSS_WARNING))
         : findSalvageError()
-            .or(() -> findCoordinatorLoss().map(text -> new TransactionError(ErrorCode.UNAVAILABLE, text)));
+            .or(
+                () ->
+                    findCoordinatorLoss()
+                        .map(text -> new TransactionError(ErrorCode.UNAVAILABLE, text)));
   }
 
   private Optional<String> findCoordinatorLoss() {
@@ -347,7 +350,9 @@ public final class Topology {
     identity.advanceClusterIdentity(getMetadata().state());
     identity.exchangeRemovedNodes(getMetadata());
     bootstrap.onHeartbeatInterval();
-    bootstrap.getCoordinatorLoss().onHeartbeatInterval(shard -> getLiveLeaderNodeId(shard) != ShardRouter.NO_LEADER);
+    bootstrap
+        .getCoordinatorLoss()
+        .onHeartbeatInterval(shard -> getLiveLeaderNodeId(shard) != ShardRouter.NO_LEADER);
     recoveryMember.onHeartbeatInterval();
     maintenance.updateIfLeader(getMetadata());
     if (directory.getLiveLeaderNodeId(ShardId.METADATA) == runtime.nodeId()) {

@@ -12,8 +12,8 @@ import io.twofold.model.Status;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.Cancellable;
 import io.twofold.simulation.CrashMode;
-import io.twofold.transaction.ParticipantRequest;
 import io.twofold.simulator.Host;
+import io.twofold.transaction.ParticipantRequest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -89,8 +89,10 @@ final class LateAnswerTest extends RecoverableCluster {
   void otherCoordinatorShardServesNothingOnceOneHasLostACommit() {
     startWithDisjointCoordinators();
     Tally document = createTallyInOtherStore();
-    List<Host> oldHosts = listReplicaNodeIds(stoppedCoordinator).stream().map(this::getHost).toList();
-    List<Host> otherHosts = listReplicaNodeIds(runningCoordinator).stream().map(this::getHost).toList();
+    List<Host> oldHosts =
+        listReplicaNodeIds(stoppedCoordinator).stream().map(this::getHost).toList();
+    List<Host> otherHosts =
+        listReplicaNodeIds(runningCoordinator).stream().map(this::getHost).toList();
     List<Host.Image> images = oldHosts.stream().map(Host::takeImage).toList();
     Cancellable lostCommits =
         network.drop(matchRequests(ParticipantRequest.Commit.class, document.shard()));
@@ -117,7 +119,8 @@ final class LateAnswerTest extends RecoverableCluster {
   @Test
   void clusterServesAgainOnceACoordinatorShardHasItsCurrentDisks() {
     startWithDisjointCoordinators();
-    List<Host> oldHosts = listReplicaNodeIds(stoppedCoordinator).stream().map(this::getHost).toList();
+    List<Host> oldHosts =
+        listReplicaNodeIds(stoppedCoordinator).stream().map(this::getHost).toList();
     List<Host.Image> images = oldHosts.stream().map(Host::takeImage).toList();
     commitOn(stoppedCoordinator, first);
     world.runFor(300);

@@ -54,7 +54,8 @@ public final class ReplicaBootstrap {
     this.identity = identity;
     this.cache = cache;
     dependencySurvey = new DependencySurvey(runtime.loops().getFirst(), peers);
-    coordinatorLoss = new CoordinatorLoss(runtime, () -> cache.getMetadata().listCurrentMemberIds());
+    coordinatorLoss =
+        new CoordinatorLoss(runtime, () -> cache.getMetadata().listCurrentMemberIds());
     watermarks = new CommitWatermarks(runtime, WATERMARK_ADDRESS);
     survey =
         new MetadataSurvey(

@@ -36,7 +36,10 @@ public record ArchiveConfig(ArchiveTarget target, String retention, Mode mode) {
   /** The id of the last diverged archive that an operator has stopped. */
   private static final String ACCEPTED_KEY = "archive_accepted_divergence";
 
-  /** Precedes the id of each archive that another has replaced. The value is "MODE RETENTION". */
+  /**
+   * Precedes the id of each archive that another has replaced. The value is "MODE RETENTION", or
+   * only the mode while release 0.6.0 could still change the retention without this record.
+   */
   private static final String FORMER_KEY_PREFIX = "archive_former_";
 
   /** Precedes a hash of each URL that has held an archive. The value is the URL. */
@@ -65,13 +68,25 @@ public record ArchiveConfig(ArchiveTarget target, String retention, Mode mode) {
     if (current != null && current.target.archiveId().equals(target.archiveId())) {
       return current;
     }
-    String value =
-        metadata.state().settings().overrides().get(FORMER_KEY_PREFIX + target.archiveId());
-    if (value == null) {
-      return null;
-    }
-    String[] fields = value.split(" ", 2);
-    return new ArchiveConfig(target, fields[1], Mode.valueOf(fields[0]));
+    String[] fields = splitFormerRecord(metadata, target);
+    return fields.length < 2 ? null : new ArchiveConfig(target, fields[1], Mode.valueOf(fields[0]));
+  }
+
+  /** Is true also for an archive whose retention is unknown. */
+  static boolean hasDiverged(ClusterMetadata metadata, ArchiveTarget target) {
+    ArchiveConfig known = findById(metadata, target);
+    return known != null
+        ? known.mode == Mode.DIVERGED
+        : splitFormerRecord(metadata, target)[0].equals(Mode.DIVERGED.name());
+  }
+
+  private static String[] splitFormerRecord(ClusterMetadata metadata, ArchiveTarget target) {
+    return metadata
+        .state()
+        .settings()
+        .overrides()
+        .getOrDefault(FORMER_KEY_PREFIX + target.archiveId(), "")
+        .split(" ", 2);
   }
 
   /** Returns whether the cluster has ever started an archive at {@code url}. */
@@ -167,7 +182,11 @@ public record ArchiveConfig(ArchiveTarget target, String retention, Mode mode) {
     if (former != null && !former.target.archiveId().equals(target.archiveId())) {
       state =
           state.withSetting(
-              FORMER_KEY_PREFIX + former.target.archiveId(), former.mode + " " + former.retention);
+              FORMER_KEY_PREFIX + former.target.archiveId(),
+              former.mode
+                  + (Feature.ARCHIVE_POINT_RUNS.isEnabledAt(state.clusterVersion())
+                      ? " " + former.retention
+                      : ""));
     }
     if (former != null && !former.target.url().equals(target.url())) {
       state = state.withSetting(getLocationKey(former.target.url()), former.target.url());

@@ -232,9 +232,7 @@ public final class ClusterArchive implements ArchiveService, AutoCloseable {
     ArchiveConfig known = ArchiveConfig.findById(metadata, target);
     // Only a later state of this cluster can have started an archive that this one knows nothing
     // of.
-    if (known == null
-        ? prepared.hasPoints && current == null
-        : known.mode() == ArchiveConfig.Mode.DIVERGED) {
+    if ((prepared.hasPoints && current == null) || ArchiveConfig.hasDiverged(metadata, target)) {
       throw TwofoldException.invalid(ErrorCode.ALREADY_EXISTS, ArchiveDriver.DIVERGENCE_PROBLEM);
     }
     if (known == null && prepared.hasPoints && (retention == null || !hasToken)) {

@@ -411,6 +411,19 @@ class ArchiveTest {
     assertThat(getStatus().retention()).isEqualTo("90d");
   }
 
+  /** Release 0.6.0 may have resumed it with a longer retention, and does not update the record. */
+  @Test
+  void archiveThatWasLeftBeforeTheFinalizationNeedsItsRetentionAgain() {
+    runsVersion6 = true;
+    startArchive("60d");
+    trial.awaitNextPoint();
+    stopArchive();
+    runOtherArchive();
+
+    assertThatThrownBy(() -> callStart(ArchiveTrial.URL, null))
+        .hasMessageContaining("no record of the retention");
+  }
+
   /** B3. */
   @Test
   void oldDiskWhoseLogIsDiscardedDoesNotContinueTheArchive() {

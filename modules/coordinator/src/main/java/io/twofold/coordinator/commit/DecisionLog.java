@@ -98,7 +98,7 @@ public final class DecisionLog {
    * Raises {@code wallClockMs}, so that a leader whose clock is behind expires no results early.
    */
   public long computeCommitTimeMs(long wallClockMs) {
-    return Math.max(wallClockMs, retention.getMinTimeMs());
+    return retention.raiseToReadings(wallClockMs);
   }
 
   public void logImportedWatermark(long watermarkMs, Runnable onDurable) {

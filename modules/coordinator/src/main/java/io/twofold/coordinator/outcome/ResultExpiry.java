@@ -66,7 +66,7 @@ public final class ResultExpiry {
             : outcome.commitTimeMs();
     if (key[0] != CoordinatorKeys.PERMANENT_OUTCOME
         || timeMs == 0
-        || timeMs >= retention.getWatermarkMs()
+        || timeMs >= retention.getResultWatermarkMs()
         || !hasValues(outcome)) {
       return outcome;
     }
@@ -119,7 +119,7 @@ public final class ResultExpiry {
       return null;
     }
     if (stored.error() != null && stored.commitTimeMs() == 0) {
-      return stored.withAbort(stored.error(), timeMs);
+      return stored.withAbort(stored.error(), retention.raiseToReadings(timeMs));
     }
     Outcome remainder = removeExpiredValues(key, stored);
     return hasValues(remainder) ? null : remainder;

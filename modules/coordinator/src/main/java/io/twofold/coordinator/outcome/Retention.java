@@ -82,7 +82,7 @@ public final class Retention {
    * @param watermarkMs ids with a lower time are expired. 0 until the first sample is old enough.
    * @param importedWatermarkMs ids with a lower time had expired in the cluster of an imported
    *     export, so they never run here. Those with an outcome keep it. 0 without such an import.
-   * @param samples those that the watermark has not reached, oldest first
+   * @param samples the last one that the watermark has reached and all later ones, oldest first
    * @param lowering null until an operator has stated unused times, or an import has added expired
    *     ones
    */
@@ -251,12 +251,33 @@ public final class Retention {
   }
 
   /** Returns the cluster's time by the last reading, or a negative number before the first. */
-  public long getMinTimeMs() {
+  private long getMinTimeMs() {
     return store.loop().nowMs() + timeOffsetMs;
   }
 
-  long getWatermarkMs() {
-    return state.watermarkMs;
+  /**
+   * Raises {@code timeMs} to the last reading, or without one to the oldest sample. An outcome with
+   * the returned time keeps its results for the retention.
+   */
+  public long raiseToReadings(long timeMs) {
+    long raisedMs = Math.max(timeMs, getMinTimeMs());
+    if (state.samples.isEmpty()) {
+      return raisedMs;
+    }
+    ClockSample oldest = state.samples.getFirst();
+    return Math.max(raisedMs, oldest.timeMs + oldest.ageMs + store.loop().nowMs() - advancedAtMs);
+  }
+
+  /**
+   * Returns the time below which results are expired (R85). Unlike the watermark, it falls below
+   * the times of clocks that were behind within the retention.
+   */
+  long getResultWatermarkMs() {
+    if (state.samples.isEmpty()) {
+      return state.watermarkMs;
+    }
+    ClockSample oldest = state.samples.getFirst();
+    return Math.min(state.watermarkMs, oldest.timeMs + oldest.ageMs - policy.getRetentionMs());
   }
 
   public void raiseImportedWatermark(long watermarkMs) {
@@ -299,9 +320,9 @@ public final class Retention {
       long sampleTimeMs = timeMs == 0 ? sample.timeMs : Math.min(sample.timeMs, timeMs - ageMs);
       if (ageMs >= retentionMs && timeMs != 0) {
         limitMs = Math.max(limitMs, sampleTimeMs + ageMs - retentionMs);
-      } else {
-        samples.add(new ClockSample(sampleTimeMs, ageMs));
+        samples.clear();
       }
+      samples.add(new ClockSample(sampleTimeMs, ageMs));
     }
     if (timeMs != 0
         && (samples.isEmpty() || samples.getLast().ageMs > retentionMs / SAMPLES_PER_RETENTION)) {

@@ -364,6 +364,35 @@ final class RecordExpiryTest extends RestorableCluster {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"3600000,false", "3600000,true", "15000,false"})
+  void slowClocksExpireNoResultsEarly(long errorMs, boolean restarts) {
+    startCluster(StoreKind.DOCUMENTS, "outcome_retention=20s");
+    cluster.changeSchema(new SchemaChange.CreateCollection(NAME));
+    world.runFor(25_000);
+    setAllClockOffsets(-errorMs);
+    if (restarts) {
+      restartNodes(Role.COORDINATOR);
+    }
+    world.runFor(2_000);
+    Request commit =
+        createOneShot(ID, 1_000, new Operation.DocumentPut(NAME, "0", "1"), createGet(0));
+    Request abort =
+        createOneShot("abort", 1_000, new Operation.DocumentAppend(NAME, "0", "", "1", false));
+    List<Result> results = call(commit).results();
+    TransactionError error = call(abort).error();
+    world.runFor(3_000);
+    setAllClockOffsets(0);
+
+    world.runFor(16_000);
+    assertThat(call(commit).results()).isNotEmpty().isEqualTo(results);
+    assertThat(call(abort).error()).isEqualTo(error);
+
+    world.runFor(10_000);
+    assertThat(call(commit).resultsOmitted()).isTrue();
+    assertThat(call(abort).error()).isEqualTo(error.toExpired()).isNotEqualTo(error);
+  }
+
   @Test
   void idWithoutATimeLosesItsResultsButKeepsItsOutcome() throws IOException {
     startCluster(StoreKind.DOCUMENTS, "outcome_retention=5s");

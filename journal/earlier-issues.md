@@ -29,7 +29,7 @@ Entries 4, 5, 7, 16, 17, 22 and 23 were rerun later, as their rows and linked fi
 | 20 | Small requests with unbounded cost | Open | [Decoding is fixed](bugs/decoded-requests-and-replies-exhausted-the-heap.md). With one replica, 10,000 `document.unset` of `/0` on 4,000,000 elements took 1.3 s, and other writes at most 0.16 s. Other costly requests were not rerun. |
 | 21 | Coordinator loss on slow machines | Open | Check-ins failed too. Not rerun: it needs nine machines. |
 | 22 | Slow recovery with real databases | Open | [Reproduced](bugs/goodput-collapses-under-a-backlog.md#commits) at 300/s: commits resumed about 20 s after a restart, and the backlog lasted [46 to 56 s, against 36 to 50 s on 0.3.0](bugs/goodput-collapses-under-a-backlog.md#against-030). The peak rate is only a speed target. |
-| 23 | One MongoDB event stops many documents | Open | [The snapshots are fixed](bugs/mongodb-snapshots-lost-to-unrelated-drops.md). A foreign drop still stops its database's shards: [its fix was undone](bugs/lost-mongodb-collection-stopped-the-others.md), and `MongoRestrictionsTest.foreignDropStopsNoOtherCollection` is expected to fail. The other events were not rerun. |
+| 23 | One MongoDB event stops many documents | Partly | [The snapshots are fixed](bugs/mongodb-snapshots-lost-to-unrelated-drops.md), and since 0.7.0 so is [a foreign drop](bugs/lost-mongodb-collection-stopped-the-others.md). The other events were not rerun. |
 | 24 | Bulk reads cause elections | No longer reproduces | `bench bulk-read` and `bench sparse-scan` with `--rate 1000 --warm-up 5` and heaps of 768 MiB had no election and no failure. The audit of 10 million readings was not rerun. |
 | 25 | Growth under load fails check-ins | Open | Not rerun: it needs 18 machines. |
 | 26 | An emptied replica catches up slowly | Open | The reported 213 s were never reproduced. Not rerun: it needs several machines. |
@@ -48,8 +48,8 @@ Entries 4, 5, 7, 16, 17, 22 and 23 were rerun later, as their rows and linked fi
 | 39 | A client cannot decode a newer code | Limit | The released client of 0.2.0 cannot change. Those of 0.3.0 and 0.4.0 know every code and column type that a node sends. A release that adds one must first make `ReplyWire` and `SchemaProtos` tolerate it. |
 | 40 | A wait is counted twice | [Fixed](bugs/wait-for-a-pending-change-counted-twice.md) | |
 | 41 | SNAPSHOT_LOST for an intact snapshot | [Fixed](bugs/queued-snapshot-reads-were-reported-as-lost.md) | |
-| 42 | A feed cursor expires within its retention | Open | A shard [keeps 1,024 leaderships](bugs/feed-cursor-expires-after-many-leader-changes.md). |
+| 42 | A feed cursor expires within its retention | [Fixed](bugs/feed-cursor-expired-after-1000-leaderships.md) in 0.7.0 | |
 | 43 | Cut refusals; an import ignores a store's limits | Fixed | [Refusals](bugs/grpc-errors-were-cut-silently.md), [import](bugs/import-ignored-the-limits-of-external-stores.md). |
 | 44 | A restore omits database definitions | Missing feature | A backup holds data and Twofold's schemas, and `restore` lists what it omits. Not rerun. |
-| 45 | Security limits | Missing features | [Database TLS is fixed](bugs/databases-were-reached-without-verified-tls.md). The non-cryptographic fingerprint and [the other limits](../docs/operations/security.md#limits) remain. Not rerun. |
+| 45 | Security limits | Missing features | [Database TLS is fixed](bugs/databases-were-reached-without-verified-tls.md). So is [the fingerprint](bugs/built-collision-was-answered-as-a-duplicate.md), since 0.7.0. [The other limits](../docs/operations/security.md#limits) remain. Not rerun. |
 | 46 | Release and documentation leftovers | [Fixed](bugs/java-example-failed-on-java-17.md) | Also, `bin/test-release` checks the archive's links, the README names its figures' stores, and the help of `--loops` names follower loops. |

@@ -165,4 +165,4 @@ Two runs of `verify --databases` had no violation. Their 22 faults included thre
 A bypassing `$set` keeps a document's version, so an interactive transaction that stayed open across the finding and its acceptance could commit with one document's
 old state and another's new one. Each lock now records the store's invalidation count, which a confirmation and a prepare compare. A finding raises the count of its
 collection. A restart of the shard's session raises all counts, because the session is then not told of accepted findings. For the same reason a shard neither
-confirms nor prepares during an outage. One window remains: across shards, a write that is accepted and read on one before the other's next periodic check.
+confirms nor prepares during an outage. One window remained, and [was closed later](bugs/mixed-reads-after-an-accepted-mongodb-write.md): across shards, a write that was accepted and read on one before the other's next periodic check.

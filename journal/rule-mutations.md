@@ -10,7 +10,7 @@ A passing fault test proves little if it would also pass on a wrong system. Most
 Each of 112 mutations changes one class so that it violates one clause. The class is compiled alone, in a copy of the
 tree, and put ahead of the real one on the class path. The tests of its module run first, then those of the modules that use it,
 then the simulator's, up to the first failure. The unmutated copy passes. Process-level tests were not used.
-No mutation was ever committed.
+No mutation was ever committed. The tests of a vouch have since [been replaced](cluster-recover.md#replaced-tests-and-scripts).
 
 ## Results
 
@@ -39,8 +39,8 @@ clause that both the code and the mutations omit; the randomized simulator is th
 | R1 | Ignore a stored outcome when a request starts | `Coordinator` | `ForwardingTest.lostReplyIsRepeatedAndTheWriteAppliesOnce` |
 | R1 | Commit an id that expired while it ran | `Transaction` | `ExpiryTest.idThatExpiresWhileItRunsDoesNotCommit` |
 | R1 | Take a response of an earlier term for the attempt with the same sequence number | `TransactionTable` | `ReplayedMessageTest.voteForAnEarlierTermDoesNotCountForTheSameSequenceNumber` (added) |
-| R2 | A wound aborts a proposed commit | `Attempt` | `InDoubtTest.proposedCommitIsAbortedByNoTimeoutWoundInquiryOrClient` |
-| R2 | Answer inquiries as soon as the commit is proposed | `Transaction` | `InDoubtTest.proposedCommitIsAbortedByNoTimeoutWoundInquiryOrClient` |
+| R2 | A wound aborts a proposed commit | `Attempt` | `InDoubtTest.proposedCommitIsAbortedByNoTimeoutDeadlockInquiryOrClient` |
+| R2 | Answer inquiries as soon as the commit is proposed | `Transaction` | `InDoubtTest.proposedCommitIsAbortedByNoTimeoutDeadlockInquiryOrClient` |
 | R2 | A deposed leader replies RETRY, not UNKNOWN | `Coordinator` | `InDoubtTest.commitRecordThatNoFollowerReceivedIsVoidAfterAPause` |
 | R2 | A gateway that has sent the request replies RETRY, not UNKNOWN | `Forwarder` | `OutcomeTest.gatewayThatLosesTheCoordinatorRepliesUnknown` (added) |
 | R2 | A participant aborts a prepared attempt when it refuses a request | `ParticipantServer` | `IntentRecoveryTest.refusedRepetitionOfAPrepareKeepsTheFirstIntent` |
@@ -105,10 +105,10 @@ clause that both the code and the mutations omit; the randomized simulator is th
 | R14 | Reply RETRY for a handle of a later term | `Coordinator` | `StaleLeaderTest.staleCoordinatorDoesNotRefuseACommittedHandleOfALaterTerm` (added) |
 | R14 | Another attempt's outcome is not marked duplicate | `Outcome` | `ReplayedMessageTest.delayedCommitAndRollbackOfASupersededHandleDoNotAffectTheNext` |
 | R15 | Ignore the fingerprint | `Outcome` | `OutcomeTest.concurrentDuplicatesJoinAndADifferentRequestConflicts` |
-| R15 | The fingerprint depends on JSON spelling | `DocumentBinder` | `DocumentOperationsTest.meaningIgnoresSpellingAndNothingElse` |
+| R15 | The fingerprint depends on JSON spelling | `DocumentBinder` | `DocumentOperationsTest.fingerprintInputIgnoresSpellingAndNothingElse` |
 | R15 | A concurrent duplicate supersedes instead of joining | `OneShotTransaction` | `OutcomeTest.concurrentDuplicatesJoinAndADifferentRequestConflicts` |
 | R15 | Reply UNDECIDED without ReadIndex | `Coordinator` | `StaleLeaderTest.staleCoordinatorDoesNotCallACommittedIdUndecided` |
-| R15 | Repeat an outcome that is not yet durable | `Coordinator` | `InDoubtTest.proposedCommitIsAbortedByNoTimeoutWoundInquiryOrClient` |
+| R15 | Repeat an outcome that is not yet durable | `Coordinator` | `InDoubtTest.proposedCommitIsAbortedByNoTimeoutDeadlockInquiryOrClient` |
 | R16 | Reply ABORTED before it is logged | `Transaction` | `OutcomeTest.noRequestHearsOfAnOutcomeBeforeItIsLogged` |
 | R16 | Resolve an unseen id without logging | `Coordinator` | `InDoubtTest.commitRecordThatNoFollowerReceivedIsVoidAfterAPause` |
 | R16 | Resolve a running id before its abort is logged | `Coordinator` | `OutcomeTest.noRequestHearsOfAnOutcomeBeforeItIsLogged` (added) |
@@ -168,9 +168,9 @@ clause that both the code and the mutations omit; the randomized simulator is th
 | R20 | Do not record the backup | `LineageFile` | `OperatorMistakeTest.clusterIsNotFoundedUntil…` |
 | R20 | Let a restored directory join any cluster | `Lineage` | `OperatorMistakeTest.peersRefuseAMachineThatAloneWasRestored` |
 | R20 | Take the lineage of a single peer | `NodeIdentity` | `OperatorMistakeTest.emptyDirectoryDoesNotFollow…` |
-| R20 | Treat a legacy directory as empty | `LineageFile` | `LineageTest.directoryWithALogAndNoLineageIsLegacy` |
-| R20 | Let a legacy directory join after the upgrade | `Lineage` | `LineageTest.legacyDirectoryJoinsOnly…` |
-| R20 | Do not check a legacy directory's metadata | `LineageFile` | `LineageTest.legacyDirectoryOfAnotherCluster…` |
+| R20 | Treat a legacy directory as empty | `LineageFile` | `ClusterIdentityTest.directoryWithALogAndNoClusterIdentityIsLegacy…` |
+| R20 | Let a legacy directory join after the upgrade | `Lineage` | `ClusterIdentityTest.legacyDirectoryJoinsOnly…` |
+| R20 | Do not check a legacy directory's metadata | `LineageFile` | `ClusterIdentityTest.legacyDirectoryOfAnotherCluster…` |
 | R21 | Found without a request | `NodeIdentity` | `OperatorMistakeTest.clusterOfEmptyDirectories…` |
 | R21 | Keep the request after the founding | `FoundingRequest` | `OperatorMistakeTest.clusterOfEmptyDirectories…` |
 | R21 | Found without the other founders | `NodeIdentity` | `OperatorMistakeTest.clusterIsNotFoundedUntil…` |
@@ -186,10 +186,10 @@ clause that both the code and the mutations omit; the randomized simulator is th
 | R22 | Answer a probe before its number is synced | `ProbeResponder` | `IncarnationTest.probeIsAnsweredOnlyOnceItsIncarnationIsDurable` |
 | R22 | Recover without learning the peers' numbers | `DiskRecovery` | `IncarnationTest.voterWithAnEmptyDiskLearnsTheIncarnationsFromAnyPeer` |
 | R22 | Ignore the numbers in a configuration entry | `ReplicaState` | `IncarnationTest.voterThatJoinedAfterTheMoveRefusesTheFormerHost` |
-| R22 | Trust a learner's witness | `DiskRecovery` | `IncarnationTest.learnerProbesDespiteItsWitness` |
+| R22 | Trust a learner's witness | `DiskRecovery` | `IncarnationTest.learnerProbesDespiteItsSyncMarker` |
 | R22 | Do not probe after a refusal | `DiskRecovery` | `IncarnationTest.formerHostAndStaleReplicaElectNobody` |
-| R22 | Give the witness the number below the floor | `ReplicaState` | `IncarnationTest.witnessDoesNotResumeAnIncarnationBelowItsFloor` |
-| R22 | Trust a witness on a disk | `SharedMemoryWitness` | `SharedMemoryWitnessTest.directoryOnADiskProvesNothing` |
+| R22 | Give the witness the number below the floor | `ReplicaState` | `IncarnationTest.syncMarkerDoesNotResumeAnIncarnationBelowItsFloor` |
+| R22 | Trust a witness on a disk | `SharedMemoryWitness` | `SharedMemorySyncMarkerTest.directoryOnADiskProvesNothing` |
 | R22 | Keep a proposed number that was too low | `DiskRecovery` | None, and none can: its first message is refused, and it probes again |
 
 ## Known kinds of fault

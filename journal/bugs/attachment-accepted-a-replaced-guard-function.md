@@ -14,5 +14,5 @@ A later foreign `DELETE` passed unnoticed, and one transaction got the row from 
 **Cost.** One more catalog query for each installation of a guard.
 
 **Left.** If the replacement also rejects flushes while a row is unflushed, the tester saw `table attach` get RETRY until the trigger was dropped.
-`ForeignChangesTest.attachmentRestoresAGuardFunctionThatRejectsFlushes` shows this, and is expected to fail.
+`ForeignChangesTest.attachmentRestoresAGuardFunctionThatRejectsFlushes` showed this, and passes since [a later fix](../managed-services.md).
 By reading, a function that is replaced while the cluster is stopped is not detected if the database is then moved with `pg_dump`.

@@ -10,7 +10,7 @@ Entry: `connectors4-5`. Found by a tester of the connectors. Release 0.3.0 has i
 
 **Test.** `OverlappingAttachmentTest.attachmentScansNoTableDuringAColumnChange`, for a new and for a listed table.
 
-**Open.** The creation of a table takes no change lock, so the new table can still be pending during a scan: `attachmentScansNoTableDuringACreation` is expected to fail.
-By reading, the same holds for a change by another cluster in the same database, and for one that has lost its lock after 5 s. Scanning outside the schema lock would cover all three. It was not tried, since it reverses the order of the schema lock and the table's lock.
+**Left.** The creation of a table took no change lock, which [a later fix](attachment-blocked-a-new-table.md) added.
+By reading, a table can still be pending during a scan after a change by another cluster in the same database, and after one that has lost its lock after 5 s. Scanning outside the schema lock would cover both. It was not tried, since it reverses the order of the schema lock and the table's lock.
 
 **Cost.** An attachment waits for a running change, and can get RETRY.

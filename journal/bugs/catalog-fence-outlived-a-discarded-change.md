@@ -12,6 +12,8 @@
 with a discarded catalog reached no collection with a reused id.
 
 **What remains.** A cluster with an external database skips nothing. PostgreSQL and MongoDB refuse a catalog that lacks their changes by its lower version, and would otherwise apply it.
-`catalogFenceOfADiscardedChangeRefusesNoLaterWriteToAnExternalDatabase` is expected to fail.
+`catalogFenceOfADiscardedChangeRefusesNoLaterWriteToAnExternalDatabase` was expected to fail.
 
 **Cost.** The feed's `catalog_version` jumps after a vouch.
+
+**Later.** `cluster recover` replaced `cluster vouch`, and the tests of a vouch [were replaced](../cluster-recover.md#replaced-tests-and-scripts).

@@ -1,6 +1,6 @@
 # Replicas that were copied by snapshot forgot an unproven start
 
-`repairs7-5`, found by a tester of this round's repairs.
+`repairs7-5`, found by a tester of the fixes of repairs.
 
 **Symptom.** A shard resumed on old images, and two of its disks were then replaced. When the other nodes returned, only the third replica stopped, and reads showed half a transaction.
 

@@ -1,6 +1,6 @@
 # A MANIFEST without its end made a start delete table files
 
-`repairs7-4`, found by a tester of this round's repairs.
+`repairs7-4`, found by a tester of the fixes of repairs.
 
 **Symptom.** The last records of an only replica's MANIFEST were zeroed or cut off. Its start deleted two of three intact table files.
 

@@ -19,4 +19,6 @@ the detector's graph kept all of them:
 **Cost.** An ignored conflict is unknown until its shard's next complete report, so a cycle through it can end with LOCK_TIMEOUT.
 
 **What remains.** Nothing shows that the graph caused the collapse on 96 machines, where one loop also decodes all reports. While coordinator shard 0 has no leader, no cycle is broken:
-`DetectorOutageTest.cycleIsBrokenWhileTheDetectorsShardHasNoLeader` is expected to fail.
+`DetectorOutageTest.cycleIsBrokenWhileTheDetectorsShardHasNoLeader` was expected to fail.
+
+**Later.** [Probes](../deadlock-probes.md) replaced the detector, and its tests were deleted with it. `DeadlockProbeTest.cyclesAreBrokenWhileACoordinatorShardHasNoLeader` passes.

@@ -19,6 +19,6 @@ the generated classes of a gRPC batch or unary reply, a hash table for each retu
 | Returned rows | One array of values each (`RowColumns`) |
 | HTTP replies | Written straight to the socket's buffer |
 
-**Test.** `SmallHeapTest` runs a node process with 384 MiB. It replaces `HttpBackpressureTest.parsedValuesOfABatchAreReserved`, which expected a charge for a tree that no longer exists.
+**Test.** `SmallHeapTest` runs a node process with 384 MiB. It replaces `HttpBackpressureTest.parsedValuesOfABatchAreReserved` (removed in `9e8dccc4`), which expected a charge for a tree that no longer exists.
 
 **Cost.** A large JSON body is parsed twice. A malformed transaction in a gRPC batch is INVALID by itself, and no longer fails the call.

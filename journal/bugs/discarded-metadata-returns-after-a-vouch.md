@@ -26,10 +26,12 @@ It recognizes such a vouch by the step from a term that it stores.
 **Tests.** `OutdatedDirectoryTest.collectionCreatedAfterAVouchSurvivesTheReturnOfANodeWithDiscardedMetadata`, `DiscardedMetadataTest` and `DivergenceTest.vouchBelowTheFloorSkipsTerms`.
 
 **What remains.** The drop still returns if the vouched disk was an old image, which the operator declared intact.
-`DiscardedMetadataTest.dropThatAnOldImageLacksDeletesNoCommitThatPrecedesTheReturnOfASilentShard` is expected to fail.
+`DiscardedMetadataTest.dropThatAnOldImageLacksDeletesNoCommitThatPrecedesTheReturnOfASilentShard` was expected to fail.
 Suspending transactions after every vouch made that test pass, and was undone: no running node can tell this vouch from a right one, which must resume
 its shards while another is silent (`vouchForAnIntactDiskResumesTransactionsWhileAShardIsSilent`). With `replicas: 1`, that is every vouch for a silent node's peer.
 
 **Cost.** After a vouch for a replica of the metadata shard, schema changes, cluster changes and moves wait while a shard does not serve and a member is unreachable.
 The same holds once in 2,048 elections of that shard. After a vouch for an empty disk, all transactions wait as well.
 A vouch for a replica that is catching up forces an election. A coordinator shard stores one more key after a vouch.
+
+**Later.** `cluster recover` replaced `cluster vouch`, and the tests of a vouch [were replaced](../cluster-recover.md#replaced-tests-and-scripts).

@@ -6,7 +6,9 @@ Entry: `recheck4-core-1`. Found by a tester of the fixes for vouches. Open.
 
 **Cause.** `NodeIdentity.exchangeRemovedNodes` believes any peer's list of removed nodes, whatever that peer's metadata epoch.
 
-**Test.** `DiscardedMetadataTest.discardedRemovalStopsNoMember` is expected to fail.
+**Test.** `DiscardedMetadataTest.discardedRemovalStopsNoMember` was expected to fail.
 
 **Not done.** Ignoring the reports of an earlier epoch would also silence those that stop [a rival cluster on old images](removed-nodes-on-old-images-formed-a-rival.md), once an operator has vouched for one of its disks.
 That would trade an outage for lost commits.
+
+**Later.** `cluster recover` replaced `cluster vouch`, and the tests of a vouch [were replaced](../cluster-recover.md#replaced-tests-and-scripts).

@@ -16,3 +16,5 @@ The second passed without the fix until it waited for a leader to apply the end 
 
 **Cost.** A table that was released and attached again outlives its drop, and needs `DROP TABLE`. The catalog has format 4.
 The removal of a guard after INVALID [caused `connectors4-4`](refused-attachment-disabled-another-guard.md).
+
+**Later.** `table detach` replaced the release of a table, and the tests above that no longer exist [were replaced](../detach.md#replaced-tests).

@@ -11,3 +11,5 @@
 **Test.** `ImportLockTest.earlierBackupThatIsExportedAgainDoesNotUndoALegacyImport`.
 
 **Cost.** That of the comparison.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

@@ -12,3 +12,5 @@ If 0.3.0 imported both with `--replace`, the rerun writes nothing, but records E
 **Tests.** `ImportLockTest.earlierExportDoesNotUndoALaterOneAfterLegacyImportsOfBoth` and `rerunsOfTwoLegacyImportsWriteNothing`.
 
 **Cost.** That of the comparison.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

@@ -16,3 +16,5 @@ Exporting the batches' ids was rejected: exports of earlier releases lack them, 
 
 **Cost.** A later export that differs only by imported files cannot be told from an earlier one, so it needs a new `--run-id` too. A reload reads the records of its stores, and keeps a hash of each record of one.
 Data without `outcomes` still overwrites with `--replace`, as a file does.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

@@ -15,7 +15,7 @@ In one history that commit has the higher index. Otherwise the node stops its re
 
 **What failed.** The first version refused a vouched node that lost power before it had stored the new positions. The term of its log now shows the vouch.
 
-**Tests.** `olderCopyFromTheLastTermStopsServingOnceTheAddedNodeReachesIt` and `electedOlderCopyStaysStoppedUntilAVouch` in `OutdatedDirectoryTest`.
+**Tests.** `olderCopyFromTheLastTermStopsServingOnceTheAddedNodeReachesIt` and `electedOlderCopyStaysStoppedUntilASalvage` in `OutdatedDirectoryTest`.
 
 **Cost.** Two positions for each shard in the periodic message, and up to three in `commit-watermarks`. If the copy committed to a shard that had moved,
 the shard's new node can need a vouch too.

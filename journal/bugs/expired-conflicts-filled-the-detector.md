@@ -11,3 +11,5 @@ Entry: `core7-1`. Found by a tester of [that limit](deadlock-detector-accepted-u
 **Test.** `ReportedConflictsTest.expiredBacklogFreesTheLimit`.
 
 **Cost.** None below the limit.
+
+**Later.** [Probes](../deadlock-probes.md) replaced the detector, and its tests were deleted with it. `DeadlockProbeTest.cyclesAreBrokenWhileACoordinatorShardHasNoLeader` passes.

@@ -13,3 +13,5 @@ Entry: `recheck4-imports-2`, a remainder of [entry 36](reads-see-an-unfinished-i
 **Cost.** Such an import exits with 0 and leaves those stores locked. The original export ends the lock only if it lacks no commit of the cluster in between.
 
 **Limit.** An export whose `outcomes` are removed has no lock, and neither has a backup of 0.3.0 or earlier.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

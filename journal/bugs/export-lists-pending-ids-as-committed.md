@@ -9,3 +9,5 @@
 **Fix.** The export says UNKNOWN, as the cluster does. An import keeps such ids pending, counts them on standard error, and says which export completes them.
 
 **Test.** `ImportedOutcomeTest.committedIdIsUnknownUntilItsImportHasFinished`.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

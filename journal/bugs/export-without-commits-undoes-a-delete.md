@@ -11,3 +11,5 @@ Entry: `tools3-2`. Found by a tester of the operator's tools.
 **Tests.** `ImportLockTest.exportWithoutCommitsDoesNotUndoTheDeletesOfALaterOne`. `exportWithoutCommitsFillsEmptyStoresOfAClusterWithCommits` shows that a first import needs no option.
 
 **Cost.** The import of such an export into existing stores reads the cluster's outcomes. It cannot be told from an independent export without commits, which now merges into stores with imported commits only without its `outcomes`.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

@@ -1,6 +1,6 @@
 # Former directories joined the lease after a rolling move
 
-`repairs7-1`, found by a tester of this round's repairs.
+`repairs7-1`, found by a tester of the fixes of repairs.
 
 **Symptom.** After all nodes had moved one at a time, their former directories got the lease at once, served stale data, and halted the running cluster.
 

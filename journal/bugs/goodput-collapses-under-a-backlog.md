@@ -93,7 +93,7 @@ A fixed network delay of over 500 ms looks like a queue: with every message to t
 
 ## What remains
 
-- The stores of the coordinator placement queue behind their participant, where no probe passes. Their test is still expected to fail. Interactive transactions are not limited either.
+- The stores of the coordinator placement queue behind their participant, where no probe passes. Their test was expected to fail. Interactive transactions are not limited either.
 - Whatever is admitted before the first timeout must drain, as the third simulator row shows.
 - A backlog that waits in the client costs less than refusals. With `admission_window=128` and no fix, the two clusters above had drained theirs after 50 s and 42 s (one run each).
   That window is shared by all participants, so shrinking it automatically would let one slow shard limit unrelated transactions. It was not tried.
@@ -110,3 +110,5 @@ With PostgreSQL and MongoDB at 300/s on four cores, the seconds until the backlo
 
 0.3.0 was 6 to 11 s faster in each pair, but runs of one version differ by up to 22 s, so a regression is likely and not proven. Its cause was not isolated. `DatabaseSession` has two changes that may lower its read rate: each flush first waits for a replication round
 (`Fence.skipReserved`), and the read of a request that has ended is dropped, so it no longer fills the cache for the retry.
+
+**Later.** [Credits](../credits.md) replaced the congestion window, and `CreditWindowTest` its tests. `OverloadGoodputTest.slowStoresOfTheCoordinatorPlacementKeepTheirGoodput` passes.

@@ -13,4 +13,6 @@
 **Cost.** One more query for each inspection; not measured.
 
 **Left.** A table has no such protection until a cluster has run on the moved database, or while the role may not create the publication.
-`tableThatACrashEmptiedWithoutItsGuardPublicationIsRefused` shows it, and is expected to fail.
+`tableThatACrashEmptiedWithoutItsGuardPublicationIsRefused` showed it, and passes since a moved table is refused until it is attached.
+
+**Later.** `table detach` replaced the release of a table, and the tests above that no longer exist [were replaced](../detach.md#replaced-tests).

@@ -13,3 +13,5 @@
 Granting the schema to all roles would let each change the others' fences, and the first run code in their flushes.
 
 **Cost.** One more lookup in the system catalogs for each read; not measured. The records of 0.3.0 are converted at the first start.
+
+**Later.** A restored dump is refused until it is attached, and the test is now `databaseThatWasRestoredWithItsOriginalTransactionIdNeedsAnAttachment`.

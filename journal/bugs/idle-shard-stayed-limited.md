@@ -11,7 +11,9 @@ Entries: `recheck8-backlog-1` and `recheck8-backlog-2`. Found by a tester of [th
 **Tests.** `CongestionWindowTest.burstsOverALongRoundTripRegainTheirSize`. `answeredProbesReopenTheWindowWithinASecond` relied on the decay for its setup, and now keeps a request queued; its assertions are unchanged.
 
 **Cost of the limit that remains.** The tester's script still fails, because it allows no refusal at all after the fault.
-`CongestionWindowTest.idleParticipantAdmitsABurstAfterAShortPause` shows these refusals, and is expected to fail.
+`CongestionWindowTest.idleParticipantAdmitsABurstAfterAShortPause` shows these refusals, and was expected to fail.
 During a backlog, a transaction on many shards is refused even if its timeout is long: 116 of 239 with 40 writes, where earlier code committed all but one of those that it answered.
 After a spike, a steady round trip of 600 ms got 15 to 18% of a light load refused, before this fix. All these refusals are RETRY.
 With a steady 20 transactions a second beside the bursts, the shard is never idle, and a second tester saw refusals for 95 s (`recheck9-backlog-1`).
+
+**Later.** [Credits](../credits.md) replaced the congestion window, and `CreditWindowTest` its tests.

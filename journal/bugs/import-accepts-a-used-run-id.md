@@ -11,3 +11,5 @@ Entry: `tools3-4`. Found by a tester of the operator's tools.
 **Test.** `ImportLockTest.usedRunIdOverwritesNoCommit`.
 
 **Cost.** An overwriting import with `--run-id` computes the export's digest once more.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

@@ -9,3 +9,5 @@
 **Fix.** An existing table is accepted if it has the export's keys and all of its columns.
 
 **Test.** `ImportedOutcomeTest.stoppedImportResumesAfterAColumnIsAdded`.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

@@ -11,3 +11,5 @@
 **Test.** `ImportLockTest.keyWithAnExtendedYearIsComparedWithTheExport`. A first fix also added the suffix to the export's keys, which have it already.
 
 **Cost.** None.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

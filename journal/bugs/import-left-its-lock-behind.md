@@ -12,3 +12,5 @@ After a SIGTERM before the stores were created, their drops were INVALID, and a 
 **Tests.** `ImportLockFailureTest`, `ImportLockTest.dropEndsTheLockOfAStoreThatTheImportHadNotCreated`.
 
 **Cost.** With a coordinator shard down, the command waits for a second timeout before it fails.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

@@ -11,3 +11,5 @@
 **Test.** `ImportedOutcomeTest.importOfAnEarlierReleaseResumesOnlyForTheSameExport`.
 
 **Cost.** One more stored outcome for each import. An export without outcomes still skips, with a notice, a file that an earlier release imported from another export.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

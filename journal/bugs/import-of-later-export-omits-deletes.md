@@ -11,3 +11,5 @@
 **Test.** `ImportedOutcomeTest.laterExportIsRefusedWhileAKeyThatItDeletedExists`.
 
 **Cost.** Such an import scans each table and collection, and keeps a hash of each key of one file. A deliberate merge needs `--keep-extra-keys`.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

@@ -11,3 +11,5 @@
 **Test.** `ImportedOutcomeTest.laterExportIsRefusedWhileAKeyOfADataOnlyImportExists`.
 
 **Cost.** Every merge with `--replace` into a table with other keys needs `--keep-extra-keys`. Without `--replace`, an export that shares no commit and no key with the cluster still counts as a merge, so keys that its source deleted remain.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

@@ -23,3 +23,5 @@ Skipping the finished batches in a rerun with `--replace` was rejected: it still
 
 **Cost.** A stopped import keeps its stores closed to writers until it is finished, taken over or dropped. Merging an export into a table with other keys needs `--keep-extra-keys`, and reads the table's keys.
 Transaction ids that start with `twofold-import/` are reserved. Commands of 0.3.0 or earlier take no lock.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

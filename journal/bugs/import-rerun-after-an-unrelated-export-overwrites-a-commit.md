@@ -13,3 +13,5 @@ A finished run writes nothing, and an abandoned one is refused. A run that skips
 **Tests.** `ImportLockTest.rerunAfterAnUnrelatedExportOverwritesNoCommit`. `emptiedCopyDoesNotChangeWhichExportIsTheLatest` expected the overwrite; it now expects it only under a new `--run-id`.
 
 **Cost.** A run that was taken over needs `--replace` and a new `--run-id`. So does adding outcomes after another export was merged.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

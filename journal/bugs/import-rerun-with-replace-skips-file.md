@@ -11,3 +11,5 @@
 **Test.** `ImportedOutcomeTest.rerunWithOtherOptionsIgnoresLegacyBatchesOfAnotherExport`.
 
 **Cost.** One more stored outcome for each export of an earlier release.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

@@ -23,3 +23,5 @@ A list of runs in the catalog was rejected: it needs a limit, past which the los
 
 **Cost.** One permanent id for each store and replaced run. Earlier releases left only batch ids, which depend on the options. So the reload of an export that they imported under another non-empty `--run-id` is refused as an earlier export.
 Its data alone can still be reloaded.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

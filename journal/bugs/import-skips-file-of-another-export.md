@@ -11,3 +11,5 @@
 **Test.** `ImportedOutcomeTest.fileThatAnEarlierExportAlsoHadIsImportedAgain`.
 
 **Cost.** An import reads the export once more. An import of an export that was edited since it began starts over and needs `--replace`. The first version of this fix [repeated the imports of earlier releases](import-of-earlier-release-runs-again.md).
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

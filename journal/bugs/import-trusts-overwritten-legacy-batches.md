@@ -12,3 +12,5 @@
 
 **Cost.** A batch id does not name its store, so a later import into any store causes the refusal. The order comes from the outcomes' commit times, the only order that earlier releases left; it assumes that the coordinators' clocks differed by less than the time between two imports.
 Resuming such a run with `--replace` now checks for extra keys.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

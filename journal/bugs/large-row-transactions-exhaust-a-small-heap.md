@@ -35,8 +35,8 @@ and transactions that updated 32 MiB in each of two partitions.
 **What remains.** A participant counts rows by length, so they can occupy twice the budget. Counting heap regions would make legal transactions `TOO_LARGE`.
 A new leader loads all prepared rows, whatever its node holds already. Both would shrink if a large prepare freed its rows, and its commit read them from the prepare record. That was not tried.
 
-**Tests.** `IncomingMessageBudgetTest`, `LargeRecordTest`, `EntryReaderTest`, `LargeEntryTest`, `LargeValueCopiesTest`, `SstBuilderTest` and `LargeCommitTest`.
-`LargeCommitTest.preparedRowCountsTheHeapThatItOccupies` is expected to fail. The limits of the cache, the replay, the relocation, the snapshot count and
+**Tests.** `IncomingMessagesTest`, `LargeRecordTest`, `EntryReaderTest`, `LargeEntryTest`, `LargeValueCopiesTest`, `SstBuilderTest` and `LargeCommitTest`.
+`LargeCommitTest.preparedRowCountsTheHeapThatItOccupies` was expected to fail, and now passes. The limits of the cache, the replay, the relocation, the snapshot count and
 the checkpoint values up to 16 MiB have no test of their own, nor has the closed batch.
 
 **Cost.** A dropped message waits for its resend. With 384 MiB, 8 clients committed 22 puts of 32 MiB in 40 s instead of 39. Puts of 6 MiB and reads of 30 MiB lost 30%.

@@ -1,6 +1,6 @@
 # A wrong record type in a MANIFEST hung a node's start
 
-`repairs7-2`, found by a tester of this round's repairs.
+`repairs7-2`, found by a tester of the fixes of repairs.
 
 **Symptom.** With one record's type changed from 1 to 5, `RocksDB.open` never returned, and the replicas behind it on that worker never opened.
 

@@ -11,6 +11,6 @@ Found by a tester who rechecked [the fix for large catalogs](whole-catalog-in-ev
 
 **Cost.** A lost proposal delays the node's other updates until its resend.
 
-**Open.** `recheck-schemas-8` remains with 3.75 MB of schemas: on a busy machine, 9 of 24 simultaneous creations succeeded, 11 got RETRY and 4 UNKNOWN, and an unrelated write took 2.1 s.
-Each creation still replicates the whole catalog, and all must end within 5 s. Create them one after another. Combining a node's updates in one proposal was not tried.
-`concurrentCreationsSucceedDespiteSlowProposals` is expected to fail.
+**Left.** `recheck-schemas-8` remained with 3.75 MB of schemas: on a busy machine, 9 of 24 simultaneous creations succeeded, 11 got RETRY and 4 UNKNOWN, and an unrelated write took 2.1 s.
+Each creation still replicated the whole catalog, and all had to end within 5 s. [A later fix](concurrent-schema-changes-failed.md) combines a node's updates in one proposal, and
+`concurrentCreationsSucceedDespiteSlowProposals` passes.

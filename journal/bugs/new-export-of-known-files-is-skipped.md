@@ -12,3 +12,5 @@ Requiring the first condition alone was rejected: any later import of a file wou
 **Tests.** `ImportLockTest`: `newExportWhoseFilesWereAllImportedIsWrittenOrRefused`, `newExportWhoseFilesWereImportedInReverseOrderIsRefused`, `rerunOfALegacyImportSucceedsAfterAFileImport`.
 
 **Cost.** The rerun of an earlier release's import reads the cluster's outcomes. It is refused if that release had skipped one of its files and another import lies in between, since a batch id does not name its store.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

@@ -13,6 +13,8 @@ A replica ignores the term of a node that is not its voter and has an obsolete [
 **Test.** `DiscardedMetadataTest.nodesOfADiscardedAdditionLoseNoCommitAndCanBeAddedAgain`. A second lead did not reproduce: `silentNodeIsReplacedAfterAVouch` passed before the fix.
 
 **What remains.** Until they reach a member, the returning nodes are a majority with intact disks, and cannot know of the vouch. Their commits are lost.
-`isolatedNodesOfADiscardedAdditionLoseNoCommit` is expected to fail.
+`isolatedNodesOfADiscardedAdditionLoseNoCommit` was expected to fail.
 
 **Cost.** The deleted replicas may be the last copy of the commits whose loss the vouch accepted.
+
+**Later.** `cluster recover` replaced `cluster vouch`, and the tests of a vouch [were replaced](../cluster-recover.md#replaced-tests-and-scripts).

@@ -18,4 +18,4 @@ The first version also escaped the `$numberLong` inside a real date, which `spel
 **Cost.** A date that 0.2.0 stored as an object no longer becomes a date in an unrelated edit or a restore, but only when it is written itself.
 
 **Left.** A backup that an earlier release made does not say which of the two a text was: the object `{"$oid": "..."}` and the ObjectId have the same bytes in it, so no restore can be right for both.
-`restoreOfAnEarlierBackupKeepsAnObjectInTheFormOfAWrapper` is expected to fail. [A later fix](values-without-a-wrapper-changed-type.md) covers the values that have no valid wrapper.
+`restoreOfAnEarlierBackupKeepsAnObjectInTheFormOfAWrapper` was expected to fail. It passes since the operator [chooses the reading](../../docs/operations/upgrading-from-0.4.md#extended-json-in-earlier-backups). [A later fix](values-without-a-wrapper-changed-type.md) covers the values that have no valid wrapper.

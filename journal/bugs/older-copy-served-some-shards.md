@@ -10,8 +10,10 @@
 
 **What remains.** A copy whose `cluster.yaml` is as old knows of no node to await, and serves until one reaches it.
 No fix exists: it reads the same bytes and receives the same messages as a cluster of one node that crashed when the copy was made, and that cluster must serve.
-`olderCopyWithItsOldFileServesNothingWhileTheAddedNodeIsStopped` is expected to fail. The copy is [detected later](election-hides-an-older-copy.md),
+`olderCopyWithItsOldFileServesNothingWhileTheAddedNodeIsStopped` was expected to fail. The copy is [detected later](election-hides-an-older-copy.md),
 unless the original committed only in a term that the copy reuses, and the copy has passed its index there.
 
 **Cost.** With `replicas: 1` and several nodes, a node's shards start together, after the slowest has opened its database. The rebooted node of the metadata shard
 waits for all listed nodes, also those without a shard, or for a vouch.
+
+**Later.** The tests above that no longer exist [were replaced or deleted](../cluster-recover.md#replaced-tests-and-scripts), and none is expected to fail.

@@ -21,3 +21,5 @@ Closing that gap requires each commit to await a sync on a second node. A shard 
 
 **Cost.** Only with `replicas: 1` and several nodes: one small message to each node for each commit of a batch, and up to ten small synced files a second.
 A rebooted node waits for all other nodes with shards, or for a vouch. A restarted process waits up to 2 s for them.
+
+**Later.** `cluster recover` replaced `cluster vouch`, and the tests of a vouch [were replaced](../cluster-recover.md#replaced-tests-and-scripts).

@@ -10,7 +10,7 @@
 so the version can advance past a failure without confusing columns. A shard holds a pending table's requests for 2 s, then refuses them, and keeps its dirty rows. A rehearsal covers only the tables that it changes.
 A name whose drop is pending can be neither adopted nor attached: the first would bring the old rows back, and the second would let the drop destroy a released table.
 
-**Tests.** `PostgresClusterTest`: `creationThatFailsAfterItsRehearsalBlocksOnlyItsTableAndCanBeDropped`, `readerThatStartsAfterTheRehearsalBlocksOnlyTheAlteredTable`, `tableWhoseDropIsPendingIsNeitherAdoptedNorAttached`.
+**Tests.** `PostgresClusterTest`: `creationThatFailsAfterItsDryRunBlocksOnlyItsTableAndCanBeDropped`, `readerThatStartsAfterTheDryRunBlocksOnlyTheAlteredTable`, `tableWhoseDropIsPendingIsNeitherAdoptedNorAttached`.
 
 **Cost.** One more index lookup in each read and flush. While DDL waits for a lock, each retry delays other programs' reads of that table by up to 1.5 s.
 

@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| A role with only grants on another's `twofold_internal` did not start, or could not drop tables | The [record of a rehearsed drop](released-table-dropped-on-a-standby.md) had a new table, which such a role could neither create nor use | `TableIdSet` stores such records in the existing table `fences` | `PostgresDatabaseTest.roleWithOnlyGrantsOnASchemaOfFormat2DropsATable` |
+| A role with only grants on another's `twofold_internal` did not start, or could not drop tables | The [record of a rehearsed drop](released-table-dropped-on-a-standby.md) had a new table, which such a role could neither create nor use | `TableIdSet` stores such records in the existing table `fences` | `PostgresDatabaseTest.roleWithOnlyGrantsOnTheInternalSchemaDropsATable` |
 | Without `EXECUTE` on `pg_control_system()`, every row shard stopped | Each inspection called it to [recognize a restore](guard-versions-after-administration.md) | A session calls it once, if it may. Server identifiers are compared only if both are known | `ForeignChangesTest.privilegeOnTheSystemIdentifierNeitherStopsTablesNorAcceptsAnUnguardedUpdate` |
 
 **Rejected.** Copying the grants to a new table, which still needs `CREATE` on the schema.

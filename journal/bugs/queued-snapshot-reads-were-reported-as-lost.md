@@ -1,6 +1,6 @@
 # Queued reads of an intact snapshot got SNAPSHOT_LOST
 
-Reported in issue 24. An earlier fix covered only timeouts below 1 s.
+Entry 41 of [the earlier issues](../earlier-issues.md). An earlier fix covered only timeouts below 1 s.
 
 **Symptom.** Of 400 reads from 200 threads on one PostgreSQL shard, 375 got SNAPSHOT_LOST, on which a client abandons its report. The snapshot was readable afterwards.
 

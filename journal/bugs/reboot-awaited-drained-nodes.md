@@ -13,4 +13,6 @@ the rollback of a single disk would otherwise lose commits.
 
 **Cost.** Let all replicas of a shard start from images that were taken while those members were out of service, and let the members, which have since returned,
 be silent. The images then serve, as in 0.3.0. They read the same bytes and receive the same messages as after the power loss above, so no rule separates the cases.
-`imagesOfAllReplicasFromADrainServeNothingWhileTheReturnedNodesAreStopped` is expected to fail.
+`imagesOfAllReplicasFromADrainServeNothingWhileTheReturnedNodesAreStopped` was expected to fail.
+
+**Later.** The tests above that no longer exist [were replaced or deleted](../cluster-recover.md#replaced-tests-and-scripts), and none is expected to fail. A rebooted cluster now awaits its drained nodes, or their expulsion, so `imagesOfAllReplicasFromADrainServeNothingWhileTheReturnedNodesAreStopped` passes.

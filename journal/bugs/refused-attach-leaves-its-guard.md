@@ -10,7 +10,7 @@ A copy that arrived between `DROP TRIGGER` and `table drop` also restored the gu
 **Fix.** `SchemaChanger` checks the token before it calls PostgreSQL, and removes the guard if the attachment is then INVALID and no catalog has the table. The rehearsal of a plain creation refuses a guarded table.
 The DDL itself still adopts one, since release 0.2.0 recorded an attachment as a plain creation.
 
-**Tests.** `AttachTableTest`: `delayedAttachLeavesAReleasedTableOpen`, `attachThatIsRefusedAfterItsRehearsalRemovesItsGuard`, `creationDoesNotAdoptTheTableOfAnInterruptedAttach`.
+**Tests.** `AttachTableTest`: `delayedAttachLeavesADetachedTableOpen`, `attachThatIsRefusedAfterItsDryRunRemovesItsGuard`, `creationDoesNotAdoptTheTableOfAnInterruptedAttach`.
 
 **Cost.** One more read of the metadata for an attachment. One whose token is stale gets `STALE_CHANGE` even if the table is attached; the Java client and the commands then take a new token.
 

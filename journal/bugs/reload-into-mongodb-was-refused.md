@@ -11,3 +11,5 @@ Entry: `recheck4-imports-1`, a regression of [the comparison of records](earlier
 **Test.** `MongoRestrictionsTest.reloadIsComparedInTheSpellingThatMongoDbStores`.
 
 **Cost.** A reload converts each document once more.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

@@ -14,3 +14,5 @@ cannot know whether one below the watermark is the export's own. It refuses unti
 `laterExportWhoseOwnCommitHasExpiredIsImportedAndReloadedWithKeepExtraKeys` and `laterExportMayLackACommitThatHasExpiredInBothClusters`.
 
 **Cost.** A target with a longer `outcome_retention` needs `--keep-extra-keys` for a later export of the same cluster too, once an id of an earlier export has expired there.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

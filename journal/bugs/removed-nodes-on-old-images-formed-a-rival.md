@@ -24,8 +24,10 @@ The answer of a peer that has run for that long now suffices.
 **What remains, and why.** Let the images include their old `cluster.yaml`, and let no member be reachable. Compare a second history, in which
 the cluster stopped when the images were taken, and nothing else happened. The founders read the same bytes and receive the same messages in both,
 so they act alike. The second history is an ordinary reboot, after which they must serve. They therefore serve in the first, until a member reaches them.
-`OutdatedDirectoryTest.removedFoundersWithTheirOldFileServeNothingWhileTheMembersAreStopped` is expected to fail.
+`OutdatedDirectoryTest.removedFoundersWithTheirOldFileServeNothingWhileTheMembersAreStopped` was expected to fail.
 The same argument covers block-level images that hold an unused founding request.
 
 **Cost.** A reboot of all nodes takes 2 s longer. Without a metadata leader, a rebooted replica waits for a vouch while two nodes of its role are silent,
 even if they hold no replica of its shard. Retired addresses are dialed for ever, about twice a second by each of three nodes.
+
+**Later.** The tests above that no longer exist [were replaced or deleted](../cluster-recover.md#replaced-tests-and-scripts), and none is expected to fail.

@@ -12,3 +12,5 @@ Other data files may be those of an earlier export, so they still need a new `--
 **Test.** `ImportLockTest.replaceTakesOverAStoppedImportOfTheSameExportWithoutCommits`.
 
 **Cost.** None.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

@@ -12,3 +12,5 @@ The import is a client itself, so a writer that deliberately imitates such an id
 **Test.** `ImportLockTest.reservedIdOfAClientDoesNotPassTheLock`.
 
 **Cost.** None.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

@@ -9,6 +9,6 @@ The table was served without that trigger and without a warning. Without the mov
 
 **Fix.** A table with fewer enabled row triggers than its recorded guard version lists is recorded as changed. `table attach` accepts its rows and installs the triggers.
 
-**Test.** `PostgresClusterTest.tableThatLostARowTriggerBeforeADumpIsServedOnlyAfterAnAttachment`.
+**Test.** `PostgresClusterTest.tableThatLostItsGuardBeforeADumpIsServedOnlyAfterAnAttachment`.
 
 **Cost.** None. A trigger that was dropped and created again before the dump cannot be detected.

@@ -11,3 +11,5 @@ Entry: `recheck8-core-2`, a remainder of `tools4-2`. Found by a tester of the im
 **Test.** `ImportLockTest.runIdOfAnExportWhoseFilesWereImportedAloneIsNotNew`.
 
 **Cost.** One aborted id for each store of such a run, if it has a run id.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

@@ -17,3 +17,5 @@ A single file's batch ids have the same form, so its import now stores the abort
 
 **Cost.** A reload with `--run-id` reads its files up to four more times, and looks up two ids for each batch. A single file's import stores one more id.
 A deliberate reload needs `--run-id-unused` if an earlier release imported other files, or used a run id, in any table or collection.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

@@ -11,3 +11,5 @@ Entry: `tools4-3`. Found by a tester of the operator's tools.
 **Test.** `ImportLockTest.usedRunIdIsNotNewForASecondExportOfTheSameCommits`.
 
 **Cost.** One more permanent aborted id for each store and distinct options.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

@@ -8,6 +8,6 @@ Entry: `recheck8-heap-1`. Found by a tester of [the limit on arriving messages](
 
 **Fix.** One message that has been arriving for 1 s does not count. In the tester's three cases, none of 278 such puts failed, and the slowest took 2.2 s.
 
-**Tests.** `IncomingMessageBudgetTest.slowMessageIsKeptAndLeavesRoomForOneMore` replaces an assertion that demanded the refusal. `secondSlowMessageCounts` shows the bound.
+**Tests.** `IncomingMessagesTest.slowMessageIsKeptAndLeavesRoomForOneMore` replaces an assertion that demanded the refusal. `secondSlowMessageCounts` shows the bound.
 
 **Cost.** A node can hold one more large message. Two slow links to one node can still delay its others, if the second message fills a 16th of its heap.

@@ -9,7 +9,7 @@
 **Fix.** In `ViewExclusion`, the rehearsal takes an advisory lock that lasts until the change ends, and a view does not open while that is held. A cut waits for its views to open in PostgreSQL, and is repeated if a change refused one.
 So either the change gets RETRY, or the snapshot follows it. The lock ends with its session, or after 5 s, so that a paused node blocks no snapshots. The DDL of a change that lost it terminates the views that lock its table.
 
-**Tests.** `SnapshotSchemaChangeTest`: `snapshotThatIsRequestedAfterTheRehearsalBlocksNoWriteAndIsNotLost`, `recordedChangeEndsASnapshotThatOpenedAfterItsLockWasLost`.
+**Tests.** `SnapshotSchemaChangeTest`: `snapshotThatIsRequestedAfterTheDryRunBlocksNoWriteAndIsNotLost`, `recordedChangeEndsASnapshotThatOpenedAfterItsLockWasLost`.
 
 **Rejected.** Always terminating the views, or locking tables only during reads: both lose snapshots without any fault.
 

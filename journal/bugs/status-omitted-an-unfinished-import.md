@@ -1,6 +1,6 @@
 # The status omitted an unfinished import
 
-Entry: row 3.24 of the documented limits of 0.6.0. Found by a reviewer of the manual.
+Entry: row 3.24 of [the documented limits of 0.6.0](../documented-limits.md). Found by a reviewer of the manual.
 
 **Symptom.** After its command had stopped, an import kept its stores locked and its ids UNKNOWN, while `twofold status` showed nothing.
 

@@ -31,7 +31,9 @@ The first leader after a vouch now logs a configuration with the incarnations th
 `DiscardedMetadataTest.collectionCreatedAfterASecondVouchSurvivesTheEpochOfTheFirst`.
 
 **What remains.** Only clocks order two vouches that no running node connects. The first can still win if the clocks put the second less than 8 s after it, or before it. In the test, the two other replicas then stop.
-`DivergenceTest.commitsAfterASecondWrongVouchSurviveAClockThatIsSetBack` is expected to fail.
+`DivergenceTest.commitsAfterASecondWrongVouchSurviveAClockThatIsSetBack` was expected to fail.
 
 **Cost.** One varint in each acknowledgement, append, snapshot chunk and vote request. A vouch for a probing replica forces an election. A shard's 2^24 terms suffice for about 4,000 vouches,
 or 250 for empty replicas, at the largest steps. A returning voter whose discarded history has a vouch stays stopped until it gets an empty directory. No stored format changed.
+
+**Later.** `cluster recover` replaced `cluster vouch`, and the tests of a vouch [were replaced](../cluster-recover.md#replaced-tests-and-scripts).

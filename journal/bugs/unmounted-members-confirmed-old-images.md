@@ -1,6 +1,6 @@
 # Members without their volumes confirmed old images
 
-A lead of a tester of this round's repairs, reproduced in the simulator.
+A lead of a tester of the fixes of repairs, reproduced in the simulator.
 
 **Symptom.** A shard resumed on old images. The other nodes returned first on empty directories and then on their own, and a read showed half a transaction.
 

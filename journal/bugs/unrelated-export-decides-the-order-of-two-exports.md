@@ -18,3 +18,5 @@ A backup time for each source was rejected: earlier releases stored none, and a 
 
 **Cost.** An import that overwrites or reloads reads all outcomes of the cluster, and keeps a hash of each exported commit. Data without outcomes cannot overwrite a store with imported commits.
 An import that fails in its reservation or at a table's creation keeps its lock. Outcomes do not name their keys, so a merge with `--replace --keep-extra-keys` still overwrites a key that both sources have, and expired commits are not compared.
+
+**Later.** An export now goes only into empty stores, and is invisible until it is published. The tests of merges and of the former lock [were replaced](../import.md#replaced-tests).

@@ -10,10 +10,12 @@
 or all have the upgrade id. Otherwise the upgrade waits and asks for the id. `local start` writes one if the directories are plain subdirectories on one
 file system, where no wrong volume is possible.
 
-**Tests.** `LegacyConfirmationTest.equalCatalogsAloneConfirmNoDirectory`, `replicasOfAShardNeedOneWitnessAmongThem` and `LocalUpgradeIdTest`.
+**Tests.** `LegacyConfirmationTest.equalCatalogsAloneConfirmNoDirectory`, `replicasOfAShardNeedOneSyncMarkerAmongThem` and `LocalUpgradeIdTest`.
 
 **What remains.** A foreign directory that is given the id joins, as does one that was copied into a local cluster.
 [The data holds no evidence](../lineage.md#directories-of-010) that could contradict the operator.
-`LegacyConfirmationTest.foreignDirectoryWithTheUpgradeIdWaits` is expected to fail.
+`LegacyConfirmationTest.foreignDirectoryWithTheUpgradeIdWaits` was expected to fail.
 
 **Cost.** An operator who skipped the id and rebooted must write it and restart the nodes, unless they all hold the same shards.
+
+**Later.** The tests above that no longer exist [were replaced or deleted](../cluster-recover.md#replaced-tests-and-scripts), and none is expected to fail.

@@ -13,3 +13,5 @@ once they are connected. It waives the survey's silent nodes if a replica exists
 **Test.** `DeadNodeRecoveryTest.vouchForAnEmptyNodeRecoversFromTheOnlyIntactNode`, through either node.
 
 **Cost.** Such a vouch waits up to 3 s for the connection.
+
+**Later.** `cluster recover` replaced `cluster vouch`, and the tests of a vouch [were replaced](../cluster-recover.md#replaced-tests-and-scripts).

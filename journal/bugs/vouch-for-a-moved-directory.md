@@ -25,6 +25,8 @@ values, or after a move of a directory that only older releases have run on. A r
 
 **Tests.** `IncarnationTest.vouchForAMovedDirectoryRequiresThatTheOriginalIsDestroyed`,
 `SelfHealingTest.vouchForAMovedDirectoryIsRefusedUntilTheOriginalIsDestroyed`, `DivergenceTest` and `HardStateTest`.
-`IncarnationTest.originalThatWasDeclaredDestroyedElectsNobody` is expected to fail.
+`IncarnationTest.originalThatWasDeclaredDestroyedElectsNobody` was expected to fail.
 
 **Cost.** 8 bytes in each hard state. A renamed host, or a container with a new host name, needs the option to be vouched for.
+
+**Later.** `cluster recover` replaced `cluster vouch`, and the tests of a vouch [were replaced](../cluster-recover.md#replaced-tests-and-scripts).

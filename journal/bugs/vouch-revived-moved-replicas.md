@@ -14,3 +14,5 @@ That was [unsafe once the metadata had changed since the vouch](discarded-metada
 **Test.** `OutdatedDirectoryTest.vouchForAnOlderCopyPreservesLaterMovesAndMetadata`.
 
 **Cost.** None. A vouch still accepts the loss of whatever only silent nodes know, which includes moves.
+
+**Later.** `cluster recover` replaced `cluster vouch`, and the tests of a vouch [were replaced](../cluster-recover.md#replaced-tests-and-scripts).

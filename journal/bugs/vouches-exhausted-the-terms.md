@@ -11,3 +11,5 @@ or by difference, so they wrap around safely. A MongoDB fence is ordered and has
 participant across the wraparounds with open transactions, and needed no fix.
 
 **Cost.** After about 4,000 vouches for one shard, or 250 for empty replicas, it needs its missing node or a restore.
+
+**Later.** `cluster recover` replaced `cluster vouch`, and the tests of a vouch [were replaced](../cluster-recover.md#replaced-tests-and-scripts).

@@ -17,3 +17,5 @@ Attaching now also refuses a table whose replica identity index was dropped, and
 **Cost.** Three more lookups in the system catalogs for each read; not measured. `SET UNLOGGED` now needs `table attach` after it is undone. The migration takes a short `SHARE ROW EXCLUSIVE` lock on each table.
 
 No inspection runs while the cluster is stopped, so [PostgreSQL now refuses `SET UNLOGGED`](unlogged-table-emptied-while-stopped.md).
+
+**Later.** `table detach` replaced the release of a table, and the tests above that no longer exist [were replaced](../detach.md#replaced-tests).

@@ -15,4 +15,4 @@ In one run of the same case, the other table went from 214 to 186 inserts a seco
 
 **Cost.** A change gets RETRY for as long as snapshots overlap without a gap.
 
-**Left.** By reading, a rehearsal that queues behind another program's long query stalls reads in the same way.
+[A later fix](column-change-queued-behind-a-long-query.md) covers another program's long query.

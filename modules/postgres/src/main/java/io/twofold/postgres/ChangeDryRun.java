@@ -79,8 +79,13 @@ final class ChangeDryRun {
     boolean hasDdl = false;
     for (TableChange change : tables.queryRecords().listChanges(catalog)) {
       if (nameFilter.test(change.name())) {
-        if (change.stored() != null) {
+        StoredTable stored = change.stored();
+        if (stored != null) {
           ViewExclusion.requireNoViews(session, foundingId);
+          // The replacement of an outdated guard does not wait for readers.
+          if (!stored.hasOutdatedGuard()) {
+            TableLockHolders.awaitRelease(session, foundingId, stored);
+          }
         }
         hasDdl = true;
         new TableChanges(tables).applyChange(change);

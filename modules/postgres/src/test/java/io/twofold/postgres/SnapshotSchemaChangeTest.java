@@ -24,7 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Snapshots that overlap a change of one of their tables. */
+/** Snapshots and other transactions that overlap a change of one of their tables. */
 class SnapshotSchemaChangeTest extends TestServer {
   private static final SchemaChange ADDITION =
       new SchemaChange.AddColumn("t", Column.of("note", ColumnType.STRING).withNullable());
@@ -103,6 +103,24 @@ class SnapshotSchemaChangeTest extends TestServer {
     refusal.hasMessageContaining("a snapshot or backup is open");
     assertThat(readSnapshot(snapshot).status()).isEqualTo(Status.COMMITTED);
     cluster.submit(new Request.CloseSnapshot(snapshot));
+    cluster.changeSchema(ADDITION);
+  }
+
+  @Test
+  void changeThatAnotherProgramsTransactionRefusesQueuesForNoLock() throws Exception {
+    AtomicBoolean isStopped = new AtomicBoolean();
+    FutureTask<Boolean> hasQueued = new FutureTask<>(() -> pollForQueuedLock(isStopped));
+    try (SqlSession report = SqlSession.open(new PostgresUrl(url))) {
+      report.execute("BEGIN; SET LOCAL idle_in_transaction_session_timeout = 0; TABLE public.t");
+      Thread.startVirtualThread(hasQueued);
+
+      var refusal = assertThatThrownBy(() -> cluster.waitForChange(ADDITION));
+      isStopped.set(true);
+
+      assertThat(hasQueued.get()).as("a lock request was queued").isFalse();
+      refusal.hasMessageContaining("another transaction uses table t");
+      report.execute("COMMIT");
+    }
     cluster.changeSchema(ADDITION);
   }
 

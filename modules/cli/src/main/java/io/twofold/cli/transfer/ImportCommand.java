@@ -35,7 +35,8 @@ import picocli.CommandLine.Parameters;
     name = "import",
     description = {
       "Load rows, documents or a whole export into a running cluster.",
-      "All input is checked before anything is written. To resume, run the same command again.",
+      "All input is checked against the schema before anything is written. A conflict with a key,",
+      "an index or a constraint is found later. To resume, run the same command again.",
       "An export goes only into empty tables and collections, and becomes visible all at once."
     })
 @SuppressWarnings("NullAway.Init")

@@ -1,7 +1,7 @@
 # Names and tests of the known issues
 
 [The bug reports](bugs) have the cause of each named [known issue](../README.md#known-issues). The last column has its test that is expected to fail, or the reason why no quick, deterministic test shows it.
-Entry numbers refer to [the earlier issues](earlier-issues.md), which list some lesser open ones too.
+Entry numbers refer to [the earlier issues](earlier-issues.md), which list some lesser open ones too. [The documented limits](documented-limits.md) say why each limit of the design remains.
 
 ## Lost data and wrong answers
 
@@ -9,6 +9,11 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 |---|---|---|
 | A table gets an expiry policy while most clocks have been ahead since the node's start, and the caller sends no correct time. | [`transfer6-10`](bugs/policy-under-a-fast-clock-deleted-fresh-rows.md) | `RecordExpiryTest.rowPolicyDeletesNoFreshRowAfterAStartUnderFastClocks` |
 | A cluster starts on old disks while its archive's store fails. | [`transfer6-11`](bugs/cluster-served-after-its-archive-diverged.md) | `ArchiveTest.clusterOnOldDisksServesNoStaleReadWhileTheStoreIsUnreachable` |
+| Most replicas start on old images, and the node with the proof returns later. | [`history6-1`](bugs/old-images-that-started-first-served-half-a-transaction.md), [`core8-2`](bugs/coordinator-on-old-images-aborted-half-a-commit.md) | None has been written for the time until the stop |
+| A database returns to a state from before an attachment, or a former primary without `pg_walfile_name()` starts again. | [Standbys](standby-replay.md), [`transfer6-12`](bugs/older-mongodb-lost-acknowledged-documents.md) | None: `DeferredWritesTest.olderStateThatNoReplayCanRepairIsNotServed` asserts the stop. An attachment that awaits the standbys was not tried |
+| A Java client or command of 0.3.0 or earlier is used. | [Row 1.12](documented-limits.md#1-lost-data-and-wrong-answers) | None: the faults are inside those released clients |
+| An index has a type that is held as text after a lookup's `key`. | [`transfer6-18`](bugs/types-held-as-text-were-ordered-as-text.md) | `TextHeldEqualityTest.lookupOrdersALaterNumberByItsValue` |
+| A trigger sets a foreign key whose parent table is outside a token's scope. | [`stores7-4`](bugs/scope-refused-writes-without-a-reference.md) | `ScopeTest.updateWhoseTriggerMaySetAReferenceIsRefused` |
 
 ## Other issues
 
@@ -28,6 +33,8 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A site or a coordinator node fails under a high load. | [Failover](failover.md#where-the-time-went-in-050), [three sites](three-sites.md) | None: the delay is the JIT compilers' CPU time at 40,000 transactions a second or more |
 | A token bucket of over 256 KiB limits the nodes' links to about 10 Mbit/s. | `recheck2-core-3` | `FragmentWindowTest.largeTokenBucketDelaysNoHeartbeat`, `FragmentWindowTest.tokenBucketQueuesNoLongerThanAnyOtherLink`. They show the delay, not the elections |
 | A node stops while it holds a snapshot. | Entry 27 | `SnapshotTest.survivesTheStopOfOneNode` |
+| A backup outlasts MongoDB's snapshot history, waits two minutes for a page, or meets a pending change. | [Slow pages](bugs/slow-backup-pages-exhaust-a-small-heap.md), [pending changes](bugs/pending-ddl-stopped-every-table.md) | None has been written |
+| Buffers exceed the memory plan. | [The plan](memory-plan.md), [dry runs](bugs/dry-run-fetched-a-value-without-a-limit.md) | None: no load is known that exhausts the heap |
 | Over 2,048 expired rows reference each other in one cycle. | [`user6-6`](bugs/rows-in-a-cycle-never-expired.md) | `ReferencedRowExpiryTest.ringBeyondTheLimitOfASearchIsDeleted` |
 | A shard is split. | [Splits](splits.md#the-pause-on-real-processes) | None: the long pauses were measured on shared cores, and the simulator does not model CPU time |
 | A unique index or foreign key is added while the nodes are short of CPU. | [Independent check](independent-check.md#the-built-in-stores) | None: the check [no longer starts again](bugs/constraint-check-started-again.md), and the simulator does not model CPU time |

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The equality of PostgreSQL's types that a column holds as text. */
 class TextHeldEqualityTest extends AttachedCluster {
@@ -58,6 +59,17 @@ class TextHeldEqualityTest extends AttachedCluster {
     addIndex("customer", "state");
 
     assertLookupsByValue();
+    assertThat(lookUp("customer", "x")).containsExactly(1L, 2L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "transfer6-18: an index entry holds the number's text",
+      withExceptions = AssertionError.class)
+  void lookupOrdersALaterNumberByItsValue() {
+    attachTables(BILLS + "; UPDATE bills SET total = 10 WHERE id = 2");
+    addIndex("customer", "total");
+
     assertThat(lookUp("customer", "x")).containsExactly(1L, 2L);
   }
 

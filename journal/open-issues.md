@@ -25,8 +25,8 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | One transaction writes several hundred thousand documents while other programs take the nodes' cores. | `stress-5` | None: it needs long pauses of the garbage collector, which a test cannot schedule |
 | A shard deletes 48,000 documents while a transaction that has only read an absent one is open. | [Absent documents](bugs/absent-documents-made-no-progress.md) | `AbsentDocumentsTest.deletionsOfOtherDocumentsFailNoReadOfAnAbsentOne` |
 | MongoDB fails over within seconds of a new member's initial sync. | `databases-1` | None: the script failed once on an overloaded machine, and passed its next run, as on 0.6.0. The cause was not examined |
-| A replay meets a rejected row of a table that is being detached, or that a split has moved. | `tables7-3` | None has been written |
-| A shard had stopped under 0.6.0 in a detachment of over 16 tables. | `postgres6-9` | None has been written: it needs data of 0.6.0 |
+| A standby is promoted that was disconnected during an attachment, or before that has replied. | [Lagging standbys](bugs/attachment-ignored-lagging-standbys.md) | `DetachTableTest.standbyThatLacksAnAttachedTableGetsNoEmptyOne` asserts the stop, since the lost rows make it the safe result |
+| A replay meets a rejected row of a table that is being detached, or that a split has moved. | [`tables7-3`](bugs/replay-stopped-on-a-rejected-row.md) | `RejectedFlushTest.rowThatAPromotedStandbyRejectsDuringADetachmentHoldsBackOnlyItsTable`. It shows only the detachment |
 | Thousands of index lookups a second run on a hundred shards. | [Indexes](indexes.md#the-fan-out) | None: the simulator does not model CPU time, and on real processes the result depends on the machine |
 | All nodes restart under load, or nodes are short of CPU, while thousands of callers retry. | Entries 5, 17, 22 | None: the simulator does not model CPU time, and on real processes the result depends on the machine. `OverloadGoodputTest` models slow participants, and passes |
 | A cluster of many machines is overloaded or grown near its capacity, or loses a coordinator or a disk on slow machines. | Entries 16, 21, 25, 26 | None: it was seen only on many machines near their capacity |
@@ -44,6 +44,5 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A MongoDB document of megabytes gets dozens of writes a second that need its body: `set`, `unset`, or appends that are rejected. | `recheck-locks-4` | `RejectedEditTest.rejectionsAroundACommittedAppendLoadTheBodyOnce` |
 | MongoDB suddenly has a small fraction of the capacity that the load needs. | [An overloaded database](database-overload.md#on-32-cores) | `DatabaseOverloadTest.commitsContinueRightAfterATwentyfoldFall` |
 | Snapshots are requested while PostgreSQL takes seconds to accept a connection. | `connectors4-3` | `ExternalRowStoreTest.viewThatWaitsForItsSnapshotDelaysNoFlushForSeconds` |
-| `table attach` starts while another cluster in the same database creates or changes a table. | `connectors4-5` | `OverlappingAttachmentTest.attachmentOfAnotherClusterScansNoTableDuringACreation` |
 | A document that a partial MongoDB index with a collation omits has a `$symbol` in the indexed field. | `recheck-mongodb-2` | `DeferredWritesTest.documentThatAPartialIndexOmitsMayHaveASymbol` |
 | A stopped MongoDB collection is accepted within a second of an update or delete of a document that is not among the last 1,000 that caused the stop. | `recheck-mongodb-3` | `DeferredWritesTest.acceptanceImmediatelyAfterAnUpdateOfAnotherDocumentResumesTheCollection` |

@@ -50,7 +50,7 @@ The model has one shard, checks safety only, and treats a confirmation as durabl
 A real standby that lacked 1,200,000 rows of 400 bytes had all of them, with an equal checksum, 7.5 s after its promotion (one run; four cores for everything; heaps of 512 MiB).
 
 The first `verify` with both promotions and detachments stopped the row shards: its workload attaches a table every few seconds, so nearly every gap held an attachment.
-That is the documented limit, which `DetachTableTest` covers. `verify` and the simulator now keep attachments out of a gap.
+That is the documented limit, which `DetachTableTest` covers. Both commands now [wait for the standbys](bugs/attachment-ignored-lagging-standbys.md), so `verify` starts them within a gap again.
 
 ## What independent tests found
 

@@ -12,4 +12,5 @@
 
 **Cost.** The catalog keeps a number for each row shard and detached table.
 
-**Remaining limit.** A shard that 0.6.0 has stopped so stays stopped: the definition that decodes its rows no longer exists.
+**A shard that 0.6.0 has stopped** resumes. If the database still records the table, the replay reads its definition there. Otherwise the table is its owner's again, whose later writes the rows could overwrite. So they go to `twofold_internal.unreplayed_rows`, in the replay's transaction.
+`PostgresDatabaseTest.rowsOfATableWithAnEvictedDefinitionAreWrittenOrKeptAside` has both cases. The script, run on 0.6.0 and then restarted with this release, served again and kept the one row.

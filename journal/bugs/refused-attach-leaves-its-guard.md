@@ -14,5 +14,5 @@ The DDL itself still adopts one, since release 0.2.0 recorded an attachment as a
 
 **Cost.** One more read of the metadata for an attachment. One whose token is stale gets `STALE_CHANGE` even if the table is attached; the Java client and the commands then take a new token.
 
-**Left.** The guard stays after RETRY or UNKNOWN, until a resend completes the attachment. By reading, a removal that races another attachment leaves that table pending until it is dropped and attached again.
+**Left.** The guard stays after RETRY or UNKNOWN, until a resend completes the attachment. A removal that races another attachment has [its own fix](refused-attachment-removed-an-adopted-guard.md).
 [A later fix](overlapping-attachments.md) covers a node that pauses after its token check.

@@ -11,3 +11,6 @@
 **Tests.** `RejectedFlushTest.rowThatAPromotedStandbyRejectsHoldsBackOnlyItsTable`.
 
 **Remaining limit.** The replay still waits for the owner's change if the table is being detached or a split has moved the row, since a later flush could lose or overwrite a commit. It also waits if the standby's definition stops all writes of the table.
+
+No fix for the first two was built. A detachment's answers are not logged, so the shard cannot tell whether the row may become dirty. A split's child must get the row from the parent, which no message carries. Both need the row parked in the database, where it would keep the guard and be taken over with the child's fence.
+`rowThatAPromotedStandbyRejectsDuringADetachmentHoldsBackOnlyItsTable` is expected to fail.

@@ -80,13 +80,23 @@ public final class PostgresServer extends ServerProcess {
       throw new UncheckedIOException("cannot create a standby of " + this, e);
     }
     standby.start();
+    runSql(
+        """
+        SET statement_timeout = '60s';
+        DO $$ BEGIN
+
+          WHILE NOT EXISTS (SELECT FROM pg_stat_replication WHERE state = 'streaming' AND replay_lsn NOTNULL) LOOP
+            PERFORM pg_sleep(0.05), pg_stat_clear_snapshot();
+          END LOOP;
+        END $$
+        """);
     return standby;
   }
 
   /** Kills this server, deletes its data, and promotes {@code standby} on this server's port. */
   public void promoteStandby(PostgresServer standby) {
     kill();
-    standby.stop();
+    standby.kill();
     runScript("rm -rf data && mv standby/data data");
     start();
     try {
@@ -94,6 +104,12 @@ public final class PostgresServer extends ServerProcess {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot promote the standby of " + this, e);
     }
+  }
+
+  @Override
+  public void close() {
+    new PostgresServer(directory.resolve("standby"), 0).kill();
+    super.close();
   }
 
   @Override

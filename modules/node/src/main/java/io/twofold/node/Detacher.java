@@ -190,6 +190,15 @@ record Detacher(SchemaChanger changer) {
           return changed;
         };
     return CompletableFuture.allOf(minFences.values().toArray(CompletableFuture<?>[]::new))
+        .thenCompose(
+            _ ->
+                role == Role.ROW
+                    ? changer
+                        .externalStores()
+                        .requireRows("detach")
+                        .waitForStandbys()
+                        .thenAccept(_ -> {})
+                    : CompletableFuture.allOf())
         .thenCompose(_ -> removeFromCatalog(role, storeIds, removal));
   }
 

@@ -61,7 +61,20 @@ record SchemaChanger(
             recorded ->
                 finishChange(
                     recorded,
-                    active -> PendingIndexes.revalidateConstraints(this, active, attachedStores)));
+                    active ->
+                        waitForStandbys(active, attachedStores)
+                            .thenCompose(
+                                _ ->
+                                    PendingIndexes.revalidateConstraints(
+                                        this, active, attachedStores))));
+  }
+
+  private CompletableFuture<?> waitForStandbys(
+      Catalog catalog, Predicate<StoreName> attachedStores) {
+    return externalStores.installsGuards(Role.ROW)
+            && catalog.listStores().stream().anyMatch(attachedStores.and(StoreName::isTable))
+        ? externalStores.requireRows("attach a table").waitForStandbys()
+        : CompletableFuture.allOf();
   }
 
   private CompletableFuture<Catalog> dispatchChange(

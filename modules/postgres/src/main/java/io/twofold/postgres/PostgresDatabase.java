@@ -213,6 +213,15 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   @Override
+  public void waitForStandbys() throws DatabaseException {
+    runOnPooledSession(
+        session -> {
+          new Standbys(session).waitForCommits();
+          return session;
+        });
+  }
+
+  @Override
   public long readCatalogVersion(String foundingId) throws DatabaseException {
     return runOnPooledSession(session -> RecordedCatalog.queryVersion(session, foundingId));
   }
@@ -282,11 +291,14 @@ public final class PostgresDatabase implements RowDatabase {
   public void cancelAttachment(String foundingId, String name) throws DatabaseException {
     requireLease(foundingId);
     changeSchema(
-        session -> {
-          beginAttachment(session, foundingId).cancelAttachment(name);
-          session.commit();
-          return name;
-        });
+        session ->
+            ViewExclusion.retryWhileLockIsHeld(
+                session,
+                () -> {
+                  beginAttachment(session, foundingId).cancelAttachment(name);
+                  session.commit();
+                  return name;
+                }));
   }
 
   @Override

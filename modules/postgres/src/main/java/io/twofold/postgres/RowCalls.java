@@ -254,8 +254,11 @@ final class RowCalls {
             caller.requireMinCatalogVersion(
                 RecordedCatalog.queryVersion(session, caller.foundingId()));
           }
-          Map<SqlTable, List<Entry>> groups =
-              groupByTable(tables.withTables(batch.detachedTables()), batch.rows(), Entry::key);
+          KnownTables allTables =
+              tables
+                  .withTables(batch.detachedTables())
+                  .withTables(new EvictedTables(session, caller).recoverTables(batch));
+          Map<SqlTable, List<Entry>> groups = groupByTable(allTables, batch.rows(), Entry::key);
           for (Map.Entry<SqlTable, List<Entry>> group : groups.entrySet()) {
             writeRows(session, caller, batch, group.getKey(), group.getValue());
           }

@@ -281,15 +281,14 @@ public final class SqlSession implements AutoCloseable {
   }
 
   /**
-   * Rolls back the open transaction, and begins one that holds the advisory lock {@code key} in
-   * shared mode. The lock is taken before the earlier transaction's locks are freed.
+   * Rolls back the open transaction, and begins one that holds the advisory locks {@code keys} in
+   * shared mode. They are taken before the earlier transaction's locks are freed.
    */
-  void rollBackAndHoldLock(String key) throws SQLException {
-    execute("SELECT pg_advisory_lock_shared(%s); ROLLBACK AND CHAIN".formatted(key));
+  void rollBackAndHoldLocks(List<String> keys) throws SQLException {
+    String source = "FROM unnest(ARRAY[%s]) key".formatted(String.join(", ", keys));
+    execute("SELECT pg_advisory_lock_shared(key) %s; ROLLBACK AND CHAIN".formatted(source));
     settings.restoreInTransaction();
-    execute(
-        "SELECT pg_advisory_xact_lock_shared(%1$s), pg_advisory_unlock_shared(%1$s)"
-            .formatted(key));
+    execute("SELECT pg_advisory_xact_lock_shared(key), pg_advisory_unlock_shared(key) " + source);
   }
 
   /** Commits, and begins a transaction in the same server session, even behind a pooler. */

@@ -101,6 +101,8 @@ final class TableAttachment {
   /** Implements {@link io.twofold.rowstore.external.RowDatabase#cancelAttachment}. */
   void cancelAttachment(String name) throws SQLException {
     if (!tables.isRelationRecorded(name)) {
+      // Another attachment may have rehearsed the adoption of this guard.
+      ViewExclusion.requireNoChange(session, foundingId);
       TableGuard.dropTriggers(session, tables.qualifyName(name), foundingId);
       tables.getAlterations().revertReleased(tables, name);
     }

@@ -1,6 +1,7 @@
 package io.twofold.postgres;
 
 import java.sql.SQLException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class ViewExclusion {
   private static final int MAX_POLL_COUNT = 30;
   private static final double POLL_INTERVAL_SECONDS = 0.05;
+
+  /** Is held with the change lock of any cluster, since they share the lock of their DDL. */
+  private static final String ANY_CHANGE_KEY = formatKey("twofold change");
 
   /** Holds the change lock for all running changes of this node. */
   private @Nullable SqlSession lockSession;
@@ -54,9 +58,11 @@ final class ViewExclusion {
    * InternalSchema#beginTransaction}, which the caller holds, so no other change can begin.
    */
   static void requireNoChange(SqlSession session, String foundingId) throws SQLException {
-    String key = formatChangeKey(foundingId);
-    if (session.hasResult(formatHolderQuery(key))) {
-      throw new HeldLockException(key, "another schema change is in progress");
+    // A node of release 0.6.0 takes only the lock of its own cluster.
+    for (String key : List.of(ANY_CHANGE_KEY, formatChangeKey(foundingId))) {
+      if (session.hasResult(formatHolderQuery(key))) {
+        throw new HeldLockException(key, "another schema change is in progress");
+      }
     }
   }
 
@@ -94,7 +100,7 @@ final class ViewExclusion {
     boolean hasDdl = retryWhileLockIsHeld(session, dryRun);
     if (hasDdl) {
       // The transaction's idle timeout frees the change lock of a paused node.
-      session.rollBackAndHoldLock(formatChangeKey(foundingId));
+      session.rollBackAndHoldLocks(List.of(formatChangeKey(foundingId), ANY_CHANGE_KEY));
     } else {
       session.rollBack();
     }

@@ -2,6 +2,7 @@ package io.twofold.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.Catalog;
@@ -22,8 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Attachments that are repeated, or that overlap other changes of their table. */
 class OverlappingAttachmentTest extends TestServer {
@@ -209,9 +208,6 @@ class OverlappingAttachmentTest extends TestServer {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "connectors4-5: the change lock, for which an attachment waits, is of one cluster",
-      withExceptions = MultipleFailuresError.class)
   void attachmentOfAnotherClusterScansNoTableDuringACreation() throws DatabaseException {
     runSql(url, "CREATE TABLE other (id int8 PRIMARY KEY)");
     TableSchema created = new TableSchema("created", List.of("id"), List.of(), schema.columns());
@@ -234,6 +230,25 @@ class OverlappingAttachmentTest extends TestServer {
     }
 
     assertSoftly(softly -> softly.assertThat(guards).isEmpty());
+  }
+
+  @Test
+  void refusedAttachmentKeepsTheGuardThatAnotherHasRehearsed() {
+    runSql(url, "CREATE TABLE other (id int8 PRIMARY KEY)");
+    String foundingId = runSql(url, "SELECT founding_id FROM twofold_internal.clusters").getFirst();
+
+    try (PostgresDatabase refused = new PostgresDatabase(url, "test")) {
+      CompletableFuture<Catalog> reply =
+          cluster.changeSchemaWithPause(
+              new SchemaChange.AttachTable("other"),
+              "checkCatalog",
+              () -> {
+                var _ = catchThrowable(() -> refused.cancelAttachment(foundingId, "other"));
+              });
+
+      assertThat(reply).isCompleted();
+    }
+    assertThat(cluster.scanTable("other")).isEmpty();
   }
 
   @Test

@@ -60,6 +60,41 @@ class PostgresDatabaseTest extends TestServer {
     }
   }
 
+  /** The catalog is that of release 0.6.0 after 16 later detachments. */
+  @Test
+  void rowsOfATableWithAnEvictedDefinitionAreWrittenOrKeptAside() throws DatabaseException {
+    String url = createDatabase();
+    Catalog altered = CATALOG.apply(new SchemaChange.DropColumn("t", "a"));
+    int id = CATALOG.getTable("t").id();
+    Catalog dropped = altered.apply(new SchemaChange.DropTable("t"));
+    Catalog evicted =
+        new Catalog(
+            dropped.version(),
+            dropped.nextId(),
+            Map.of(),
+            Map.of(),
+            List.of(),
+            Catalog.NO_FEED,
+            List.of(),
+            dropped.imports(),
+            List.of(new Catalog.Detachment(id, true, 1, true, null, List.of())),
+            null,
+            List.of(),
+            List.of());
+    RowDatabase.Caller caller = new RowDatabase.Caller("founding", 0, evicted);
+    try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
+      applyCatalog(database, "founding", altered);
+
+      database.write(caller, createBatch(1, 0));
+      assertThat(runSql(url, "SELECT b FROM t")).containsExactly("0");
+
+      applyCatalog(database, "founding", evicted);
+      database.write(caller, createBatch(2, 1));
+      assertThat(runSql(url, "SELECT row_values FROM twofold_internal.unreplayed_rows"))
+          .containsExactly("('2', '0')");
+    }
+  }
+
   @Test
   void callerWithAnOlderCatalogCannotConfuseColumns() throws DatabaseException {
     String url = createDatabase();

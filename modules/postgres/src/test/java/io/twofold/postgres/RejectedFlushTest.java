@@ -2,6 +2,7 @@ package io.twofold.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.ClusterChange;
@@ -13,6 +14,7 @@ import io.twofold.model.Request;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
+import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,6 +26,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * No write commits that a flush would fail on, and one that does holds back only its table (R9).
@@ -233,6 +237,35 @@ class RejectedFlushTest extends AttachedCluster {
     cluster.commit(createPut("t", 7, "state", "new"));
     cluster.waitUntilFlushed();
     assertThat(runSql(url, "SELECT state FROM t ORDER BY id")).containsExactly("new", "paid");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "tables7-3: a detachment may have counted the row as flushed, so it cannot become dirty",
+      withExceptions = MultipleFailuresError.class)
+  void rowThatAPromotedStandbyRejectsDuringADetachmentHoldsBackOnlyItsTable() {
+    attachTables(ORDERS + "ALTER TABLE t ADD CONSTRAINT early CHECK (state <> 'void')");
+    cluster.waitUntilFlushed();
+    cluster.close();
+    String standbyUrl = copyDatabase(url);
+    runSql(url, "ALTER TABLE t DROP CONSTRAINT early");
+    cluster.commit(createPut("t", 7, "state", "void"));
+    cluster.beforeCall =
+        name -> {
+          if (name.equals("waitForStandbys")) {
+            throw TwofoldException.unavailable("a standby lags");
+          }
+        };
+    assertThatThrownBy(() -> cluster.changeSchema(new SchemaChange.DetachTable("t")))
+        .hasMessageContaining("lags");
+    cluster.restartNodes(() -> swapDatabases(url, standbyUrl));
+    cluster.world.runFor(5_000);
+
+    Reply reply =
+        cluster.execute(IntStream.range(0, 16).mapToObj(id -> createPut("other", id)).toList());
+
+    assertAll(() -> assertThat(reply.error()).isNull());
   }
 
   @Test

@@ -362,6 +362,11 @@ public final class SimulatedRowDatabase implements RowDatabase {
   }
 
   @Override
+  public void waitForStandbys() {
+    minStandbyTimeUs = world.nowUs();
+  }
+
+  @Override
   public void cancelReattachment(String foundingId, String name, long callId) {}
 
   @Override
@@ -379,9 +384,6 @@ public final class SimulatedRowDatabase implements RowDatabase {
             (name, table) -> {
               if (next.isDetached(table.id())) {
                 detachedTables.put(name, table);
-              } else if (!next.findDetachment(table.id())
-                  .equals(previous.findDetachment(table.id()))) {
-                minStandbyTimeUs = world.nowUs();
               }
             });
     next.tables()

@@ -72,7 +72,7 @@ public final class DetachmentWorkload {
 
   public record Report(int detachmentCount, int commitCount, List<String> violations) {}
 
-  /** Holds {@code permit} from each detachment to the end of its attachment. */
+  /** Holds {@code permit} during each detachment and each attachment. */
   public DetachmentWorkload(
       TransactionService transactions,
       ClusterCaller cluster,
@@ -131,7 +131,7 @@ public final class DetachmentWorkload {
 
   private void scheduleChange() {
     if (changeCount % 2 != 0) {
-      startChange();
+      scheduler.schedule(random.nextInt(MAX_WRITE_INTERVAL_MS), this::startCycle);
     } else if (isStopped) {
       checkKeys(0);
     } else {
@@ -158,9 +158,8 @@ public final class DetachmentWorkload {
   }
 
   private void finishChange() {
-    if (++changeCount % 2 == 0) {
-      permit.release();
-    }
+    changeCount++;
+    permit.release();
     scheduleChange();
   }
 

@@ -85,17 +85,20 @@ final class DatabaseFaults {
     };
   }
 
-  /** Stops a new standby, which therefore lacks all flushes until the result promotes it. */
+  /**
+   * Pauses a new standby, which therefore lacks the flushes until the result promotes it. An
+   * attachment or detachment that begins meanwhile must wait for it (R50).
+   */
   private Runnable createLaggingStandby() {
     progress.println(">>> " + Fault.PROMOTE_STANDBY);
     suspendAttachments();
     PostgresServer primary = databases.postgres();
     PostgresServer standby = primary.startStandby(primary.getPort() - 1);
-    standby.stop();
+    standby.pause();
+    attachmentPermit.release();
     return () -> {
       primary.promoteStandby(standby);
       awaitReplay();
-      attachmentPermit.release();
     };
   }
 

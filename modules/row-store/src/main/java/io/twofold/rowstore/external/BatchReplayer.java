@@ -148,6 +148,10 @@ final class BatchReplayer {
       if (!detachment.isFinished() || !tableIds.contains(detachment.storeId())) {
         continue;
       }
+      if (detachment.table() == null && detachment.minFences().isEmpty()) {
+        // Release 0.6.0 has evicted it, and the database rebuilds it or keeps the rows aside.
+        continue;
+      }
       if (detachment.table() == null) {
         onFailure(
             new DatabaseException("some belong to a table that has been detached since", null));

@@ -282,7 +282,8 @@ public final class ExternalRows implements ExternalStore {
         .thenApply(this::getOnlyServer)
         .thenCompose(
             server ->
-                confirmFences(server)
+                waitForStandbys()
+                    .thenCompose(_ -> confirmFences(server))
                     .thenCompose(
                         minFences ->
                             submit(
@@ -302,6 +303,11 @@ public final class ExternalRows implements ExternalStore {
   @Override
   public CompletableFuture<?> cancelAttachment(String name) {
     return callServers(database -> database.cancelAttachment(foundingId.get(), name));
+  }
+
+  /** A shard stops on a standby that lacks an attachment or the start of a detachment (R50). */
+  public CompletableFuture<?> waitForStandbys() {
+    return callServers(RowDatabase::waitForStandbys);
   }
 
   /** A table cannot be taken over from several servers. */

@@ -207,6 +207,9 @@ public interface RowDatabase extends AutoCloseable {
    */
   Runnable checkCatalog(String foundingId, Catalog current, Catalog next) throws DatabaseException;
 
+  /** Returns once the server's connected standbys have its earlier commits, or throws soon. */
+  void waitForStandbys() throws DatabaseException;
+
   /**
    * Creates, alters, drops and detaches tables to match the caller's catalog, unless the server has
    * a newer one. Changes nothing unless {@code fenceCheck} accepts the caller's fence.

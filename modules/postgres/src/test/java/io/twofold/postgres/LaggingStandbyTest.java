@@ -1,0 +1,34 @@
+package io.twofold.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twofold.databases.PostgresServer;
+import io.twofold.model.SchemaChange;
+import org.junit.jupiter.api.Test;
+
+/**
+ * No replay repeats an attachment or the start of a detachment, so both await the standbys (R50).
+ */
+class LaggingStandbyTest extends AttachedCluster {
+  @Test
+  void standbyThatLagsDelaysAnAttachmentAndTheEndOfADetachment() {
+    attachTables("CREATE TABLE t (id int PRIMARY KEY)");
+    runSql(url, "CREATE TABLE other (id int PRIMARY KEY)");
+    SchemaChange attachment = new SchemaChange.AttachTable("other");
+    try (PostgresServer standby = server.startStandby(server.getPort() + 1)) {
+      standby.pause();
+
+      assertThatThrownBy(() -> cluster.changeSchema(attachment))
+          .hasMessageContaining("standby", "lags");
+      assertThat(runSql(url, "INSERT INTO other VALUES (1) RETURNING id")).containsExactly("1");
+      assertThatThrownBy(() -> cluster.changeSchema(new SchemaChange.DetachTable("t")))
+          .hasMessageContaining("lags");
+      assertThat(cluster.scanTable("t")).isEmpty();
+
+      standby.resume();
+      cluster.changeSchema(attachment);
+      assertThat(cluster.scanTable("other")).hasSize(1);
+    }
+  }
+}

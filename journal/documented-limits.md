@@ -11,7 +11,7 @@ A review of release 0.6.0 listed the faults that its manual and journal already 
 | 1.2 | An exception handler discarded a trigger's write | [Fixed](bugs/exception-handler-discarded-a-triggers-write.md), also for [a write that fails](bugs/handler-hid-a-failed-write.md) |
 | 1.3 | Two clock errors expired every timed id | [Fixed](bugs/two-clock-errors-expired-every-id.md) |
 | 1.4 | A copy took over the databases | [Fixed](bugs/copy-took-the-database-of-a-stopped-cluster.md). Impossible for a clone of whole machines, which observes the same as a rebooted original. |
-| 1.5 | Fast clocks deleted rows early | [Fixed](bugs/policy-under-a-fast-clock-deleted-fresh-rows.md) after a jump. Impossible for a node that starts under such clocks, which equals downtime; listed as open. |
+| 1.5 | Fast clocks deleted rows early | [Fixed](bugs/policy-under-a-fast-clock-deleted-fresh-rows.md) after a jump, which is only slewed: it may be the correction of slow clocks. Impossible for a node that starts under fast clocks, which equals downtime; listed as open. |
 | 1.6 | The cluster served after its archive showed a loss | [Fixed](bugs/cluster-served-after-its-archive-diverged.md). Impossible while the store fails; listed as open. |
 | 1.7 | An only replica served an older directory | [Narrowed](bugs/only-replica-served-an-older-directory.md). Impossible if no other disk has changed since the copy. Closing the last 100 ms would stop a shard with its peer. |
 | 1.8 | Old images of all replicas form a rival | [Impossible](bugs/removed-nodes-on-old-images-formed-a-rival.md): until a member reaches them, they observe an ordinary reboot. |
@@ -101,7 +101,7 @@ A review of release 0.6.0 listed the faults that its manual and journal already 
 | 3 | No guarantee depends on clocks, yet they delete rows early | Rows 1.3 and 1.5 |
 | 4 | A trigger's write to a table aborts, or is discarded | Fixed, as row 1.2 |
 | 5 | A constraint always holds, yet accepted rows are not checked | [Fixed](bugs/accepted-rows-violated-valid-constraints.md): it is pending until they are. |
-| 6 | An unknown field is INVALID, yet 0.5.0 ignores `unique` | No bug: such a node cannot be a member beside 0.7.0. |
+| 6 | An unknown field is INVALID, yet 0.5.0 ignores `unique` | Impossible: that release cannot change. It refuses `add_constraint`, which the Java client sends and the proto recommends. |
 | 7 | The guarantees are the same with databases, yet values are rounded, commits overwritten and nothing is archived | The page now says so. Rounding to a declared type is no bug; see also row 1.10. |
 | 8 | An outcome can be queried within 30 s, yet a lookup stays UNDECIDED | Impossible, as row 4.6 |
 | 9 | `resolve` is final, yet an unfinished import's ids stay UNKNOWN | Impossible. The id has committed in the export, so ABORTED would let its retry apply twice. COMMITTED would be false while its writes are invisible, and after `import --abort`. The page now names the exception. |

@@ -15,6 +15,7 @@ import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
+import io.twofold.model.TransactionError;
 import io.twofold.model.Value;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.ByteReader;
@@ -34,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -248,12 +250,16 @@ final class SnapshotTest extends ScriptedCluster {
   }
 
   @Test
-  void openingWhoseHoldLapsesNeverCallsTheSnapshotLost() {
+  void openingWhoseViewFailsIsRepeated() {
     startCluster(StoreKind.ROWS);
-    getLeader(COORDINATOR).machine().setMaxWorkerDelayMs(3_000);
+    call(new Request.CloseSnapshot(openSnapshot(0)));
+    world.runFor(1_000);
+    getLeader(COORDINATOR).engine().damageDatabases();
 
-    assertThat(Stream.generate(() -> call(new Request.OpenSnapshot(1_000)).error()).limit(10))
-        .noneMatch(error -> error != null && error.code() == ErrorCode.SNAPSHOT_LOST);
+    TransactionError error = call(new Request.OpenSnapshot(0)).error();
+
+    assertThat(Optional.ofNullable(error).map(TransactionError::code))
+        .isNotEqualTo(Optional.of(ErrorCode.SNAPSHOT_LOST));
   }
 
   @Test

@@ -133,10 +133,10 @@ final class AmplifiedRequests {
         });
   }
 
-  /** PostgreSQL generates 300 MB for one row, or 1 MB for each of 8 or of 10,000. */
+  /** PostgreSQL generates 40 MB for one row, or 1 MB for each of 8 or of 10,000. */
   static List<Operation> createExpandedWrites(int clientIndex) {
     int count = List.of(1, 8, Limits.MAX_OPERATIONS).get(clientIndex % 3);
-    Map<String, Value> values = columns("size", count == 1 ? 300_000_000 : 1_000_000);
+    Map<String, Value> values = columns("size", count == 1 ? 40_000_000 : 1_000_000);
     return listOperations(
         count,
         index ->

@@ -251,3 +251,17 @@ Each figure is the commits a second of one run, and all audits passed.
 The keys are saturated. A vote took 10 to 28 ms and a decision 5 to 14 ms, so a depot served 11 to 30 check-ins a second, and the cores were busy from 400/s on.
 The figures follow the machine's other load: the last figure of each cell is from one series of six minutes, in which an overload did not lower the goodput of 0.4.0 below the sustained 800/s.
 0.3.0 was ahead in all three adjacent pairs of overloaded runs, by 4%, 6% and 32%. That is less than two equal runs differed, so a small regression is neither shown nor excluded.
+
+### A shorter queue
+
+An interactive step is refused once its queue would take half of its timeout. A twelfth was tried, with `bench exclusive --vehicles 200000 --warm-up 25 --duration 12` on four cores of a machine with a load average of 60.
+Each row is one run, so the difference in goodput is within the noise of the table above.
+
+| Offered | Limit | Committed a second | Their p50 |
+|--:|---|--:|--:|
+| 600 | A half | 533 | 3.3 s |
+| 3,000 | A half | 382 | 6.8 s |
+| 3,000 | A twelfth | 471 | 2.3 s |
+
+It was not kept. The commits are faster only because new transactions pass the refused ones, which back off. That would also refuse a burst, and starve some of a fixed number of clients, that now all commit within their timeouts.
+Letting a retry wait longer for its age restores that fairness, and by the same reasoning the long queue. `HotKeyOverloadTest` stays expected to fail.

@@ -57,6 +57,22 @@ so 10,000 were not tried. A pair of idle connections, one to each port, took 12 
 Concurrent large reads were expected to fail all together on 0.4.0. They did not here, so the gain of the two changes for that is not shown: a read whose results do not fit frees them at once,
 and the oldest read may use the memory that the others must leave.
 
+### Amplified requests
+
+The cases `lookups`, `snapshots`, `probes`, `splits`, `attachments` and `dry runs` send small requests for which a node builds far more. The last two start PostgreSQL.
+With 0.7.0 at 512 MiB on four cores of a busy machine, no node ended in any of them. The cores were saturated, so most requests were refused or timed out. Each figure is from one run.
+
+| Case | Requests of 32 clients | Final answers | Most resident memory |
+|---|---|---|--:|
+| `lookups` | 1 or 200 lookups of 200 rows of 1 MiB, or of 12 documents of 8 MiB | 14 commits, 15 `TOO_LARGE` | 1,072 MiB |
+| `snapshots` | The same, each on its own snapshot | 9 commits | 1,072 MiB |
+| `probes` | Up to 10,000 writes with 16 constraints each, on 16 and on 32 row shards | 3 and 2 `TOO_LARGE` | 1,085 MiB before the splits |
+| `splits` | Updates of 32 MiB during 16 splits | 54 commits | 1,831 MiB |
+| `attachments` | Eight tables of 300 MB, one of them with a row of 300 MB | 28 attached, 4 refused | 778 MiB |
+| `dry runs` | Rows for which PostgreSQL generates 40 MB, or 10,000 times 1 MB | 13 commits, 37 `TOO_LARGE` | 920 MiB |
+
+With 300 MB for a generated value, no request got a final answer in two minutes, presumably because each dry run passed its limit of 2 s.
+
 ## What failed
 
 - **Resident memory** first reached 2,499 MiB with a heap of 512 MiB, because the C library kept freed buffers. In four cases it peaked at 1,559 MiB; with `-XX:TrimNativeHeapInterval=2000` at 1,291,

@@ -13,4 +13,5 @@ the reply was COMMITTED with `results_omitted`. Release 0.3.0 does the same.
 
 **Cost.** Only a handover that meets such a commit waits: for one replicated write, or 500 ms if the leader's disk has stalled. If it is then abandoned, the shard decides no commit for 500 ms.
 
-**Limits.** The results are still omitted after those 500 ms, after an election, and if their reply is lost.
+**Limits.** The results are still omitted after those 500 ms, after an election, and if their reply is lost. That is the documented limit of 64 KiB for a resend, and the reply says so.
+Repeating them after an election needs up to 32 MiB in the coordinator's log for each such commit, which no replica could refuse. It was not built.

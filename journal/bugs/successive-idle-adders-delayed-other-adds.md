@@ -20,4 +20,7 @@ An `execute` step cannot be told from the next idle holder on arrival, so granti
 slow holders end. Preempting them regardless would abort ordinary transactions of an application in which all are slow, which
 `IdleHolderTest.interactiveAddersThatAreAllSlowKeepTheirLocksAndStarveNoReader` forbids. `LockTableTest.successiveIdleAddersDelayNoOtherAdder` has only idle holders before its add, and is still expected to fail.
 
+**No order of the queue avoids it.** Let every adder of a row hold its lock for 2 s, let a new one arrive before each ends, and let a reader wait. If each add is granted within 250 ms, the row always has a holder, and the reader starves,
+which `LockTableTest.overlappingHoldersDoNotStarveAWaiter` forbids. Unless a holder is aborted, the reader is served only if some add waits until all holders have ended. A bound on the reader's wait would fail readers whose own timeouts allow it.
+
 **Untried.** A reader could be served beside unprepared adds, whose prepares would then wait for it. That needs a lock with holders of two modes, and helps no exclusive waiter.

@@ -56,6 +56,7 @@ final class RocksDatabase implements Database {
       Path directory,
       RocksOptions options,
       ReplacementSpace replacementSpace,
+      UnlistedFiles unlistedFiles,
       LongSupplier quarantineWorkspaceBytes)
       throws IOException {
     this.quarantineWorkspaceBytes = quarantineWorkspaceBytes;
@@ -71,6 +72,7 @@ final class RocksDatabase implements Database {
       createMarker(current.getDirectory(), MARKER_FILE);
     } else {
       nextGeneration = parseGeneration(mirror == null ? newest : mirror.generation) + 1;
+      unlistedFiles.linkFiles(newest);
       current = RocksInstance.openExisting(newest, options);
       instances.add(current);
     }

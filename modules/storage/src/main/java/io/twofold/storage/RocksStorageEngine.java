@@ -76,12 +76,12 @@ public final class RocksStorageEngine implements StorageEngine {
     try {
       RocksDatabase database;
       try {
-        unlistedFiles.linkFiles();
         database =
             new RocksDatabase(
                 directory.resolve(name),
                 options,
                 replacementSpace,
+                unlistedFiles,
                 () -> quarantinedNames.contains(name) ? findLargestSizeBytes() : 0);
       } finally {
         unlistedFiles.unlinkListedFiles();

@@ -12,21 +12,19 @@ import java.util.List;
  * the replica's log can tell.
  */
 record UnlistedFiles(Path directory, Path databaseDirectory) {
-  /** Links the table files and manifests of each generation. Called before the opening. */
-  void linkFiles() throws IOException {
-    for (Path generation : Directories.list(databaseDirectory)) {
-      List<Path> files = Directories.list(generation);
-      if (files.stream().anyMatch(UnlistedFiles::isTable)) {
-        Path target = directory.resolve(generation.getFileName());
-        Directories.createDurably(target);
-        for (Path file : files) {
-          Path link = target.resolve(file.getFileName());
-          if ((isTable(file) || ManifestFile.isManifest(file)) && !Files.exists(link)) {
-            Files.createLink(link, file);
-          }
+  /** Links the table files and manifests of {@code generation}. Called before its opening. */
+  void linkFiles(Path generation) throws IOException {
+    List<Path> files = Directories.list(generation);
+    if (files.stream().anyMatch(UnlistedFiles::isTable)) {
+      Path target = directory.resolve(generation.getFileName());
+      Directories.createDurably(target);
+      for (Path file : files) {
+        Path link = target.resolve(file.getFileName());
+        if ((isTable(file) || ManifestFile.isManifest(file)) && !Files.exists(link)) {
+          Files.createLink(link, file);
         }
-        Directories.sync(target);
       }
+      Directories.sync(target);
     }
   }
 

@@ -108,6 +108,17 @@ class RocksExportTest {
   }
 
   @Test
+  void exportReportsADeletedTableAsDamage() throws IOException {
+    for (Path file : Directories.list(findManifest().getParent())) {
+      if (file.toString().endsWith(".sst")) {
+        Files.delete(file);
+      }
+    }
+
+    assertThatThrownBy(database::exportFiles).isInstanceOf(DamagedDataException.class);
+  }
+
+  @Test
   void manifestWithAWrongRecordLengthDoesNotOpenAndKeepsItsTables() throws IOException {
     commitKey(SECOND_KEY);
     database.close();
@@ -180,6 +191,18 @@ class RocksExportTest {
                 .resolve(directory.resolve("source").relativize(table)))
         .hasBinaryContent(tableBytes);
     engine.deleteUnlistedFiles("source");
+    assertThat(Directories.list(directory)).containsExactly(directory.resolve("source"));
+  }
+
+  @Test
+  void incompleteGenerationIsDeletedAtTheOpening() throws IOException {
+    database.close();
+    Path incomplete = RocksDatabase.getGenerationDirectory(directory.resolve("source"), 2);
+    Files.write(Files.createDirectory(incomplete).resolve("000009.sst"), new byte[100]);
+
+    engine.openDatabase("source");
+
+    assertThat(incomplete).doesNotExist();
     assertThat(Directories.list(directory)).containsExactly(directory.resolve("source"));
   }
 

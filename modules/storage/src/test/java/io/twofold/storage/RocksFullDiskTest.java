@@ -55,7 +55,13 @@ class RocksFullDiskTest {
               }
             }) {
       try (RocksDatabase database =
-          new RocksDatabase(directory, options, new ReplacementSpace(), () -> 0)) {
+          new RocksDatabase(
+              directory,
+              options,
+              new ReplacementSpace(),
+              new UnlistedFiles(
+                  directory.resolveSibling(directory.getFileName() + ".unlisted"), directory),
+              () -> 0)) {
         try (CheckpointWriter writer = database.beginUpdate(List.of(), false)) {
           writer.put(DELETED_KEY, value);
           writer.put(RETAINED_KEY, value);
@@ -194,7 +200,12 @@ class RocksFullDiskTest {
   }
 
   private Database openDatabase(String name, RocksOptions options) throws IOException {
-    return new RocksDatabase(directory.resolve(name), options, new ReplacementSpace(), () -> 0);
+    return new RocksDatabase(
+        directory.resolve(name),
+        options,
+        new ReplacementSpace(),
+        new UnlistedFiles(directory.resolve(name + ".unlisted"), directory.resolve(name)),
+        () -> 0);
   }
 
   private static boolean tryDeleteRange(Database database) throws IOException {

@@ -17,10 +17,9 @@ When `mongod` lost most of its CPU, commits stopped for tens of seconds. On four
 | `BatchSizer` | Reads shrink like writes. Without it, the simulator's twentyfold fall had 17 timeouts, and with it 11. |
 | Deferred reads | While a flush waits, small reads start only every 400 ms. |
 
-Without the first or the second, `DatabaseOverloadTest` fails. Its twentyfold fall still has about 10 s with few commits: the flushes that were running time out once.
+Without the first or the second, `DatabaseOverloadTest` fails.
 
-`commitsContinueRightAfterATwentyfoldFall` first asked for any commit from the third to the eighth second. Unrelated changes in 0.7.0 let 5 commits through, in a stall that still lasts 9 s.
-It now asks for half of the capacity in each of those 9 s, and is still expected to fail. [Doomed reads](bugs/doomed-reads-starved-the-flushes.md) were one cause.
+0.7.0 ended the stall after a sudden fall, in two steps: [doomed reads](bugs/doomed-reads-starved-the-flushes.md), and [four more causes](bugs/sudden-overload-of-mongodb-stopped-commits.md). The results below precede both.
 
 ## Results on four shared cores
 

@@ -24,7 +24,6 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | One request makes thousands of edits to a very large document. | Entry 20 | None: the cost is the CPU time of moving an array's elements, which takes no simulated time and has no counter. A timed test would depend on the machine |
 | One transaction writes several hundred thousand documents while other programs take the nodes' cores. | `stress-5` | None: it needs long pauses of the garbage collector, which a test cannot schedule |
 | A shard deletes 48,000 documents while a transaction that has only read an absent one is open. | [Absent documents](bugs/absent-documents-made-no-progress.md) | `AbsentDocumentsTest.deletionsOfOtherDocumentsFailNoReadOfAnAbsentOne` |
-| MongoDB fails over within seconds of a new member's initial sync. | `databases-1` | None: the script failed once on an overloaded machine, and passed its next run, as on 0.6.0. The cause was not examined |
 | A standby is promoted that was disconnected during an attachment, or before that has replied. | [Lagging standbys](bugs/attachment-ignored-lagging-standbys.md) | `DetachTableTest.standbyThatLacksAnAttachedTableGetsNoEmptyOne` asserts the stop, since the lost rows make it the safe result |
 | A replay meets a rejected row of a table that is being detached, or that a split has moved. | [`tables7-3`](bugs/replay-stopped-on-a-rejected-row.md) | `RejectedFlushTest.rowThatAPromotedStandbyRejectsDuringADetachmentHoldsBackOnlyItsTable`. It shows only the detachment |
 | Thousands of index lookups a second run on a hundred shards. | [Indexes](indexes.md#the-fan-out) | None: the simulator does not model CPU time, and on real processes the result depends on the machine |
@@ -40,9 +39,8 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A unique index or foreign key is added while the nodes are short of CPU. | [Independent check](independent-check.md#the-built-in-stores) | None: the check [no longer starts again](bugs/constraint-check-started-again.md), and the simulator does not model CPU time |
 | A request that 0.6.0 decided is resent, with both signs among its fifth and later zeros, or with a parameter of over 100 characters. | [`values7-3`](bugs/new-refusals-made-resends-conflict.md) | `ComparedRequestTest.sixZerosMatchAnEarlierRequestWhoseLastZeroWasNegative`. It shows only the zeros |
 | A cluster is upgraded while an unfinished import of 0.4.0 locks only some of its export's tables and collections. | None | `ImportPhaseTest.importThatLockedOnlySomeStoresOfItsExportResumes`. It builds that lock without data of 0.4.0 |
-| MongoDB's cache is too small for one document's index keys. | `reports-4` | None: it needs a server's cache under pressure and a flush that times out in real time. With the smallest cache, that took 300,000 keys and a wait of 70 s |
 | A MongoDB document of megabytes gets dozens of writes a second that need its body: `set`, `unset`, or appends that are rejected. | `recheck-locks-4` | `RejectedEditTest.rejectionsAroundACommittedAppendLoadTheBodyOnce` |
-| MongoDB suddenly has a small fraction of the capacity that the load needs. | [An overloaded database](database-overload.md#on-32-cores) | `DatabaseOverloadTest.commitsContinueRightAfterATwentyfoldFall` |
+| MongoDB suddenly has a small fraction of the capacity that the load needs. | [An overloaded database](database-overload.md) | None: the slow drain of the backlog is R190, and the simulator does not model the cost of idle shards |
 | Snapshots are requested while PostgreSQL takes seconds to accept a connection. | `connectors4-3` | `ExternalRowStoreTest.viewThatWaitsForItsSnapshotDelaysNoFlushForSeconds` |
 | A document that a partial MongoDB index with a collation omits has a `$symbol` in the indexed field. | `recheck-mongodb-2` | `DeferredWritesTest.documentThatAPartialIndexOmitsMayHaveASymbol` |
-| A stopped MongoDB collection is accepted within a second of an update or delete of a document that is not among the last 1,000 that caused the stop. | `recheck-mongodb-3` | `DeferredWritesTest.acceptanceImmediatelyAfterAnUpdateOfAnotherDocumentResumesTheCollection` |
+| A stopped MongoDB collection is accepted within a second of a delete of a document that is not among the last 1,000 that caused the stop. | [`recheck-mongodb-3`](bugs/immediate-acceptance-of-a-mongodb-repair-is-reset.md) | None: `DeferredWritesTest.acceptanceDoesNotCoverAnUnreportedDeleteOfAnotherDocument` requires this stop |

@@ -18,4 +18,4 @@ Refusing the indexes in `collection attach` would have missed those that exist a
 **Left.** An index that is created between a vote and its flush can still reject it, but the collection keeps serving, as `indexThatIsCreatedBetweenAVoteAndItsFlushLeavesTheCollectionServing` shows. Nothing in MongoDB lets a vote hold off `createIndexes` without a write on the commit's path.
 A flush also fails on a server whose cache or transaction lifetime is too small for one document's index keys.
 With the smallest cache, 256 MB, a document with 100,000 index keys was flushed in 0.7 s, and its replacement with 300,000 was not within 70 s. The vote cannot know that limit, since the user's roles
-do not show the cache's size, and a fixed one would refuse documents that larger servers hold. No test covers that case.
+do not show the cache's size, and a fixed one would refuse documents that larger servers hold. [Such a document](flush-that-timed-out-stopped-its-shard.md) stops nothing else.

@@ -11,3 +11,7 @@
 **Tests.** `MongoAvailabilityTest.oplogThatLacksOnlyTheSavedPositionStopsNothing`. `DeferredWritesTest.gapInTheChangeStreamStopsEachCollection` now loses both positions.
 
 **Cost.** Up to four small writes a second for each node and database.
+
+**Second fix.** The script still failed once on an overloaded machine. By reading, a node needs one finished poll between the start of the sync and the failover, or else even its position in memory precedes the new oplog. No log of that run confirms this cause.
+A node now reads such a gap from a secondary, whose stream has the same events. `SecondaryOplogTest` injects the primary's error, and checks that a foreign write in the gap is found and that no other collection stops.
+The collections still stop if no secondary has the position, or none answers within `timeoutMS`.

@@ -15,5 +15,6 @@ any acceptance has followed the writes, and is kept. `time` and `pendingShards` 
 
 **Cost.** Up to two more reads and two more updates for each recorded write of another program. A finding grows by up to 26 KB; one without `idHashes` remains valid.
 
-**Left.** An update or a delete of a document that no foreign write had touched or that is not among those 1,000, or a write whose snapshot has expired, needs a new acceptance. The change stream does not tell a repair from further damage, and keeping the acceptance would hide a loss that `status` has never named.
-`acceptanceImmediatelyAfterAnUpdateOfAnotherDocumentResumesTheCollection` is expected to fail.
+**Second fix.** An acceptance also covers every earlier update and replacement. Those need `bypassDocumentValidation`, as an insert does, so they are an operator's. `acceptanceImmediatelyAfterAnUpdateOfAnotherDocumentResumesTheCollection` is no longer expected to fail.
+
+**Left.** A delete of a document that no foreign write had touched or that is not among those 1,000, or a write whose snapshot has expired, needs a new acceptance. Any program can delete, the change stream does not tell a repair from further damage, and keeping the acceptance would hide a loss that `status` has never named.

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.mongodb.MongoException;
 import com.mongodb.MongoNamespace;
 import com.mongodb.MongoTimeoutException;
+import com.mongodb.ReadPreference;
 import com.mongodb.WriteConcern;
 import com.mongodb.client.MongoChangeStreamCursor;
 import com.mongodb.client.MongoCollection;
@@ -30,7 +31,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.bson.BsonArray;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 import org.bson.BsonNull;
 import org.bson.BsonTimestamp;
 import org.bson.BsonValue;
@@ -51,6 +54,11 @@ final class ForeignWriteDetector {
 
   /** The errors that no retry passes: a lost history, and two for an event that is too large. */
   private static final Set<Integer> GAP_ERROR_CODES = Set.of(286, 10334, 16490);
+
+  private static final int HISTORY_LOST = 286;
+
+  /** The driver draws a secondary for each attempt. */
+  private static final int MAX_SECONDARY_ATTEMPT_COUNT = 16;
 
   private static final List<String> DEFINITION_CHANGE_TYPES = List.of("drop", "rename", "modify");
   private static final List<String> INDEX_CHANGE_TYPES = List.of("createIndexes", "dropIndexes");
@@ -195,7 +203,7 @@ final class ForeignWriteDetector {
       if (isRestart) {
         loadPosition(registration);
       }
-      readEvents(requireNonNull(position));
+      readEvents(requireNonNull(position), ReadPreference.primary());
     } catch (RuntimeException e) {
       position = null;
       closeStream();
@@ -206,14 +214,45 @@ final class ForeignWriteDetector {
           || !GAP_ERROR_CODES.contains(error.getCode())) {
         throw e;
       }
-      if (lastChecked == null) {
-        skipToPresent(registration);
-      } else {
+      if (lastChecked != null) {
         savePosition(lastChecked, MongoConnection.WRITE_CONCERN);
         lastChecked = null;
         pollStream(registration);
+      } else if (error.getCode() != HISTORY_LOST || !tryReadFromSecondary(registration)) {
+        skipToPresent(registration);
       }
     }
+  }
+
+  /**
+   * A new member's oplog starts at its initial sync, so another may have the saved position. Every
+   * member's stream has the same, majority-committed events.
+   */
+  private boolean tryReadFromSecondary(Registration registration) {
+    BsonDocument hello = connection.runAdminCommand(new BsonDocument("hello", new BsonInt32(1)));
+    int secondaryCount =
+        hello.getArray("hosts").size() + hello.getArray("passives", new BsonArray()).size() - 1;
+    for (int attempt = 0; secondaryCount > 0 && attempt < MAX_SECONDARY_ATTEMPT_COUNT; attempt++) {
+      try {
+        loadPosition(registration);
+        do {
+          readEvents(requireNonNull(position), ReadPreference.secondary());
+        } while (deferredEvent != null);
+        savePosition(requireNonNull(position), MongoConnection.WRITE_CONCERN);
+        return true;
+      } catch (MongoException e) {
+        position = null;
+        if (e instanceof MongoTimeoutException) {
+          // The URL may hide the secondaries, and their oplogs may be long.
+          return false;
+        } else if (!GAP_ERROR_CODES.contains(e.getCode())) {
+          throw e;
+        }
+      } finally {
+        closeStream();
+      }
+    }
+    return false;
   }
 
   private void closeStream() {
@@ -249,13 +288,14 @@ final class ForeignWriteDetector {
     return present;
   }
 
-  private void readEvents(Position start) {
+  private void readEvents(Position start, ReadPreference member) {
     Registration registration = start.registration;
     if (cursor == null) {
       cursor =
           connection
               .database()
               .withTimeout(timeoutFactor * connection.getTimeoutMs(), TimeUnit.MILLISECONDS)
+              .withReadPreference(member)
               .watch(createPipeline(registration), BsonDocument.class)
               .showExpandedEvents(true)
               .maxAwaitTime(1, TimeUnit.MILLISECONDS)
@@ -292,7 +332,7 @@ final class ForeignWriteDetector {
         BsonValue id = requireNonNull(event.getDocumentKey()).get(RecordFormat.ID, BsonNull.VALUE);
         idsByName
             .computeIfAbsent(name, _ -> new WrittenIds())
-            .addId(id, event.getOperationType() == OperationType.INSERT);
+            .addId(id, event.getOperationType() == OperationType.DELETE);
         if (event.getOperationType() != OperationType.DELETE) {
           remainingIdsByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(id);
         }

@@ -173,9 +173,10 @@ final class ForeignWriteLog {
   }
 
   /**
-   * Records writes up to {@code time} if their finding was not accepted then, and they have changed
-   * or deleted only documents that have caused its stop. It keeps {@code accepted}, since any
-   * acceptance has followed them. Otherwise it does nothing.
+   * Records writes up to {@code time} if their finding was not accepted then, and they have deleted
+   * only documents that have caused its stop. Any other write needs the privilege to bypass the
+   * validator. It keeps {@code accepted}, since any acceptance has followed them. Otherwise it does
+   * nothing.
    */
   void recordRepair(
       MongoDatabase database, ManagedCollection collection, WrittenIds ids, BsonTimestamp time) {
@@ -183,21 +184,21 @@ final class ForeignWriteLog {
     conditions.add(Filters.eq(PREFIX + collection.name()));
     conditions.add(Filters.eq("collectionId", collection.id()));
     conditions.add(Filters.lt("time", time));
-    if (!ids.getOverwritten().isEmpty()) {
-      conditions.add(Filters.all(ID_HASHES, ids.getOverwritten()));
+    if (!ids.getDeleted().isEmpty()) {
+      conditions.add(Filters.all(ID_HASHES, ids.getDeleted()));
     }
     Bson filter = Filters.and(conditions);
     if (metadata.get().find(filter).first() != null
         && hasMatchAtTime(database, Filters.and(filter, Filters.eq("accepted", false)), time)) {
-      List<BsonBinary> insertedHashes = new ArrayList<>(ids.getAll());
-      insertedHashes.removeAll(ids.getOverwritten());
+      List<BsonBinary> writtenHashes = new ArrayList<>(ids.getAll());
+      writtenHashes.removeAll(ids.getDeleted());
       metadata
           .get()
           .updateOne(
               filter,
               Updates.combine(
                   Updates.set("time", time),
-                  createHashAppend(insertedHashes),
+                  createHashAppend(writtenHashes),
                   createPendingReset()));
     }
   }

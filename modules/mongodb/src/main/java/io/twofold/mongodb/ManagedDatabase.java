@@ -30,6 +30,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
@@ -91,6 +92,7 @@ final class ManagedDatabase {
   private volatile long indexesCatalogVersion;
   private volatile @Nullable NodeLease lease;
   private volatile @Nullable Registration verified;
+  private volatile Set<Integer> createdIds = Set.of();
   private volatile @Nullable UpdateFailure updateFailure;
   private volatile MongoCollections.Damage damage = MongoCollections.Damage.NONE;
   private volatile IntFunction<CompletableFuture<?>> acceptancePublisher =
@@ -371,6 +373,10 @@ final class ManagedDatabase {
     }
   }
 
+  boolean isCreatedEmpty(int collectionId) {
+    return createdIds.contains(collectionId);
+  }
+
   boolean hasUpdateFailed() {
     return updateFailure != null;
   }
@@ -412,6 +418,12 @@ final class ManagedDatabase {
                 current.collections().stream()
                     .filter(each -> !directory.isDropped(each.id()))
                     .toList());
+    Map<String, BsonBinary> attachedUuids = attachments.mapUuids();
+    createdIds =
+        current.collections().stream()
+            .filter(each -> !each.uuid().equals(attachedUuids.get(each.name())))
+            .map(ManagedCollection::id)
+            .collect(Collectors.toSet());
     verified = current;
     return current;
   }

@@ -148,6 +148,11 @@ record MongoShard(
   }
 
   @Override
+  public boolean isCreatedEmpty(int collectionId) {
+    return database.isCreatedEmpty(collectionId);
+  }
+
+  @Override
   public long getLeaderId() {
     return leaderId;
   }

@@ -17,7 +17,7 @@ final class WrittenIds {
   static final int MAX_COUNT = 1_000;
 
   private final Set<BsonBinary> all = new LinkedHashSet<>();
-  private final Set<BsonBinary> overwritten = new LinkedHashSet<>();
+  private final Set<BsonBinary> deleted = new LinkedHashSet<>();
 
   /** A hash has a fixed size, and is no operator in a query, whatever the type of {@code id}. */
   static BsonBinary hashId(BsonValue id) {
@@ -25,12 +25,12 @@ final class WrittenIds {
         UUID.nameUUIDFromBytes(BsonToJson.format(DocumentIds.normalizeId(id)).getBytes(UTF_8)));
   }
 
-  void addId(BsonValue id, boolean isInsert) {
+  void addId(BsonValue id, boolean isDelete) {
     if (all.size() <= MAX_COUNT) {
       all.add(hashId(id));
     }
-    if (!isInsert && overwritten.size() <= MAX_COUNT) {
-      overwritten.add(hashId(id));
+    if (isDelete && deleted.size() <= MAX_COUNT) {
+      deleted.add(hashId(id));
     }
   }
 
@@ -38,8 +38,7 @@ final class WrittenIds {
     return all;
   }
 
-  /** Returns those of the updates, replacements and deletes. */
-  Set<BsonBinary> getOverwritten() {
-    return overwritten;
+  Set<BsonBinary> getDeleted() {
+    return deleted;
   }
 }

@@ -723,9 +723,6 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the update may have overwritten data that no finding has named",
-      withExceptions = MultipleFailuresError.class)
   void acceptanceImmediatelyAfterAnUpdateOfAnotherDocumentResumesTheCollection() {
     writeAndFlushArray();
     write(DocumentKeys.encode(1, "other"), replace("{}"));
@@ -1487,14 +1484,18 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"expiry", "acceptance", "creation", "copy"})
+  @ValueSource(strings = {"expiry", "acceptance", "attachment", "copy"})
   void olderStateThatNoReplayCanRepairIsNotServed(String cause) {
     startRetaining();
     Runnable restoreOlder = copyDatabase();
     write(KEY, append("/a", "2"));
     switch (cause) {
       case "expiry" -> world.runFor(19_000);
-      case "creation" -> catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
+      case "attachment" -> {
+        runCommand("{insert: 'other', documents: [{_id: 'k'}]}");
+        mongo.attachCollection("other", null, false).join();
+        catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
+      }
       case "acceptance" -> {
         insertWithBypass("foreign");
         awaitProblem("collection trips");
@@ -1548,6 +1549,133 @@ final class DeferredWritesTest extends MongoStoreContract {
     restartNode();
     assertThat(read("/a")).isEqualTo("[1,2]");
     assertThat(store.findOutage(DocumentKeys.encode(2, "k"))).contains("another program");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replayRepeatsTheCreationAndTheDropOfACollection(boolean followsTheLoss) {
+    catalog = catalog.apply(new SchemaChange.CreateCollection("dropped"));
+    startRetaining();
+    Runnable restoreOlder = copyDatabase();
+    write(KEY, append("/a", "2"));
+    awaitFlush();
+    if (followsTheLoss) {
+      restoreOlder.run();
+    }
+    catalog = catalog.apply(new SchemaChange.CreateCollection("created"));
+    if (followsTheLoss) {
+      catalog = catalog.apply(new SchemaChange.DropCollection("dropped"));
+      restartNode();
+    }
+    write(DocumentKeys.encode(3, "k"), replace("{}"));
+    awaitFlush();
+    if (!followsTheLoss) {
+      database.getCollection("created").drop();
+      restoreOlder.run();
+      restartNode();
+    }
+
+    assertThat(read("/a")).isEqualTo("[1,2]");
+    assertThat(database.getCollection("created").countDocuments()).isOne();
+    assertThat(database.listCollectionNames().into(new ArrayList<>()).contains("dropped"))
+        .isEqualTo(!followsTheLoss);
+  }
+
+  @Test
+  void documentThatAnOlderStateRejectsIsServedFromTheLogAndAppliedOnce() {
+    ByteKey otherKey = DocumentKeys.encode(1, "other");
+    startRetaining();
+    Runnable restoreOlder = copyDatabase();
+    for (Edit edit : List.of(append("/b", "1"), append("/a", "2"))) {
+      write(KEY, edit);
+      write(otherKey, edit);
+      write(otherKey, new Edit.Unset("/b"));
+      awaitFlush();
+    }
+
+    restoreOlder.run();
+    runCommand("{createIndexes: 'trips', indexes: [{name: 'i', key: {a: 1, b: 1}}]}");
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      restartNode();
+      assertThat(read("")).isEqualTo("{\"a\":[1,2],\"b\":[1]}");
+      world.runFor(1_000);
+      assertThat(state.problem()).contains("parallel arrays");
+      assertThat(store.findOutage(KEY)).isNull();
+      assertThat(get(otherKey, "/a").value()).isEqualTo(toBytes("[2]"));
+    }
+    runCommand("{dropIndexes: 'trips', index: 'i'}");
+    world.runUntil("the document is flushed", 5_000, () -> state.unflushedCount() == 0);
+
+    // Its changes are now retained twice.
+    restoreOlder.run();
+    restartNode();
+    assertThat(read("")).isEqualTo("{\"a\":[1,2],\"b\":[1]}");
+    assertThat(trips.find(BsonDocument.parse("{a: [1, 2], b: [1]}"))).hasSize(1);
+  }
+
+  @Test
+  void replayOfSingleFlushesRepeatsNoEditOfADocumentThatItHasDeleted() {
+    ByteKey endedKey = DocumentKeys.encode(1, "ended");
+    ByteKey otherKey = DocumentKeys.encode(1, "other");
+    startRetaining();
+    write(endedKey, replace("{\"a\":-1,\"stops\":[{},{}]}"));
+    write(otherKey, replace("{\"a\":2}"));
+    Runnable restoreOlder = copyDatabase();
+    for (Edit edit :
+        List.of(
+            new Edit.Assign("/stops/1/km", toBytes("1")),
+            append("/stops", "{}"),
+            new Edit.Delete())) {
+      write(endedKey, edit);
+      awaitFlush();
+    }
+    for (int index = 0; index < 250; index++) {
+      write(DocumentKeys.encode(1, "k" + index), replace("{\"a\":%d}".formatted(10 + index)));
+    }
+    // Flushes are prompt again once the rate of writes has fallen.
+    world.runFor(3_000);
+    for (Map.Entry<ByteKey, Integer> step :
+        List.of(Map.entry(otherKey, 3), Map.entry(KEY, 2), Map.entry(otherKey, 1))) {
+      write(step.getKey(), replace("{\"a\":" + step.getValue() + "}"));
+      awaitFlush();
+    }
+
+    restoreOlder.run();
+    runCommand("{createIndexes: 'trips', indexes: [{name: 'i', key: {a: 1}, unique: true}]}");
+    restartNode();
+    assertThat(read("/a")).isEqualTo("2");
+    world.runFor(1_000);
+    assertThat(state.problem()).isNull();
+    assertThat(trips.countDocuments()).isEqualTo(252);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{drop: 'stopped'}", "{delete: 'stopped', deletes: [{q: {}, limit: 0}]}"})
+  void damageToOneCollectionOfAnOlderStateDelaysOnlyItsReplay(String command) {
+    ByteKey stoppedKey = DocumentKeys.encode(2, "k");
+    catalog = catalog.apply(new SchemaChange.CreateCollection("stopped"));
+    startRetaining();
+    write(stoppedKey, replace("{\"a\":[1]}"));
+    Runnable restoreOlder = copyDatabase();
+    BsonDocument original = database.getCollection("stopped", BsonDocument.class).find().first();
+    write(stoppedKey, append("/a", "2"));
+    write(KEY, append("/a", "2"));
+    awaitFlush();
+
+    restoreOlder.run();
+    runCommand(command);
+    restartNode();
+    assertThat(read("/a")).isEqualTo("[1,2]");
+    assertThat(store.findOutage(KEY)).isNull();
+    assertThat(store.findOutage(stoppedKey)).contains("collection stopped");
+
+    if (command.contains("delete")) {
+      replaceUndetected("stopped", original);
+      runCommand(
+          "{update: 'twofold.metadata', updates: [{q: {_id: 'changed/stopped'}, u: {$set: {accepted: true}}}]}");
+      world.runUntil("the collection resumes", 10_000, () -> store.findOutage(stoppedKey) == null);
+      assertThat(get(stoppedKey, "/a").value()).isEqualTo(toBytes("[1,2]"));
+    }
   }
 
   private void startRetaining() {

@@ -3,9 +3,12 @@ package io.twofold.node;
 import io.twofold.document.external.CollectionAttachment;
 import io.twofold.document.external.DocumentDatabases;
 import io.twofold.model.Catalog;
+import io.twofold.model.ClusterStatus;
 import io.twofold.model.KeyType;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.TwofoldException;
+import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.runtime.Feature;
 import io.twofold.topology.Administration;
 import java.util.ArrayList;
@@ -21,6 +24,7 @@ record CollectionAttacher(SchemaChanger changer, Administration.Change request) 
     String name = options.name();
     DocumentDatabases databases =
         (DocumentDatabases) changer.externalStores().requireStore(Role.DOCUMENT, "attach " + name);
+    requireNoOlderState(name);
     return databases
         .attachCollection(name, options.keyType(), options.mayAlter())
         .thenCompose(
@@ -28,6 +32,20 @@ record CollectionAttacher(SchemaChanger changer, Administration.Change request) 
                 changer
                     .requireFeatures(listFeatures(attachment))
                     .thenCompose(_ -> recordAttachment(name, attachment)));
+  }
+
+  /** The check would pass for documents and indexes that the latest state may not have (R33). */
+  private void requireNoOlderState(String name) {
+    for (ClusterStatus.ShardStatus shard : changer.topology().getStatus().shards()) {
+      String problem = shard.database() == null ? null : shard.database().problem();
+      if (shard.shard().role() == Role.DOCUMENT
+          && problem != null
+          && problem.startsWith(DatabaseMonitor.LOST_WRITES)) {
+        throw TwofoldException.unavailable(
+            "cannot attach collection %s: shard %s cannot use its database: %s"
+                .formatted(name, shard.shard(), problem));
+      }
+    }
   }
 
   private CompletableFuture<Catalog> recordAttachment(

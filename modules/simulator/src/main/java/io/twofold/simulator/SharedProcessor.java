@@ -49,6 +49,14 @@ final class SharedProcessor {
     return call.completion.thenCompose(_ -> operation.get());
   }
 
+  <T> CompletableFuture<T> timeOutCall() {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    world.schedule(
+        TIMEOUT_MS,
+        () -> future.completeExceptionally(TwofoldException.unavailable("the call timed out")));
+    return future;
+  }
+
   private void runTick() {
     double share = recordsPerSecond * TICK_MS / 1_000.0 / Math.max(1, calls.size());
     for (Call call : List.copyOf(calls)) {

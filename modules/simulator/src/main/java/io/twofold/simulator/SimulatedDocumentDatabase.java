@@ -61,6 +61,7 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
   private long writeDurationMs;
   private long snapshotReadDurationMs;
   private long lastSnapshotReadEndMs;
+  private int maxTimelyBodyBytes = Integer.MAX_VALUE;
 
   /** The latest id of each collection's name. */
   private final Map<String, Integer> idsByName = new TreeMap<>();
@@ -124,6 +125,11 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
   /** Delays the result of each batch that has writes, which is executed at once. */
   public void setWriteDurationMs(long durationMs) {
     writeDurationMs = durationMs;
+  }
+
+  /** Makes each batch with a larger body time out, as if its index keys exceeded the cache. */
+  public void setMaxTimelyBodyBytes(int byteCount) {
+    maxTimelyBodyBytes = byteCount;
   }
 
   /** Makes reads and writes share a processor that can read this many records each second. */
@@ -424,6 +430,11 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
     @Override
     public CompletableFuture<WriteResult> write(
         Catalog catalog, List<Write> writes, long minFence, long newFence) {
+      if (writes.stream()
+          .anyMatch(
+              write -> write.patch() != null && write.patch().storedSize() > maxTimelyBodyBytes)) {
+        return processor.timeOutCall();
+      }
       return processor.runCall(
           READS_PER_WRITE * writes.size(),
           () ->

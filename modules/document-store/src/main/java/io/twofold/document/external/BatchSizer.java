@@ -2,7 +2,7 @@ package io.twofold.document.external;
 
 /** Sizes a shard's reads or writes, so that an overloaded database still answers in time. */
 final class BatchSizer {
-  private static final long TARGET_DURATION_MS = 1_000;
+  static final long TARGET_DURATION_MS = 1_000;
 
   private final int minSlowCount;
   private final int maxCount;

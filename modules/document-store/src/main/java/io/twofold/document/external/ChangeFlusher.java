@@ -212,7 +212,7 @@ final class ChangeFlusher {
       if (changes.get(key).isEmpty()) {
         writeTimesByKey.remove(key);
       }
-    } else if (outcome == Outcome.UNSTORABLE) {
+    } else if (outcome == Outcome.UNSTORABLE || isBackingOff(key)) {
       changes.removeSuperseded(key, version);
       retryKeys.add(key);
       scheduleRetry();
@@ -232,7 +232,12 @@ final class ChangeFlusher {
             change.patch().getLast().resolveWriteTimeMs(requireNonNull(writeTimesByKey.get(key)));
         session.retained.addChange(
             session.getFence(),
-            new RetainedChanges.FlushedChange(key, change.version(), change.patch(), writeTimeMs));
+            new RetainedChanges.FlushedChange(
+                key,
+                change.version(),
+                change.patch(),
+                writeTimeMs,
+                change.result().outline().size()));
       }
     }
   }
@@ -251,9 +256,18 @@ final class ChangeFlusher {
   }
 
   private void retryNextKey() {
-    if (!retryKeys.isEmpty()) {
-      dueKeys.add(retryKeys.removeFirst());
-      store.writeBehind.requestPromptFlush();
-    }
+    retryKeys.stream()
+        .filter(key -> !isBackingOff(key))
+        .findFirst()
+        .ifPresent(
+            key -> {
+              retryKeys.remove(key);
+              dueKeys.add(key);
+              store.writeBehind.requestPromptFlush();
+            });
+  }
+
+  private boolean isBackingOff(ByteKey key) {
+    return store.problems.isBackingOff(key, store.loop.nowMs());
   }
 }

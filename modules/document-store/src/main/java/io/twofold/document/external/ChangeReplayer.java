@@ -20,7 +20,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * DatabaseSession} is unverified, so nothing else reads, writes or restarts it.
  *
  * <p>It uses new fences, so it excludes other leaders as a flush does. Its progress is in the log.
- * A page can be repeated, since each record's version tells which of its changes it has.
+ * A page can be repeated, since each record's version tells which of its changes it has. A document
+ * that it cannot write goes to the {@link ReplayDeferrals}.
  */
 final class ChangeReplayer {
   private static final int MAX_BATCH_COUNT = 250;
@@ -41,22 +46,26 @@ final class ChangeReplayer {
   private final CollectionDirectory collections;
   private final BodyWorker worker;
   private final FenceRange fence;
+  private final Supplier<ReplayDeferrals> deferrals;
 
   /** The latest fence that the database has acknowledged to the running replay. */
   private long lastFence;
 
-  /**
-   * Whether a page has one flush. Merged ones are faster, but a unique index can reject their
-   * order.
-   */
-  private boolean isStepwise;
+  /** Changes by document, and what follows their replay or a rejection of their merged order. */
+  private record Step(
+      Map<ByteKey, List<FlushedChange>> changesByKey,
+      Set<ByteKey> laterDeletedKeys,
+      Runnable onReplayed,
+      @Nullable Runnable onMisordered) {}
 
   ChangeReplayer(
       ReplicatedStore log,
       DocumentDatabase database,
       DatabaseSession session,
       CollectionDirectory collections,
-      BodyWorker worker) {
+      BodyWorker worker,
+      Supplier<ReplayDeferrals> deferrals) {
+    this.deferrals = deferrals;
     this.log = log;
     this.database = database;
     this.session = session;
@@ -77,7 +86,7 @@ final class ChangeReplayer {
     }
     if (replay != null && found >= Math.max(replay.firstFence(), fence.getMin())) {
       lastFence = found;
-      sendBatch(List.of(), this::replayNextPage);
+      raiseFence();
       return true;
     }
     ReplayState.Span origin = retained.findOrigin(found);
@@ -96,7 +105,7 @@ final class ChangeReplayer {
         database.replaceFence(found, leaderId, newFence),
         isReplaced -> {
           if (isReplaced) {
-            onWritten(newFence, () -> sendBatch(List.of(), this::replayNextPage));
+            onWritten(newFence, this::raiseFence);
           } else {
             session.fail(
                 "it has lost acknowledged writes, and its fence %d was written by another copy of this cluster"
@@ -105,29 +114,73 @@ final class ChangeReplayer {
         });
   }
 
-  private void replayNextPage() {
-    retained.readPage(isStepwise ? 1 : Integer.MAX_VALUE, this::replayPage);
+  private void raiseFence() {
+    sendBatch(List.of(), this::replayNextPage, rejection -> session.fail(rejection.problem()));
   }
 
-  private void replayPage(List<FlushedChange> changes, @Nullable ByteKey cursor) {
+  private void replayNextPage() {
+    if (deferrals.get().changes().isRecovered()) {
+      retained.readPage(this::replayPage);
+    } else {
+      log.loop().schedule(DatabaseSession.RETRY_DELAY_MS, this::replayNextPage);
+    }
+  }
+
+  /** Merged flushes are faster, but a unique index can reject their order. */
+  private void replayPage(List<List<FlushedChange>> flushes, @Nullable ByteKey cursor) {
     if (cursor == null) {
       retained.advanceReplay(null);
       session.restart();
       return;
     }
-    Map<ByteKey, List<FlushedChange>> changesByKey = new LinkedHashMap<>();
-    changes.forEach(
-        change -> changesByKey.computeIfAbsent(change.key(), _ -> new ArrayList<>()).add(change));
-    replayDocuments(
-        changesByKey,
+    Runnable onReplayed =
         () -> {
           retained.advanceReplay(cursor);
           log.whenDurable(this::replayNextPage);
-        });
+        };
+    replayDocuments(
+        new Step(
+            groupByKey(flushes), Set.of(), onReplayed, () -> replaySingly(flushes, onReplayed)));
   }
 
-  private void replayDocuments(
-      Map<ByteKey, List<FlushedChange>> changesByKey, Runnable onReplayed) {
+  private void replaySingly(List<List<FlushedChange>> flushes, Runnable onReplayed) {
+    if (flushes.isEmpty()) {
+      onReplayed.run();
+      return;
+    }
+    List<List<FlushedChange>> later = flushes.subList(1, flushes.size());
+    Set<ByteKey> laterDeletedKeys =
+        later.stream()
+            .flatMap(List::stream)
+            .filter(change -> change.edits().stream().anyMatch(Edit.Delete.class::isInstance))
+            .map(FlushedChange::key)
+            .collect(Collectors.toSet());
+    replayDocuments(
+        new Step(
+            groupByKey(flushes.subList(0, 1)),
+            laterDeletedKeys,
+            // A step may need no call, and a page has thousands.
+            () -> log.loop().execute(() -> replaySingly(List.copyOf(later), onReplayed)),
+            null));
+  }
+
+  /** Omits the second copy of a change, which was retained again after an earlier deferral. */
+  private static Map<ByteKey, List<FlushedChange>> groupByKey(List<List<FlushedChange>> flushes) {
+    Map<ByteKey, List<FlushedChange>> changesByKey = new LinkedHashMap<>();
+    for (List<FlushedChange> flush : flushes) {
+      for (FlushedChange change : flush) {
+        List<FlushedChange> earlier =
+            changesByKey.computeIfAbsent(change.key(), _ -> new ArrayList<>());
+        if (earlier.isEmpty() || earlier.getLast().version() < change.version()) {
+          earlier.add(change);
+        }
+      }
+    }
+    return changesByKey;
+  }
+
+  private void replayDocuments(Step step) {
+    Map<ByteKey, List<FlushedChange>> changesByKey = step.changesByKey;
     Catalog catalog = collections.getCatalog();
     if (changesByKey.keySet().stream()
         .map(DocumentKeys::getCollectionId)
@@ -143,34 +196,57 @@ final class ChangeReplayer {
     }
     changesByKey.keySet().removeIf(key -> collections.isDropped(DocumentKeys.getCollectionId(key)));
     if (changesByKey.isEmpty()) {
-      onReplayed.run();
+      step.onReplayed.run();
       return;
     }
     List<ByteKey> keys = changesByKey.keySet().stream().limit(MAX_BATCH_COUNT).toList();
     session.calls.await(
         database.read(catalog, keys, DocumentDatabase.LATEST),
-        result -> {
-          if (result.fence() != lastFence || !result.validationErrors().isEmpty()) {
-            session.fail(
-                result.validationErrors().values().stream()
-                    .findFirst()
-                    .orElse("a read during a replay was outdated"));
-            return;
-          }
-          Map<ByteKey, List<FlushedChange>> batch = new LinkedHashMap<>();
-          keys.stream()
-              .filter(result.documents()::containsKey)
-              .forEach(key -> batch.put(key, changesByKey.remove(key)));
-          worker.run(
-              Long.MAX_VALUE,
-              () -> planBatch(batch, result, () -> replayDocuments(changesByKey, onReplayed)),
-              Runnable::run);
-        });
+        result -> onRead(step, keys, result));
+  }
+
+  private void onRead(Step step, List<ByteKey> keys, ReadResult result) {
+    if (result.fence() != lastFence) {
+      session.fail("a read during a replay was outdated");
+      return;
+    }
+    Map<ByteKey, List<FlushedChange>> batch = new LinkedHashMap<>();
+    for (ByteKey key : keys) {
+      List<FlushedChange> changes = requireNonNull(step.changesByKey.get(key));
+      StoredDocument record = result.documents().get(key);
+      String problem = result.foreignWrites().get(DocumentKeys.getCollectionId(key));
+      problem = problem != null ? problem : result.validationErrors().get(key);
+      if (problem == null && deferrals.get().isDeferred(changes.getLast())) {
+        problem = "it has rejected an earlier one";
+      }
+      if (problem != null) {
+        if (!tryDefer(step, key, problem)) {
+          return;
+        }
+      } else if (record != null
+          && record.version() == NO_RECORD
+          && step.laterDeletedKeys.contains(key)) {
+        // The merged attempt may have deleted it, and no version shows which changes it had.
+        step.changesByKey.remove(key);
+      } else if (record != null) {
+        batch.put(key, changes);
+      }
+    }
+    worker.run(Long.MAX_VALUE, () -> planBatch(step, batch, result), Runnable::run);
+  }
+
+  /** Fails the replay if it returns false. */
+  private boolean tryDefer(Step step, ByteKey key, String cause) {
+    boolean isDeferred = deferrals.get().tryDefer(requireNonNull(step.changesByKey.remove(key)));
+    if (!isDeferred) {
+      failDocument(key, cause);
+    }
+    return isDeferred;
   }
 
   /** Runs on a worker, and returns how the loop continues. */
   private Runnable planBatch(
-      Map<ByteKey, List<FlushedChange>> batch, ReadResult result, Runnable onWritten) {
+      Step step, Map<ByteKey, List<FlushedChange>> batch, ReadResult result) {
     List<Write> writes = new ArrayList<>();
     for (Map.Entry<ByteKey, List<FlushedChange>> entry : batch.entrySet()) {
       try {
@@ -178,10 +254,31 @@ final class ChangeReplayer {
                 planWrite(requireNonNull(result.documents().get(entry.getKey())), entry.getValue()))
             .forEach(writes::add);
       } catch (EditException e) {
-        return () -> failDocument(entry.getKey(), String.valueOf(e.getMessage()));
+        return () -> deferAndContinue(step, entry.getKey(), String.valueOf(e.getMessage()));
       }
     }
-    return writes.isEmpty() ? onWritten : () -> sendBatch(writes, onWritten);
+    Runnable onWritten =
+        () -> {
+          step.changesByKey.keySet().removeAll(batch.keySet());
+          replayDocuments(step);
+        };
+    return writes.isEmpty()
+        ? onWritten
+        : () -> sendBatch(writes, onWritten, rejection -> onRejected(step, rejection));
+  }
+
+  private void onRejected(Step step, WriteResult.Rejected rejection) {
+    if (rejection.isUnstorable() && step.onMisordered != null) {
+      step.onMisordered.run();
+    } else {
+      deferAndContinue(step, rejection.write().key(), rejection.problem());
+    }
+  }
+
+  private void deferAndContinue(Step step, ByteKey key, String cause) {
+    if (tryDefer(step, key, cause)) {
+      replayDocuments(step);
+    }
   }
 
   /** Returns null if {@code record} needs no write. */
@@ -204,7 +301,8 @@ final class ChangeReplayer {
         : new Write(last.key(), record.version(), NO_RECORD, null);
   }
 
-  private void sendBatch(List<Write> writes, Runnable onDurable) {
+  private void sendBatch(
+      List<Write> writes, Runnable onDurable, Consumer<WriteResult.Rejected> onRejected) {
     issueFence(
         newFence ->
             session.calls.await(
@@ -213,13 +311,7 @@ final class ChangeReplayer {
                   switch (result) {
                     case WriteResult.Committed _ -> onWritten(newFence, onDurable);
                     case WriteResult.Fenced _ -> session.restart();
-                    case WriteResult.Rejected rejection
-                        when rejection.isUnstorable() && !isStepwise -> {
-                      isStepwise = true;
-                      session.restart();
-                    }
-                    case WriteResult.Rejected rejection ->
-                        failDocument(rejection.write().key(), rejection.problem());
+                    case WriteResult.Rejected rejection -> onRejected.accept(rejection);
                   }
                 }));
   }

@@ -22,11 +22,20 @@ import org.jspecify.annotations.Nullable;
 final class DataProblems {
   static final long RETRY_DELAY_MS = 1_000;
 
+  /**
+   * An attempt that times out delays its shard's flushes, so the next waits for this many times as
+   * long.
+   */
+  private static final int TIMEOUT_BACKOFF_FACTOR = 10;
+
   private final CollectionDirectory collections;
   private final NavigableMap<ByteKey, String> readFailures = new TreeMap<>();
   private final NavigableMap<ByteKey, String> writeFailures = new TreeMap<>();
 
   private final NavigableMap<ByteKey, String> unstorableDocuments = new TreeMap<>();
+
+  /** When each unstorable document whose last flush has timed out is tried again. */
+  private final Map<ByteKey, Long> retryTimesMs = new TreeMap<>();
 
   /** By the lowest possible key of each collection. */
   private final NavigableMap<ByteKey, String> foreignWrites = new TreeMap<>();
@@ -63,6 +72,21 @@ final class DataProblems {
   void recordWriteSuccess(ByteKey key) {
     writeFailures.remove(key);
     unstorableDocuments.remove(key);
+    retryTimesMs.remove(key);
+  }
+
+  boolean hasFailedWrite(ByteKey key) {
+    return writeFailures.containsKey(key) || isUnstorable(key);
+  }
+
+  void recordTimedOutDocument(ByteKey key, String cause, long nowMs, long durationMs) {
+    recordUnstorable(key, cause);
+    retryTimesMs.put(key, nowMs + TIMEOUT_BACKOFF_FACTOR * durationMs);
+  }
+
+  /** Returns whether only a new commit, or a drop, should start a flush of {@code key}. */
+  boolean isBackingOff(ByteKey key, long nowMs) {
+    return isUnstorable(key) && nowMs < retryTimesMs.getOrDefault(key, Long.MIN_VALUE);
   }
 
   void recordUnstorable(ByteKey key, String cause) {
@@ -107,7 +131,7 @@ final class DataProblems {
    * differ.
    */
   boolean updateForeignWrites(Map<Integer, String> problemsByCollectionId) {
-    Stream.of(readFailures, writeFailures, unstorableDocuments)
+    Stream.of(readFailures, writeFailures, unstorableDocuments, retryTimesMs)
         .forEach(
             failures ->
                 failures

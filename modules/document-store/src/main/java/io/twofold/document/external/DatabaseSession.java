@@ -10,6 +10,7 @@ import io.twofold.document.store.Versions;
 import io.twofold.model.Catalog;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.external.DatabaseHealth;
+import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.replication.external.FenceRange;
 import io.twofold.replication.external.InheritedFence;
 import io.twofold.runtime.ByteKey;
@@ -18,11 +19,16 @@ import io.twofold.runtime.InternalLimit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One leader's calls to its database: one batch of writes at a time, beside the calls of its {@link
@@ -75,6 +81,7 @@ final class DatabaseSession {
   private final CollectionDirectory collections;
   private final DatabaseHealth health;
   private final DataProblems problems;
+  private final IntConsumer onBatchFlushed;
   private final DocumentFenceFormat fenceFormat;
   final FenceRange fence;
   final RetainedChanges retained;
@@ -106,6 +113,12 @@ final class DatabaseSession {
 
   private boolean isReplaying;
 
+  /** The keys of the last batch that has timed out, until they are written. */
+  private final Set<ByteKey> timedOutKeys = new HashSet<>();
+
+  /** The one of {@link #timedOutKeys} that had most of their bytes, and is written alone next. */
+  private @Nullable ByteKey suspectKey;
+
   /** Whether the next or the running batch may have writes. */
   private boolean hasPermit;
 
@@ -121,8 +134,11 @@ final class DatabaseSession {
       DataProblems problems,
       Consumer<byte[]> attachmentValidator,
       Predicate<Integer> isDrained,
+      IntConsumer onBatchFlushed,
+      Supplier<ReplayDeferrals> deferrals,
       BodyWorker worker,
       long replayWindowMs) {
+    this.onBatchFlushed = onBatchFlushed;
     this.problems = problems;
     this.log = log;
     this.loop = log.loop();
@@ -139,8 +155,10 @@ final class DatabaseSession {
     this.reads =
         new ReadQueue(loop, collections, problems, cache, attachmentValidator, this::scheduleCalls);
     this.calls = new SessionCalls(loop, health, this::restart);
-    this.retained = new RetainedChanges(log, collections, replayWindowMs, database.getLeaderId());
-    this.replayer = new ChangeReplayer(log, database, this, collections, worker);
+    this.retained =
+        new RetainedChanges(
+            log, collections, replayWindowMs, database.getLeaderId(), database::isCreatedEmpty);
+    this.replayer = new ChangeReplayer(log, database, this, collections, worker, deferrals);
     this.reader = new SessionReader(loop, this, database, collections, problems, isDrained);
   }
 
@@ -172,7 +190,9 @@ final class DatabaseSession {
   /** Sends a write, after which the record has the state {@code result}. */
   void write(Write write, RecordState result, Consumer<Outcome> callback) {
     boolean isRetry =
-        write.version() != DocumentDatabase.NO_RECORD && problems.isUnstorable(write.key());
+        write.version() != DocumentDatabase.NO_RECORD
+            && (problems.isUnstorable(write.key())
+                || (write.key().equals(suspectKey) && timedOutKeys.contains(suspectKey)));
     (isRetry ? retries : writes).add(new QueuedWrite(write, result, callback));
     scheduleCalls();
   }
@@ -366,6 +386,7 @@ final class DatabaseSession {
             sentWrites.stream().map(QueuedWrite::write).toList(),
             fence.getMin(),
             newFence),
+        !hasSentRetry || sentWrites.isEmpty(),
         result -> {
           switch (result) {
             case WriteResult.Committed(long time) -> {
@@ -378,10 +399,40 @@ final class DatabaseSession {
             case WriteResult.Rejected rejection -> onRejected(rejection);
           }
         },
-        problem -> {
-          sentWrites.forEach(queued -> problems.recordWriteFailure(queued.write.key(), problem));
-          batchSizer.recordFailure(sentWrites.size(), loop.nowMs() - lastWriteMs);
-        });
+        this::onBatchFailed);
+  }
+
+  private void onBatchFailed(String problem) {
+    if (sentWrites.isEmpty()) {
+      return;
+    }
+    long durationMs = loop.nowMs() - lastWriteMs;
+    boolean isTimeout = durationMs > DatabaseMonitor.SLOW_CALL_MS;
+    for (QueuedWrite queued : sentWrites) {
+      ByteKey key = queued.write.key();
+      boolean isRepeated = timedOutKeys.contains(key) || problems.hasFailedWrite(key);
+      if (isTimeout && isRepeated && sentWrites.size() == 1) {
+        // The fence was raised in between, so the cause is probably this document.
+        problems.recordTimedOutDocument(key, problem, loop.nowMs(), durationMs);
+      } else if (!isTimeout || isRepeated || sentWrites.size() == 1) {
+        // A batch's first timeout is taken for an overload, which must stop no collection.
+        problems.recordWriteFailure(key, problem);
+      }
+    }
+    if (isTimeout) {
+      recordTimedOutKeys();
+    }
+    batchSizer.recordFailure(sentWrites.size(), durationMs);
+  }
+
+  private void recordTimedOutKeys() {
+    long byteCount = sentWrites.stream().mapToLong(QueuedWrite::countBytes).sum();
+    timedOutKeys.clear();
+    suspectKey = null;
+    for (QueuedWrite queued : sentWrites) {
+      timedOutKeys.add(queued.write.key());
+      suspectKey = queued.countBytes() > byteCount / 2 ? queued.write.key() : suspectKey;
+    }
   }
 
   /** Sends the batch again without the rejected write. */
@@ -412,7 +463,7 @@ final class DatabaseSession {
   private List<QueuedWrite> takeBatch() {
     hasSentRetry = !hasSentRetry && !retries.isEmpty();
     Deque<QueuedWrite> queue = hasSentRetry ? retries : writes;
-    int maxCount = hasSentRetry ? 1 : batchSizer.getLimit();
+    int maxCount = hasSentRetry ? 1 : Math.min(batchSizer.getLimit(), permit.getMaxRecordCount());
     List<QueuedWrite> batch = new ArrayList<>();
     long byteCount = 0;
     while (!queue.isEmpty() && batch.size() < maxCount) {
@@ -425,6 +476,12 @@ final class DatabaseSession {
         break;
       }
       batch.add(queue.remove());
+    }
+    permit.recordBatch(batch.size());
+    if (hasSentRetry) {
+      // Its duration says nothing about the database, and must not delay the other shards.
+      permit.release();
+      hasPermit = false;
     }
     return batch;
   }
@@ -445,11 +502,14 @@ final class DatabaseSession {
     confirmations.subList(0, confirmationCount).clear();
     batchSizer.recordSuccess(batch.size(), loop.nowMs() - lastWriteMs);
     releasePermit(true);
+    if (!timedOutKeys.isEmpty()) {
+      batch.forEach(queued -> timedOutKeys.remove(queued.write.key()));
+    }
     sentWrites = List.of();
     snapshotTime = commitTime;
     isVerified = true;
     isReplaying = false;
-    retained.recordFence(newFence, problems.pollRefusalChange());
+    retained.recordFence(newFence, appliedCatalog, problems.pollRefusalChange());
     isWriting = false;
     health.recordSuccess();
     scheduleCalls();
@@ -457,6 +517,9 @@ final class DatabaseSession {
         newFence,
         () -> {
           batch.forEach(queued -> queued.callback.accept(Outcome.DURABLE));
+          if (!batch.isEmpty()) {
+            onBatchFlushed.accept(batch.size());
+          }
           confirmed.forEach(callback -> callback.accept(Outcome.DURABLE));
         });
   }

@@ -187,6 +187,14 @@ public interface DocumentDatabase {
     return this;
   }
 
+  /**
+   * Returns whether a {@link #write} has found a collection to be created, and not attached with
+   * documents. May be called on any thread.
+   */
+  default boolean isCreatedEmpty(int collectionId) {
+    return false;
+  }
+
   /** Reads the fence linearizably. */
   CompletableFuture<Long> readFence(Catalog catalog);
 

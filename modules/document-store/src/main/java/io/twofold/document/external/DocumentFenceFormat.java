@@ -3,6 +3,7 @@ package io.twofold.document.external;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.Versions;
 import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.replication.external.FenceRange;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
@@ -56,7 +57,8 @@ record DocumentFenceFormat(ReplicatedStore log) implements FenceRange.Format {
 
   @Override
   public String describeLoss(long found, long min) {
-    return ("it has lost acknowledged writes (its fence is %s, expected at least %s), which"
+    return (DatabaseMonitor.LOST_WRITES
+            + " (its fence is %s, expected at least %s), which"
             + " database_replay_window does not cover; bring back its latest state, or restore the whole cluster from a backup")
         .formatted(found, min);
   }

@@ -131,6 +131,8 @@ public final class ExternalDocumentStore
             problems,
             attachmentValidator,
             this::isDrained,
+            this::onBatchFlushed,
+            this::getReplayDeferrals,
             worker,
             replayWindowMs);
     this.absentVersions = new AbsentVersions(loop, session.issueVersion());
@@ -514,6 +516,14 @@ public final class ExternalDocumentStore
   private boolean isDrained(int collectionId) {
     return writeBehind.isReady()
         && !changes.hasPendingChange(collectionId, key -> !problems.isUnstorable(key));
+  }
+
+  private ReplayDeferrals getReplayDeferrals() {
+    return new ReplayDeferrals(changes, flusher);
+  }
+
+  private void onBatchFlushed(int documentCount) {
+    writeBehind.recordBatch(documentCount);
   }
 
   @Override

@@ -17,6 +17,22 @@ public final class FlushLimiter {
 
   private static final int MAX_LIMIT = 1_024;
 
+  /**
+   * How far the records in running flushes may exceed their recent average. The duration limit acts
+   * only after a slow flush, and this keeps a sudden slowdown from timing out the first ones.
+   */
+  private static final int MAX_BURST_FACTOR = 2;
+
+  private static final int MIN_BURST_RECORD_COUNT = 16;
+
+  private static final int MIN_BATCH_COUNT = 10;
+
+  /** After this many, a flush's fixed cost is too high for small batches to help. */
+  private static final int MAX_SLOW_SMALL_FLUSH_COUNT = 4;
+
+  /** The time constant of {@link #averageRecordCount}. */
+  private static final double AVERAGING_PERIOD_MS = 1_000;
+
   /** Both lists are in the order of arrival. */
   private final List<Permit> running = new ArrayList<>();
 
@@ -25,9 +41,21 @@ public final class FlushLimiter {
   private int limit = MAX_LIMIT;
   private long minDurationMs = Integer.MAX_VALUE;
 
+  /** The records in the running flushes, averaged over the ended ones up to {@link #lastEndMs}. */
+  private double averageRecordCount;
+
+  private long lastEndMs;
+
+  /** Lets a shard that has waited learn from the slow flushes of the others. */
+  private final BatchSizer batchSizer = new BatchSizer(MIN_BATCH_COUNT, Integer.MAX_VALUE / 2);
+
+  /** The slow flushes of at most {@link #MIN_BATCH_COUNT} records since the last timely flush. */
+  private int slowSmallFlushCount;
+
   /** One leader's permission to flush, which it acquires and releases repeatedly. */
   final class Permit {
     private long startMs;
+    private int recordCount;
 
     /** The most flushes that have run at once since {@link #startMs}. */
     private int concurrency;
@@ -35,7 +63,9 @@ public final class FlushLimiter {
     /** After a result of false, the caller keeps its position and must repeat this or release. */
     boolean tryAcquire(long nowMs) {
       synchronized (FlushLimiter.this) {
-        running.removeIf(permit -> nowMs - permit.startMs > PERMIT_TIMEOUT_MS);
+        while (!running.isEmpty() && nowMs - running.getFirst().startMs > PERMIT_TIMEOUT_MS) {
+          recordUnfinishedFlush(running.removeFirst().recordCount, PERMIT_TIMEOUT_MS);
+        }
         if (!running.isEmpty() && nowMs - running.getFirst().startMs > getTargetMs()) {
           limit = Math.min(limit, running.size());
         }
@@ -46,14 +76,40 @@ public final class FlushLimiter {
           hasWaiter = true;
           return false;
         }
+        if (isBurst(nowMs)) {
+          return false;
+        }
         waiting.remove(this);
-        hasWaiter = !waiting.isEmpty();
+        hasWaiter &= !waiting.isEmpty();
         running.add(this);
         startMs = nowMs;
+        recordCount = 0;
         concurrency = 0;
         running.forEach(
             permit -> permit.concurrency = Math.max(permit.concurrency, running.size()));
         return true;
+      }
+    }
+
+    private boolean isBurst(long nowMs) {
+      long runningCount = running.stream().mapToLong(permit -> permit.recordCount).sum();
+      return runningCount
+          > Math.max(MIN_BURST_RECORD_COUNT, MAX_BURST_FACTOR * getAverageRecordCount(nowMs));
+    }
+
+    void recordBatch(int count) {
+      synchronized (FlushLimiter.this) {
+        recordCount = count;
+      }
+    }
+
+    int getMaxRecordCount() {
+      synchronized (FlushLimiter.this) {
+        return Math.max(
+            batchSizer.getLimit(),
+            slowSmallFlushCount >= MAX_SLOW_SMALL_FLUSH_COUNT
+                ? DatabaseSession.MIN_SLOW_BATCH_COUNT
+                : 0);
       }
     }
 
@@ -68,6 +124,18 @@ public final class FlushLimiter {
         }
         if (hasCommitted) {
           minDurationMs = Math.min(minDurationMs, durationMs);
+          batchSizer.recordSuccess(recordCount, durationMs);
+          if (durationMs <= BatchSizer.TARGET_DURATION_MS) {
+            slowSmallFlushCount = 0;
+          } else if (recordCount <= MIN_BATCH_COUNT) {
+            slowSmallFlushCount++;
+          }
+          averageRecordCount =
+              getAverageRecordCount(nowMs)
+                  + recordCount * -StrictMath.expm1(-durationMs / AVERAGING_PERIOD_MS);
+          lastEndMs = nowMs;
+        } else if (durationMs > BatchSizer.TARGET_DURATION_MS) {
+          recordUnfinishedFlush(recordCount, durationMs);
         }
       }
     }
@@ -77,7 +145,7 @@ public final class FlushLimiter {
       synchronized (FlushLimiter.this) {
         running.remove(this);
         waiting.remove(this);
-        hasWaiter = !waiting.isEmpty();
+        hasWaiter &= !waiting.isEmpty();
       }
     }
 
@@ -89,6 +157,16 @@ public final class FlushLimiter {
 
   Permit createPermit() {
     return new Permit();
+  }
+
+  /** Assumes that half of it was done. Only a shard's own sizer goes down to one record. */
+  private void recordUnfinishedFlush(int recordCount, long durationMs) {
+    batchSizer.recordSuccess(recordCount, 2 * durationMs);
+  }
+
+  private double getAverageRecordCount(long nowMs) {
+    return averageRecordCount
+        * StrictMath.exp(-Math.max(0, nowMs - lastEndMs) / AVERAGING_PERIOD_MS);
   }
 
   private long getTargetMs() {

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Outside a replay, a database with the fence F has every change that was retained up to F.
  *
  * @param minFence the lowest fence that a replay can start from
- * @param catalogSignature changes with the shard's collections, their detachments and its key range
+ * @param catalogSignature changes with the shard's key range and the detachments of collections
+ * @param nextId the lowest id of a collection that has not been checked for an attachment
  * @param spans say who has written the fences from {@code minFence} on, in ascending order
  * @param segments each segment's last fence, oldest first. The first one expires next.
  * @param segmentAgeMs for how long leaders have served since the last segment
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 record ReplayState(
     long minFence,
     long catalogSignature,
+    int nextId,
     List<Span> spans,
     List<Long> segments,
     long segmentAgeMs,
@@ -50,6 +52,7 @@ record ReplayState(
     return new ReplayState(
         reader.readLong(),
         reader.readLong(),
+        reader.readVarintAsInt(),
         reader.readList(input -> new Span(input.readLong(), input.readLong(), input.readBoolean())),
         reader.readList(ByteReader::readLong),
         reader.readLong(),
@@ -64,6 +67,7 @@ record ReplayState(
         .writeByte(FORMAT_VERSION)
         .writeLong(minFence)
         .writeLong(catalogSignature)
+        .writeVarint(nextId)
         .writeList(
             spans,
             (span, output) ->
@@ -96,6 +100,7 @@ record ReplayState(
     return new ReplayState(
         Math.max(minFence, fence),
         catalogSignature,
+        nextId,
         first == null ? spans : List.copyOf(spans.subList(spans.indexOf(first), spans.size())),
         segments,
         segmentAgeMs,
@@ -103,13 +108,18 @@ record ReplayState(
   }
 
   ReplayState withCatalogSignature(long signature) {
-    return new ReplayState(minFence, signature, spans, segments, segmentAgeMs, replay);
+    return new ReplayState(minFence, signature, nextId, spans, segments, segmentAgeMs, replay);
+  }
+
+  ReplayState withNextId(int id) {
+    return new ReplayState(minFence, catalogSignature, id, spans, segments, segmentAgeMs, replay);
   }
 
   ReplayState withSpan(Span span) {
     return new ReplayState(
         minFence,
         catalogSignature,
+        nextId,
         Stream.concat(spans.stream(), Stream.of(span)).toList(),
         segments,
         segmentAgeMs,
@@ -117,10 +127,11 @@ record ReplayState(
   }
 
   ReplayState withSegments(List<Long> newSegments, long ageMs) {
-    return new ReplayState(minFence, catalogSignature, spans, newSegments, ageMs, replay);
+    return new ReplayState(minFence, catalogSignature, nextId, spans, newSegments, ageMs, replay);
   }
 
   ReplayState withReplay(@Nullable Replay newReplay) {
-    return new ReplayState(minFence, catalogSignature, spans, segments, segmentAgeMs, newReplay);
+    return new ReplayState(
+        minFence, catalogSignature, nextId, spans, segments, segmentAgeMs, newReplay);
   }
 }

@@ -22,6 +22,7 @@ import io.twofold.runtime.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,22 +48,24 @@ final class RetainedChanges {
   private static final InternalLimit MAX_RECORD_BYTES =
       new InternalLimit("retained_change_record_bytes", 256 << 10, 1);
 
-  /** The edits that gave a record {@code version}, and the write time that it got. */
-  record FlushedChange(ByteKey key, long version, List<Edit> edits, long writeTimeMs)
+  /** The edits that gave a record {@code version}, and the write time and size that it got. */
+  record FlushedChange(ByteKey key, long version, List<Edit> edits, long writeTimeMs, int size)
       implements Message {
     static FlushedChange decode(ByteReader reader) {
       return new FlushedChange(
           new ByteKey(reader.readBytes()),
           Versions.decode(reader),
           reader.readList(Edit::decode),
-          reader.readLong());
+          reader.readLong(),
+          reader.readVarintAsInt());
     }
 
     @Override
     public void encode(ByteWriter writer) {
       Versions.encode(version, writer.writeBytes(key.bytes()))
           .writeList(edits, Edit::encode)
-          .writeLong(writeTimeMs);
+          .writeLong(writeTimeMs)
+          .writeVarint(size);
     }
   }
 
@@ -70,6 +73,7 @@ final class RetainedChanges {
   private final CollectionDirectory collections;
   private final long windowMs;
   private final long leaderId;
+  private final IntPredicate isCreatedEmpty;
 
   /** Null until a leader retains changes. */
   private @Nullable ReplayState state;
@@ -86,7 +90,12 @@ final class RetainedChanges {
   private long catalogSignature;
 
   RetainedChanges(
-      ReplicatedStore log, CollectionDirectory collections, long windowMs, long leaderId) {
+      ReplicatedStore log,
+      CollectionDirectory collections,
+      long windowMs,
+      long leaderId,
+      IntPredicate isCreatedEmpty) {
+    this.isCreatedEmpty = isCreatedEmpty;
     this.log = log;
     this.collections = collections;
     this.windowMs = windowMs;
@@ -119,9 +128,10 @@ final class RetainedChanges {
   /**
    * Precedes the logging of a fence that the database has acknowledged outside a replay.
    *
+   * @param catalog that of the write, whose collections the database has now
    * @param isDisturbed whether a collection has stopped or begun to resume since the last fence
    */
-  void recordFence(long fence, boolean isDisturbed) {
+  void recordFence(long fence, Catalog catalog, boolean isDisturbed) {
     if (windowMs == 0
         || (state == null
             && !Feature.DOCUMENT_REPLAY.isEnabledAt(log.loop().getClusterVersion()))) {
@@ -131,7 +141,8 @@ final class RetainedChanges {
     ReplayState next =
         state != null
             ? state
-            : new ReplayState(fence + 1, getCatalogSignature(), List.of(), List.of(), 0, null);
+            : new ReplayState(
+                fence + 1, getCatalogSignature(), catalog.nextId(), List.of(), List.of(), 0, null);
     Span span = next.findSpan(fence);
     if (span == null || span.isReplay() || span.leaderId() != leaderId) {
       next = next.withSpan(new Span(fence, leaderId, false));
@@ -139,11 +150,20 @@ final class RetainedChanges {
     if (next.spans().size() > MAX_SPAN_COUNT) {
       next = next.withMinFence(next.spans().get(1).firstFence());
     }
+    if (catalog.nextId() > next.nextId()) {
+      isDisturbed |= mayHaveAttachment(catalog, next.nextId());
+      next = next.withNextId(catalog.nextId());
+    }
     if (isDisturbed || next.catalogSignature() != getCatalogSignature()) {
       // The database gets a catalog's collections only after the fence that carries it.
       next = next.withMinFence(fence + 1).withCatalogSignature(getCatalogSignature());
     }
     logState(next);
+  }
+
+  private boolean mayHaveAttachment(Catalog catalog, int minId) {
+    return catalog.collections().values().stream()
+        .anyMatch(collection -> collection.id() >= minId && !isCreatedEmpty.test(collection.id()));
   }
 
   private void discardAll() {
@@ -258,16 +278,18 @@ final class RetainedChanges {
                     : new Replay(replay.originFence(), replay.firstFence(), cursor)));
   }
 
-  /** Passes the replay's next changes, oldest first, and the cursor after them: null at the end. */
-  void readPage(int maxRecordCount, BiConsumer<List<FlushedChange>, @Nullable ByteKey> callback) {
+  /** Passes the replay's next flushes, oldest first, and the cursor after them: null at the end. */
+  void readPage(BiConsumer<List<List<FlushedChange>>, @Nullable ByteKey> callback) {
     log.scan(
         requireNonNull(findReplay()).cursor().bytes(),
         END_KEY,
-        maxRecordCount,
+        Integer.MAX_VALUE,
         log.loop().getLimit(MAX_RECORD_BYTES),
         records -> {
-          List<FlushedChange> changes = new ArrayList<>();
+          List<List<FlushedChange>> flushes = new ArrayList<>();
           for (ReplicatedStore.Entry record : records) {
+            List<FlushedChange> changes = new ArrayList<>();
+            flushes.add(changes);
             ByteReader reader = new ByteReader(record.value());
             int formatVersion = reader.readByte();
             if (formatVersion != FORMAT_VERSION) {
@@ -282,16 +304,14 @@ final class RetainedChanges {
             }
           }
           callback.accept(
-              changes,
+              flushes,
               records.isEmpty()
                   ? null
                   : DocumentKeys.getSuccessor(new ByteKey(records.getLast().key())));
         });
   }
 
-  /**
-   * Ids and versions only grow, so each such change of the catalog changes one of these numbers.
-   */
+  /** Versions only grow, so each detachment and each split changes one of these numbers. */
   private long getCatalogSignature() {
     Catalog catalog = collections.getCatalog();
     if (catalog.version() != signedCatalogVersion) {
@@ -299,11 +319,6 @@ final class RetainedChanges {
       signedCatalogVersion = catalog.version();
       catalogSignature =
           LongStream.of(
-                  catalog.collections().size(),
-                  catalog.collections().values().stream()
-                      .mapToInt(Catalog.DocumentCollection::id)
-                      .max()
-                      .orElse(0),
                   catalog.detachments().stream()
                       .filter(each -> !each.isTable())
                       .mapToLong(Catalog.Detachment::startVersion)

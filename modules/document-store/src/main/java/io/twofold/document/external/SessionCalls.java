@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The running calls of a {@link DatabaseSession}. The failure of one abandons the others. */
 final class SessionCalls {
+  /** A start time that never makes a call slow. */
+  private static final long UNMONITORED = Long.MAX_VALUE;
+
   private final EventLoop loop;
   private final DatabaseHealth health;
   private final Runnable onFailed;
@@ -41,8 +44,17 @@ final class SessionCalls {
   }
 
   <T> void await(CompletableFuture<T> call, Consumer<T> onResult, Consumer<String> onFailure) {
+    await(call, true, onResult, onFailure);
+  }
+
+  /** Unless {@code isMonitored}, the call may be slow without making the database unavailable. */
+  <T> void await(
+      CompletableFuture<T> call,
+      boolean isMonitored,
+      Consumer<T> onResult,
+      Consumer<String> onFailure) {
     int startGeneration = generation;
-    long startMs = loop.nowMs();
+    long startMs = isMonitored ? loop.nowMs() : UNMONITORED;
     startTimesMs.add(startMs);
     reportOldestCall();
     Consumer<Runnable> finisher =

@@ -40,6 +40,7 @@ final class SessionReader {
   private final RecordCache cache;
   private final ReadQueue reads;
   private final BatchSizer batchSizer;
+  private final ReadQueueLimit queueLimit = new ReadQueueLimit();
   private final Predicate<Integer> isDrained;
 
   /** The collections in the last result of {@link #checkForeignWrites}. */
@@ -91,7 +92,9 @@ final class SessionReader {
    * from the flushes.
    */
   boolean hasBacklog() {
-    return reads.getKeyCount() > batchSizer.getLimit() || readStartMs < loop.nowMs() - SLOW_READ_MS;
+    return reads.getKeyCount() > batchSizer.getLimit()
+        || queueLimit.isExceededBy(reads.getKeyCount())
+        || readStartMs < loop.nowMs() - SLOW_READ_MS;
   }
 
   void addWorkerBodyBytes(int byteCount) {
@@ -218,6 +221,7 @@ final class SessionReader {
         result -> {
           readStartMs = NO_READ;
           batchSizer.recordSuccess(keys.size(), loop.nowMs() - startMs);
+          queueLimit.recordRead(keys.size(), loop.nowMs() - startMs);
           onRead(keys, minFence, result);
         },
         problem -> {

@@ -106,6 +106,30 @@ final class UnflushedChanges implements WriteBuffer {
     }
   }
 
+  /** Adds a change that had been flushed, unless it is present. */
+  void addEarlier(Change change) {
+    if (entriesByVersion.containsKey(change.version())) {
+      return;
+    }
+    long handle = records.add(writer -> Versions.encode(change.version(), writer), change);
+    index(change, handle, 0, loop.nowMs());
+    requireNonNull(changesByKey.get(change.key())).sort(Comparator.comparingLong(Change::version));
+    oldestWrite.recordWrite();
+  }
+
+  boolean isRecovered() {
+    return isRecovered;
+  }
+
+  int getTotalCount() {
+    return entriesByVersion.size();
+  }
+
+  /** Unlike {@link #getPatchBytes}, this includes the documents that are held back. */
+  long getTotalBytes() {
+    return patchBytes;
+  }
+
   /** Removes a document's changes up to {@code version}, except one with its current attachment. */
   void removeFlushed(ByteKey key, long version) {
     List<Change> changes = get(key);

@@ -19,10 +19,25 @@ final class BacklogLimit {
 
   private static final double NONE = Double.POSITIVE_INFINITY;
 
+  /** The advance grows to its maximum within this time, however slow the flushes are. */
+  private static final double MAX_ADVANCE_DELAY_MS = 10_000;
+
   private final int minLimit;
   private double limit = NONE;
   private WriteBuffer.Backlog previous = new WriteBuffer.Backlog(0, 0, 0);
   private long lastLagTimeMs;
+
+  /**
+   * The writes that are admitted beyond the limit, as of {@link #advanceTimeMs}. A shard may wait
+   * seconds for its turn to flush, and would otherwise commit only in bursts.
+   */
+  private double advanceCount;
+
+  private long advanceTimeMs;
+  private double advancePerMs;
+
+  /** Is 0 for a store that does not call {@link #recordBatch}. */
+  private int maxAdvanceCount;
 
   BacklogLimit(int minLimit) {
     this.minLimit = minLimit;
@@ -32,8 +47,24 @@ final class BacklogLimit {
     return limit != NONE;
   }
 
-  boolean isExceededBy(long admittedCount) {
-    return admittedCount > limit;
+  boolean isExceededBy(long admittedCount, long nowMs) {
+    return admittedCount > limit && admittedCount > limit + getAdvanceCount(nowMs);
+  }
+
+  private double getAdvanceCount(long nowMs) {
+    return Math.min(
+        maxAdvanceCount, advanceCount + advancePerMs * (double) (nowMs - advanceTimeMs));
+  }
+
+  /** A batch repays the advance, which then grows again at the rate of the flushes. */
+  void recordBatch(int count, long nowMs) {
+    advanceCount = Math.max(0, getAdvanceCount(nowMs) - count);
+    advancePerMs =
+        Math.max(
+            minLimit / MAX_ADVANCE_DELAY_MS,
+            (1 - 2 * DRAIN_FRACTION) * count / Math.max(1.0, (double) (nowMs - advanceTimeMs)));
+    advanceTimeMs = nowMs;
+    maxAdvanceCount = minLimit;
   }
 
   /** Removes the limit, until the next {@link #update} with a long lag. */
@@ -52,6 +83,9 @@ final class BacklogLimit {
     }
     if (!isActive()) {
       limit = backlog.lagMs() > MAX_LAG_MS ? Math.max(minLimit, admittedCount) : NONE;
+      advanceCount = 0;
+      advanceTimeMs = nowMs;
+      advancePerMs = minLimit / MAX_ADVANCE_DELAY_MS;
     } else if (lagMs > MAX_LAG_MS) {
       limit = Math.max(minLimit, limit - DRAIN_FRACTION * (double) flushedCount);
     } else if (lagMs < MIN_LAG_MS) {

@@ -13,6 +13,7 @@ public interface DatabaseMonitor {
 
   String REPLAYING_ROWS = "it lacks flushed rows, which are being written again";
   String REPLAYING_DOCUMENTS = "it lacks flushed documents, which are being written again";
+  String LOST_WRITES = "it has lost acknowledged writes";
   String STARTING = "a new shard leader is starting";
 
   long SLOW_CALL_MS = 2_000;

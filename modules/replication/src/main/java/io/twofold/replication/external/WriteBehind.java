@@ -127,6 +127,11 @@ public final class WriteBehind {
     }
   }
 
+  /** Reports the end of a batch, at whose rate an overloaded shard then admits writes evenly. */
+  public void recordBatch(int writeCount) {
+    backlogLimit.recordBatch(writeCount, log.loop().nowMs());
+  }
+
   /** Makes sure that a flush starts within a delay that depends on the load. */
   public void requestFlush() {
     flushTimer.scheduleByLoad();
@@ -144,7 +149,7 @@ public final class WriteBehind {
 
   /** Returns, in constant time, whether the shard should prepare no further write for now. */
   public boolean isCongested() {
-    return backlogLimit.isExceededBy(buffer.getAdmittedCount())
+    return backlogLimit.isExceededBy(buffer.getAdmittedCount(), log.loop().nowMs())
         || buffer.isFull()
         || log.isCongested();
   }

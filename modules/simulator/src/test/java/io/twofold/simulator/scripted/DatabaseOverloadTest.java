@@ -3,9 +3,13 @@ package io.twofold.simulator.scripted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.Operation;
+import io.twofold.model.Reply;
 import io.twofold.simulator.SimulatedDocumentDatabase;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits continue at the rate of a database that cannot take the load (R190, R191). */
 final class DatabaseOverloadTest extends ScriptedCluster {
@@ -29,8 +33,7 @@ final class DatabaseOverloadTest extends ScriptedCluster {
     world.runFor(8_000);
 
     setCapacity(60);
-    // The flushes that were running time out once, and their documents are read again.
-    world.runFor(12_000);
+    assertThat(countCommitsFor(12_000)).isGreaterThan(12 * 60 * 9 / 10);
     for (int period = 0; period < 3; period++) {
       assertThat(countCommitsFor(8_000)).isGreaterThan(8 * 60 * 9 / 10);
     }
@@ -41,7 +44,6 @@ final class DatabaseOverloadTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedToFail(value = "the running flushes time out", withExceptions = AssertionError.class)
   void commitsContinueRightAfterATwentyfoldFall() {
     startLoad(/* capacity= */ 1_200, /* requestsPerSecond= */ 800);
     world.runFor(8_000);
@@ -52,6 +54,47 @@ final class DatabaseOverloadTest extends ScriptedCluster {
     for (int second = 0; second < 9; second++) {
       assertThat(countCommitsFor(1_000)).isGreaterThan(60 / 2);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void documentWhoseFlushTimesOutStopsNoOtherAndIsFlushedOnceRepaired(boolean isReplaced) {
+    documentShardCount = 2;
+    startCluster(StoreKind.DOCUMENTS, "document_store_servers=1");
+    cluster.getDocumentDatabase().setMaxTimelyBodyBytes(100);
+    sendRequests(1);
+    world.runFor(500);
+    String body = '"' + "x".repeat(1_000) + '"';
+    assertThat(putDocument("large", body).isCommitted()).isTrue();
+    world.runFor(12_000);
+
+    assertThat(countCommitsFor(60_000)).isGreaterThan(60 * 100 * 98 / 100);
+    Operation check =
+        new Operation.DocumentCheck(StoreKind.COLLECTION, "large", "", null, body, null);
+    assertThat(waitFor(submit(createOneShot(createId(), TIMEOUT_MS, check))).isCommitted())
+        .isTrue();
+    assertThat(listDatabaseProblems()).singleElement().asString().contains("document 'large'");
+
+    if (isReplaced) {
+      assertThat(putDocument("large", "{}").isCommitted()).isTrue();
+      world.runFor(10_000);
+    } else {
+      cluster.getDocumentDatabase().setMaxTimelyBodyBytes(Integer.MAX_VALUE);
+      world.runFor(60_000);
+    }
+    assertThat(listDatabaseProblems()).isEmpty();
+  }
+
+  private Reply putDocument(String key, String body) {
+    Operation put = new Operation.DocumentPut(StoreKind.COLLECTION, key, body);
+    return waitFor(submit(createOneShot(createId(), TIMEOUT_MS, put)));
+  }
+
+  private List<String> listDatabaseProblems() {
+    return waitFor(getGateway().node().cluster().getStatus()).shards().stream()
+        .flatMap(shard -> Stream.ofNullable(shard.database()))
+        .flatMap(state -> Stream.ofNullable(state.problem()))
+        .toList();
   }
 
   private void startLoad(int capacity, int requestsPerSecond) {

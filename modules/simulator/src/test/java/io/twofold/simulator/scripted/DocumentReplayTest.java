@@ -1,10 +1,12 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.model.Operation;
 import io.twofold.model.Result;
 import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.SimulatedNode;
@@ -55,6 +57,24 @@ final class DocumentReplayTest extends ScriptedCluster {
                     : new Result.Document(expected.toString().replace(" ", "")));
       }
     }
+  }
+
+  @Test
+  void olderStateThatNoReplayCoversTakesNoAttachment() {
+    startCluster(StoreKind.DOCUMENTS, "document_store_servers=1", "database_replay_window=0s");
+    writeDocuments();
+    world.runFor(5_000);
+    cluster.getDocumentDatabase().rollBack();
+    world.runFor(5_000);
+
+    assertThatThrownBy(
+            () ->
+                waitFor(
+                    getGateway()
+                        .node()
+                        .cluster()
+                        .changeSchema(new SchemaChange.AttachCollection("other"))))
+        .hasMessageContaining("has lost acknowledged writes");
   }
 
   private void writeDocuments() {

@@ -17,7 +17,7 @@ A review of release 0.6.0 listed the faults that its manual and journal already 
 | 1.8 | Old images of all replicas form a rival | [Impossible](bugs/removed-nodes-on-old-images-formed-a-rival.md): until a member reaches them, they observe an ordinary reboot. |
 | 1.9 | A recovery on an old survivor loses a whole transaction | Impossible: no reachable byte differs from a history without it (`lossWithoutATraceIsWholeAndItsDirectoriesStayOut`). |
 | 1.10 | Another program's write overwrites a commit | Impossible to prevent: the database's owner can remove any guard. The store stops until an operator repairs or accepts it. A repair from the retained flushes was not tried, since it would undo an intended write. |
-| 1.11 | The database loses flushed data | [Fixed](bugs/older-mongodb-lost-acknowledged-documents.md) for MongoDB within the replay window. Impossible beyond it, where no copy is left. Open for a state from before an attachment or the like. |
+| 1.11 | The database loses flushed data | Fixed within the replay window, for [MongoDB](bugs/older-mongodb-lost-acknowledged-documents.md) and for [a lagging standby](bugs/attachment-ignored-lagging-standbys.md). Impossible beyond it, where no copy is left. Open for a state that precedes an attachment or the like. |
 | 1.12 | Old clients are admitted | [Fixed](bugs/old-client-charged-twice-across-a-restore.md) for a restore. Open for 0.3.0 and earlier: their requests equal those of a correct program that sends no optional header. |
 | 1.13 | The import of one file is visible in part | No bug: its batches are ordinary transactions in a store that stays in use. An export's import is atomic. |
 | 1.14 | A restore changed the type of a small `long` id | [Fixed](bugs/small-long-id-became-an-int.md) |
@@ -42,16 +42,16 @@ A review of release 0.6.0 listed the faults that its manual and journal already 
 | Row | Fault | State |
 |---|---|---|
 | 3.1 | A convoy after a partition | [Fixed](bugs/convoy-after-a-partition.md) |
-| 3.2 | An overloaded MongoDB stops commits | [Improved](bugs/doomed-reads-starved-the-flushes.md), and open |
+| 3.2 | An overloaded MongoDB stops commits | [Fixed](bugs/sudden-overload-of-mongodb-stopped-commits.md) in the simulator, and not verified on a real server. The lasting flush lag is open. |
 | 3.3 | A dropped collection stopped all others | [Fixed](bugs/lost-mongodb-collection-stopped-the-others.md) |
 | 3.4 | A row that PostgreSQL rejects stopped its shard | [Fixed](bugs/one-rejected-row-stopped-its-shard.md) |
-| 3.5 | A document that MongoDB rejects stopped its collection | [Fixed](bugs/conditional-document-write-skipped-validation.md). Open for a cache that is too small. |
+| 3.5 | A document that MongoDB rejects stopped its collection | Fixed for [a rejection](bugs/conditional-document-write-skipped-validation.md) and for [a timeout](bugs/flush-that-timed-out-stopped-its-shard.md) |
 | 3.6 | A stopped collection congested its shard | [Fixed](bugs/lost-mongodb-collection-stopped-the-others.md) |
 | 3.7 | Adds to large rows built a backlog | [Fixed](bugs/adds-to-large-rows-build-a-backlog.md) |
 | 3.8 | Recovery is slow after a full restart | Open. Resolves do not wait for the backlog (`resolvesAfterAPowerLossOfAllNodesTakeASecondWhateverTheBacklog`). |
 | 3.9 | Throughput collapses on many machines | Open, and not rerun |
 | 3.10 | A convoy on exclusively locked keys | Open |
-| 3.11 | Successive idle holders stall a row | Open |
+| 3.11 | Successive idle holders stall a row | Open. [No order of the queue avoids it](bugs/successive-idle-adders-delayed-other-adds.md). |
 | 3.12 | 257 scans locked their table | [Fixed](bugs/many-scans-locked-their-table.md) |
 | 3.13 | A snapshot stalled all flushes | [Fixed](bugs/snapshot-waited-for-a-locked-table.md) for a locked table. Open for a slow connection. |
 | 3.14 | A large document in MongoDB starves | Open |
@@ -65,7 +65,7 @@ A review of release 0.6.0 listed the faults that its manual and journal already 
 | 3.22 | A token bucket delays heartbeats | Open |
 | 3.23 | A split pauses for long | Open; [the cause](splits.md#the-pause-on-real-processes) is known. That it waits for a metadata leader is no bug: the split commits there. |
 | 3.24 | An unfinished import waits for an operator | [The status names it](bugs/status-omitted-an-unfinished-import.md). See contradiction 9. |
-| 3.25 | A guard's removal raced an attachment; a column change stalled all reads | No bug any more, by reading: a refused attachment removes no guard. The stall is [fixed](bugs/column-change-queued-behind-a-long-query.md). |
+| 3.25 | A guard's removal raced an attachment; a column change stalled all reads | [The race](bugs/refused-attachment-removed-an-adopted-guard.md) is fixed unless a node fails during it, and so is [the stall](bugs/column-change-queued-behind-a-long-query.md). |
 | 3.26 | Single unexplained events; a forwarded request restarted its timeout | The events have no known trigger, and were not verified. The timeout is fixed: `ForwardingTest.timeInTransitCountsTowardTheTimeout`. |
 
 ## 4. Other broken promises
@@ -84,8 +84,8 @@ A review of release 0.6.0 listed the faults that its manual and journal already 
 | 4.10 | A generated column refused an import | [Fixed](bugs/import-fired-triggers.md) |
 | 4.11 | An import of 0.4.0 cannot resume | Open |
 | 4.12 | `set-bounds` failed beside a repeated creation | [Fixed](bugs/concurrent-schema-changes-failed.md) |
-| 4.13 | An attachment blocked a new table | [Fixed](bugs/attachment-blocked-a-new-table.md). Open for another cluster's attachment. |
-| 4.14 | An acceptance is reset | Open |
+| 4.13 | An attachment blocked a new table | [Fixed](bugs/attachment-blocked-a-new-table.md), also [across clusters](bugs/attachment-blocked-another-clusters-change.md) |
+| 4.14 | An acceptance is reset | [Fixed](bugs/immediate-acceptance-of-a-mongodb-repair-is-reset.md) after an update. Open after a delete, which may be a further loss. |
 | 4.15 | A `$symbol` is refused; one operator with `WHEN OTHERS` refuses all triggers | The first is open. The second is no bug: a node of 0.6.0 would discard that trigger's write during an upgrade, and the manual lists the refusal. |
 | 4.16 | Backups fail, and a restore omits definitions | The failures are open. The commands now [name the omissions](bugs/restore-and-import-omitted-checks-silently.md). |
 | 4.17 | A failover stalls for seconds | Open |
@@ -121,7 +121,7 @@ A review of release 0.6.0 listed the faults that its manual and journal already 
 | 23 | Locks are held until the decision, yet slow holders lose them | No bug: such a transaction never commits, as the page now says. |
 | 24 | A hot key holds nobody back, yet convoys are known | Rows 3.1, 3.7, 3.10 and 3.11. Under strict locking a waiter keeps its other locks, so the page excepts their waiters. |
 | 25 | A request commits once memory is free, yet some never fit | No bug: the id stays open, and the error names the setting. The page now says so. |
-| 26 | Only the listed limits give TOO_LARGE, yet others do | The list is complete now. |
+| 26 | Only the listed limits give TOO_LARGE, yet others do | The list now has the missing ones. That it has all was not verified. |
 | 27 | An index needs a change token, or does not | It needs none, and the proto now says so. |
 | 28 | A repeated step returns its first reply, and adds never queue, yet both have exceptions | The page and the proto now name them. |
 | 29 | `archive status` fails only if it is behind or has a gap; a divergence may raise no alert | The alert is [fixed](bugs/diverged-archive-had-no-lag.md), and the help now agrees with the command. |

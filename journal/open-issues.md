@@ -10,7 +10,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A table gets an expiry policy while most clocks have been ahead since the node's start, and the caller sends no correct time. | [`transfer6-10`](bugs/policy-under-a-fast-clock-deleted-fresh-rows.md) | `RecordExpiryTest.rowPolicyDeletesNoFreshRowAfterAStartUnderFastClocks` |
 | A cluster starts on old disks while its archive's store fails. | [`transfer6-11`](bugs/cluster-served-after-its-archive-diverged.md) | `ArchiveTest.clusterOnOldDisksServesNoStaleReadWhileTheStoreIsUnreachable` |
 | Most replicas start on old images, and the node with the proof returns later. | [`history6-1`](bugs/old-images-that-started-first-served-half-a-transaction.md), [`core8-2`](bugs/coordinator-on-old-images-aborted-half-a-commit.md) | None has been written for the time until the stop |
-| A database returns to a state from before an attachment, or a former primary without `pg_walfile_name()` starts again. | [Standbys](standby-replay.md), [`transfer6-12`](bugs/older-mongodb-lost-acknowledged-documents.md) | None: `DeferredWritesTest.olderStateThatNoReplayCanRepairIsNotServed` asserts the stop. An attachment that awaits the standbys was not tried |
+| MongoDB returns to a state from before an attachment, or a former primary without `pg_walfile_name()` starts again. | [Standbys](standby-replay.md), [`transfer6-12`](bugs/older-mongodb-lost-acknowledged-documents.md) | None: `DeferredWritesTest.olderStateThatNoReplayCanRepairIsNotServed` asserts the stop |
 | A Java client or command of 0.3.0 or earlier is used. | [Row 1.12](documented-limits.md#1-lost-data-and-wrong-answers) | None: the faults are inside those released clients |
 | An index has a type that is held as text after a lookup's `key`. | [`transfer6-18`](bugs/types-held-as-text-were-ordered-as-text.md) | `TextHeldEqualityTest.lookupOrdersALaterNumberByItsValue` |
 | A trigger sets a foreign key whose parent table is outside a token's scope. | [`stores7-4`](bugs/scope-refused-writes-without-a-reference.md) | `ScopeTest.updateWhoseTriggerMaySetAReferenceIsRefused` |

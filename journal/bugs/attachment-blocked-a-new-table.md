@@ -12,4 +12,4 @@ Found by a review of the documented limits.
 
 **Cost.** No snapshot opens until a creation has ended.
 
-**Remaining limit.** That lock belongs to one cluster, so another cluster's attachment in the same database still delays a change. `OverlappingAttachmentTest.attachmentOfAnotherClusterScansNoTableDuringACreation` shows that, and is expected to fail.
+That lock belongs to one cluster. [A later fix](attachment-blocked-another-clusters-change.md) covers another cluster's attachment in the same database.

@@ -8,7 +8,7 @@ Entry: none. Found by `DatabaseOverloadTest`, which began to fail after unrelate
 
 **Fix.** A shard also counts as congested while more keys wait than its present batch holds, or a read has run for 500 ms.
 
-**Tests.** `DatabaseOverloadTest.commitsFollowACapacityThatFallsTwentyfoldAndRisesAgain`, unchanged. With the fix, `commitsContinueRightAfterATwentyfoldFall` passed at its own offset, but its bound was missed at three of five. So it now asks for commits in each second, and is still expected to fail.
+**Tests.** `DatabaseOverloadTest.commitsFollowACapacityThatFallsTwentyfoldAndRisesAgain`, unchanged. With the fix, `commitsContinueRightAfterATwentyfoldFall` passed at its own offset, but its bound was missed at three of five. So it now asks for commits in each second, and was expected to fail until [a later fix](sudden-overload-of-mongodb-stopped-commits.md).
 
 **Options.** Each ran with the fall at five offsets, in the simulator. No real `mongod` was measured.
 

@@ -16,4 +16,18 @@ On the check-in's path, `3ffad938` has SHA-256 fingerprints, a reading of the cl
 
 Each median of `3ffad938` lies within the range of 0.6.0. The median CPU time is 3% and 2% higher, which three runs cannot tell from noise.
 
-The fixes were timed only together. `exclusive`, the check-in on PostgreSQL and MongoDB, and later commits are not measured yet.
+## `exclusive`, and the databases
+
+The same method at 40,000/s, against `a41cb914`. The second workload is `checkin` with `--row-store` and `--document-store` from `bin/databases start`. This host was shared, as its steal shows. Every audit passed, and there was no election.
+
+| Workload | Commit | Failed | p50, ms | p99, ms | CPU for each commit, µs | Steal, core-seconds |
+|---|---|---|---|---|---|---|
+| `exclusive` | 0.6.0 | 96,607; 230,062; 41,768 | 1,044; 2,228; 868 | 8,782; 9,765; 8,585 | 655, 776, 568 | 29, 86, 4 |
+| `exclusive` | `a41cb914` | 219,758; 81,883; 0 | 2,425; 983; 13 | 9,896; 8,716; 132 | 714, 613, 434 | 82, 18, 3 |
+| Databases | 0.6.0 | 0 | 25, 15, 12 | 66, 37, 29 | 305, 310, 291 | 69, 9, 0.1 |
+| Databases | `a41cb914` | 0 | 22, 15, 13 | 56, 35, 31 | 313, 318, 307 | 51, 1, 0.1 |
+
+**`exclusive` did not hold its rate in five of the six runs**, on either commit, and the failures follow the steal. So these runs cannot show a cost, but they show that its convoy remains once the machine has a little less capacity.
+On the databases the median CPU time is 3% higher, and 5% in the pair without steal.
+
+The fixes were timed only together, and later commits are not measured yet.

@@ -9,7 +9,9 @@ and failed its compare-and-set on the journal. Its abort raised the version for 
 
 **Fix.** If a document was absent and still is, its intent is written on the new version. The intent keeps it absent until the decision, and all other reads are confirmed after the last vote, so the transaction is serializable there.
 
-**Tests.** `AbsentDocumentsTest.deletionsOfOtherDocumentsFailNoInsertion`. The restore checks' transfers name three absent documents again.
+The first form of this fix repeated without a limit, and a simulated run spun on a dropped MongoDB collection, whose every read shows a new version. It now tries four times.
+
+**Tests.** `AbsentDocumentsTest.deletionsOfOtherDocumentsFailNoInsertion`, `prepareOfAnInsertionEndsAfterItsCollectionIsDropped`. The restore checks' transfers name three absent documents again.
 
 **Open.** A transaction that only reads an absent document still gets LOCK_LOST then. Accepting "absent again" is unsound without an intent: the document may have existed in between, at the only time at which the other reads held.
 `deletionsOfOtherDocumentsFailNoReadOfAnAbsentOne` shows it, and is expected to fail.

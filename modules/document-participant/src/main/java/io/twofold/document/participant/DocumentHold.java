@@ -53,8 +53,8 @@ final class DocumentHold extends Hold
   /** Whether the compare-and-set in progress applies the intent, rather than writes it. */
   boolean isCommitting;
 
-  /** The version that the latest write of the intent has expected. */
-  long expectedVersion;
+  /** How many compare-and-sets have tried to write the intent. */
+  int intentWriteCount;
 
   /** The version of the document with that intent. */
   long intentVersion;

@@ -40,6 +40,9 @@ final class IntentProtocol {
   static final InternalLimit DOCUMENTS_PER_ITERATION =
       new InternalLimit("intent_documents_per_iteration", 4_096, 1);
 
+  /** Each read of a dropped collection shows another version of an absent key. */
+  private static final int MAX_INTENT_WRITE_COUNT = 4;
+
   private final DocumentParticipant participant;
   private final DocumentStore store;
   private final BodyWorker worker;
@@ -111,7 +114,7 @@ final class IntentProtocol {
   }
 
   private void attachIntent(DocumentHold hold, long expectedVersion, byte[] intent) {
-    hold.expectedVersion = expectedVersion;
+    hold.intentWriteCount++;
     compareAndSet(
         hold.branch.getCoordinator(),
         hold.key,
@@ -170,7 +173,8 @@ final class IntentProtocol {
           } else if (acceptsAbsence
               && !document.outline().exists()
               && !document.hasAttachment()
-              && document.version() != hold.expectedVersion
+              && document.version() != hold.version
+              && hold.intentWriteCount < MAX_INTENT_WRITE_COUNT
               && hold.branch.deferredResolution == null) {
             attachIntent(hold, document.version(), intent);
           } else {

@@ -1,11 +1,16 @@
 package io.twofold.simulator.scripted;
 
+import static io.twofold.simulator.scripted.Messages.matchRequests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.twofold.model.ClusterService;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
+import io.twofold.simulation.Interceptor;
+import io.twofold.transaction.ParticipantRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -65,7 +70,7 @@ final class AbsentDocumentsTest extends ScriptedCluster {
   @ParameterizedTest
   @EnumSource(names = {"DOCUMENTS", "DOCUMENTS_AT_COORDINATOR"})
   void deletionsOfOtherDocumentsFailNoInsertion(StoreKind kind) {
-    Reply reply = commitAfterDeletions(kind, Tally::insert);
+    Reply reply = call(createCommit(beginBeforeDeletions(kind, Tally::insert)));
 
     assertThat(reply.isCommitted()).as("%s", reply).isTrue();
   }
@@ -75,22 +80,49 @@ final class AbsentDocumentsTest extends ScriptedCluster {
       value = "only its version confirms the read of an absent document",
       withExceptions = MultipleFailuresError.class)
   void deletionsOfOtherDocumentsFailNoReadOfAnAbsentOne() {
-    Reply reply = commitAfterDeletions(StoreKind.DOCUMENTS, Tally::read);
+    Reply reply = call(createCommit(beginBeforeDeletions(StoreKind.DOCUMENTS, Tally::read)));
 
     assertAll(() -> assertThat(reply.isCommitted()).as("%s", reply).isTrue());
   }
 
-  private Reply commitAfterDeletions(StoreKind kind, Function<Tally, Operation> absentAccess) {
+  @Test
+  void prepareOfAnInsertionEndsAfterItsCollectionIsDropped() {
+    String handle =
+        beginBeforeDeletions(StoreKind.DOCUMENTS, Tally::insert, "document_store_servers=1");
+    world.runFor(1_000);
+    Interceptor prepares =
+        network.hold(matchRequests(ParticipantRequest.Execute.class, first.shard()));
+    Interceptor aborts = network.hold(matchRequests(ParticipantRequest.Abort.class, first.shard()));
+    CompletableFuture<Reply> reply = submit(createCommit(handle));
+    waitUntilCaptured(prepares);
+    ClusterService service = getGateway().node().cluster();
+    var _ =
+        service.changeSchema(
+            new SchemaChange.DropCollection(StoreKind.COLLECTION),
+            waitFor(service.issueChangeToken()));
+    world.runFor(500);
+    long conflictCount = world.getCounter("twofold.document.version.conflicts");
+
+    prepares.release();
+    world.runFor(200);
+
+    assertThat(world.getCounter("twofold.document.version.conflicts")).isGreaterThan(conflictCount);
+    aborts.release();
+    assertThat(waitFor(reply).isCommitted()).isFalse();
+  }
+
+  private String beginBeforeDeletions(
+      StoreKind kind, Function<Tally, Operation> absentAccess, String... overrides) {
     world.setLimits(
         limit -> limit.name().equals("absent_version_count") ? 1 : limit.defaultValue());
-    startCluster(kind);
+    startCluster(kind, overrides);
     Operation[] deletions = {
       createTally(first.shard()).delete(), createTally(first.shard()).delete()
     };
     String handle =
         beginWith(ID, absentAccess.apply(findAbsentTally(first.shard())), first.increment());
     commit(deletions);
-    return call(createCommit(handle));
+    return handle;
   }
 
   private CompletableFuture<Reply> submitUntilFinal(String id, Operation[] operations) {

@@ -11,3 +11,5 @@ The remainder of `reports6-6`, found by a tester of the reports.
 **Test.** `TextHeldEqualityTest.foreignKeyAcrossACastKeepsItsParentUntilTheDetachment`.
 
 **Cost.** Both tables are read-only until they are detached, also if every row happens to match.
+
+A tester of the upgrade noted the same for a unique index with `bpchar_ops` that 0.6.0 had adopted, which admitted both `'a'` and `'a '`. Its table now refuses writes likewise: `uniqueIndexThatIgnoresTrailingSpacesAdmitsNoDuplicate`.

@@ -210,7 +210,7 @@ record Alterations(SqlSession session, String foundingId) {
         alteration.subject());
   }
 
-  private boolean hasTable() throws SQLException {
+  boolean hasTable() throws SQLException {
     return session.hasResult(
         "SELECT WHERE to_regclass(?) NOTNULL", session.selectInternalSchema() + ".alterations");
   }

@@ -51,6 +51,10 @@ final class RowCalls {
   /** The tables as this node last found them. Every call verifies that they are still current. */
   private volatile @Nullable KnownTables knownTables;
 
+  private volatile @Nullable CastProblems castProblems;
+
+  private record CastProblems(long catalogVersion, Map<Integer, String> byTableId) {}
+
   private record KnownTables(
       long catalogVersion,
       String schemaName,
@@ -183,8 +187,7 @@ final class RowCalls {
                   .toList();
           Map<Integer, TableProblem> problems =
               monitor.findProblems(session, caller.foundingId(), readyTables);
-          new CastForeignKeys(session, caller.foundingId())
-              .findProblems(caller.catalog())
+          findCastProblems(session, caller, pendingTableIds.isEmpty())
               .forEach(
                   (id, message) -> problems.putIfAbsent(id, new TableProblem(message, true, true)));
           boolean hasCurrentFormat =
@@ -195,6 +198,20 @@ final class RowCalls {
           return new Inspection(
               recorded.version(), pendingTableIds, problems, hasCurrentFormat, hasFlushBarrier);
         });
+  }
+
+  /** A column's type changes only with an acceptance, and so with the catalog. */
+  private Map<Integer, String> findCastProblems(
+      SqlSession session, Caller caller, boolean isApplied) throws SQLException {
+    long version = caller.catalog().version();
+    CastProblems known = castProblems;
+    if (known != null && known.catalogVersion() == version) {
+      return known.byTableId();
+    }
+    Map<Integer, String> problems =
+        new CastConstraints(session, caller.foundingId()).findProblems(caller.catalog());
+    castProblems = isApplied ? new CastProblems(version, problems) : null;
+    return problems;
   }
 
   Snapshot beginSnapshot(Caller caller, List<Catalog.Table> readTables, boolean isView)

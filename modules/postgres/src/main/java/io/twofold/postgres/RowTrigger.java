@@ -60,11 +60,11 @@ record RowTrigger(
         SELECT quote_ident(tgname), (pg_identify_object('pg_class'::regclass, tgrelid, 0)).identity, tgtype, tgenabled,
           pg_get_triggerdef(oid),
           (SELECT prosrc ~* 'tg_table_|tg_relname|tg_relid|exception\\s+when' FROM pg_proc WHERE oid = tgfoid) OR %s,
-          (SELECT min(p.oid::regprocedure::text) FROM pg_proc own, pg_class c JOIN pg_depend ON refobjid = reltype AND refclassid = 'pg_type'::regclass
+          (SELECT min(p.oid::regprocedure::text) FROM pg_proc own, regexp_replace(lower(own.prosrc), '--[^\\n]*|/\\*(?:[^*]|\\*+[^*/])*\\*+/', ' ', 'g') code, pg_class c JOIN pg_depend ON refobjid = reltype AND refclassid = 'pg_type'::regclass
             JOIN pg_proc p ON p.oid = objid AND classid = 'pg_proc'::regclass
             WHERE own.oid = tgfoid AND c.oid = tgrelid AND reltype = ANY (p.proargtypes) AND lower(p.proname) IN (
-              SELECT names[1] FROM regexp_matches(lower(own.prosrc), '([\\w$]+)"?\\s*\\((?:(?:[^()]|\\([^()]*\\))*,)?\\s*(?:new|old)(?:\\.\\*)?\\s*[,)]', 'g') called(names)
-               UNION SELECT names[1] FROM regexp_matches(lower(own.prosrc), '\\((?:new|old)\\)\\."?([\\w$]+)', 'g') selected(names)
+              SELECT names[1] FROM regexp_matches(code, '([\\w$]+)"?\\s*\\((?:(?:[^()]|\\([^()]*\\))*,)?\\s*(?:\\w+\\s*(?:=>|:=)\\s*)?(?:new|old)(?:\\.\\*)?\\s*[,)]', 'g') called(names)
+               UNION SELECT names[1] FROM regexp_matches(code, '\\((?:new|old)\\)\\."?([\\w$]+)', 'g') selected(names)
                WHERE NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND lower(attname) = names[1])))
         FROM pg_trigger
         WHERE tgrelid = ?::regclass AND NOT tgisinternal AND NOT starts_with(tgname, 'twofold_guard') ORDER BY tgname

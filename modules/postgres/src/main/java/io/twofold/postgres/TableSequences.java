@@ -122,7 +122,12 @@ record TableSequences(SqlSession session, String qualifiedName) {
     }
     List<Long> values =
         request.count() == 0 ? List.of() : queryNextValues(sequence, request.count());
-    if (lastValue != null && !values.isEmpty() && !sequence.isLater(values.getFirst(), lastValue)) {
+    if (!sequence.isWritable() && isBehind(sequence, values, lastValue)) {
+      // The role cannot move the sequence, but only this session's cache may be behind.
+      session.execute("DISCARD SEQUENCES");
+      values = queryNextValues(sequence, request.count());
+    }
+    if (lastValue != null && isBehind(sequence, values, lastValue)) {
       // The sequence has been set back, or this session has cached older values.
       advancePastValue(sequence, lastValue);
       values = queryNextValues(sequence, request.count());
@@ -135,6 +140,10 @@ record TableSequences(SqlSession session, String qualifiedName) {
     return new RowDatabase.Draw(
         request.count() == 0 ? List.of(sequence.minValue(), sequence.maxValue()) : values,
         lastValue == null || sequence.isCyclic() ? Map.of() : Map.of(sequence.id(), lastValue));
+  }
+
+  private static boolean isBehind(Sequence sequence, List<Long> values, @Nullable Long lastValue) {
+    return !values.isEmpty() && !sequence.isLater(values.getFirst(), lastValue);
   }
 
   private List<Long> queryNextValues(Sequence sequence, int count) throws SQLException {

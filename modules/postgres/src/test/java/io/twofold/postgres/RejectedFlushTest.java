@@ -12,10 +12,12 @@ import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
+import io.twofold.rowstore.RowBinder;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -48,6 +50,8 @@ class RejectedFlushTest extends AttachedCluster {
       CREATE TABLE t (id int PRIMARY KEY, title text, url text, revision int NOT NULL DEFAULT 0);
       CREATE INDEX ON t (title, url);
       """;
+  private static final int LARGE_ROW_BYTES = 400_000;
+  private static final int UNFLUSHED_ROW_BYTES = 24 << 20;
   private static final String TITLE = "Quarterly report. ".repeat(25);
 
   @Test
@@ -269,6 +273,28 @@ class RejectedFlushTest extends AttachedCluster {
   }
 
   @Test
+  void megabytesOfRejectedRowsRefuseNeitherOtherWritesNorTheirDeletion() {
+    int rejectedId = promoteStandbyThatRejectsRows(24);
+
+    cluster.commit(
+        IntStream.range(0, 16).mapToObj(id -> createPut("other", id)).toArray(Operation[]::new));
+    cluster.commit(new Operation.RowDelete("t", createKey(rejectedId)));
+  }
+
+  @Test
+  void replayWaitsOnceRejectedRowsFillTheirMemory() {
+    promoteStandbyThatRejectsRows(66);
+
+    assertThat(cluster.listDatabases())
+        .allMatch(state -> state.unflushedCount() * LARGE_ROW_BYTES < UNFLUSHED_ROW_BYTES)
+        .anyMatch(state -> String.valueOf(state.problem()).contains("during a replay"));
+    runSql(url, "ALTER TABLE t DROP CONSTRAINT early");
+    cluster.world.runFor(5_000);
+    cluster.waitUntilFlushed();
+    assertThat(runSql(url, "SELECT id FROM t")).hasSize(66);
+  }
+
+  @Test
   void updateIsTriedAsItsFlushWritesIt() {
     attachTables(PAGES + REVISION_TRIGGER);
     cluster.commit(
@@ -412,5 +438,37 @@ class RejectedFlushTest extends AttachedCluster {
             .toArray(Operation[]::new));
     runSql(url, "ALTER TABLE t ADD CONSTRAINT late CHECK (state <> 'void')");
     cluster.world.runFor(3_000);
+  }
+
+  /** Returns the id of one of the rows, which are large and all on one shard. */
+  private int promoteStandbyThatRejectsRows(int rowCount) {
+    url = createDatabase();
+    runSql(
+        url,
+        "CREATE TABLE t (id int PRIMARY KEY, data text CONSTRAINT early CHECK (data = '')); CREATE TABLE other (id int PRIMARY KEY)");
+    cluster =
+        RowCluster.createWithSetting(url, "buffer_budget", 4 * UNFLUSHED_ROW_BYTES / 1024 + "KiB");
+    attachAll();
+    cluster.waitUntilFlushed();
+    cluster.close();
+    String standbyUrl = copyDatabase(url);
+    runSql(url, "ALTER TABLE t DROP CONSTRAINT early");
+    Catalog catalog =
+        cluster.cluster.waitFor("the catalog arrives", cluster.getService().getCatalog());
+    RowBinder binder = new RowBinder(new ShardCounts(1, 3, 1));
+    int[] ids =
+        IntStream.iterate(0, id -> id + 1)
+            .filter(id -> binder.locate("t", createKey(id), catalog).index() == 0)
+            .limit(rowCount)
+            .toArray();
+    for (int id : ids) {
+      cluster.commit(createPut("t", id, "data", "x".repeat(LARGE_ROW_BYTES)));
+      cluster.world.runFor(30);
+    }
+    cluster.waitUntilFlushed();
+    cluster.close();
+    swapDatabases(url, standbyUrl);
+    cluster.world.runFor(6_000);
+    return ids[0];
   }
 }

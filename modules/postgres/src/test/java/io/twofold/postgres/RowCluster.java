@@ -136,6 +136,10 @@ final class RowCluster implements AutoCloseable {
     return new RowCluster(seed, urls.length, List.of(urls), Settings.DEFAULTS);
   }
 
+  static RowCluster createWithSetting(String url, String name, String value) {
+    return new RowCluster(1, 1, List.of(url), Settings.DEFAULTS.with(name, value));
+  }
+
   /** Creates a cluster whose flushed rows expire within two seconds. */
   static RowCluster createWithoutReplay(String url) {
     return new RowCluster(

@@ -4,7 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.model.SchemaChange;
+import io.twofold.rowstore.external.RowDatabase;
+import io.twofold.rowstore.external.SequenceRequest;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +34,30 @@ class SequenceTest extends AttachedCluster {
     cluster.world.runFor(3_000);
 
     assertThat(fetchNextValues(1).getFirst()).isEqualTo(expected);
+  }
+
+  @Test
+  void cachedValuesBehindTheLoggedOneNeedOnlyTheUsagePrivilege() throws SQLException {
+    url = createDatabase();
+    runSql(
+        url,
+        "CREATE SEQUENCE ids CACHE 20; GRANT USAGE ON SEQUENCE ids TO pg_monitor; CREATE TABLE t (id int PRIMARY KEY DEFAULT nextval('ids'))");
+    try (SqlSession first = SqlSession.open(new PostgresUrl(url));
+        SqlSession second = SqlSession.open(new PostgresUrl(url))) {
+      Map<String, Long> loggedValues = Map.of();
+      List<Long> values = new ArrayList<>();
+
+      for (SqlSession session : List.of(first, second, first)) {
+        session.execute("SET ROLE pg_monitor");
+        RowDatabase.Draw draw =
+            new TableSequences(session, "public.t")
+                .fetchNextValues(new SequenceRequest("t", "id", List.of(), 1), loggedValues);
+        loggedValues = draw.lastValues();
+        values.addAll(draw.values());
+      }
+
+      assertThat(values).containsExactly(1L, 21L, 41L);
+    }
   }
 
   @Test

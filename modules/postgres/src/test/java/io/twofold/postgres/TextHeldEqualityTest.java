@@ -182,6 +182,19 @@ class TextHeldEqualityTest extends AttachedCluster {
     cluster.waitForChange(new SchemaChange.DetachTable("days"));
   }
 
+  @Test
+  void uniqueIndexThatIgnoresTrailingSpacesAdmitsNoDuplicate() {
+    attachTables(
+        "CREATE TABLE t (id int PRIMARY KEY, code varchar(9)); CREATE UNIQUE INDEX codes ON t (code); INSERT INTO t VALUES (1, 'a')");
+    // Release 0.6.0 adopted such an index, and left it like this.
+    runSql(url, "DROP INDEX codes; CREATE INDEX codes ON t (code bpchar_ops)");
+    cluster.changeSchema(new SchemaChange.CreateCollection("new_catalog_version"));
+    cluster.world.runFor(1_000);
+
+    assertFails(createPut("t", 2, "code", "a "), ErrorCode.UNAVAILABLE, "as another type");
+    cluster.waitForChange(new SchemaChange.DetachTable("t"));
+  }
+
   /** PostgreSQL is the reference: each text that Twofold can compare must compare as it does. */
   @Test
   void keysAgreeWithPostgres() {

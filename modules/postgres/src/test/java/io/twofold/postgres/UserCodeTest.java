@@ -146,7 +146,7 @@ class UserCodeTest extends AttachedCluster {
     attachTables(
         TABLE
             + "CREATE FUNCTION total(item t) RETURNS int LANGUAGE sql AS 'SELECT 1'; CREATE FUNCTION total(int) RETURNS int LANGUAGE sql AS 'SELECT 2';"
-            + formatTrigger("NEW.total = total(NEW.id)"));
+            + formatTrigger("/* Not total(NEW) */ NEW.total = total(NEW.id)"));
     cluster.commit(createPut("t", 1));
 
     assertThat(readRow("t", 1)).containsEntry("total", Value.of(2));
@@ -256,7 +256,13 @@ class UserCodeTest extends AttachedCluster {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"compute_total(NEW)", "compute_total(NEW.*)", "(NEW).compute_total"})
+  @ValueSource(
+      strings = {
+        "compute_total(NEW)",
+        "compute_total(NEW.*)",
+        "(NEW).compute_total",
+        "compute_total(item => NEW)"
+      })
   void triggerThatPassesItsRowToAFunctionIsNotAttached(String call) {
     assertAttachmentRefused(
         TABLE

@@ -199,6 +199,11 @@ final class BatchReplayer {
         otherRows.add(row);
       }
     }
+    if (!dirtySet.canHoldBack(
+        rejectedRows.values().stream().mapToLong(row -> row.value().length).sum())) {
+      waitForOwner(cause);
+      return;
+    }
     restoreDirtyRows(
         rejectedRows,
         batch.number(),
@@ -231,10 +236,14 @@ final class BatchReplayer {
           });
       store.whenDurable(onDurable);
     } else {
-      onFailure(
-          new DatabaseException(
-              cause.getMessage() + ". Only the latter helps during a replay", cause));
+      waitForOwner(cause);
     }
+  }
+
+  private void waitForOwner(DatabaseException rejection) {
+    onFailure(
+        new DatabaseException(
+            rejection.getMessage() + ". Only the latter helps during a replay", rejection));
   }
 
   /** A detachment may have counted the row as flushed, and a split may have given it away. */

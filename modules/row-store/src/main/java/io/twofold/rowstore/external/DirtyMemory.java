@@ -32,6 +32,11 @@ final class DirtyMemory {
     return shardBytes > shardShareBytes / 2;
   }
 
+  /** Returns whether an eighth of the limit stays free beside {@code addedBytes} more. */
+  boolean canHoldBack(long addedBytes) {
+    return budget.getFreeBytes() - addedBytes >= budget.getCapacityBytes() / 8;
+  }
+
   /** Returns whether a shard may grow its dirty set to {@code shardBytes}. */
   boolean hasCapacity(long shardBytes) {
     return shardBytes <= shardShareBytes || budget.getFreeBytes() > 0;

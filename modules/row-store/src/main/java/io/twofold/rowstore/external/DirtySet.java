@@ -48,6 +48,10 @@ final class DirtySet implements WriteBuffer {
 
   private long batchTimeMs;
   private long byteCount;
+
+  /** The part of {@link #byteCount} that the database has rejected, which no flush will free. */
+  private long rejectedBytes;
+
   private long flushedCount;
 
   private static final class Row {
@@ -56,6 +60,7 @@ final class DirtySet implements WriteBuffer {
     byte[] value = ABSENT;
     long dirtySinceMs;
     boolean isChangedSinceBatch;
+    boolean isRejected;
 
     Row(ByteKey key) {
       this.key = key;
@@ -122,13 +127,18 @@ final class DirtySet implements WriteBuffer {
     return memory.hasCapacity(byteCount + addedBytes);
   }
 
+  /** Returns whether {@code addedBytes} of rejected rows would leave memory for other writes. */
+  boolean canHoldBack(long addedBytes) {
+    return memory.canHoldBack(addedBytes);
+  }
+
   /** Returns whether a longer flush delay could make the node refuse writes. */
   boolean isShortOfMemory() {
     return memory.exceedsHalfOfShare(byteCount);
   }
 
   boolean hasFullBatch() {
-    return rows.size() >= MAX_BATCH_ROW_COUNT || byteCount >= MAX_BATCH_BYTES;
+    return rows.size() >= MAX_BATCH_ROW_COUNT || byteCount - rejectedBytes >= MAX_BATCH_BYTES;
   }
 
   @Override
@@ -144,7 +154,7 @@ final class DirtySet implements WriteBuffer {
 
   @Override
   public boolean isFull() {
-    return byteCount > MAX_BYTES;
+    return byteCount - rejectedBytes > MAX_BYTES;
   }
 
   private long getOldestTimeMs() {
@@ -184,6 +194,7 @@ final class DirtySet implements WriteBuffer {
         row.dirtySinceMs = batchTimeMs;
         queue.addLast(row);
       } else {
+        setRejected(row, false);
         rows.remove(row.key);
         byteCount -= row.getByteCount();
         account.release(row.estimateHeapBytes());
@@ -197,13 +208,15 @@ final class DirtySet implements WriteBuffer {
     return clearedRows;
   }
 
-  void requeueBatch() {
+  void requeueBatch(Predicate<byte[]> isRejected) {
+    batch.forEach(row -> setRejected(row, isRejected.test(row.key.bytes())));
     batch.reversed().forEach(queue::addFirst);
     batch.clear();
   }
 
   private Row putInMemory(byte[] key, byte[] value) {
     Row row = rows.computeIfAbsent(new ByteKey(key), this::enqueueRow);
+    setRejected(row, false);
     byteCount += value.length - row.value.length;
     long previousHeapBytes = row.estimateHeapBytes();
     row.value = value;
@@ -215,6 +228,13 @@ final class DirtySet implements WriteBuffer {
     }
     row.isChangedSinceBatch = true;
     return row;
+  }
+
+  private void setRejected(Row row, boolean isRejected) {
+    if (row.isRejected != isRejected) {
+      row.isRejected = isRejected;
+      rejectedBytes += isRejected ? row.getByteCount() : -row.getByteCount();
+    }
   }
 
   private Row enqueueRow(ByteKey key) {

@@ -265,6 +265,6 @@ final class Flusher implements FenceRange.Format {
             : "a flush failed: " + failure.getMessage();
     isFenceAdvanceDue = true;
     isRejected = failure.isRejection();
-    dirtySet.requeueBatch();
+    dirtySet.requeueBatch(rejectedRows::containsKey);
   }
 }

@@ -12,11 +12,11 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Finds the adopted foreign keys whose columns PostgreSQL compares by a cast, as release 0.6.0 or a
- * later change of a type has left them. Twofold would miss references, so neither table may be
- * written.
+ * Finds the adopted constraints whose columns PostgreSQL compares by a cast, as release 0.6.0 or a
+ * later change of a type has left them. Twofold would miss references or duplicates, so their
+ * tables may not be written.
  */
-record CastForeignKeys(SqlSession session, String foundingId) {
+record CastConstraints(SqlSession session, String foundingId) {
   /** Takes a table's id and a column's name. */
   private static final String BASE_TYPE =
       """
@@ -25,6 +25,16 @@ record CastForeignKeys(SqlSession session, String foundingId) {
       WHERE founding_id = ? AND table_id = ? AND attname = ?
       """
           .formatted(ColumnInspector.BASE_TYPE);
+
+  /** The tables and names of the adopted unique indexes that compare a column as another type. */
+  private static final String COERCING_INDEXES =
+      """
+      SELECT table_id, index_name FROM twofold_internal.tables t
+        JOIN twofold_internal.alterations a ON (a.founding_id, table_name) = (t.founding_id, t.name)
+        JOIN pg_index ON indrelid = t.relation JOIN pg_class i ON i.oid = indexrelid
+      WHERE t.founding_id = ? AND subject = format('index %%I', i.relname) AND EXISTS (%s)
+      """
+          .formatted(TableInspector.COERCED_COLUMNS);
 
   /** Returns a message by table id. */
   Map<Integer, String> findProblems(Catalog catalog) throws SQLException {
@@ -40,6 +50,16 @@ record CastForeignKeys(SqlSession session, String foundingId) {
           problems.put(child.id(), message);
           problems.put(parent.id(), message);
         }
+      }
+    }
+    if (new Alterations(session, foundingId).hasTable()) {
+      for (Map.Entry<Integer, String> index :
+          session.query(
+              COERCING_INDEXES, row -> Map.entry(row.getInt(1), row.getString(2)), foundingId)) {
+        problems.put(
+            index.getKey(),
+            "unique index %s compares a column as another type, so Twofold cannot enforce it; detach its table, and create the index without that operator class"
+                .formatted(index.getValue()));
       }
     }
     return problems;

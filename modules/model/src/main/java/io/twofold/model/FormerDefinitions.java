@@ -2,9 +2,12 @@ package io.twofold.model;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToIntFunction;
 
 /**
@@ -17,6 +20,41 @@ import java.util.function.ToIntFunction;
 public final class FormerDefinitions {
   private static final int MAX_CHANGE_COUNT = 256;
   private static final int MAX_BYTES = 1 << 20;
+
+  /** A column of a table: its value index, or below 0 its position in the key. */
+  private record ColumnId(int tableId, int position) {}
+
+  /** What the definitions under one table name, from the latest back, have called their columns. */
+  private static final class LaterNames {
+    private final Map<String, Set<ColumnId>> columnsByName = new HashMap<>();
+    private final Map<ColumnId, Set<String>> namesByColumn = new HashMap<>();
+
+    /**
+     * Returns false if a column was later renamed and its name reused. A new request with that name
+     * would then match the outcome of a request with the column's new name.
+     */
+    boolean addTable(Catalog.Table table) {
+      Map<String, Integer> positions = table.mapValueIndexes();
+      int keyPosition = 0;
+      for (List<String> key :
+          List.of(table.schema().partitionKey(), table.schema().clusteringKey())) {
+        for (String name : key) {
+          positions.put(name, --keyPosition);
+        }
+      }
+      boolean isUnambiguous = true;
+      for (Map.Entry<String, Integer> position : positions.entrySet()) {
+        ColumnId column = new ColumnId(table.id(), position.getValue());
+        Set<ColumnId> columns =
+            columnsByName.computeIfAbsent(position.getKey(), unused -> new HashSet<>());
+        Set<String> names = namesByColumn.computeIfAbsent(column, unused -> new HashSet<>());
+        columns.add(column);
+        names.add(position.getKey());
+        isUnambiguous &= columns.size() == 1 || names.size() == 1;
+      }
+      return isUnambiguous;
+    }
+  }
 
   private FormerDefinitions() {}
 
@@ -46,22 +84,39 @@ public final class FormerDefinitions {
     long keptBytes = 0;
     for (Catalog definition : definitions) {
       int byteCount = sizeMeasurer.applyAsInt(definition);
-      if (kept.size() < MAX_CHANGE_COUNT && keptBytes + byteCount <= MAX_BYTES) {
-        kept.add(definition);
-        keptBytes += byteCount;
+      if (kept.size() == MAX_CHANGE_COUNT || keptBytes + byteCount > MAX_BYTES) {
+        break;
       }
+      kept.add(definition);
+      keptBytes += byteCount;
     }
     return after.withFormerDefinitions(kept);
   }
 
-  /** Returns each earlier combination of the definitions of {@code stores}, the latest first. */
+  /**
+   * Returns each earlier combination of the definitions of {@code stores}, the latest first. An
+   * outcome does not say under which it was decided, so the list ends before an ambiguous one.
+   */
   public static List<Catalog> listCatalogs(Catalog catalog, Collection<StoreName> stores) {
     Map<String, Catalog.Table> tables = new LinkedHashMap<>();
     Map<String, Catalog.DocumentCollection> collections = new LinkedHashMap<>();
     copyStores(catalog, stores, tables, collections);
     List<Catalog> catalogs = new ArrayList<>();
+    Map<String, LaterNames> laterNamesByTable = new HashMap<>();
+    tables.forEach(
+        (name, table) ->
+            laterNamesByTable.computeIfAbsent(name, unused -> new LaterNames()).addTable(table));
     for (Catalog former : catalog.formerDefinitions()) {
       if (copyStores(former, stores, tables, collections)) {
+        for (Catalog.Table table : former.tables().values()) {
+          String name = table.schema().name();
+          if (tables.containsKey(name)
+              && !laterNamesByTable
+                  .computeIfAbsent(name, unused -> new LaterNames())
+                  .addTable(table)) {
+            return catalogs;
+          }
+        }
         catalogs.add(
             new Catalog(catalog.version(), catalog.nextId(), tables, collections)
                 .withShardMap(catalog.changedShardMap()));

@@ -8,6 +8,7 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Feature;
 import io.twofold.runtime.InternalLimit;
+import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.LockMode;
 import io.twofold.transaction.lock.LockTable;
 import java.util.ArrayDeque;
@@ -103,7 +104,7 @@ public final class ScannedRanges {
     }
     List<Entry> overlapping = listOpenEntries(fromKey, toKey);
     if (overlapping.size() >= loop.getLimit(MAX_RANGE_COUNT)) {
-      return joinCommonRange(range, overlapping, coarseRange);
+      return joinCommonRange(scanner, range, overlapping, coarseRange);
     }
     for (Branch branch : branches) {
       if (!branch.equals(scanner)
@@ -119,7 +120,8 @@ public final class ScannedRanges {
   /**
    * Returns the lock key of a common range that encloses {@code range}, the latest if several do.
    */
-  private byte[] joinCommonRange(Range range, List<Entry> overlapping, Range coarseRange) {
+  private byte[] joinCommonRange(
+      Branch scanner, Range range, List<Entry> overlapping, Range coarseRange) {
     int commonCount = 0;
     for (Entry entry : overlapping.reversed()) {
       if (entry.scanner == null && !Arrays.equals(entry.range.lockKey, coarseRange.lockKey)) {
@@ -135,6 +137,11 @@ public final class ScannedRanges {
     Range common = isCoarse ? coarseRange : range;
     if (!lockTable.isLocked(common.lockKey)) {
       addCoarse(common);
+      for (Branch branch : branches) {
+        if (!branch.equals(scanner) && isQueuedFor(branch, scanner, range, overlapping)) {
+          grantIntention(branch, common);
+        }
+      }
     }
     return common.lockKey;
   }
@@ -224,13 +231,19 @@ public final class ScannedRanges {
    * Returns whether a writer that waits for an earlier range goes before {@code added}, so that
    * later scans cannot starve it. One that may wait for the same scanner would deadlock with it.
    */
-  private static boolean isQueuedFor(
-      Branch writer, Branch scanner, Range added, List<Entry> overlapping) {
+  private boolean isQueuedFor(Branch writer, Branch scanner, Range added, List<Entry> overlapping) {
     byte[] key = writer.awaitedKey;
     return key != null
         && added.contains(key)
         && overlapping.stream()
-            .filter(entry -> entry.scanner == null || entry.scanner.equals(scanner))
-            .noneMatch(entry -> entry.range.contains(key));
+            .noneMatch(entry -> entry.range.contains(key) && hasScanned(scanner, entry));
+  }
+
+  private boolean hasScanned(Branch scanner, Entry entry) {
+    if (entry.scanner != null) {
+      return entry.scanner.equals(scanner);
+    }
+    Hold hold = lockTable.findHold(scanner, entry.range.lockKey);
+    return hold != null && hold.getMode() != LockMode.INTENTION;
   }
 }

@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
 import io.twofold.model.Status;
 import io.twofold.model.Value;
+import io.twofold.runtime.InternalLimit;
+import io.twofold.transaction.ScannedRanges;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,6 +49,33 @@ final class ManyScansTest extends ScriptedCluster {
       assertThat(call(createOneShot(createId(), SHORT_TIMEOUT_MS, phantom)).error().code())
           .isEqualTo(ErrorCode.LOCK_TIMEOUT);
     }
+  }
+
+  /** The writer's own hold keeps the common range open after its scanners have ended. */
+  @Test
+  void writerThatHoldsACommonRangeStillPrecedesLaterScans() {
+    startCluster(StoreKind.ROWS);
+    world.setLimits(
+        limit -> limit.equals(ScannedRanges.MAX_RANGE_COUNT) ? 0 : limit.defaultValue());
+    String commonScanner = beginWith(createId(), Tally.scanTable());
+    world.setLimits(InternalLimit::defaultValue);
+    String earlierScanner = beginWith(createId(), Tally.scanTable());
+    CompletableFuture<Reply> write = submit(ID, first.increment());
+    world.runFor(50);
+    call(new Request.Rollback(commonScanner));
+    world.runFor(50);
+
+    var _ =
+        submit(
+            createStep(
+                call(new Request.Begin(createId(), LONG_TIMEOUT_MS, null)).handle(),
+                1,
+                Tally.scanTable()));
+    world.runFor(50);
+    call(new Request.Rollback(earlierScanner));
+    world.runFor(50);
+
+    assertThat(write).isCompletedWithValueMatching(Reply::isCommitted);
   }
 
   private Status writeBesideOpenScans(int scanCount) {

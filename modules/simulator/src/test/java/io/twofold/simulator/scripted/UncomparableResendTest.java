@@ -1,7 +1,10 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Operation;
@@ -16,6 +19,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A resend of committed work gets the outcome and never INVALID, even if it cannot be compared. */
 final class UncomparableResendTest extends ScriptedCluster {
@@ -74,7 +81,7 @@ final class UncomparableResendTest extends ScriptedCluster {
         List.of(
             new SchemaChange.DropIndex(StoreKind.TABLE, "by_count"),
             new SchemaChange.DropCollection(StoreKind.COLLECTION),
-            new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total"),
+            new SchemaChange.DropColumn(StoreKind.TABLE, "count"),
             new SchemaChange.DropTable(StoreKind.TABLE),
             new SchemaChange.CreateTable(Tally.SCHEMA),
             new SchemaChange.CreateCollection(StoreKind.COLLECTION),
@@ -90,6 +97,47 @@ final class UncomparableResendTest extends ScriptedCluster {
     assertReportsCommit(waitFor(submit(ID, lookup, first.increment())));
     assertReportsCommit(waitFor(submit(ID, lookup)));
     assertThat(readCounts(first)).containsExactly(-1L);
+  }
+
+  /** Under the first definition, the second request means what the first one did under a later. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void requestThatNamesTheSuccessorOfARenamedColumnIsAConflict(boolean isTableRecreated) {
+    startCluster(StoreKind.ROWS);
+    cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total"));
+    Operation add =
+        new Operation.RowAdd(
+            StoreKind.TABLE, Map.of("key", Value.of(first.key())), Map.of("total", Value.of(1)));
+    assertThat(waitFor(submit(ID, add)).isCommitted()).isTrue();
+
+    if (isTableRecreated) {
+      cluster.changeSchema(store.getDrop());
+      cluster.changeSchema(store.getCreation());
+    } else {
+      cluster.changeSchema(
+          new SchemaChange.AddColumn(
+              StoreKind.TABLE, Column.of("count", ColumnType.INT64).withDefault(Value.of(0))));
+    }
+
+    assertReportsCommit(waitFor(submit(ID, first.increment())));
+    assertDuplicate(waitFor(submit(ID, add)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "repairs8-2: an outcome does not say under which definitions it was decided",
+      withExceptions = MultipleFailuresError.class)
+  void requestWhoseColumnNameWasReusedIsADuplicate() {
+    startCluster(StoreKind.ROWS);
+    assertThat(waitFor(submit(ID, first.increment())).isCommitted()).isTrue();
+    cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total"));
+    cluster.changeSchema(
+        new SchemaChange.AddColumn(
+            StoreKind.TABLE, Column.of("count", ColumnType.INT64).withDefault(Value.of(0))));
+
+    Reply resend = waitFor(submit(ID, first.increment()));
+
+    assertAll(() -> assertThat(resend.status()).isEqualTo(Status.COMMITTED));
   }
 
   @Test

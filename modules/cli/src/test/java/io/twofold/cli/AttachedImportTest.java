@@ -124,6 +124,19 @@ class AttachedImportTest {
   }
 
   @Test
+  void copyNamesAUniqueIndexThatItCannotCheck() throws SQLException {
+    attachTable("CREATE TABLE t (id int8 PRIMARY KEY, period timetz, due time)");
+    runTableCommand("add-index t by_period period --unique");
+    runTableCommand("add-index t by_due due --unique");
+    Catalog catalog = cluster.getService().getCatalog().join();
+
+    assertThat(String.join("\n", TraitOmissions.listOmissions(catalog, Catalog.EMPTY)))
+        .contains("by_period")
+        .doesNotContain("by_due");
+    assertThat(TraitOmissions.listOmissions(catalog, catalog)).isEmpty();
+  }
+
+  @Test
   void exportIsNotPublishedIfTheTableGeneratesOtherValues() throws SQLException {
     attachTable("CREATE TABLE t (id int8 PRIMARY KEY, next int8); INSERT INTO t VALUES (1, 7)");
     Path export = ImportFixtures.exportCluster(cluster, directory);

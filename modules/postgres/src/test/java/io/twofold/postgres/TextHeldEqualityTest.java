@@ -195,6 +195,17 @@ class TextHeldEqualityTest extends AttachedCluster {
     cluster.waitForChange(new SchemaChange.DetachTable("t"));
   }
 
+  @Test
+  void copyOfAnEarlierInetColumnAddsTheNetmask() {
+    TextHeldType type =
+        TextHeldType.findType(Column.of("c", ColumnType.STRING).withTraits(SqlTraits.NONE.withComparedType("inet")));
+
+    assertThat(type.findStoredText("10.0.0.1")).isEqualTo("10.0.0.1/32");
+    assertThat(type.findStoredText("::1")).isEqualTo("::1/128");
+    assertThat(type.findStoredText("10.0.0.1/8")).isEqualTo("10.0.0.1/8");
+    assertThat(type.findStoredText("host")).isNull();
+  }
+
   /** PostgreSQL is the reference: each text that Twofold can compare must compare as it does. */
   @Test
   void keysAgreeWithPostgres() {
@@ -246,7 +257,7 @@ class TextHeldEqualityTest extends AttachedCluster {
                     "1:0:2:3:4:5:6:7",
                     "::ffff:102:304",
                     "::102:304",
-                    "::0.0.0.1",
+                    "::0.0.0.1", "::0.1.0.0", "::ffff:0.1.2.3", "::ffff:0:0", "1::", "1:2:3:4:5:6:7:0",
                     "FE80::/64",
                     "010.0.0.1"),
             "text[]",
@@ -256,10 +267,12 @@ class TextHeldEqualityTest extends AttachedCluster {
                     "{a, b}",
                     "{\"a\"}",
                     "{\"a b\",NULL,\"null\",\"\"}",
-                    "{null}",
+                    "{null}", "{{a,\"},{\"},{NULL,b}}",
                     "{\"\\\"\\\\,\"}",
                     "{\"\\a b\"}"),
-            "integer[]", List.of("{1,-2}", "{01}", "{+1}", "{1}"));
+            "integer[]", List.of("{1,-2}", "{01}", "{+1}", "{1}", "{{1},{-2}}", "{{1,-2}}", "{{1}, {-2}}", "{{{1}}}"),
+            "date[]", List.of("{2020-01-01,infinity}", "{2020-01-01,Infinity}", "{-infinity}"),
+            "\"bit\"", List.of("1", "0"));
 
     spellings.forEach(
         (name, texts) -> {

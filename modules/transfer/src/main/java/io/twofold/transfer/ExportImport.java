@@ -69,8 +69,7 @@ public record ExportImport(
     ImportStep.Response begun = beginImport(digest, files.stream().map(DataFile::store).toList());
     return switch (begun.phase()) {
       case LOADING -> {
-        sequences.advanceSequences();
-        FileImport.Counts counts = loadOrReportLock(begun.token(), indexes);
+        FileImport.Counts counts = loadOrReportLock(begun.token(), sequences, indexes);
         // In a first run, only a resend finds its batch written.
         yield begun.isRepeated() ? counts : new FileImport.Counts(recordCount, 0);
       }
@@ -103,7 +102,7 @@ public record ExportImport(
   }
 
   /** Reports the lock that a failure or a signal leaves behind. */
-  private FileImport.Counts loadOrReportLock(long token, IndexImport indexes) throws IOException {
+  private FileImport.Counts loadOrReportLock(long token, SequenceImport sequences, IndexImport indexes) throws IOException {
     AtomicBoolean isLocked = new AtomicBoolean(true);
     Runnable lockReporter =
         () -> {
@@ -116,6 +115,7 @@ public record ExportImport(
     ImportRecord record =
         client.await(client.getCatalog()).imports().findRecord(token).orElseThrow();
     try {
+      sequences.advanceSequences();
       FileImport.Counts counts = loadRecords(record);
       Catalog source = findHeader().map(OutcomeFiles.Header::catalog).orElse(null);
       TimeRanges expiredTimes =

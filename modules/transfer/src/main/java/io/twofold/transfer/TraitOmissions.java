@@ -1,5 +1,6 @@
 package io.twofold.transfer;
 
+import io.twofold.transaction.textheld.TextHeldType;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.SqlTraits;
@@ -29,6 +30,9 @@ public final class TraitOmissions {
                         .findAny()
                         .orElse(SqlTraits.NONE);
                 List<String> omissions = listOmissions(column.traits(), keptTraits);
+                if (!keptTraits.isOpaque()) {
+                  omissions.addAll(listUncheckedIndexes(table, column));
+                }
                 if (!omissions.isEmpty()) {
                   lines.add(
                       "  table %s, column %s: %s"
@@ -41,6 +45,18 @@ public final class TraitOmissions {
           "The rows keep their values, but new writes lack these definitions of the source's PostgreSQL tables:");
     }
     return lines;
+  }
+
+  /** Only PostgreSQL gives the equal values of some types one text. */
+  private static List<String> listUncheckedIndexes(Catalog.Table table, Column column) {
+    TextHeldType type = TextHeldType.findType(column);
+    if (type == null || type.hasVariableScale() || type.hasOneSpelling(column.traits().toCopy())) {
+      return List.of();
+    }
+    return table.indexes().definitions().stream()
+        .filter(index -> index.isUnique() && index.columns().contains(column.name()))
+        .map(index -> "the comparison for the unique index %s, which aborts each new value until it is dropped".formatted(index.name()))
+        .toList();
   }
 
   private static List<String> listOmissions(SqlTraits source, SqlTraits kept) {

@@ -15,11 +15,13 @@ import org.jspecify.annotations.Nullable;
  * equal exactly if their values are.
  */
 final class PrintedForms {
+  private static final int MAX_DIMENSION_COUNT = 6;
+  private static final int IPV6_GROUP_COUNT = 8;
   private static final Predicate<String> INTEGER = compileForm("0|-?[1-9]\\d*+");
   private static final Predicate<String> BITS = compileForm("[01]*+");
   private static final Predicate<String> TIME =
       compileForm("(?:[01]\\d|2[0-3]):[0-5]\\d:[0-5]\\d(?:\\.\\d{0,5}[1-9])?|24:00:00");
-  private static final Predicate<String> DATE = compileForm("\\d{4}-\\d\\d-\\d\\d");
+  private static final Predicate<String> DATE = compileForm("\\d{4}-\\d\\d-\\d\\d|-?infinity");
   private static final Predicate<String> MAC = compileForm("[0-9a-f]{2}(?::[0-9a-f]{2}){5}");
   private static final Predicate<String> LONG_MAC = compileForm("[0-9a-f]{2}(?::[0-9a-f]{2}){7}");
   private static final Predicate<String> UUID =
@@ -27,7 +29,11 @@ final class PrintedForms {
   private static final Pattern ADDRESS =
       Pattern.compile("([0-9a-f.:]{2,45})(?:/(0|[1-9]\\d{0,2}))?");
   private static final Predicate<String> IPV4 =
-      compileForm("(?:::(?:ffff:)?(?=[1-9]))?(?:(?:0|[1-9]\\d{0,2})(?:\\.(?!$)|$)){4}");
+      compileForm("(?:::ffff:|::(?!0\\.0\\.))?(?:(?:0|[1-9]\\d{0,2})(?:\\.(?!$)|$)){4}");
+  private static final Predicate<String> FULL_IPV6 =
+      compileForm("(?:(?:0|[1-9a-f][0-9a-f]{0,3})(?::(?!$)|$)){8}");
+  private static final Predicate<String> EMBEDS_IPV4 =
+      Pattern.compile("^(?:0:){5}(?:ffff:|0:(?!0:))").asPredicate();
   private static final Pattern ZERO_GROUPS = Pattern.compile("(?:^|:)0(?::0)+(?::|$)");
   private static final Predicate<String> NEEDS_QUOTES =
       Pattern.compile("[\"\\\\{},\\s]|^(?i:null)?\\z").asPredicate();
@@ -42,7 +48,7 @@ final class PrintedForms {
       case "smallint", "integer", "bigint" -> INTEGER;
       case "oid" -> INTEGER.and(text -> !text.startsWith("-"));
       case "boolean" -> List.of("t", "f")::contains;
-      case "bit", "bit varying" -> BITS;
+      case "\"bit\"", "bit varying" -> BITS;
       case "time without time zone" -> TIME;
       case "date" -> DATE;
       case "macaddr" -> MAC;
@@ -55,14 +61,23 @@ final class PrintedForms {
     };
   }
 
-  /** Returns whether {@code text} is an array of one dimension that starts at 1. */
+  /** Returns whether {@code text} is an array whose dimensions start at 1. */
   static boolean isArray(String text, Predicate<String> elementForm) {
+    return isArray(text, elementForm, MAX_DIMENSION_COUNT);
+  }
+
+  private static boolean isArray(String text, Predicate<String> elementForm, int maxDimensionCount) {
     if (!text.startsWith("{") || !text.endsWith("}")) {
       return false;
     }
     for (int start = 1; text.length() > 2 && start < text.length(); ) {
       int end = findElementEnd(text, start);
-      if (!isElement(text.substring(start, end), elementForm)) {
+      String element = text.substring(start, end);
+      boolean isValid =
+          text.startsWith("{{")
+              ? maxDimensionCount > 1 && element.length() > 2 && isArray(element, elementForm, maxDimensionCount - 1)
+              : isElement(element, elementForm);
+      if (!isValid) {
         return false;
       }
       start = end + 1;
@@ -72,8 +87,14 @@ final class PrintedForms {
 
   private static int findElementEnd(String array, int start) {
     boolean isQuoted = false;
+    int depth = 0;
     int position = start;
-    while (position < array.length() - 1 && (isQuoted || array.charAt(position) != ',')) {
+    while (position < array.length() - 1 && (isQuoted || depth > 0 || array.charAt(position) != ',')) {
+      if (!isQuoted && array.charAt(position) == '{') {
+        depth++;
+      } else if (!isQuoted && array.charAt(position) == '}') {
+        depth--;
+      }
       isQuoted ^= array.charAt(position) == '"';
       position += array.charAt(position) == '\\' ? 2 : 1;
     }
@@ -104,23 +125,13 @@ final class PrintedForms {
 
   /** PostgreSQL prints the end of an address as IPv4 if that is all that it embeds. */
   private static boolean isPrintedIpv6(String address) {
-    byte[] bytes;
-    try {
-      bytes = InetAddress.ofLiteral(address).getAddress();
-    } catch (IllegalArgumentException _) {
-      return false;
-    }
-    if (bytes.length != 16
-        || (Arrays.equals(bytes, 0, 12, new byte[12], 0, 12) && (bytes[12] | bytes[13]) != 0)) {
-      return false;
-    }
-    ByteBuffer groups = ByteBuffer.wrap(bytes);
+    int omittedCount =
+        IPV6_GROUP_COUNT - (int) Pattern.compile(":+").splitAsStream(address).filter(group -> !group.isEmpty()).count();
     String full =
-        String.join(
-            ":",
-            IntStream.range(0, 8)
-                .mapToObj(index -> Integer.toHexString(groups.getChar(2 * index)))
-                .toList());
+        address.replaceFirst("::", ":" + "0:".repeat(Math.max(0, omittedCount))).replaceAll("^:|:$", "");
+    if (!FULL_IPV6.test(full) || EMBEDS_IPV4.test(full)) {
+      return false;
+    }
     return ZERO_GROUPS
         .matcher(full)
         .results()

@@ -116,7 +116,10 @@ public final class TextHeldType {
           ? NumericText.findPrintedText(text)
           : NumericText.findPrintedText(text, precision, scale);
     }
-    return keyFinder == null || findKey(text) != null ? text : null;
+    // PostgreSQL added the netmask for a table that was attached before cluster version 7.
+    String stored =
+        name.equals("inet") && !text.contains("/") ? text + (text.contains(":") ? "/128" : "/32") : text;
+    return keyFinder == null || findKey(stored) != null ? stored : null;
   }
 
   /** Returns why {@link #findKey} has no result for an operand. */

@@ -6,7 +6,7 @@ Entry: `clients8-11`. Found by a tester of the clients.
 
 **Cause.** The comparison took its type from either branch.
 
-**Fix.** It takes the type of the branch that was selected.
+**Fix.** It takes the type of the branch that was selected. A literal or a parameter takes that of the other branch, as in SQL: without that exception, `(a != null ? a : '0') == '0.00'` was false for a null.
 
 **Tests.** `TextHeldEqualityTest.valueEqualsEachSpellingInChecksConditionsAndFilters`.
 

@@ -198,7 +198,8 @@ class TextHeldEqualityTest extends AttachedCluster {
   @Test
   void copyOfAnEarlierInetColumnAddsTheNetmask() {
     TextHeldType type =
-        TextHeldType.findType(Column.of("c", ColumnType.STRING).withTraits(SqlTraits.NONE.withComparedType("inet")));
+        TextHeldType.findType(
+            Column.of("c", ColumnType.STRING).withTraits(SqlTraits.NONE.withComparedType("inet")));
 
     assertThat(type.findStoredText("10.0.0.1")).isEqualTo("10.0.0.1/32");
     assertThat(type.findStoredText("::1")).isEqualTo("::1/128");
@@ -257,7 +258,12 @@ class TextHeldEqualityTest extends AttachedCluster {
                     "1:0:2:3:4:5:6:7",
                     "::ffff:102:304",
                     "::102:304",
-                    "::0.0.0.1", "::0.1.0.0", "::ffff:0.1.2.3", "::ffff:0:0", "1::", "1:2:3:4:5:6:7:0",
+                    "::0.0.0.1",
+                    "::0.1.0.0",
+                    "::ffff:0.1.2.3",
+                    "::ffff:0:0",
+                    "1::",
+                    "1:2:3:4:5:6:7:0",
                     "FE80::/64",
                     "010.0.0.1"),
             "text[]",
@@ -267,10 +273,20 @@ class TextHeldEqualityTest extends AttachedCluster {
                     "{a, b}",
                     "{\"a\"}",
                     "{\"a b\",NULL,\"null\",\"\"}",
-                    "{null}", "{{a,\"},{\"},{NULL,b}}",
+                    "{null}",
+                    "{{a,\"},{\"},{NULL,b}}",
                     "{\"\\\"\\\\,\"}",
                     "{\"\\a b\"}"),
-            "integer[]", List.of("{1,-2}", "{01}", "{+1}", "{1}", "{{1},{-2}}", "{{1,-2}}", "{{1}, {-2}}", "{{{1}}}"),
+            "integer[]",
+                List.of(
+                    "{1,-2}",
+                    "{01}",
+                    "{+1}",
+                    "{1}",
+                    "{{1},{-2}}",
+                    "{{1,-2}}",
+                    "{{1}, {-2}}",
+                    "{{{1}}}"),
             "date[]", List.of("{2020-01-01,infinity}", "{2020-01-01,Infinity}", "{-infinity}"),
             "\"bit\"", List.of("1", "0"));
 
@@ -322,7 +338,9 @@ class TextHeldEqualityTest extends AttachedCluster {
             assertThat(runCondition("total == rate && total in ['1', '0.9e1'] && total != '8'"))
                 .isEqualTo(Status.COMMITTED),
         () ->
-            assertThat(runCondition("(id == 0 ? total : '007') != '7'"))
+            assertThat(
+                    runCondition(
+                        "(id == 0 ? total : string('007')) != '7' && (id == 0 ? total : customer) != '7' && (id == 0 ? total : '0') == '0.00'"))
                 .isEqualTo(Status.COMMITTED),
         () ->
             assertThat(runCondition("(id == 1 ? total : '007') == '9'"))

@@ -102,7 +102,8 @@ public record ExportImport(
   }
 
   /** Reports the lock that a failure or a signal leaves behind. */
-  private FileImport.Counts loadOrReportLock(long token, SequenceImport sequences, IndexImport indexes) throws IOException {
+  private FileImport.Counts loadOrReportLock(
+      long token, SequenceImport sequences, IndexImport indexes) throws IOException {
     AtomicBoolean isLocked = new AtomicBoolean(true);
     Runnable lockReporter =
         () -> {

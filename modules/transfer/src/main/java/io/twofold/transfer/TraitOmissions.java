@@ -1,9 +1,9 @@
 package io.twofold.transfer;
 
-import io.twofold.transaction.textheld.TextHeldType;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.SqlTraits;
+import io.twofold.transaction.textheld.TextHeldType;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -55,7 +55,10 @@ public final class TraitOmissions {
     }
     return table.indexes().definitions().stream()
         .filter(index -> index.isUnique() && index.columns().contains(column.name()))
-        .map(index -> "the comparison for the unique index %s, which aborts each new value until it is dropped".formatted(index.name()))
+        .map(
+            index ->
+                "the comparison for the unique index %s, which aborts each new value until it is dropped"
+                    .formatted(index.name()))
         .toList();
   }
 

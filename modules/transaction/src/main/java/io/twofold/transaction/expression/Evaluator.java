@@ -133,7 +133,9 @@ public final class Evaluator {
                 scope.findTextHeldType(number);
             case Node.Conditional conditional when textBranchesByConditional != null -> {
               Node branch = textBranchesByConditional.get(conditional);
-              yield branch == null ? null : findTextHeldType(List.of(branch), bound);
+              yield branch == null
+                  ? null
+                  : findTextHeldType(listTypingBranches(conditional, branch, bound), bound);
             }
             default -> null;
           };
@@ -142,6 +144,19 @@ public final class Evaluator {
       }
     }
     return null;
+  }
+
+  /** A literal or a parameter has no type of its own, and takes that of the other branch. */
+  private static List<Node> listTypingBranches(
+      Node.Conditional conditional, Node selected, BoundExpression bound) {
+    boolean isConstant =
+        selected instanceof Node.Literal
+            || (selected instanceof Node.Reference reference
+                && !(bound.bindings.get(reference.variableIndex())
+                    instanceof BoundExpression.Slot));
+    return isConstant
+        ? List.of(conditional.whenTrue(), conditional.whenFalse())
+        : List.of(selected);
   }
 
   private boolean areEqual(

@@ -1,13 +1,9 @@
 package io.twofold.transaction.textheld;
 
-import java.net.InetAddress;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +62,8 @@ final class PrintedForms {
     return isArray(text, elementForm, MAX_DIMENSION_COUNT);
   }
 
-  private static boolean isArray(String text, Predicate<String> elementForm, int maxDimensionCount) {
+  private static boolean isArray(
+      String text, Predicate<String> elementForm, int maxDimensionCount) {
     if (!text.startsWith("{") || !text.endsWith("}")) {
       return false;
     }
@@ -75,7 +72,9 @@ final class PrintedForms {
       String element = text.substring(start, end);
       boolean isValid =
           text.startsWith("{{")
-              ? maxDimensionCount > 1 && element.length() > 2 && isArray(element, elementForm, maxDimensionCount - 1)
+              ? maxDimensionCount > 1
+                  && element.length() > 2
+                  && isArray(element, elementForm, maxDimensionCount - 1)
               : isElement(element, elementForm);
       if (!isValid) {
         return false;
@@ -89,7 +88,8 @@ final class PrintedForms {
     boolean isQuoted = false;
     int depth = 0;
     int position = start;
-    while (position < array.length() - 1 && (isQuoted || depth > 0 || array.charAt(position) != ',')) {
+    while (position < array.length() - 1
+        && (isQuoted || depth > 0 || array.charAt(position) != ',')) {
       if (!isQuoted && array.charAt(position) == '{') {
         depth++;
       } else if (!isQuoted && array.charAt(position) == '}') {
@@ -126,9 +126,16 @@ final class PrintedForms {
   /** PostgreSQL prints the end of an address as IPv4 if that is all that it embeds. */
   private static boolean isPrintedIpv6(String address) {
     int omittedCount =
-        IPV6_GROUP_COUNT - (int) Pattern.compile(":+").splitAsStream(address).filter(group -> !group.isEmpty()).count();
+        IPV6_GROUP_COUNT
+            - (int)
+                Pattern.compile(":+")
+                    .splitAsStream(address)
+                    .filter(group -> !group.isEmpty())
+                    .count();
     String full =
-        address.replaceFirst("::", ":" + "0:".repeat(Math.max(0, omittedCount))).replaceAll("^:|:$", "");
+        address
+            .replaceFirst("::", ":" + "0:".repeat(Math.max(0, omittedCount)))
+            .replaceAll("^:|:$", "");
     if (!FULL_IPV6.test(full) || EMBEDS_IPV4.test(full)) {
       return false;
     }

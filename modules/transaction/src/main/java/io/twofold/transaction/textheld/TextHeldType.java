@@ -118,7 +118,9 @@ public final class TextHeldType {
     }
     // PostgreSQL added the netmask for a table that was attached before cluster version 7.
     String stored =
-        name.equals("inet") && !text.contains("/") ? text + (text.contains(":") ? "/128" : "/32") : text;
+        name.equals("inet") && !text.contains("/")
+            ? text + (text.contains(":") ? "/128" : "/32")
+            : text;
     return keyFinder == null || findKey(stored) != null ? stored : null;
   }
 

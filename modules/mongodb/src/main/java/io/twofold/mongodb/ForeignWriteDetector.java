@@ -82,6 +82,7 @@ final class ForeignWriteDetector {
   private final Executor executor;
   private final Supplier<MongoCollection<BsonDocument>> metadata;
   private final ForeignWriteLog foreignWriteLog;
+  private final WriteTimeQueue writeTimes;
   private final Runnable onDefinitionChanged;
   private final Consumer<Registration> onIndexesChanged;
   private final AtomicBoolean isRestartRequested = new AtomicBoolean();
@@ -124,6 +125,7 @@ final class ForeignWriteDetector {
       Consumer<Registration> onIndexesChanged,
       Executor executor) {
     this.executor = executor;
+    this.writeTimes = new WriteTimeQueue(connection, executor);
     this.onIndexesChanged = onIndexesChanged;
     this.onDefinitionChanged = onDefinitionChanged;
     this.connection = connection;
@@ -144,6 +146,11 @@ final class ForeignWriteDetector {
                 Updates.max("catalogVersion", catalogVersion),
                 Updates.setOnInsert(CHECKED_TIME, connection.readClusterTime())),
             new UpdateOptions().upsert(true));
+  }
+
+  /** Returns those of {@code collectionIds} whose changed documents have new write times. */
+  Set<Integer> selectResumable(Set<Integer> collectionIds) {
+    return writeTimes.selectFinished(collectionIds);
   }
 
   /** Reads the stream to its end, and reloads the foreign write log. */
@@ -348,8 +355,7 @@ final class ForeignWriteDetector {
           WrittenIds ids = requireNonNull(idsByName.get(name));
           foreignWriteLog.recordRepair(connection.database(), collection, ids, time);
           foreignWriteLog.recordWrites(collection, documentId, ids.getAll(), time);
-          new ForeignWriteTimes(connection)
-              .raiseWriteTimes(name, remainingIdsByName.getOrDefault(name, List.of()), time);
+          writeTimes.addWrites(collection, remainingIdsByName.getOrDefault(name, List.of()), time);
         });
     if (hasIndexChange) {
       onIndexesChanged.accept(registration);
@@ -390,9 +396,11 @@ final class ForeignWriteDetector {
     lastChecked = end;
     // The loss of a saved position only repeats a part of the stream.
     Runnable save = () -> savePosition(end, WriteConcern.W1.withJournal(false));
-    if (timeoutFactor > 1) {
+    // After a crash, another node must read the writes whose times have not been raised.
+    boolean isSavable = writeTimes.pollIsEmpty();
+    if (isSavable && timeoutFactor > 1) {
       save.run();
-    } else if (System.nanoTime() - lastSaveNanos > SAVE_INTERVAL_NANOS && lastSave.isDone()) {
+    } else if (isSavable && System.nanoTime() - lastSaveNanos > SAVE_INTERVAL_NANOS && lastSave.isDone()) {
       // Reads wait for this poll, and the server queues a write behind the flushes.
       lastSave = CompletableFuture.runAsync(save, executor);
     }

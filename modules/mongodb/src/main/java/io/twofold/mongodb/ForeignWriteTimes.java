@@ -1,5 +1,6 @@
 package io.twofold.mongodb;
 
+import com.mongodb.MongoException;
 import com.mongodb.MongoServerException;
 import com.mongodb.TransactionOptions;
 import com.mongodb.client.ClientSession;
@@ -50,6 +51,9 @@ record ForeignWriteTimes(MongoConnection connection) {
         }
       }
     } catch (MongoServerException e) {
+      if (e.hasErrorLabel(MongoException.TRANSIENT_TRANSACTION_ERROR_LABEL)) {
+        throw e;
+      }
       // A permanent refusal, as by a capped replacement, must not stop the other collections.
       LOG.warn(
           "Documents of {} that another program has written keep their write times: {}",

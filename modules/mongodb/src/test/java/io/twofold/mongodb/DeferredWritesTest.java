@@ -1418,6 +1418,35 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @Test
+  void openTransactionOfAnotherProgramDelaysOnlyTheAcceptanceOfItsCollection() {
+    catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
+    ByteKey otherKey = DocumentKeys.encode(2, "k");
+    write(KEY, new Edit.Replace("{\"a\":[1]}".getBytes(UTF_8), 1_000));
+    awaitFlush();
+    setArrayWithBypass("[7]");
+
+    try (ClientSession session = client.startSession()) {
+      session.startTransaction();
+      trips.updateOne(
+          session,
+          new BsonDocument(),
+          BsonDocument.parse("{$set: {a: [8]}}"),
+          new UpdateOptions().bypassDocumentValidation(true));
+      write(otherKey, replace("{}"));
+      world.runFor(1_000);
+      assertThat(store.findOutage(otherKey)).isNull();
+      assertThat(database.getCollection("other").countDocuments()).isOne();
+      setAccepted();
+      world.runFor(3_000);
+      assertThat(store.findOutage(KEY)).isNotNull();
+    }
+
+    world.runUntil("the collection resumes", 120_000, () -> state.isServing());
+    assertThat(trips.find().first().getDocument("_twofold").getDateTime("writeTime").getValue())
+        .isGreaterThan(1_000);
+  }
+
+  @Test
   void replacedDocumentHasNoExpiredStampBeforeItsAcceptance() {
     writeAndFlushArray();
     trips.replaceOne(

@@ -26,7 +26,7 @@ Entries 4, 5, 7, 16, 17, 22 and 23 were rerun later, as their rows and linked fi
 | 17 | Goodput collapses under overload | Open | [The collapse in the queues of participants is fixed](bugs/goodput-collapses-under-a-backlog.md#fix), as `OverloadGoodputTest` shows. `bench overload` at 12,000/s barely exceeded the capacity, and committed 11,190/s. The moving leaderships need 24 machines, and were not rerun. |
 | 18 | Large puts delay other transactions | Speed target | Unrelated p99 was 183 ms against 50 ms. Not rerun. |
 | 19 | A write burst beside wide reads | Speed target | `bench write-burst --rate 1000 --warm-up 5` drained in 3.18 s, against 1.26 s alone. No check-in failed. |
-| 20 | Small requests with unbounded cost | Open | [Decoding is fixed](bugs/decoded-requests-and-replies-exhausted-the-heap.md). With one replica, 10,000 `document.unset` of `/0` on 4,000,000 elements took 1.3 s, and other writes at most 0.16 s. Other costly requests were not rerun. |
+| 20 | Small requests with unbounded cost | Open | [Decoding](bugs/decoded-requests-and-replies-exhausted-the-heap.md) and [edits of large arrays](bugs/scattered-edits-of-an-array-took-quadratic-time.md) are fixed. Before that, with one replica, 10,000 `document.unset` of `/0` on 4,000,000 elements took 1.3 s, and other writes at most 0.16 s. Other costly requests were not rerun. |
 | 21 | Coordinator loss on slow machines | Open | Check-ins failed too. Not rerun: it needs nine machines. |
 | 22 | Slow recovery with real databases | Open | [Reproduced](bugs/goodput-collapses-under-a-backlog.md#commits) at 300/s: commits resumed about 20 s after a restart, and the backlog lasted [46 to 56 s, against 36 to 50 s on 0.3.0](bugs/goodput-collapses-under-a-backlog.md#against-030). The peak rate is only a speed target. |
 | 23 | One MongoDB event stops many documents | Partly | [The snapshots are fixed](bugs/mongodb-snapshots-lost-to-unrelated-drops.md), and since 0.7.0 so is [a foreign drop](bugs/lost-mongodb-collection-stopped-the-others.md). The other events were not rerun. |

@@ -21,7 +21,6 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 |---|---|---|
 | Interactive transactions take exclusive locks on a few keys faster than the locks change hands. | Entry 6 | `HotKeyOverloadTest.transactionsThatCommitAboveTheCapacityTakeUnderASecond`. It shows the latency, not the fall of throughput on busy cores |
 | Several holders go idle on a row, one after another, while a conflicting request waits for it, and at least half of the row's recent interactive transactions are that slow. | `recheck-tools-4` | `LockTableTest.successiveIdleAddersDelayNoOtherAdder` |
-| One request makes thousands of edits to a very large document. | Entry 20 | None: the cost is the CPU time of moving an array's elements, which takes no simulated time and has no counter. A timed test would depend on the machine |
 | One transaction writes several hundred thousand documents while other programs take the nodes' cores. | `stress-5` | None: it needs long pauses of the garbage collector, which a test cannot schedule |
 | A shard deletes 48,000 documents while a transaction that has only read an absent one is open. | [Absent documents](bugs/absent-documents-made-no-progress.md) | `AbsentDocumentsTest.deletionsOfOtherDocumentsFailNoReadOfAnAbsentOne` |
 | A standby is promoted that was disconnected during an attachment, or before that has replied. | [Lagging standbys](bugs/attachment-ignored-lagging-standbys.md) | `DetachTableTest.standbyThatLacksAnAttachedTableGetsNoEmptyOne` asserts the stop, since the lost rows make it the safe result |

@@ -9,12 +9,14 @@ import io.twofold.runtime.process.Waiting;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.DatagramSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A database server with its files in one directory. It outlives the program that starts it, and is
@@ -27,6 +29,9 @@ public abstract class ServerProcess implements AutoCloseable {
 
   final Path directory;
   final int port;
+
+  /** Keeps the port of a killed server for its restart. */
+  private @Nullable DatagramSocket rangePin;
 
   ServerProcess(Path directory, int port) {
     try {
@@ -65,6 +70,7 @@ public abstract class ServerProcess implements AutoCloseable {
       if (findProcess().isEmpty() || !isAcceptingConnections()) {
         throw createFailure("the server accepts no connections");
       }
+      unpinRange();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot start " + this, e);
     }
@@ -72,6 +78,7 @@ public abstract class ServerProcess implements AutoCloseable {
 
   /** Shuts the server down cleanly, without waiting for its clients. */
   public void stop() {
+    unpinRange();
     List<ProcessHandle> processes = listProcesses();
     Signal.INT.sendTo(findProcess().stream().toList());
     Signal.CONT.sendTo(processes);
@@ -80,10 +87,18 @@ public abstract class ServerProcess implements AutoCloseable {
 
   /** Sends SIGKILL to the server and its child processes. */
   public void kill() {
+    rangePin = rangePin != null ? rangePin : Ports.tryPinRange(port);
     Signal.STOP.sendTo(findProcess().stream().toList());
     List<ProcessHandle> processes = listProcesses();
     processes.forEach(ProcessHandle::destroyForcibly);
     awaitExit(processes);
+  }
+
+  private void unpinRange() {
+    if (rangePin != null) {
+      rangePin.close();
+      rangePin = null;
+    }
   }
 
   public void pause() {

@@ -400,7 +400,9 @@ final class ForeignWriteDetector {
     boolean isSavable = writeTimes.pollIsEmpty();
     if (isSavable && timeoutFactor > 1) {
       save.run();
-    } else if (isSavable && System.nanoTime() - lastSaveNanos > SAVE_INTERVAL_NANOS && lastSave.isDone()) {
+    } else if (isSavable
+        && System.nanoTime() - lastSaveNanos > SAVE_INTERVAL_NANOS
+        && lastSave.isDone()) {
       // Reads wait for this poll, and the server queues a write behind the flushes.
       lastSave = CompletableFuture.runAsync(save, executor);
     }

@@ -272,7 +272,10 @@ record MongoShard(
           Registration registration = database.getRegistration(catalog);
           database
               .getForeignWriteLog()
-              .acknowledgeReport(requireNonNull(lastReport.get()), shard.index(), database.getDetector().selectResumable(drainedIds));
+              .acknowledgeReport(
+                  requireNonNull(lastReport.get()),
+                  shard.index(),
+                  database.getDetector().selectResumable(drainedIds));
           database.runPeriodicTasks(shard.index(), catalog);
           database.getDetector().refreshForeignWriteLog(registration);
           // Without a failure, the caller's next write creates the pending collections.

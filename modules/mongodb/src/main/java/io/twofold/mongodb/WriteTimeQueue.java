@@ -80,7 +80,8 @@ final class WriteTimeQueue {
   /** A task that fails stays first. */
   private void runTasks() {
     for (Task task = tasks.peek(); task != null; task = tasks.peek()) {
-      new ForeignWriteTimes(connection).raiseWriteTimes(task.collection.name(), task.ids, task.time);
+      new ForeignWriteTimes(connection)
+          .raiseWriteTimes(task.collection.name(), task.ids, task.time);
       tasks.remove();
     }
   }

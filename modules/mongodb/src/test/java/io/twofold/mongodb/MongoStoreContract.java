@@ -93,6 +93,8 @@ abstract class MongoStoreContract extends DocumentStoreContract {
   /** Applies from the next leader on. */
   long replayWindowMs;
 
+  private long writeClockMs;
+
   ExternalDocumentStore external;
   ClusterStatus.DatabaseState state;
 
@@ -122,6 +124,7 @@ abstract class MongoStoreContract extends DocumentStoreContract {
             memory,
             replayWindowMs,
             attachment -> Objects.checkIndex(attachment.length, 2));
+    external.setWriteClock(() -> writeClockMs);
     ExternalDocumentStore opened = external;
     // A deposed leader keeps reporting, and its state must not pass for its successor's.
     return await(
@@ -428,6 +431,19 @@ abstract class MongoStoreContract extends DocumentStoreContract {
 
     assertThat(findBodies().stream().map(document -> document.get("_id")))
         .containsExactlyInAnyOrder(new BsonInt64(7), new BsonInt64(8), new BsonInt32(9));
+  }
+
+  @Test
+  void restoreGivesNoWriteTimeToADocumentWithoutOne() {
+    write(DocumentKeys.encode(1, "registers the database"));
+    DocumentFormat.encodeDocument(KEY, toBytes("{}"), 0)
+        .forEach(entry -> records.put(entry.key(), entry.value()));
+    world.runFor(10);
+    writeClockMs = 5_000;
+    startLeader();
+    awaitFlush();
+
+    assertThat(trips.find().first().getDocument("_twofold")).containsOnlyKeys("version");
   }
 
   @Test

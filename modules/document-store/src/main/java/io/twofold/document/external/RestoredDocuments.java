@@ -6,6 +6,7 @@ import static io.twofold.document.store.DocumentFormat.HEAD_KEYSPACE;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.Patch;
+import io.twofold.document.json.WriteTimes;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore;
@@ -69,6 +70,10 @@ final class RestoredDocuments implements RestoreLoader.Target {
         };
     for (ReplicatedStore.Entry entry : page) {
       Edit replacement = Edit.decode(new ByteReader(entry.value()));
+      if (replacement instanceof Edit.Replace(byte[] value, long timeMs, boolean hasLongId)
+          && timeMs == WriteTimes.NONE) {
+        replacement = new Edit.Replace(value, WriteTimes.UNSTAMPED, hasLongId);
+      }
       writeIfAbsent(DocumentFormat.toDocumentKey(entry.key()), List.of(replacement), onWritten);
     }
   }

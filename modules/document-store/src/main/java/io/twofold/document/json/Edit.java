@@ -133,9 +133,10 @@ public sealed interface Edit extends Message {
 
   /** Returns the write time after this edit: that of an import, or else {@code presentMs}. */
   default long resolveWriteTimeMs(long presentMs) {
-    return this instanceof Replace(_, long timeMs, _) && timeMs != WriteTimes.NONE
-        ? timeMs
-        : presentMs;
+    if (this instanceof Replace(_, long timeMs, _) && timeMs != WriteTimes.NONE) {
+      return timeMs == WriteTimes.UNSTAMPED ? WriteTimes.NONE : timeMs;
+    }
+    return presentMs;
   }
 
   /** As {@link Replace#hasLongId}. */

@@ -13,6 +13,9 @@ public final class WriteTimes {
   /** In a view, the time of a document whose last write is committed but not yet stamped. */
   public static final long PENDING = MAX_SECONDS * 1000;
 
+  /** In a restored {@link Edit.Replace}, keeps a document without a time from getting one. */
+  public static final long UNSTAMPED = PENDING - 1000;
+
   private WriteTimes() {}
 
   public static ByteWriter encode(long timeMs, ByteWriter writer) {

@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -70,5 +72,34 @@ final class JsonTreeTest {
 
   private static byte[] toText(Object value) {
     return value.toString().replace(" ", "").replace('=', ':').getBytes(UTF_8);
+  }
+
+  /** An edit that passed the runs of all earlier ones would make this take about a minute. */
+  @Test
+  @Timeout(value = 25, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void scatteredEditsOfALargeArrayTakeNoQuadraticTime() {
+    int elementCount = 8_000_000;
+    byte[] expected = ("[" + "0,".repeat(elementCount - 1) + "0]").getBytes(UTF_8);
+    JsonTree tree = new JsonTree(expected.clone());
+    for (int count = 0; count < 120_000; count++) {
+      int index = random.nextInt(elementCount);
+      expected[1 + 2 * index] = (byte) ('0' + count % 10);
+      tree.apply(new Edit.Assign("/" + index, new byte[] {expected[1 + 2 * index]}));
+    }
+
+    assertThat(Arrays.equals(tree.read(""), expected)).isTrue();
+  }
+
+  @Test
+  void arrayWhoseBlocksHaveAllBeenEmptiedTakesAnAppend() {
+    String padding = '"' + "x".repeat(4 << 20) + '"';
+    JsonTree tree =
+        new JsonTree(("[[" + "0,".repeat(CHILD_COUNT - 1) + "0]," + padding + "]").getBytes(UTF_8));
+    for (int count = CHILD_COUNT; count > 0; count--) {
+      tree.apply(new Edit.Unset("/0/" + random.nextInt(count)));
+    }
+    tree.apply(new Edit.Append("/0", new byte[] {'7'}));
+    assertThat(tree.read("/0")).asString(UTF_8).isEqualTo("[7]");
+    assertThat(tree.getSize()).isEqualTo(tree.read("").length);
   }
 }

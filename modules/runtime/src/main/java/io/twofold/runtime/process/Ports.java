@@ -31,6 +31,9 @@ public final class Ports {
 
   private static final int MAX_RESERVATION_COUNT = 4;
 
+  /** A UDP socket on this port of a range pins it. */
+  private static final int PIN_OFFSET = 1;
+
   /**
    * This process's latest ranges, oldest first. A UDP socket on its first port reserves a range
    * among all processes, and leaves the TCP ports to their servers.
@@ -38,6 +41,25 @@ public final class Ports {
   private static final Queue<DatagramSocket> RESERVATIONS = new ArrayDeque<>();
 
   private Ports() {}
+
+  /**
+   * Keeps every process from finding the range of a killed server, also when no other is free,
+   * until the result is closed. Returns null if that fails.
+   */
+  public static @Nullable DatagramSocket tryPinRange(int port) {
+    int basePort = port - Math.floorMod(port - FIRST_BASE_PORT, RANGE_LENGTH);
+    try {
+      return new DatagramSocket(basePort + PIN_OFFSET, InetAddress.ofLiteral(LOOPBACK));
+    } catch (SocketException _) {
+      return null;
+    }
+  }
+
+  private static boolean isPinned(int basePort) {
+    try (DatagramSocket pin = tryPinRange(basePort)) {
+      return pin == null;
+    }
+  }
 
   /** Returns the first port of the first free range of 200, below the ephemeral ports. */
   public static int findFreeRange() {
@@ -103,7 +125,7 @@ public final class Ports {
     return null;
   }
 
-  private static int findFreeRange(List<Integer> basePorts) {
+  static int findFreeRange(List<Integer> basePorts) {
     return basePorts.stream()
         .filter(Ports::isRangeFree)
         .findFirst()
@@ -114,7 +136,8 @@ public final class Ports {
   }
 
   private static boolean isRangeFree(int basePort) {
-    return IntStream.range(basePort, basePort + RANGE_LENGTH).allMatch(Ports::isFree);
+    return !isPinned(basePort)
+        && IntStream.range(basePort, basePort + RANGE_LENGTH).allMatch(Ports::isFree);
   }
 
   /**

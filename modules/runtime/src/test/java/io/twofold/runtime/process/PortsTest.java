@@ -8,6 +8,7 @@ import java.net.BindException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +36,16 @@ class PortsTest {
 
     assertThatThrownBy(() -> new DatagramSocket(basePort, loopback).close())
         .isInstanceOf(BindException.class);
+  }
+
+  @Test
+  void rangeOfAKilledServerIsNotFoundEvenIfAllOthersAreReserved() {
+    int basePort = Ports.findRandomFreeRange();
+
+    try (DatagramSocket _ = Ports.tryPinRange(basePort + 2)) {
+      assertThatThrownBy(() -> Ports.findFreeRange(List.of(basePort)))
+          .hasMessageContaining("found no 200 consecutive free ports");
+    }
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -39,10 +40,10 @@ final class WriteTimeQueue {
       return;
     }
     while (tasks.stream().mapToInt(task -> task.ids.size()).sum() > MAX_ID_COUNT) {
-      if (resumeWorker().handle((_, failure) -> failure).join() instanceof Throwable failure) {
-        throw failure.getCause() instanceof RuntimeException cause
-            ? cause
-            : new IllegalStateException(failure);
+      try {
+        resumeWorker().join();
+      } catch (CompletionException e) {
+        throw e.getCause() instanceof RuntimeException cause ? cause : e;
       }
     }
     tasks.add(new Task(collection, ids, time));

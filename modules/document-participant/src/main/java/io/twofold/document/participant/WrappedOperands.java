@@ -183,7 +183,7 @@ final class WrappedOperands {
     byte[] stored = mapping.normalizeIfStorable(object);
     WrappedScalar scalar =
         stored[0] == '{'
-            ? WrappedScalar.parseObject(stored)
+            ? WrappedScalar.parseStrictly(stored)
             : new WrappedScalar(WrappedScalar.Type.NUMBER, new String(stored, UTF_8));
     Value parsed = scalar == null ? null : Operands.parseNumber(scalar.text());
     if (scalar == null || parsed == null) {

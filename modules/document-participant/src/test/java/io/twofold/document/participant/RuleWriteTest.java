@@ -78,6 +78,7 @@ final class RuleWriteTest extends ParticipantFixture {
           {"$numberLong":"7"}              | document.v                                      | {"$numberLong":"7"}
           {"$date":"2027-01-08T05:00:00Z"} | document.v < timestamp('2027-01-09T00:00:00Z')  | true
           {"$date":{"$numberLong":"-1"}}   | document.v                                      | {"$date":{"$numberLong":"-1"}}
+          {"$numberInt":"5000000000"}      | size(document.v)                                | 1
           {"$numberDouble":"NaN"}          | size(document.v)                                | 1
           """)
   void wrappedNumberOrDateIsAScalarWhoseCopyKeepsItsType(
@@ -154,6 +155,9 @@ final class RuleWriteTest extends ParticipantFixture {
           77                               | {"$numberLong":"78"}                     | false
           77                               | {"$numberLong":"77","a":1}               | false
           1.5                              | {"$numberLong":"1.5"}                    | false
+          5000000000                       | {"$numberInt":"5000000000"}              | false
+          0.1                              | {"$numberDouble":"0.10000000000000001"}  | true
+          {"$date":{"$numberLong":"1","x":1}} | {"$date":{"$numberLong":"1","x":2}}   | false
           "77"                             | {"$numberLong":"77"}                     | false
           """)
   void checkAndFilterCompareWrappersByValue(String expected, String actual, boolean isEqual) {

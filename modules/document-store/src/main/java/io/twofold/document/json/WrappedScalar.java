@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
@@ -25,6 +26,11 @@ public record WrappedScalar(Type type, String text) {
       List.of("$numberInt", "$numberLong", "$numberDouble", "$numberDecimal");
   private static final Pattern NUMBER =
       Pattern.compile("-?[0-9]{1,9999}(\\.[0-9]{1,9999})?([eE][+-]?[0-9]{1,9})?");
+
+  private static final Pattern INTEGER_WRAPPER =
+      Pattern.compile(
+          "\\{\"\\$number(Int|Long)\":\"-?[0-9]+\"}"
+              + "|\\{\"\\$date\":(-?[0-9]+|\\{\"\\$numberLong\":\"-?[0-9]+\"})}");
 
   public enum Type {
     NUMBER,
@@ -58,6 +64,30 @@ public record WrappedScalar(Type type, String text) {
       }
       default -> null;
     };
+  }
+
+  /**
+   * Is {@link #parseObject}, but also returns null for a number or a date that MongoDB stores as an
+   * object, and rounds a double. Stored index entries depend on the lenient form.
+   */
+  public static @Nullable WrappedScalar parseStrictly(byte[] text) {
+    WrappedScalar scalar = parseObject(text);
+    if (scalar == null || (scalar.type != Type.NUMBER && scalar.type != Type.DATE)) {
+      return scalar;
+    }
+    String json = new String(text, UTF_8);
+    if (json.startsWith("{\"$numberDouble\"")) {
+      double value = Double.parseDouble(scalar.text);
+      return Double.isFinite(value) ? new WrappedScalar(Type.NUMBER, Double.toString(value)) : null;
+    }
+    if (json.startsWith("{\"$numberDecimal\"") || json.startsWith("{\"$date\":\"")) {
+      return scalar;
+    }
+    int bitCount = json.startsWith("{\"$numberInt\"") ? Integer.SIZE : Long.SIZE;
+    return INTEGER_WRAPPER.matcher(json).matches()
+            && new BigInteger(scalar.text).bitLength() < bitCount
+        ? scalar
+        : null;
   }
 
   private static @Nullable WrappedScalar parseDate(JsonTree object) {

@@ -64,18 +64,12 @@ final class WrapperEquality {
   }
 
   private static @Nullable String findReplacement(byte[] object) {
-    WrappedScalar scalar = WrappedScalar.parseObject(object);
+    WrappedScalar scalar = WrappedScalar.parseStrictly(object);
     if (scalar == null) {
       return null;
     }
-    String text = new String(object, UTF_8);
     return switch (scalar.type()) {
-      case NUMBER -> {
-        boolean isValid =
-            text.startsWith("{\"$numberD")
-                || text.matches("\\{\"\\$number(Int|Long)\":\"-?[0-9]+\"}");
-        yield isValid ? new BigDecimal(scalar.text()).toString() : null;
-      }
+      case NUMBER -> new BigDecimal(scalar.text()).toString();
       case DATE -> "{\"$date\":%s}".formatted(new BigDecimal(scalar.text()));
       case OBJECT_ID ->
           scalar.text().matches("[0-9a-f]{24}")

@@ -9,6 +9,7 @@ import io.twofold.coordinator.commit.CommitDelivery;
 import io.twofold.coordinator.commit.DecisionGate;
 import io.twofold.coordinator.commit.DecisionLog;
 import io.twofold.coordinator.feed.FeedLog;
+import io.twofold.coordinator.outcome.Fingerprints;
 import io.twofold.coordinator.outcome.Outcome;
 import io.twofold.coordinator.outcome.Retention;
 import io.twofold.coordinator.outcome.SeenIds;
@@ -24,6 +25,7 @@ import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Feature;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.MessageGroup;
 import io.twofold.runtime.MessageHandler;
@@ -361,9 +363,23 @@ public final class Coordinator {
     }
     // An attempt that has ended here may have the same name as that of an imported outcome.
     AttemptId attempt = request.attempt();
-    return outcome.origin() != null && attempt != null && table.hasRefusal(attempt)
-        ? CoordinatorReply.ofError(Status.RETRY, table.getRefusal(attempt))
-        : outcome.replyTo(request);
+    if (outcome.origin() != null && attempt != null && table.hasRefusal(attempt)) {
+      return CoordinatorReply.ofError(Status.RETRY, table.getRefusal(attempt));
+    }
+    CoordinatorReply reply = outcome.replyTo(request);
+    // The digests of steps come from the strong hash alone.
+    boolean isUncomparable =
+        reply.status() == Status.ID_CONFLICT
+            && request instanceof CoordinatorRequest.Step
+            && !request.work().isEmpty()
+            && !Fingerprints.hasStrongHash(request.work().fingerprint())
+            && Feature.STRONG_FINGERPRINTS.isEnabledAt(loop.getClusterVersion());
+    return isUncomparable
+        ? CoordinatorReply.ofError(
+            Status.UNKNOWN,
+            ErrorCode.UNAVAILABLE,
+            "the request's node has not learned of the cluster version yet")
+        : reply;
   }
 
   void replyExpired(byte[] key, Consumer<CoordinatorReply> responder) {

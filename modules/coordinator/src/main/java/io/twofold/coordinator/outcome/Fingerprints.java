@@ -33,7 +33,7 @@ public final class Fingerprints {
         : fingerprint;
   }
 
-  static boolean hasStrongHash(byte[] fingerprint) {
+  public static boolean hasStrongHash(byte[] fingerprint) {
     return fingerprint.length > HASH_BYTES;
   }
 

@@ -15,7 +15,11 @@ import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
 import io.twofold.model.Value;
+import io.twofold.runtime.Feature;
+import io.twofold.runtime.PeerIdentity;
+import io.twofold.simulator.Host;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -138,6 +142,26 @@ final class UncomparableResendTest extends ScriptedCluster {
     Reply resend = waitFor(submit(ID, first.increment()));
 
     assertAll(() -> assertThat(resend.status()).isEqualTo(Status.COMMITTED));
+  }
+
+  @Test
+  void stepThatIsResentThroughANodeOfTheFormerClusterVersionGetsNoConflict() {
+    startCluster(StoreKind.ROWS);
+    String handle = beginWith(ID, first.increment());
+    call(createCommit(handle));
+    Host lagging = findFollowerGateway();
+    PeerIdentity current =
+        getLeader(COORDINATOR).machine().runtime().getPeerIdentities().get(lagging.id());
+    Map<String, String> attributes = new HashMap<>(current.attributes());
+    attributes.put(
+        PeerIdentity.CLUSTER_VERSION_KEY,
+        Integer.toString(Feature.STRONG_FINGERPRINTS.getVersion() - 1));
+    lagging.machine().runtime().setIdentity(new PeerIdentity(current.requirements(), attributes));
+
+    assertThat(callGateway(lagging, createStep(handle, 1, first.increment())).status())
+        .isEqualTo(Status.UNKNOWN);
+
+    assertDuplicate(callGateway(getLeader(COORDINATOR), createStep(handle, 1, first.increment())));
   }
 
   @Test

@@ -16,4 +16,7 @@ The others wait unacknowledged until their timeout, and leave the queue when the
 
 **Tests.** `LargeRowBacklogTest.readAfterAddsToLargeRowsGetsItsLock`, `LargeCommitTest.addsWaitForEarlierCommitsButNotForUndecidedAdds`.
 
+**Measured.** 100 HTTP clients added to 60 rows of 1 MB for 8 s, on nine nodes with 512 MiB and four busy cores, in one run each. With 0.6.0, 4,511 adds were acknowledged, and all rows were readable 12.7 s after the last.
+Now 1,298 were, and 0.3 s after it. That is 218 and 156 applied adds a second.
+
 **Cost.** One comparison for each prepare. A waiting add keeps its escrow locks, so during an overload a read of its row waits for it. While decisions take over 250 ms, a shard admits 16 MiB of such adds in that time.

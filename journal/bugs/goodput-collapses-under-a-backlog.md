@@ -20,6 +20,10 @@ The rate was 10,000/s, which is about the capacity. Half of the failed ids were 
 So no run missed 30 s from the recovery. Resolves bypass the admission queue, as `OverloadGoodputTest.resolvesAfterAnOutageDoNotWaitForTheBacklog` checks. The time grows with
 their number, so these runs prove nothing about 40,000/s.
 
+With 0.7.0, nine nodes on four saturated cores were killed under `bench checkin --rate 12000`, and started again after 8 s. A resolve over HTTP was first answered 19.6 s after the start command, which includes the start of the JVMs.
+During the next 50 s, in which up to 65,000 check-ins were in flight, 76 more took 0.23 s at the median and 1.7 s at most. That is one run.
+`OverloadGoodputTest.resolvesAfterAPowerLossOfAllNodesTakeASecondWhateverTheBacklog` holds 500 and 10,000 resolves to one simulated second after the election. It needed no change of the product.
+
 ## Commits
 
 The outage lasted 10 s, and every id was resent until it committed.

@@ -16,4 +16,5 @@ That also serves outcomes of earlier releases, steps and imported outcomes. Stor
 
 **Cost.** Format 8 of the catalog. A true conflict takes one more round trip for each kept change of its stores. A commit pays nothing.
 
-**Limit.** Changes before the finalization, and those beyond the last 256 or 1 MiB, are not kept.
+**Limit.** Changes before the finalization, and those beyond the last 256 or 1 MiB, are not kept. Nor is a request compared across [a rename whose former name was reused](reused-column-name-matched-another-request.md).
+After a restore, two requests under one id whose values round to the same `real` still count as one, as they did before it.

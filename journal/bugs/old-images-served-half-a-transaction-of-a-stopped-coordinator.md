@@ -12,4 +12,4 @@
 
 **Test.** `LateAnswerTest.oldImagesServeNoHalfTransactionWhileItsCoordinatorShardIsDown`.
 
-**Cost.** Each `Commit` message, and the participant's next Raft entry, grow by three varints for each other shard that voted in one of the message's commits. The effect on throughput was not measured. A commit that a new coordinator leader inherits is sent without these positions, since that leader has not yet read its predecessors' records.
+**Cost.** Each `Commit` message, and the participant's next Raft entry, grow by three varints for each other shard that voted in one of the message's commits. Three alternating runs of `CheckinCost 512 100000 100000` on four cores of a busy machine gave 19,049, 20,575 and 20,727 check-ins a second without them, and 18,914, 20,327 and 16,699 with them. A check-in allocated 13.5 KB on average without, and 13.7 KB with them. A commit that a new coordinator leader inherits is sent without these positions, since that leader has not yet read its predecessors' records.

@@ -115,6 +115,9 @@ final class AttachmentPlanner {
       Alteration alteration =
           key.toAlteration(
               plan.addIndex(key.table(), key.name(), key.columns(), key.parentTable()));
+      if (!key.isValidated() && plan.getTableNames().contains(other)) {
+        plan.addUnvalidatedKey(key);
+      }
       // The other table's unflushed rows may have made the key return as NOT VALID.
       plan.addAlteration(
           tables.isRecorded(other)

@@ -75,9 +75,11 @@ record ColumnInspector(SqlSession session, String qualifiedName, StoredDefinitio
   private static final Pattern CONSTANT =
       Pattern.compile("(?:true|false|NULL|[\\d.]+|(?:'[^']*')+)(?:::[a-z ]+)?");
 
-  /** Likewise for a type that is held as text. */
+  /** Likewise for a type that is held as text, which may also be an array of literals. */
   private static final Pattern OPAQUE_CONSTANT =
-      Pattern.compile("(?:[\\d.]+|(?:'[^']*')++|ARRAY\\[])(?:::[\\w .\"]+(?:\\[])?)?");
+      Pattern.compile(
+          "(?:%1$s|ARRAY\\[(?:%1$s%2$s(?:, )?){0,100}])%2$s"
+              .formatted("(?:[\\d.]++|(?:'[^']*')++)", "(?:::[\\w .\"]++(?:\\[])?)?"));
 
   private static final Pattern SCHEMA_PREFIX = Pattern.compile("^(?:[^\".]+|(?:\"[^\"]*\")+)\\.");
   private static final Pattern DECIMAL_TYPE = Pattern.compile("numeric\\((\\d+),(\\d+)\\)");

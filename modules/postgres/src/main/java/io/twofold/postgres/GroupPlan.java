@@ -25,6 +25,9 @@ final class GroupPlan {
   /** The objects that a rule has altered or refused. */
   private final Set<String> subjects = new HashSet<>();
 
+  /** The foreign keys among the group's tables that a stored row may violate. */
+  private final List<ForeignKey> unvalidatedKeys = new ArrayList<>();
+
   GroupPlan(List<String> tableNames) {
     this.tableNames = tableNames;
   }
@@ -39,6 +42,14 @@ final class GroupPlan {
 
   List<SchemaChange.AddIndex> getIndexes() {
     return indexes;
+  }
+
+  List<ForeignKey> getUnvalidatedKeys() {
+    return unvalidatedKeys;
+  }
+
+  void addUnvalidatedKey(ForeignKey key) {
+    unvalidatedKeys.add(key);
   }
 
   Set<String> getSubjects() {

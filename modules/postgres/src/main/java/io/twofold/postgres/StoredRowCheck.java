@@ -5,10 +5,13 @@ import static java.util.stream.Collectors.joining;
 
 import io.twofold.model.Column;
 import io.twofold.model.TableSchema;
+import io.twofold.model.Value;
+import io.twofold.transaction.textheld.TextHeldType;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rows of an existing table that PostgreSQL holds, but would fail to read or to flush.
@@ -16,6 +19,9 @@ import java.util.Set;
 record StoredRowCheck(SqlSession session, String qualifiedName, TableSchema schema) {
   /** A row that is not compressed has the same index entries in a flush if they are this short. */
   private static final int MAX_UNCHECKED_BYTES = 2_000;
+
+  private static final int SHORT_VALUE_FETCH_COUNT = 2_000;
+  private static final int LONG_VALUE_FETCH_COUNT = 4;
 
   private static final String VIRTUAL_COLUMNS =
       "SELECT attname FROM pg_attribute WHERE attrelid = ?::regclass AND attgenerated = 'v' AND NOT attisdropped";
@@ -85,6 +91,44 @@ record StoredRowCheck(SqlSession session, String qualifiedName, TableSchema sche
           violations);
     }
     return violations;
+  }
+
+  /** A restored or imported column is text here, but its comparisons rely on its source's form. */
+  List<String> listMisspelledValues() throws SQLException {
+    List<String> violations = new ArrayList<>();
+    for (Column column : schema.columns()) {
+      TextHeldType type = column.traits().isOpaqueCopy() ? TextHeldType.findType(column) : null;
+      if (type == null) {
+        continue;
+      }
+      String text = findMisspelledValue(column, type, "<=", SHORT_VALUE_FETCH_COUNT);
+      text = text == null ? findMisspelledValue(column, type, ">", LONG_VALUE_FETCH_COUNT) : text;
+      if (text != null) {
+        violations.add(
+            "column %s has %s, which is not how PostgreSQL prints its type %s"
+                .formatted(column.name(), Value.of(text).describe(), type.getName()));
+      }
+    }
+    return violations;
+  }
+
+  private @Nullable String findMisspelledValue(
+      Column column, TextHeldType type, String sizeOperator, int fetchCount) throws SQLException {
+    session.execute(
+        "DECLARE stored_values CURSOR FOR SELECT %1$s FROM %2$s WHERE octet_length(%1$s) %3$s %4$d"
+            .formatted(quoteName(column.name()), qualifiedName, sizeOperator, MAX_UNCHECKED_BYTES));
+    List<String> texts;
+    String misspelled;
+    do {
+      texts = session.queryStrings("FETCH %d FROM stored_values".formatted(fetchCount));
+      misspelled =
+          texts.stream()
+              .filter(text -> !text.equals(type.findStoredText(text)))
+              .findAny()
+              .orElse(null);
+    } while (misspelled == null && !texts.isEmpty());
+    session.execute("CLOSE stored_values");
+    return misspelled;
   }
 
   /** A concatenation decompresses a value. */

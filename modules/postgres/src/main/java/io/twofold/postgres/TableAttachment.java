@@ -1,16 +1,25 @@
 package io.twofold.postgres;
 
+import static io.twofold.postgres.SqlSession.quoteName;
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.model.Catalog;
+import io.twofold.model.ColumnType;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TableSchema;
+import io.twofold.model.TwofoldException;
 import io.twofold.postgres.RecordedCatalog.StoredTable;
 import io.twofold.runtime.Feature;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks and guards existing tables, before a catalog records their attachment. */
@@ -71,6 +80,7 @@ final class TableAttachment {
       tables.getAlterations().applyAlteration(tables, alteration);
     }
     List<SchemaChange> changes = new ArrayList<>();
+    Map<String, TableSchema> schemas = new HashMap<>();
     for (String name : names) {
       TableSchema schema =
           guardTable(name, Math.max(clusterVersion, Feature.COLUMN_TYPES.getVersion()));
@@ -81,11 +91,52 @@ final class TableAttachment {
               .requireIndexableRows(index.columns().stream().map(schema::getColumn).toList());
         }
       }
+      schemas.put(name, schema);
       changes.add(new SchemaChange.CreateTable(schema));
       changes.add(new SchemaChange.AttachTable(name));
     }
+    for (ForeignKey key : plan.getUnvalidatedKeys()) {
+      requireNoOrphan(key, requireNonNull(schemas.get(key.parentTable())));
+    }
     plan.getIndexes().forEach(index -> changes.add(new SchemaChange.AdoptIndex(index)));
     return changes;
+  }
+
+  /** Twofold lists an adopted key as valid, and applies that of a partition to its whole table. */
+  private void requireNoOrphan(ForeignKey key, TableSchema parent) throws SQLException {
+    List<String> keyNames =
+        Stream.concat(parent.partitionKey().stream(), parent.clusteringKey().stream()).toList();
+    List<String> references = key.columns().stream().map(name -> "c." + quoteName(name)).toList();
+    List<String> comparisons = new ArrayList<>();
+    for (int position = 0; position < keyNames.size(); position++) {
+      boolean isText = parent.getColumn(keyNames.get(position)).type() == ColumnType.STRING;
+      comparisons.add(
+          "p.%1$s%3$s = %2$s%3$s"
+              .formatted(
+                  quoteName(keyNames.get(position)),
+                  references.get(position),
+                  isText ? "::text COLLATE \"C\"" : ""));
+    }
+    session.execute("SET LOCAL enable_seqscan = on; SET LOCAL enable_hashjoin = on");
+    List<String> orphans =
+        session.queryStrings(
+            "SELECT left(ROW(%1$s)::text, 200) FROM %2$s c WHERE num_nulls(%1$s) = 0 AND NOT EXISTS (SELECT FROM %3$s p WHERE %4$s) LIMIT 1"
+                .formatted(
+                    String.join(", ", references),
+                    tables.qualifyName(key.table()),
+                    tables.qualifyName(key.parentTable()),
+                    String.join(" AND ", comparisons)));
+    if (!orphans.isEmpty()) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED,
+          "cannot attach table %s: %s is not validated for all its rows, and the value %s references no row of table %s; correct that row, or run %s"
+              .formatted(
+                  key.table(),
+                  key.subject(),
+                  orphans.getFirst(),
+                  key.parentTable(),
+                  key.formatDrop()));
+    }
   }
 
   private TableSchema guardTable(String name, int clusterVersion) throws SQLException {

@@ -334,6 +334,7 @@ final class TableInspector {
     StoredRowCheck check = new StoredRowCheck(session, qualifiedName, schema);
     requireNone(check.listUnreadableColumns());
     requireRows(conditions);
+    requireNone(check.listMisspelledValues());
     StoredDefinition stored = readDefinition(false, Set.of());
     requireNone(check.listOversizedEntries(stored.longIndexedNames));
     requireNone(check.listViolatedChecks(stored.settingDependentFailures));

@@ -13,6 +13,8 @@ import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * DDL of other programs on the partitions, generated columns, enums and names of attached tables.
@@ -274,5 +276,24 @@ class OutsideDefinitionTest extends AttachedCluster {
 
     assertThat(runSql(url, "SELECT convalidated FROM pg_constraint WHERE contype = 'f'"))
         .containsExactly("t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE t (id int PRIMARY KEY, parent text); INSERT INTO t VALUES (1, 'b'), (2, NULL); ALTER TABLE t ADD FOREIGN KEY (parent) REFERENCES parents NOT VALID",
+        """
+        CREATE TABLE t (id int PRIMARY KEY, parent text) PARTITION BY LIST (id); CREATE TABLE rest PARTITION OF t DEFAULT;
+        CREATE TABLE zero PARTITION OF t (FOREIGN KEY (parent) REFERENCES parents) FOR VALUES IN (0); INSERT INTO t VALUES (1, 'b')
+        """
+      })
+  void foreignKeyThatPostgresHasNotValidatedAttachesOnlyWithoutAnOrphan(String child) {
+    assertAttachmentRefused(
+        "CREATE TABLE parents (id text PRIMARY KEY); INSERT INTO parents VALUES ('a');" + child,
+        "table t",
+        "references no row of table parents");
+
+    runSql(url, "UPDATE t SET parent = 'a' WHERE id = 1");
+    attachAll();
   }
 }

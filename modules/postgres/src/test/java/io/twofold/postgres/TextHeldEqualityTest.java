@@ -183,6 +183,29 @@ class TextHeldEqualityTest extends AttachedCluster {
   }
 
   @Test
+  void acceptanceRefusesAnotherSpellingInARestoredColumn(@TempDir Path directory)
+      throws IOException {
+    attachTables(
+        "CREATE TABLE t (id int PRIMARY KEY, total numeric(20, 2), sizes int[] DEFAULT ARRAY[1, 2]); INSERT INTO t VALUES (1, 9)");
+    url = createDatabase();
+    try (RowCluster source = cluster) {
+      cluster = RowCluster.createOnPostgres(2, url);
+      cluster.restore(source.takeBackup(directory, () -> {}));
+    }
+    cluster.commit(createPut("t", 2));
+    assertThat(readRow("t", 2)).containsEntry("sizes", Value.of("{1,2}"));
+    cluster.waitUntilFlushed();
+    runSql(url, "ALTER TABLE t DISABLE TRIGGER ALL; UPDATE t SET total = '5'");
+    cluster.world.runFor(1_000);
+    SchemaChange acceptance = new SchemaChange.AttachTable("t");
+
+    assertThatThrownBy(() -> cluster.waitForChange(acceptance))
+        .hasMessageContainingAll("column total", "numeric(20,2)");
+    runSql(url, "UPDATE t SET total = '5.00'");
+    cluster.waitForChange(acceptance);
+  }
+
+  @Test
   void uniqueIndexThatIgnoresTrailingSpacesAdmitsNoDuplicate() {
     attachTables(
         "CREATE TABLE t (id int PRIMARY KEY, code varchar(9)); CREATE UNIQUE INDEX codes ON t (code); INSERT INTO t VALUES (1, 'a')");

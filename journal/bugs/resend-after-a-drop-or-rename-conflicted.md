@@ -8,7 +8,7 @@ After an import, so did a request that 0.6.0 had decided with a parameter of `-0
 **Cause.** A fingerprint holds ids and stored values, which only the definitions of its time yield. The comparison with an imported outcome omitted the signs of zeros.
 
 **Fix.** From cluster version 7 on, the catalog keeps the definitions that its last 256 such changes replaced, within 1 MiB. A restore adds the tables that had a `real` column. After a conflict, the gateway binds the request under each earlier combination of its stores, and compares again.
-That also serves outcomes of earlier releases, steps and imported outcomes. Stored results are omitted, since they may hold dropped values. An imported outcome is compared with the signs of zeros too.
+That also serves outcomes of earlier releases, steps, and imported outcomes whose schemas change after the import. Stored results are omitted, since they may hold dropped values. An imported outcome is compared with the signs of zeros too.
 
 **Not chosen.** A hash of the request's spelling in each outcome would cost every commit a second hash, and would not match across interfaces.
 

@@ -11,6 +11,7 @@ import static io.twofold.cli.ImportFixtures.submit;
 import static io.twofold.model.ColumnType.INT64;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.backup.Backup;
 import io.twofold.client.TwofoldClient;
@@ -49,6 +50,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The source creates {@code stock} before {@code accounts}, so an import swaps their ids. */
 @Timeout(120)
@@ -107,6 +110,28 @@ class ImportedOutcomeTest {
           .isTrue();
       cluster.getService().changeSchema(new SchemaChange.DropTable("stock")).join();
       assertThat(cluster.submit("put", createPut("stock")).join().duplicate()).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "repairs8-5: an import omits the former definitions of its export",
+      withExceptions = MultipleFailuresError.class)
+  void resendWhoseColumnWasDroppedBeforeTheExportIsADuplicate() throws IOException {
+    try (EmbeddedCluster cluster = startCluster(directory)) {
+      run("import", "--connect", cluster.getGrpcAddress(), export).assertSuccess();
+
+      Reply resend =
+          cluster
+              .submit(
+                  "load",
+                  new Operation.RowPut(
+                      "wide",
+                      KEY,
+                      Map.of("first", Value.of(1), "secret", Value.of(2), "last", Value.of(3))))
+              .join();
+
+      assertAll(() -> assertThat(resend.status()).isEqualTo(Status.COMMITTED));
     }
   }
 

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Finishes the addition of a recorded index. The shards build it by themselves (R112), so this
@@ -75,7 +76,7 @@ record PendingIndexes(
             : (SchemaChange.AddIndex) change;
     Index index =
         findNamedIndex(catalog, store, addition.name())
-            .filter(found -> found.toAddition(store.name()).equals(addition))
+            .filter(found -> isResultOf(addition, found, store, catalog))
             .orElseThrow(() -> createReplacedError(addition.name()));
     int storeId = store.getId(catalog);
     return changer
@@ -86,6 +87,16 @@ record PendingIndexes(
             () ->
                 new PendingIndexes(changer, reads, store, storeId, index, false)
                     .settleIndex(catalog));
+  }
+
+  /** A rename since the addition has given the index other column names. */
+  private static boolean isResultOf(
+      SchemaChange.AddIndex addition, Index index, StoreName store, Catalog catalog) {
+    return Stream.concat(Stream.of(catalog), catalog.formerDefinitions().stream())
+        .filter(version -> store.existsIn(version) && store.getId(version) == store.getId(catalog))
+        .flatMap(version -> findNamedIndex(version, store, index.name()).stream())
+        .anyMatch(
+            named -> named.id() == index.id() && named.toAddition(store.name()).equals(addition));
   }
 
   private CompletableFuture<Catalog> settleIndex(Catalog catalog) {

@@ -3,6 +3,7 @@ package io.twofold.simulator.scripted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.Catalog;
+import io.twofold.model.ChangeToken;
 import io.twofold.model.Operation;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TableIndexes;
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The check of a new constraint should read each page of the existing rows about once. */
 final class InterruptedConstraintCheckTest extends ConstrainedCluster {
@@ -98,6 +100,25 @@ final class InterruptedConstraintCheckTest extends ConstrainedCluster {
 
     world.runUntil("the check ends", 30_000, result::isDone);
     assertThat(result.isCompletedExceptionally()).isEqualTo(isDuplicate);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resentAdditionRecognizesOnlyItsOwnIndexAfterARename(boolean isReplaced) {
+    createTables();
+    ChangeToken token = waitFor(getService().issueChangeToken());
+    waitFor(getService().changeSchema(UNIQUE_PLATE, token));
+    cluster.changeSchema(new SchemaChange.RenameColumn(CARS, "plate", "number"));
+    if (isReplaced) {
+      cluster.changeSchema(new SchemaChange.DropIndex(CARS, UNIQUE_PLATE.name()));
+      cluster.changeSchema(
+          SchemaChange.AddIndex.ofUnique(CARS, UNIQUE_PLATE.name(), List.of("count")));
+    }
+
+    CompletableFuture<Catalog> resend = getService().changeSchema(UNIQUE_PLATE, token);
+
+    world.runUntil("the resend ends", 30_000, resend::isDone);
+    assertThat(resend.isCompletedExceptionally()).isEqualTo(isReplaced);
   }
 
   @Test

@@ -18,4 +18,4 @@ The nodes have the same bytes and get the same answers in both, so they act alik
 
 **Tests.** `ArchiveTest.rebootedClusterWithADivergedArchiveServesNothingUntilTheLossIsAccepted`, `clusterThatWasNotRebootedServesAfterItsArchiveHasDiverged`, `clusterOnOldDisksAnswersNoRequestBeforeItHasReadTheStore`, `rebootedClusterThatHasAllEntriesOfAnUnrecordedPointServes`, `rebootedClusterServesWhileTheStoreIsUnreachable`.
 
-**Cost.** It needs cluster version 7. With a running archive, a rebooted cluster serves later by one search for the latest point, or by 5 s if the store hangs. While the metadata shard has no leader, a restarted node starts each coordinator shard 5 s later. A copy that writes to the archive while every metadata replica of the original reboots stops the original, until an operator accepts that.
+**Cost.** It needs cluster version 7. With a running archive, a rebooted cluster serves later by one search for the latest point, or by 5 s if the store hangs: one real node with a hung header committed 9.1 s after its start, in one run on shared cores. While the metadata shard has no leader, a restarted node starts each coordinator shard 5 s later. A copy that writes to the archive while every metadata replica of the original reboots stops the original, until an operator accepts that.

@@ -17,4 +17,5 @@ That also serves outcomes of earlier releases, steps, and imported outcomes whos
 **Cost.** Format 8 of the catalog. A true conflict takes one more round trip for each kept change of its stores. A commit pays nothing.
 
 **Limit.** Changes before the finalization, and those beyond the last 256 or 1 MiB, are not kept. Nor is a request compared across [a rename whose former name was reused](reused-column-name-matched-another-request.md).
-After a restore, two requests under one id whose values round to the same `real` still count as one, as they did before it.
+After a restore, two requests under one id whose values round to the same `real` still count as one, as they did before it, also if the first was decided after it. A tester of the fixes noticed that, and
+`ComputedDefaultTest.valueThatOnlyRoundsToThatOfALaterCommitIsAConflictAfterARestore` is expected to fail. The fix was kept, since this needs a reused id, and the former bug only a replay.

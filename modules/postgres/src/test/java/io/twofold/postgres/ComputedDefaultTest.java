@@ -1,6 +1,7 @@
 package io.twofold.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
@@ -13,8 +14,11 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.DoubleFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Requests that rely on a default which only PostgreSQL computes. */
 class ComputedDefaultTest extends TestServer {
@@ -89,6 +93,32 @@ class ComputedDefaultTest extends TestServer {
       Reply resend = target.submit(request);
 
       assertThat(resend.status()).isEqualTo(Status.COMMITTED);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an outcome does not say whether it preceded the restore",
+      withExceptions = MultipleFailuresError.class)
+  void valueThatOnlyRoundsToThatOfALaterCommitIsAConflictAfterARestore(@TempDir Path directory)
+      throws IOException {
+    String url = createDatabase();
+    runSql(url, "CREATE TABLE tanks (id int8 PRIMARY KEY, level real)");
+    DoubleFunction<Request> requests =
+        level ->
+            new Request.OneShot(
+                "reading-1",
+                List.of(new Operation.RowPut("tanks", KEY, Map.of("level", Value.of(level)))));
+    try (RowCluster source = RowCluster.createOnPostgres(1, url);
+        RowCluster target = RowCluster.createSimulated(2, 0)) {
+      source.changeSchema(new SchemaChange.AttachTable("tanks"));
+      target.restore(source.takeBackup(directory, () -> {}));
+      target.cluster.waitUntilHealthy();
+      assertThat(target.submit(requests.apply(0.5)).isCommitted()).isTrue();
+
+      Reply other = target.submit(requests.apply(0.500000000001));
+
+      assertAll(() -> assertThat(other.status()).isEqualTo(Status.ID_CONFLICT));
     }
   }
 

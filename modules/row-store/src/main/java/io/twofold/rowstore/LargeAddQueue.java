@@ -47,7 +47,6 @@ final class LargeAddQueue {
 
   /** Counts {@code branch} until it ends, however long its commit waits for the log. */
   void recordCommit(RowBranch branch) {
-    removeAdmission(branch);
     addAdmission(branch, null);
   }
 
@@ -70,6 +69,7 @@ final class LargeAddQueue {
   }
 
   private void addAdmission(RowBranch branch, @Nullable Cancellable timeout) {
+    removeAdmission(branch);
     admissions.put(branch, new Admission(branch.writtenBytes, timeout));
     admittedBytes += branch.writtenBytes;
   }

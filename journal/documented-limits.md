@@ -1,13 +1,13 @@
 # The documented limits of 0.6.0
 
 A review of release 0.6.0 listed the faults that its manual and journal already described, and the places where its pages contradicted each other. This is their state in 0.7.0.
-"Fixed" means that the linked report's test exists and is not expected to fail. "Open" means that [the known issues](../README.md#known-issues) have a row, and [this list](open-issues.md) its test.
+"Fixed" means that the linked report's test exists and is not expected to fail; this review reran few of them. "Open" means that [the known issues](../README.md#known-issues) have a row, and [this list](open-issues.md) its test, if it has one.
 
 ## 1. Lost data and wrong answers
 
 | Row | Fault | State |
 |---|---|---|
-| 1.1 | Old images of a shard served half a transaction after the other nodes returned | [Fixed](bugs/old-images-that-started-first-served-half-a-transaction.md), except for a short window, which is open |
+| 1.1 | Old images of a shard served half a transaction after the other nodes returned | [Fixed](bugs/old-images-that-started-first-served-half-a-transaction.md). Open until the shard has heard those nodes, and for [a part that an old coordinator shard aborts](bugs/coordinator-on-old-images-aborted-half-a-commit.md). |
 | 1.2 | An exception handler discarded a trigger's write | [Fixed](bugs/exception-handler-discarded-a-triggers-write.md), also for [a write that fails](bugs/handler-hid-a-failed-write.md) |
 | 1.3 | Two clock errors expired every timed id | [Fixed](bugs/two-clock-errors-expired-every-id.md) |
 | 1.4 | A copy took over the databases | [Fixed](bugs/copy-took-the-database-of-a-stopped-cluster.md). Impossible for a clone of whole machines, which observes the same as a rebooted original. |
@@ -59,7 +59,7 @@ A review of release 0.6.0 listed the faults that its manual and journal already 
 | 3.16 | A full follower filled its disk | Fixed: `FullDiskTest.shardTakesNoNewDataWhileOnlyAFullFollowerKeepsUp` |
 | 3.17 | The memory plan does not charge every buffer | Open. No node has ended in [the sweep](memory-plan.md) at 512 MiB. |
 | 3.18 | A huge transaction causes elections | Open |
-| 3.19 | Cheap requests stall a shard | Open for edits of a large document. The 8 s of scans after gets, on 0.3.0, were not verified. |
+| 3.19 | Cheap requests stall a shard | [Fixed](bugs/scattered-edits-of-an-array-took-quadratic-time.md) for edits of a large array. The 8 s of scans after gets, on 0.3.0, were not verified. |
 | 3.20 | Index lookups overload the coordinators | Open |
 | 3.21 | Concurrent schema changes timed out | [Fixed](bugs/concurrent-schema-changes-failed.md) |
 | 3.22 | A token bucket delays heartbeats | Open |
@@ -73,7 +73,7 @@ A review of release 0.6.0 listed the faults that its manual and journal already 
 | Row | Fault | State |
 |---|---|---|
 | 4.1 | An import published data without its constraints | [Fixed](bugs/import-before-finalization-lacked-constraints.md) |
-| 4.2 | A resend conflicted after a drop or rename | [Fixed](bugs/resend-after-a-drop-or-rename-conflicted.md) for the last 256 such changes |
+| 4.2 | A resend conflicted after a drop or rename | [Fixed](bugs/resend-after-a-drop-or-rename-conflicted.md) for the last 256 such changes. Open for [a reused name](bugs/reused-column-name-matched-another-request.md) and after [an import](bugs/import-omits-former-definitions.md). |
 | 4.3 | A resend with an extended year conflicted again | [Fixed](bugs/valid-resend-no-longer-bound.md) |
 | 4.4 | A stopped node loses snapshots and backups | Open |
 | 4.5 | A feed cursor expired within its retention | [Fixed](bugs/feed-cursor-expired-after-1000-leaderships.md) for up to 65,536 leaderships |

@@ -21,6 +21,10 @@ the same version (`BodyCache`).
 Any edit other than an append has that cost: with valid `set`s instead of the invalid appends, 64 of 600 writes committed before the fix and 5 after it, which does not change their path.
 Keeping a body across commits was not tried. A commit's version is known only after the next holder has started, and MongoDB may respell the appended values.
 
+**Second attempt.** One `set` read the body from MongoDB four times: for the edit, the vote, the commit and the flush. A shard now keeps its last large body for 2 s, within `buffer_budget` (`DeferredWritesTest.editOfALargeDocumentReadsItOnceAndThenReleasesIt`).
+One node on four cores of an overloaded machine got 600 writes to 4 MB in 6 s, a third of them `set`s. In two runs each, 3 and 1 committed before, and 315 and 305 after. With rejected appends in place of the `set`s, all 400 valid ones committed before and after.
+Keeping the body through its flush gave 308 and 311, and was dropped. By reading, the rest is the conversion of the whole body for the vote and again for the commit.
+
 **Tests.** `RejectedEditTest`, in which `rejectionsAroundACommittedAppendLoadTheBodyOnce` is expected to fail, and `DraftTest.editThatDoesNotFitChangesNothing`.
 
 **Cost.** A shard may hold one body for 500 ms, which counts against `buffer_budget`.

@@ -173,6 +173,31 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @Test
+  void editOfALargeDocumentReadsItOnceAndThenReleasesIt() {
+    write(KEY, replace("{\"a\":1,\"b\":\"" + "x".repeat(2 << 20) + "\"}"));
+    awaitFlush();
+    // The first read of a large document takes a second command.
+    read("/a");
+    world.runFor(3_000);
+    database.runCommand(BsonDocument.parse("{profile: 2}"));
+    Edit edit = new Edit.Assign("/a", toBytes("2"));
+
+    assertThat(read("/a")).isEqualTo("1");
+    assertThat(validate(edit)).isEmpty();
+    write(KEY, edit);
+    awaitFlush();
+
+    assertThat(
+            database
+                .getCollection("system.profile")
+                .countDocuments(BsonDocument.parse("{'command.aggregate': 'trips'}")))
+        .isOne();
+    assertThat(read("/a")).isEqualTo("2");
+    world.runFor(3_000);
+    assertThat(budget.getUsedBytes()).isZero();
+  }
+
+  @Test
   void readsPauseWhileLargeBodiesWaitForTheWorker() {
     List<ByteKey> keys =
         Stream.of("a", "b", "c", "d", "e").map(name -> DocumentKeys.encode(1, name)).toList();

@@ -13,6 +13,7 @@ import io.twofold.replication.external.DatabaseHealth;
 import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.replication.external.FenceRange;
 import io.twofold.replication.external.InheritedFence;
+import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
@@ -129,6 +130,7 @@ final class DatabaseSession {
       ReplicatedStore log,
       DocumentDatabase database,
       FlushLimiter.Permit permit,
+      ByteBudget.Account account,
       CollectionDirectory collections,
       DatabaseHealth health,
       DataProblems problems,
@@ -151,7 +153,7 @@ final class DatabaseSession {
     this.fenceFormat = new DocumentFenceFormat(log);
     this.fence = fenceFormat.createRange();
     this.lastVersion = Versions.getFirstVersion(log.term());
-    this.cache = new RecordCache(log.getCache(), lastVersion);
+    this.cache = new RecordCache(loop, account, log.getCache(), lastVersion);
     this.reads =
         new ReadQueue(loop, collections, problems, cache, attachmentValidator, this::scheduleCalls);
     this.calls = new SessionCalls(loop, health, this::restart);

@@ -126,6 +126,7 @@ public final class ExternalDocumentStore
             log,
             database,
             flushLimiter.createPermit(),
+            account,
             collections,
             health,
             problems,

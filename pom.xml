@@ -56,6 +56,8 @@
   <properties>
     <!-- Most tests end before the optimizing compiler repays the core that it takes. -->
     <test.jvm.options>-XX:TieredStopAtLevel=1</test.jvm.options>
+    <!-- One test JVM for each ten cores, and at least one. -->
+    <test.fork.count>0.1C</test.fork.count>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <!-- Messages are records over byte arrays, and enum ordinals are the wire encoding. -->
@@ -268,8 +270,7 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${test.jvm.options}</argLine>
-            <!-- One test JVM for each ten cores, and at least one. -->
-            <forkCount>0.1C</forkCount>
+            <forkCount>${test.fork.count}</forkCount>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>

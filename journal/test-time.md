@@ -17,3 +17,6 @@ Compiling in parallel and then testing serially, in two Maven runs, was worse: t
 
 `DeferredWritesTest` took 125 s, mostly in linearizable reads, each of which waits for MongoDB's periodic journal commit: 101 ms by default, and 8 ms with
 `journalCommitInterval=2`. With that setting it took 46 s (one run each). Three cases wait for the driver's timeout of 5 s.
+
+The `postgres` module's tests spend about 2 s each, spread over connecting and the planning of catalog queries, so no single change shortens them much. They run in simulated time, so the module
+has one JVM for each five cores instead of ten. With four JVMs on four cores of a busy machine it passed in 335 s (one run). The gain on 32 cores was not measured; `ForeignChangesTest`, at about 180 s on that machine, bounds it.

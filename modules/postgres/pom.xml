@@ -11,6 +11,11 @@
   <artifactId>twofold-postgres</artifactId>
   <description>Keeps the rows in ordinary PostgreSQL tables.</description>
 
+  <properties>
+    <!-- These tests run in simulated time, and each JVM and its server take turns on one core. -->
+    <test.fork.count>0.2C</test.fork.count>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.twofold</groupId>

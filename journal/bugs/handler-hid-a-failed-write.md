@@ -14,3 +14,5 @@ With `track_activities = off` the row is always missing, so the functions alone 
 PostgreSQL does not document the end of the report, so run them on each new major version.
 
 **Cost.** Two more round trips for such a dry run, whose write is planned each time. A write aborts if a broad handler catches a harmless error, such as an unset `current_setting`. So does one whose narrow handler catches an error while an unrelated function has a broad one.
+
+The first version took every `WHEN` after a handler for another, also in a comment or a `CASE` (`last8-2`, found by a tester of the fixes). Now it must have a handler's form. See `caughtErrorInTheDataAbortsNothing` and `commentsHideNoHandler`.

@@ -33,13 +33,22 @@ final class ObservedWrite {
       |string_data_right_truncation|too_many_rows)\
       """;
 
-  /** Any {@code WHEN} after a function's first handler counts, unless it has only those. */
+  /**
+   * A {@code WHEN} that could begin a handler, since a name or a comment follows it and no
+   * operator.
+   */
+  private static final String POSSIBLE_HANDLER =
+      "\\mwhen\\M\\s*(?:--|/\\*|\"|u&|sqlstate\\M|\\w+\\M\\s*(?:--|/\\*|or\\M|then\\M))";
+
+  /**
+   * Takes the pattern of the clauses that hide no failed statement, and {@link #POSSIBLE_HANDLER}.
+   */
   private static final String FUNCTIONS_WITH_OTHER_HANDLERS =
       """
       SELECT p.oid::regprocedure::text FROM pg_proc p JOIN pg_language l ON l.oid = prolang
       WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal')
         AND (lanname NOT IN ('sql', 'plpgsql')
-          OR regexp_replace(substring(lower(prosrc), '\\mexception\\s*(?:when\\M|--|/\\*).*'), ?, '', 'g') ~ '\\mwhen\\M')
+          OR regexp_replace(substring(lower(prosrc), '\\mexception\\s*(?:when\\M|--|/\\*).*'), ?, '', 'g') ~ ?)
       ORDER BY p.oid LIMIT 3
       """;
 
@@ -101,7 +110,9 @@ final class ObservedWrite {
     return mayHaveCaughtError
         ? session.queryStrings(
             FUNCTIONS_WITH_OTHER_HANDLERS,
-            "\\mwhen\\s+%1$s(?:\\s+or\\s+%1$s)*\\s+then\\M".formatted(DATA_CONDITION))
+            "\\mcase +when\\M|\\mwhen\\s+%1$s(?:\\s+or\\s+%1$s)*\\s+then\\M"
+                .formatted(DATA_CONDITION),
+            POSSIBLE_HANDLER)
         : List.of();
   }
 }

@@ -12,7 +12,7 @@ record Standbys(SqlSession session) {
   private static final String LAGGING_NAMES =
       """
       SELECT concat_ws(' at ', application_name, client_addr) FROM pg_stat_replication
-      WHERE state = 'streaming' AND replay_lsn NOTNULL AND write_lsn < ?::text::pg_lsn
+      WHERE state IN ('catchup', 'streaming') AND replay_lsn NOTNULL AND write_lsn < ?::text::pg_lsn
         AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = pid AND slot_type = 'logical')
       """;
 

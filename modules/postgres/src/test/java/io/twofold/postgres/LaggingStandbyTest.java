@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.databases.PostgresServer;
 import io.twofold.model.SchemaChange;
+import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -29,6 +30,21 @@ class LaggingStandbyTest extends AttachedCluster {
       standby.resume();
       cluster.changeSchema(attachment);
       assertThat(cluster.scanTable("other")).hasSize(1);
+    }
+  }
+
+  /** The temporary view hides the server's own. */
+  @Test
+  void standbyThatIsCatchingUpIsAwaited() throws SQLException {
+    try (SqlSession session = SqlSession.open(new PostgresUrl(createDatabase()))) {
+      session.execute(
+          """
+          CREATE VIEW pg_temp.pg_stat_replication(pid, application_name, client_addr, state, write_lsn, replay_lsn)
+          AS VALUES (1, 'restarted', NULL, 'catchup', '0/1'::pg_lsn, '0/1'::pg_lsn)
+          """);
+
+      assertThatThrownBy(new Standbys(session)::waitForCommits)
+          .hasMessageContaining("restarted lags");
     }
   }
 }

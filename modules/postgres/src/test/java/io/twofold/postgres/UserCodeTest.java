@@ -121,7 +121,9 @@ class UserCodeTest extends AttachedCluster {
           BEGIN
             IF given = '?' THEN RAISE EXCEPTION 'unknown'; END IF;
             RETURN CASE WHEN given > '' THEN given::int END;
-          EXCEPTION WHEN invalid_text_representation OR SQLSTATE '22003' THEN RETURN -1;
+          EXCEPTION WHEN invalid_text_representation OR SQLSTATE '22003' THEN
+            -- Negative when unknown
+            RETURN CASE WHEN length(given) > 0 THEN -1 END;
           END $$;
         """
             + TABLE
@@ -131,6 +133,15 @@ class UserCodeTest extends AttachedCluster {
     assertThat(readRow("t", 1))
         .containsEntry("total", Value.of(-1))
         .containsEntry("action", Value.of(text));
+  }
+
+  @Test
+  void commentsHideNoHandler() {
+    attachTables(
+        AUDITED_TABLE.replace(
+            "WHEN OTHERS THEN",
+            "WHEN division_by_zero THEN -- In any other case\n WHEN OTHERS /* all */ THEN"));
+    assertFails(createPut("t", 1), ErrorCode.TYPE_MISMATCH, "catches an error");
   }
 
   @Test

@@ -7,7 +7,6 @@ import io.twofold.model.Catalog;
 import io.twofold.model.Operation;
 import io.twofold.model.Result;
 import io.twofold.model.ShardCounts;
-import io.twofold.model.SqlTraits;
 import io.twofold.model.Value;
 import io.twofold.runtime.Settings;
 import io.twofold.transfer.TraitOmissions;
@@ -29,6 +28,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.StdErr;
+import org.junitpioneer.jupiter.StdIo;
 
 /** Imports into attached tables. All tests share one database and one cluster. */
 @Timeout(120)
@@ -190,13 +191,15 @@ class AttachedImportTest {
   }
 
   @Test
-  void exportRestoreAndImportNameTheDefinitionsThatTheyOmit() throws IOException, SQLException {
+  @StdIo
+  void exportRestoreAndImportNameTheDefinitionsThatTheyOmit(StdErr errors) throws IOException, SQLException {
     attachTable(
         "CREATE TABLE t (id int8 PRIMARY KEY, total int8, refund int8, time timestamptz DEFAULT now(), CHECK (refund <= total))");
     String[] omissions = {
       "table t, column refund: any CHECK constraint", "table t, column time: its computed default"
     };
-    Path backup = ImportFixtures.exportCluster(cluster, directory).resolveSibling("backup");
+    Path export = ImportFixtures.exportCluster(cluster, directory);
+    Path backup = export.resolveSibling("backup");
     Path configFile =
         EmbeddedCluster.writeConfig(
             directory.resolve("restored"), new ShardCounts(1, 1, 1), Settings.DEFAULTS);
@@ -217,10 +220,10 @@ class AttachedImportTest {
                     EmbeddedCluster.NODE_NAME)
                 .errorOutput())
         .contains(omissions);
-    assertThat(
-            String.join(
-                "\n", TraitOmissions.listOmissions(catalog, SqlTraits.removeTraits(catalog))))
-        .contains(omissions);
+    try (EmbeddedCluster target = ImportFixtures.startCluster(directory.resolve("target"))) {
+      ImportFixtures.runImport(target, export).assertSuccess();
+      assertThat(errors.capturedString()).contains(omissions);
+    }
     assertThat(TraitOmissions.listOmissions(catalog, catalog)).isEmpty();
   }
 

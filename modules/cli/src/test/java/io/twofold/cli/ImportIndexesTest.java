@@ -6,15 +6,18 @@ import static io.twofold.cli.ImportFixtures.exportCluster;
 import static io.twofold.cli.ImportFixtures.runImport;
 import static io.twofold.cli.ImportFixtures.startCluster;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.localcluster.LocalCluster;
 import io.twofold.model.Catalog;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.ImportStep;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
+import io.twofold.model.StoreName;
 import io.twofold.model.TableIndexes;
 import io.twofold.model.Value;
 import io.twofold.storage.Directories;
@@ -96,13 +99,10 @@ class ImportIndexesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.5.0, needs cluster version 6", "0.6.0, needs cluster version 7"})
+  @CsvSource({"0.5.0, needs cluster version 6", "0.6.0, indexes' needs cluster version 7"})
   void constraintRefusesTheImportUntilTheUpgradeIsFinalized(
       String release, String expectedText, @TempDir Path directory) throws IOException {
-    cluster.close();
-    Path copy = directory.resolve(release);
-    Directories.copyRecursively(Path.of("src/test/fixtures", release, "cluster"), copy);
-    cluster = new EmbeddedCluster(copy.resolve(LocalCluster.CONFIG_FILE_NAME), false);
+    replaceTarget(release, directory);
 
     runImport(cluster, export).assertFailure(expectedText);
 
@@ -111,6 +111,30 @@ class ImportIndexesTest {
     cluster.getService().changeCluster(new ClusterChange.Finalize()).join();
     runImport(cluster, export).assertSuccess();
     assertThat(fetchCatalog().getTable("vehicles").indexes().hasConstraint()).isTrue();
+  }
+
+  /** The steps bypass the command's own check, which a command of release 0.6.0 lacks. */
+  @Test
+  void nodePublishesNoCatalogThatItsClusterVersionLacks(@TempDir Path directory)
+      throws IOException {
+    runImport(cluster, export).assertSuccess();
+    Catalog source = fetchCatalog();
+    replaceTarget("0.5.0", directory);
+    createTable(cluster, "vehicles", "plate");
+    ImportStep begin = new ImportStep.Begin(0, "export", List.of(StoreName.ofTable("vehicles")), 0);
+    long token = cluster.getService().runImportStep(begin).join().token();
+
+    assertThatThrownBy(
+            () -> cluster.getService().runImportStep(new ImportStep.Publish(token, source)).join())
+        .hasMessageContaining("needs cluster version 6");
+    assertThat(fetchCatalog().importedCatalogs()).isEmpty();
+  }
+
+  private void replaceTarget(String release, Path directory) throws IOException {
+    cluster.close();
+    Path copy = directory.resolve(release);
+    Directories.copyRecursively(Path.of("src/test/fixtures", release, "cluster"), copy);
+    cluster = new EmbeddedCluster(copy.resolve(LocalCluster.CONFIG_FILE_NAME), false);
   }
 
   private Catalog fetchCatalog() {

@@ -12,6 +12,7 @@ import io.twofold.raft.RaftMessage.ProbeReply;
 import io.twofold.raft.RaftMessage.VoteGrant;
 import io.twofold.raft.RaftMessage.VoteRequest;
 import io.twofold.runtime.Cancellable;
+import io.twofold.runtime.Feature;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Interceptor;
 import java.util.List;
@@ -235,6 +236,23 @@ class DiskRecoveryTest {
       cluster.world.runFor(3_000);
       assertThat(cluster.findLeaders()).isEmpty();
     }
+  }
+
+  /** No other shard has recorded a position, so only the damaged replica's answer shows the loss. */
+  @Test
+  void emptyReplicaElectsNoPeerThatLacksTheLogOfADamagedOne() {
+    RaftCluster cluster = RaftCluster.startWithLeader(9);
+    cluster.network.isolate(3);
+    cluster.commit(1_500);
+    cluster.world.runFor(3_000);
+    cluster.eraseCheckpoint(1, PROCESS_KILL);
+    cluster.eraseDisk(2, POWER_LOSS);
+    cluster.clusterVersion = Feature.DISCARDED_LOG_POSITIONS.getVersion();
+    cluster.network.heal();
+    cluster.startNode(1);
+    cluster.startNode(2);
+    cluster.world.runFor(5_000);
+    assertThat(cluster.findLeaders()).isEmpty();
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.NodeRuntime;
+import io.twofold.runtime.PeerIdentity;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Envelope;
@@ -53,6 +54,9 @@ final class RaftCluster {
   final SimulatedWorld world;
   final SimulatedNetwork network;
   final CatchUpBandwidth catchUpBandwidth = new CatchUpBandwidth();
+
+  /** Applies from a node's next start. */
+  int clusterVersion;
 
   private final Settings settings;
   private Expulsion expulsion = Expulsion.NONE;
@@ -118,6 +122,11 @@ final class RaftCluster {
   }
 
   private void startReplica(NodeRuntime runtime) {
+    if (clusterVersion > 0) {
+      runtime.setIdentity(
+          new PeerIdentity(
+              Map.of(), Map.of(PeerIdentity.CLUSTER_VERSION_KEY, Integer.toString(clusterVersion))));
+    }
     EventLoop loop = runtime.loops().getFirst();
     ListStateMachine stateMachine = new ListStateMachine(runtime, history, checkpoints);
     RaftOptions options =

@@ -129,6 +129,20 @@ class FileSnapshotTest {
     assertTransferSucceeds();
   }
 
+  @Test
+  void filesOfAnotherCheckpointThanAnnouncedAreNotInstalled() {
+    byte[] earlierMetadata = source.getStateMachine().getCheckpointMetadata();
+    source.run(() -> source.getStore().delete(new byte[] {1, 0}));
+    source.checkpointAll();
+    offerFiles(Long.MAX_VALUE);
+    while (tryCopyChunk()) {
+      assertThat(source.getDamages()).isEmpty();
+    }
+
+    assertThat(target.finishSnapshot(sink, earlierMetadata)).isFalse();
+    assertThat(target.scanAll()).isEmpty();
+  }
+
   private void offerFiles(long maxGrowthBytes) {
     openTransfer(maxGrowthBytes);
     exchangeOffer();

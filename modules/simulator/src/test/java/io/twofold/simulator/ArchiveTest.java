@@ -130,8 +130,12 @@ class ArchiveTest {
   @Test
   void currentArchiveReadsNoEntryFromTheDisk() {
     startArchive("14d");
-    trial.awaitNextPoint();
-    trial.awaitNextPoint();
+    // A shard's first upload starts the caching, and its second reads what was evicted before.
+    RestorePoint first = trial.awaitNextPoint();
+    RestorePoint later;
+    do {
+      later = trial.awaitNextPoint();
+    } while (!Collections.disjoint(later.shards(), first.shards()));
     long readCount = world.getCounter("twofold.log.disk.reads");
     long byteCount = world.getCounter("twofold.archive.log.bytes");
 

@@ -116,22 +116,30 @@ final class DatabaseFaults {
     awaitShards(Set.of(Role.ROW), "replay the lost rows", state -> state.problem() == null);
   }
 
-  /**
-   * A shard stops, by design, if it has split since the copy, or its collections have changed
-   * (R50).
-   */
-  private void awaitDocumentReplay() {
+  /** A shard stops, by design, if it has split since the copy (R50). */
+  private void awaitDocumentReplay(boolean mayHaveSplit) {
     awaitShards(
         Set.of(Role.DOCUMENT),
-        "replay the lost documents or report the loss",
+        "replay the lost documents" + (mayHaveSplit ? " or report the loss" : ""),
         state ->
             state.problem() == null
-                || (!state.isServing() && state.problem().contains("does not cover")));
+                || (mayHaveSplit && !state.isServing() && state.problem().contains("does not cover")));
+  }
+
+  private boolean hasPendingSplit() {
+    try (TwofoldClient client = cluster.connect()) {
+      return !client.await(client.getStatus()).splits().pending().isEmpty();
+    }
   }
 
   /** Copies a database, lets every shard write on, and then runs the database on the copy. */
   private Runnable rollBack(List<ServerProcess> members, Role role) {
     suspendAttachments();
+    boolean maySplit = role == Role.DOCUMENT && hasPendingSplit();
+    if (role == Role.DOCUMENT) {
+      // The copy must have the fences that follow the last split and attachment.
+      awaitShards(Set.of(role), "serve", state -> state.problem() == null);
+    }
     Runnable swapData =
         () -> {
           members.forEach(ServerProcess::kill);
@@ -144,7 +152,7 @@ final class DatabaseFaults {
     cluster.awaitReady();
     awaitShards(Set.of(Role.ROW, Role.DOCUMENT), "serve", state -> state.problem() == null);
     swapData.run();
-    Runnable awaiter = role == Role.ROW ? this::awaitReplay : this::awaitDocumentReplay;
+    Runnable awaiter = role == Role.ROW ? this::awaitReplay : () -> awaitDocumentReplay(maySplit);
     awaiter.run();
     return () -> {
       swapData.run();

@@ -24,7 +24,13 @@ final class DatabaseOverloadTest extends ScriptedCluster {
     startLoad(/* capacity= */ 300, /* requestsPerSecond= */ 600);
     world.runFor(15_000);
 
-    assertThat(countCommitsFor(15_000)).isBetween(15 * 300 * 9 / 10, 15 * 300);
+    int totalCount = 0;
+    for (int period = 0; period < 3; period++) {
+      totalCount += countCommitsFor(15_000);
+      assertThat(totalCount).isGreaterThanOrEqualTo((period + 1) * 15 * 300 * 9 / 10);
+    }
+    // One period may exceed the capacity by the backlog's oscillation, but that must not grow.
+    assertThat(totalCount).isLessThanOrEqualTo(3 * 15 * 300);
   }
 
   @Test

@@ -462,5 +462,41 @@ These tests changed:
 | `ModuleBoundariesTest` | `transfer` may use four more packages | Looser |
 | `MongoAttachmentTest`, for integer ids | Names the key type | Slightly weaker: it no longer checks the detection |
 | `RuleWriteTest` | One row was changed to expect a lost wrapper | Wrong, and restored with the fix of `values7-1` |
-| `RepeatedDeadlockTest` | Has the case of 100 keys again, for which the threshold fell from 32 to 20 | Unread |
-| The fault `OLD_DATABASE` of `verify` | Accepts a replay, or a reported loss outside the window | Not named by a reader |
+| `RepeatedDeadlockTest` | Has the case of 100 keys again, for which the threshold fell from 32 to 20 | Stricter |
+| The fault `OLD_DATABASE` of `verify` | Accepts a replay, or a reported loss outside the window | Weaker; see below |
+
+## A second reading of the tests of 0.7.0
+
+A model that wrote none of them read each removed or changed line of the tests, the simulator's checkers and `verify` from `8d80bcd3` to `acb4dad2`.
+It also read the changes since `1feb9918` of `OLD_DATABASE`, `AttachTableTest`, `RepeatedDeadlockTest`, `ModuleBoundariesTest` and `TokenScopeTest`. All are as strict or stricter, except these:
+
+| Test | Verdict |
+|---|---|
+| `OLD_DATABASE` of `verify` | Weaker: a document shard could report a loss instead of any replay. That now passes only if a split was pending. |
+| `ModuleBoundariesTest` | Looser: `transfer` may use four more modules. Of `api` and `node` it is now limited to one package each. It needs the root packages of `replication` and `transaction`. |
+| `WriteGroupTest`, a timeout on a row | Forces one of two orders of refusals. The other has 5 lock waits with 10 members and with 40, so it keeps one group too. |
+| `RepeatedCreationTest` | Its expected failure now holds only for the repeat of `set-bounds`, which a caller over HTTP must send itself. |
+
+`TableLockHolders` is sound by reading. A drop or a column change of a table with an outdated guard skips it, and queues as before.
+
+### Mutations
+
+Each of 77 mutations disabled one line of one of 60 fixes, nearly all from the worst bugs of 0.6.0, and ran the tests that the bug's file names. The tests detected 72, and pass without a mutation.
+The other five now fail a test too. None of them showed a defect in the product.
+
+| Bug | Undetected mutation | Why | Test |
+|---|---|---|---|
+| `core6-12` | A peer's discarded log does not raise the floor | The survey stopped the shard too | `DiskRecoveryTest.emptyReplicaElectsNoPeerThatLacksTheLogOfADamagedOne` |
+| `core6-1` | The receiver accepts files with any header | The storage test supplied its own verifier | `FileSnapshotTest.filesOfAnotherCheckpointThanAnnouncedAreNotInstalled` |
+| `growth6-1` | The node publishes any catalog | The command refused first | `ImportIndexesTest.nodePublishesNoCatalogThatItsClusterVersionLacks` |
+| `transfer6-16` | A constraint is imported at version 6 | Another feature's refusal matched the expected text | `ImportIndexesTest.constraintRefusesTheImportUntilTheUpgradeIsFinalized` |
+| `transfer6-8` | `import` names no omission | The test did not run the command | `AttachedImportTest.exportRestoreAndImportNameTheDefinitionsThatTheyOmit` |
+
+### Two tests that depended on the random sequence
+
+Both tests were at fault. Their replacements pass at `a41cb914` too, and have had no second reader.
+
+| Test | Cause | Replacement |
+|---|---|---|
+| `ArchiveTest.currentArchiveReadsNoEntryFromTheDisk` | A shard's second upload still reads an entry from before the caching began. One shard uploaded nothing for the second point, and read that entry within the measurement. | It measures once every shard has uploaded twice. It fails without the caching. |
+| `DatabaseOverloadTest.commitsFollowTheDatabaseWhenTwiceItsCapacityIsOffered` | Commits are flushes plus the change of the backlog. Of 24 periods of 15 s under eight seeds, two exceeded the capacity, by up to 2.7%. | The upper rate holds over 45 s, and the lower one over 15, 30 and 45 s. It fails without `BacklogLimit`. |

@@ -8,6 +8,6 @@
 
 **Fix.** An answer to a probe names the end of a lost log, and an empty or damaged prober takes it into its floor unless a majority has answered as recovered. An empty replica of an existing shard runs the survey too, which also works before the upgrade is finalized. Its answers now expire, since a replica may probe long after its node started.
 
-**Tests.** `LastCopyTest.shardWithADamagedAndAnEmptyReplicaStops`, also while the other shards are down.
+**Tests.** `LastCopyTest.shardWithADamagedAndAnEmptyReplicaStops`, also while the other shards are down. `DiskRecoveryTest.emptyReplicaElectsNoPeerThatLacksTheLogOfADamagedOne` covers the probe's answer without the survey.
 
 **Cost.** A new kind of probe answer, in cluster version 7. With two damaged replicas of three, a shard also stops if the lost entries were never committed.

@@ -8,6 +8,6 @@
 
 **Fix.** `ManifestFile` checks every record of each copy that `linkFiles` makes. Before an opening it tells a wrong length from a torn write: the checksum does not cover the length, so a complete record matches at another one. The receiver compares the header first, and otherwise asks for entries. A sender with a damaged export sends entries, and then repairs itself, as does the source of a failed mirror.
 
-**Tests.** `RocksExportTest.manifestWithAWrongRecordLengthIsNeitherExportedNorMirrored`, `manifestWithAWrongRecordLengthDoesNotOpenAndKeepsItsTables`, `manifestWithATornLastRecordOpens`, and `RocksFileReplacementTest.filesWithAnotherStateThanExpectedLeaveTheStateIntact`.
+**Tests.** `RocksExportTest.manifestWithAWrongRecordLengthIsNeitherExportedNorMirrored`, `manifestWithAWrongRecordLengthDoesNotOpenAndKeepsItsTables`, `manifestWithATornLastRecordOpens`, and `RocksFileReplacementTest.filesWithAnotherStateThanExpectedLeaveTheStateIntact`. `FileSnapshotTest.filesOfAnotherCheckpointThanAnnouncedAreNotInstalled` covers the receiver's comparison.
 
 **Cost.** Each opening and export reads the MANIFEST once more. A child or base that 0.6.0 made from such a file is not detected.

@@ -8,7 +8,7 @@ Entry: `growth6-1`. Found by a tester of upgrades and splits.
 
 **Fix.** `ExportFeatures` lists what a catalog needs, its column traits, dropped document indexes and own imported catalogs included. The command checks that before it begins, and the node before it publishes. A cluster that has met the bug recovers once its last node of 0.5.0 is upgraded.
 
-**Tests.** `ImportIndexesTest.constraintRefusesTheImportUntilTheUpgradeIsFinalized`.
+**Tests.** `ImportIndexesTest.constraintRefusesTheImportUntilTheUpgradeIsFinalized`. `nodePublishesNoCatalogThatItsClusterVersionLacks` covers the node's check.
 
 **Rejected.** Extending the test that selects the catalog's format would change the encoding of stored catalogs, and so their digests, which is the same bug between 0.6.0 and 0.7.0.
 

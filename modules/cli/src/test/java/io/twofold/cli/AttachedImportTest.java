@@ -192,7 +192,8 @@ class AttachedImportTest {
 
   @Test
   @StdIo
-  void exportRestoreAndImportNameTheDefinitionsThatTheyOmit(StdErr errors) throws IOException, SQLException {
+  void exportRestoreAndImportNameTheDefinitionsThatTheyOmit(StdErr errors)
+      throws IOException, SQLException {
     attachTable(
         "CREATE TABLE t (id int8 PRIMARY KEY, total int8, refund int8, time timestamptz DEFAULT now(), CHECK (refund <= total))");
     String[] omissions = {

@@ -238,7 +238,9 @@ class DiskRecoveryTest {
     }
   }
 
-  /** No other shard has recorded a position, so only the damaged replica's answer shows the loss. */
+  /**
+   * No other shard has recorded a position, so only the damaged replica's answer shows the loss.
+   */
   @Test
   void emptyReplicaElectsNoPeerThatLacksTheLogOfADamagedOne() {
     RaftCluster cluster = RaftCluster.startWithLeader(9);

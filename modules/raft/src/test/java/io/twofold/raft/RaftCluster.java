@@ -125,7 +125,8 @@ final class RaftCluster {
     if (clusterVersion > 0) {
       runtime.setIdentity(
           new PeerIdentity(
-              Map.of(), Map.of(PeerIdentity.CLUSTER_VERSION_KEY, Integer.toString(clusterVersion))));
+              Map.of(),
+              Map.of(PeerIdentity.CLUSTER_VERSION_KEY, Integer.toString(clusterVersion))));
     }
     EventLoop loop = runtime.loops().getFirst();
     ListStateMachine stateMachine = new ListStateMachine(runtime, history, checkpoints);

@@ -123,7 +123,9 @@ final class DatabaseFaults {
         "replay the lost documents" + (mayHaveSplit ? " or report the loss" : ""),
         state ->
             state.problem() == null
-                || (mayHaveSplit && !state.isServing() && state.problem().contains("does not cover")));
+                || (mayHaveSplit
+                    && !state.isServing()
+                    && state.problem().contains("does not cover")));
   }
 
   private boolean hasPendingSplit() {

@@ -12,4 +12,6 @@
 
 **Tests.** `LateAnswerTest.otherCoordinatorShardServesNothingOnceOneHasLostACommit` and `clusterServesAgainOnceACoordinatorShardHasItsCurrentDisks`.
 
-**Cost.** Such a loss stops the whole cluster. The aborted half stays lost. Between the return of the row nodes and the notice, which takes a few heartbeats, another coordinator shard can read the half; that needs row nodes that were paused or cut off, or that elect a leader as quickly.
+**Cost.** Such a loss stops the whole cluster. The aborted half stays lost.
+
+**What remains.** Another coordinator shard can read the half until the old replicas have heard from the row nodes: for a few heartbeats after those return, or for as long as a partition separates only these two groups. `otherCoordinatorShardServesNoHalfTransactionRightAfterAPartition` is expected to fail. If a prepare named the attempt's other shards, the abort could await only those.

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeLeaseTest {
   private static final String FOUNDING_ID = "founding";
@@ -239,6 +240,24 @@ class NodeLeaseTest {
     assertAll(
         () -> assertThat(heldResults).containsOnly(false),
         () -> assertThat(haltCauses).singleElement().asString().contains(formatHolder("copy")));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "history7-3: a record names only its last holder",
+      withExceptions = AssertionError.class)
+  void formerDirectoryOfAStoppedNodeIsKeptOutAlthoughItReachesAnUnmovedPeer() {
+    original.requireHeld(FOUNDING_ID);
+    createLease(8, "peer", "original").requireHeld(FOUNDING_ID);
+
+    for (String holder : List.of("copy", "original")) {
+      NodeLease lease = createLease(7, holder, "peer");
+      lease.pollStore(FOUNDING_ID);
+      nowNanos += NodeLease.TIMEOUT.toNanos();
+      lease.pollStore(FOUNDING_ID);
+    }
+
+    assertThat(store.states.get(7).holder()).isEqualTo(formatHolder("copy"));
   }
 
   @Test

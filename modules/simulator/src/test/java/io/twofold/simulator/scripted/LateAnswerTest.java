@@ -4,6 +4,7 @@ import static io.twofold.simulator.scripted.Messages.matchEndpoint;
 import static io.twofold.simulator.scripted.Messages.matchReceiver;
 import static io.twofold.simulator.scripted.Messages.matchRequests;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.model.Operation;
 import io.twofold.model.Role;
@@ -20,6 +21,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A shard that has resumed without proof compares its log with answers that arrive under load. */
 final class LateAnswerTest extends RecoverableCluster {
@@ -114,6 +117,30 @@ final class LateAnswerTest extends RecoverableCluster {
     otherHosts.forEach(host -> host.machine().restart(CrashMode.PROCESS_KILL));
     world.runFor(10_000);
     assertThat(readOn(runningCoordinator, first, document)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "core8-2: the notice of a loss takes a few heartbeats",
+      withExceptions = MultipleFailuresError.class)
+  void otherCoordinatorShardServesNoHalfTransactionRightAfterAPartition() {
+    startWithDisjointCoordinators();
+    Tally document = createTallyInOtherStore();
+    List<Integer> oldIds = listReplicaNodeIds(stoppedCoordinator);
+    List<Host.Image> images = oldIds.stream().map(nodeId -> getHost(nodeId).takeImage()).toList();
+    Cancellable lostCommits =
+        network.drop(matchRequests(ParticipantRequest.Commit.class, document.shard()));
+    commitOn(stoppedCoordinator, first, document);
+    world.runFor(100);
+    stopCoordinator();
+    lostCommits.cancel();
+    network.partition(oldIds, List.of(6, 7, 8));
+    oldIds.forEach(nodeId -> rebootOnImage(getHost(nodeId), images.get(oldIds.indexOf(nodeId))));
+
+    network.heal();
+
+    List<Long> counts = readOn(runningCoordinator, first, document);
+    assertAll(() -> assertThat(counts).isNotEqualTo(List.of(1L, 0L)));
   }
 
   @Test

@@ -144,6 +144,31 @@ final class LateAnswerTest extends RecoverableCluster {
   }
 
   @Test
+  void clusterStopsIfACoordinatorShardGetsItsCurrentDisksAfterItsOldImagesHaveServed() {
+    startWithDisjointCoordinators();
+    Tally document = createTallyInOtherStore();
+    List<Host> oldHosts =
+        listReplicaNodeIds(stoppedCoordinator).stream().map(this::getHost).toList();
+    List<Host.Image> images = oldHosts.stream().map(Host::takeImage).toList();
+    Cancellable lostCommits =
+        network.drop(matchRequests(ParticipantRequest.Commit.class, document.shard()));
+    commitOn(stoppedCoordinator, first, document);
+    world.runFor(100);
+    cluster.hosts().subList(6, 9).forEach(host -> host.machine().crash(CrashMode.PROCESS_KILL));
+    stopCoordinator();
+    lostCommits.cancel();
+    List<Host.Image> currentImages = oldHosts.stream().map(Host::takeImage).toList();
+    oldHosts.forEach(host -> rebootOnImage(host, images.get(oldHosts.indexOf(host))));
+
+    stopCoordinator();
+    oldHosts.forEach(host -> host.restoreImage(currentImages.get(oldHosts.indexOf(host))));
+    startAllNodes();
+    world.runFor(5_000);
+
+    assertThat(readOn(runningCoordinator, first, document)).isEmpty();
+  }
+
+  @Test
   void clusterServesAgainOnceACoordinatorShardHasItsCurrentDisks() {
     startWithDisjointCoordinators();
     List<Host> oldHosts =

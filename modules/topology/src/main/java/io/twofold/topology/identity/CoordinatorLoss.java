@@ -9,8 +9,10 @@ import io.twofold.topology.ChecksummedFile;
 import io.twofold.topology.health.Heartbeat;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
@@ -31,6 +33,11 @@ public final class CoordinatorLoss {
   /** For how long a shard must have a leader, and no notice, to count as complete again. */
   private static final int RECOVERY_DELAY_MS = 3_000;
 
+  /** Outlasts the renewal of a probe's answers, which may be older than a recorded position. */
+  private static final int SUSPICION_DELAY_MS = 1_000;
+
+  private record Suspicion(long firstTimeMs, long lastTimeMs) {}
+
   private final EventLoop loop;
   private final ChecksummedFile file;
   private final Executor worker;
@@ -38,6 +45,11 @@ public final class CoordinatorLoss {
 
   /** The shards whose replica on this node has stopped. */
   private final Set<ShardId> localShards = new TreeSet<>();
+
+  private final Map<ShardId, Suspicion> localSuspicions = new TreeMap<>();
+
+  /** The shards that a member has suspected since the last heartbeat. */
+  private final Set<ShardId> suspectedShards = new TreeSet<>();
 
   private volatile List<ShardId> shards;
   private volatile List<ShardId> storedShards;
@@ -61,7 +73,7 @@ public final class CoordinatorLoss {
         ? Optional.empty()
         : Optional.of(
             ("%s has lost a commit, as on old disks, so the cluster serves no transaction."
-                    + " Restart all nodes with that shard's current disks, restore a backup, or run `twofold cluster recover --salvage`")
+                    + " Restart all nodes with that shard's current disks. If it still does not start, the old disks have served: restore a backup, or run `twofold cluster recover --salvage`")
                 .formatted(current.getFirst()));
   }
 
@@ -70,7 +82,12 @@ public final class CoordinatorLoss {
         NOTICE_ADDRESS,
         (senderNodeId, reader) -> {
           if (isTrusted.test(senderNodeId)) {
-            addShard(decodeShard(reader));
+            ShardId shard = decodeShard(reader);
+            if (reader.readBoolean()) {
+              addShard(shard);
+            } else {
+              suspectedShards.add(shard);
+            }
           }
         });
   }
@@ -84,9 +101,33 @@ public final class CoordinatorLoss {
         });
   }
 
+  /**
+   * Reports, at each tick, that the probed logs of {@code shard} lack a recorded term. Other disks
+   * may have served in that term. It counts only on nodes that know no leader. Thread-safe.
+   */
+  void onUnknownTerm(ShardId shard) {
+    loop.execute(
+        () ->
+            localSuspicions.merge(
+                shard,
+                new Suspicion(loop.nowMs(), loop.nowMs()),
+                (known, added) -> new Suspicion(known.firstTimeMs, added.lastTimeMs)));
+  }
+
   /** {@code hasLeader} accepts the shards with a reachable leader. */
   public void onHeartbeatInterval(Predicate<ShardId> hasLeader) {
     localShards.forEach(this::sendNotices);
+    localSuspicions
+        .values()
+        .removeIf(suspicion -> loop.nowMs() - suspicion.lastTimeMs > SUSPICION_DELAY_MS);
+    localSuspicions.forEach(
+        (shard, suspicion) -> {
+          if (suspicion.lastTimeMs - suspicion.firstTimeMs >= SUSPICION_DELAY_MS) {
+            broadcastNotice(shard, false);
+          }
+        });
+    suspectedShards.stream().filter(hasLeader.negate()).forEach(this::addShard);
+    suspectedShards.clear();
     recoveredMs = shards.stream().allMatch(hasLeader) ? recoveredMs + Heartbeat.INTERVAL_MS : 0;
     if (recoveredMs >= RECOVERY_DELAY_MS) {
       shards = List.of();
@@ -96,8 +137,15 @@ public final class CoordinatorLoss {
 
   private void sendNotices(ShardId shard) {
     addShard(shard);
+    broadcastNotice(shard, true);
+  }
+
+  private void broadcastNotice(ShardId shard, boolean isCertain) {
     for (int nodeId : memberIds.get()) {
-      loop.send(nodeId, NOTICE_ADDRESS, writer -> writer.writeVarint(shard.code()));
+      loop.send(
+          nodeId,
+          NOTICE_ADDRESS,
+          writer -> writer.writeVarint(shard.code()).writeBoolean(isCertain));
     }
   }
 

@@ -194,6 +194,10 @@ final class DependencySurvey {
         : "waiting for nodes %s to confirm that this disk has lost nothing".formatted(awaitedIds);
   }
 
+  synchronized boolean hasRecordedTermAfter(ShardId shard, long term) {
+    return listPositions(shard).stream().anyMatch(position -> position.term() > term);
+  }
+
   /** See {@link io.twofold.raft.RollbackCheck#collectEvidence}. */
   synchronized Evidence collectEvidence(
       ShardId shard, long sinceMs, ClusterMetadata metadata, boolean isMetadataCurrent) {

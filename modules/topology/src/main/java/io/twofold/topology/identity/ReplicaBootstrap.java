@@ -181,6 +181,10 @@ public final class ReplicaBootstrap {
 
       @Override
       public @Nullable String findFloorWaitReason(LogPosition newest) {
+        if (shard.role() == Role.COORDINATOR
+            && dependencySurvey.hasRecordedTermAfter(shard, newest.term())) {
+          coordinatorLoss.onUnknownTerm(shard);
+        }
         String reason =
             dependencySurvey.findWaitReason(shard, newest, surveyStartMs, cache.getMetadata());
         return reason == null && mayBeCopy.getAsBoolean()

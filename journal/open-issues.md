@@ -14,6 +14,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | Most replicas start on old images, and the node with the proof returns later. | [`history6-1`](bugs/old-images-that-started-first-served-half-a-transaction.md), [`core8-2`](bugs/coordinator-on-old-images-aborted-half-a-commit.md) | None has been written for the time until the stop |
 | MongoDB returns to a state from before an attachment, or a former primary without `pg_walfile_name()` starts again. | [Standbys](standby-replay.md), [`transfer6-12`](bugs/older-mongodb-lost-acknowledged-documents.md) | None: `DeferredWritesTest.olderStateThatNoReplayCanRepairIsNotServed` asserts the stop |
 | A Java client or command of 0.3.0 or earlier is used. | [Row 1.12](documented-limits.md#1-lost-data-and-wrong-answers) | None: the faults are inside those released clients |
+| A table that was attached before cluster version 7 has a user's type that is no enum. | [Equality of text](bugs/equal-values-differed-as-text.md) | `TextHeldEqualityTest.rangeOfAnEarlierAttachmentIsNotComparedAsText` |
 | An index has a type that is held as text after a lookup's `key`. | [`transfer6-18`](bugs/types-held-as-text-were-ordered-as-text.md) | `TextHeldEqualityTest.lookupOrdersALaterNumberByItsValue` |
 | A trigger sets a foreign key whose parent table is outside a token's scope. | [`stores7-4`](bugs/scope-refused-writes-without-a-reference.md) | `ScopeTest.updateWhoseTriggerMaySetAReferenceIsRefused` |
 | After a restore, an id is reused with a value that a former `real` column rounded to the first one. | [Former definitions](bugs/resend-after-a-drop-or-rename-conflicted.md) | `ComputedDefaultTest.valueThatOnlyRoundsToThatOfALaterCommitIsAConflictAfterARestore` |

@@ -25,6 +25,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The equality of PostgreSQL's types that a column holds as text. */
 class TextHeldEqualityTest extends AttachedCluster {
@@ -228,6 +229,19 @@ class TextHeldEqualityTest extends AttachedCluster {
     assertThat(type.findStoredText("::1")).isEqualTo("::1/128");
     assertThat(type.findStoredText("10.0.0.1/8")).isEqualTo("10.0.0.1/8");
     assertThat(type.findStoredText("host")).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "before cluster version 7, the catalog does not tell an enum from another type",
+      withExceptions = MultipleFailuresError.class)
+  void rangeOfAnEarlierAttachmentIsNotComparedAsText() {
+    TextHeldType type =
+        TextHeldType.findType(
+            Column.of("c", ColumnType.STRING).withTraits(SqlTraits.NONE.withType("public.span")));
+    String key = type.findKey("[1.0,2)");
+
+    assertAll(() -> assertThat(key).isNull());
   }
 
   /** PostgreSQL is the reference: each text that Twofold can compare must compare as it does. */

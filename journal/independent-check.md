@@ -467,12 +467,12 @@ These tests changed:
 
 ## A second reading of the tests of 0.7.0
 
-A model that wrote none of them read each removed or changed line of the tests, the simulator's checkers and `verify` from `8d80bcd3` to `acb4dad2`.
+A model that wrote none of them read each removed or changed line of the tests, the simulator's checkers and `verify` from `8d80bcd3` to `1d18cef6`.
 It also read the changes since `1feb9918` of `OLD_DATABASE`, `AttachTableTest`, `RepeatedDeadlockTest`, `ModuleBoundariesTest` and `TokenScopeTest`. All are as strict or stricter, except these:
 
 | Test | Verdict |
 |---|---|
-| `OLD_DATABASE` of `verify` | Weaker: a document shard could report a loss instead of any replay. That now passes only if a split was pending. |
+| `OLD_DATABASE` of `verify` | Weaker: a document shard could report a loss instead of any replay. That now passes only if a split was pending. Three runs with four such faults of MongoDB had no violation. |
 | `ModuleBoundariesTest` | Looser: `transfer` may use four more modules. Of `api` and `node` it is now limited to one package each. It needs the root packages of `replication` and `transaction`. |
 | `WriteGroupTest`, a timeout on a row | Forces one of two orders of refusals. The other has 5 lock waits with 10 members and with 40, so it keeps one group too. |
 | `RepeatedCreationTest` | Its expected failure now holds only for the repeat of `set-bounds`, which a caller over HTTP must send itself. |

@@ -16,6 +16,17 @@ On the check-in's path, `3ffad938` has SHA-256 fingerprints, a reading of the cl
 
 Each median of `3ffad938` lies within the range of 0.6.0. The median CPU time is 3% and 2% higher, which three runs cannot tell from noise.
 
+A second series, against `1d18cef6`, adds the voters' positions in each Commit message and the changes to scans and large adds. Its host was shared, as its steal shows. No check-in failed.
+
+| Rate | Commit | p50, ms | p99, ms | CPU for each commit, µs | Network bytes for each commit | Steal, core-seconds |
+|---|---|---|---|---|---|---|
+| 40,000 | 0.6.0 | 7.6, 8.5, 7.3 | 16.4, 16.3, 14.5 | 236, 231, 226 | 2,189; 2,141; 2,218 | 3, 7, 0.6 |
+| 40,000 | `1d18cef6` | 10.8, 7.3, 7.4 | 25.2, 14.5, 14.3 | 224, 229, 232 | 2,129; 2,331; 2,332 | 28, 0.7, 0.4 |
+| 300,000 | 0.6.0 | 60, 59, 24 | 309, 199, 45 | 73, 73, 70 | 1,353; 1,354; 1,390 | 99, 82, 15 |
+| 300,000 | `1d18cef6` | 44, 30, 22 | 112, 59, 48 | 73, 75, 72 | 1,402; 1,427; 1,456 | 73, 44, 7 |
+
+The latencies follow the steal, not the commit. The pair with the least steal has 2 to 3% more CPU time and 5% more network bytes.
+
 ## `exclusive`, and the databases
 
 The same method at 40,000/s, against `a41cb914`. The second workload is `checkin` with `--row-store` and `--document-store` from `bin/databases start`. This host was shared, as its steal shows. Every audit passed, and there was no election.
@@ -30,4 +41,4 @@ The same method at 40,000/s, against `a41cb914`. The second workload is `checkin
 **`exclusive` did not hold its rate in five of the six runs**, on either commit, and the failures follow the steal. So these runs cannot show a cost, but they show that its convoy remains once the machine has a little less capacity.
 On the databases the median CPU time is 3% higher, and 5% in the pair without steal.
 
-The fixes were timed only together, and later commits are not measured yet.
+The fixes were timed only together.

@@ -465,6 +465,24 @@ These tests changed:
 | `RepeatedDeadlockTest` | Has the case of 100 keys again, for which the threshold fell from 32 to 20 | Stricter |
 | The fault `OLD_DATABASE` of `verify` | Accepts a replay, or a reported loss outside the window | Weaker; see below |
 
+## The later fixes of 0.7.0
+
+Three testers took `8d80bcd3`, and three more the fixes that followed. None wrote any of that code. Their recorded histories ran on real processes, on four shared cores each.
+
+| Tester of | Commit | Recorded and checked | Violations in it | Finds |
+|---|---|---|---|--:|
+| The core | `8d80bcd3` | 135,365 transactions and 143 faults, on both kinds of store, with three upgrades and rollbacks | Results deleted under slow clocks (`core8-3`) | 4 |
+| The clients | `8d80bcd3` | 61,914 commits and reads on both databases, with 20 promotions and 16 older images of MongoDB | None | 13 |
+| The operator's tools | `8d80bcd3` | 29,746 commits and 48 faults in four upgrades, from 0.5.0 and 0.6.0; 40 restores and imports | None | 8 |
+| The fixes for stores | `27c6f33b` | 6,677 concurrent writes under a unique index, with two kills and a finalization | None | 9 |
+| The fixes for the core | Up to `5cda65cb` | 68,339 transactions in four runs under faults | None | 5 |
+| The remaining fixes | `8174d7a7` | 8,817 transactions and 21 faults on both databases | None | 2 |
+
+Of the sixteen finds in the last three rows, `repairs8-5` is open. The scripts of the others pass, but no new tester has tried to break their fixes.
+
+Three scripts of 0.6.0 cannot set up any more. `transfer6-20` and `-26` start a copy, which now needs `accept-move`. `archive6-10` waits for a cluster on old disks to be healthy, which it now never is.
+Copies with those steps changed take their place. The two existing tests that needed a change for these fixes are `StalledAttachmentTest`, whose stub lacked the wait for standbys, and `ModuleBoundariesTest`, which now lets `postgres` use `transaction.textheld`.
+
 ## A second reading of the tests of 0.7.0
 
 A model that wrote none of them read each removed or changed line of the tests, the simulator's checkers and `verify` from `8d80bcd3` to `1d18cef6`.
@@ -494,7 +512,7 @@ The other five now fail a test too. None of them showed a defect in the product.
 
 ### Two tests that depended on the random sequence
 
-Both tests were at fault. Their replacements pass at `a41cb914` too, and have had no second reader.
+Both tests were at fault. Their replacements pass at `a41cb914` too. Another developer read them, and the change of `verify`.
 
 | Test | Cause | Replacement |
 |---|---|---|

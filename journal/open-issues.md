@@ -17,7 +17,6 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A table that was attached before cluster version 7 has a user's type that is no enum. | [Equality of text](bugs/equal-values-differed-as-text.md) | `TextHeldEqualityTest.rangeOfAnEarlierAttachmentIsNotComparedAsText` |
 | An index has a type that is held as text after a lookup's `key`. | [`transfer6-18`](bugs/types-held-as-text-were-ordered-as-text.md) | `TextHeldEqualityTest.lookupOrdersALaterNumberByItsValue` |
 | A trigger sets a foreign key whose parent table is outside a token's scope. | [`stores7-4`](bugs/scope-refused-writes-without-a-reference.md) | `ScopeTest.updateWhoseTriggerMaySetAReferenceIsRefused` |
-| After a restore, an id is reused with a value that a former `real` column rounded to the first one. | [Former definitions](bugs/resend-after-a-drop-or-rename-conflicted.md) | `ComputedDefaultTest.valueThatOnlyRoundsToThatOfALaterCommitIsAConflictAfterARestore` |
 
 ## Other issues
 
@@ -42,6 +41,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A unique index or foreign key is added while the nodes are short of CPU. | [Independent check](independent-check.md#the-built-in-stores) | None: the check [no longer starts again](bugs/constraint-check-started-again.md), and the simulator does not model CPU time |
 | A request is resent after its column was renamed and that name reused. | [`repairs8-2`](bugs/reused-column-name-matched-another-request.md) | `UncomparableResendTest.requestWhoseColumnNameWasReusedIsADuplicate` |
 | A request is resent after a drop or rename, and then an export and import. | [`repairs8-5`](bugs/import-omits-former-definitions.md) | `ImportedOutcomeTest.resendWhoseColumnWasDroppedBeforeTheExportIsADuplicate` |
+| A request is resent after a restore, and a `real` column had rounded its value. | [`transfer6-7`](bugs/resend-after-a-drop-or-rename-conflicted.md) | `ComputedDefaultTest.resentValueThatWasRoundedIsADuplicateAfterARestore` |
 | A request that 0.6.0 decided is resent, with both signs among its fifth and later zeros, or with a parameter of over 100 characters. | [`values7-3`](bugs/new-refusals-made-resends-conflict.md) | `ComparedRequestTest.sixZerosMatchAnEarlierRequestWhoseLastZeroWasNegative`. It shows only the zeros |
 | A cluster is upgraded while an unfinished import of 0.4.0 locks only some of its export's tables and collections. | None | `ImportPhaseTest.importThatLockedOnlySomeStoresOfItsExportResumes`. It builds that lock without data of 0.4.0 |
 | A MongoDB document of megabytes gets dozens of writes a second that need its body: `set`, `unset`, or appends that are rejected. | `recheck-locks-4` | `RejectedEditTest.rejectionsAroundACommittedAppendLoadTheBodyOnce` |

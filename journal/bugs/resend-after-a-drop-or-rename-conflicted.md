@@ -7,15 +7,16 @@ After an import, so did a request that 0.6.0 had decided with a parameter of `-0
 
 **Cause.** A fingerprint holds ids and stored values, which only the definitions of its time yield. The comparison with an imported outcome omitted the signs of zeros.
 
-**Fix.** From cluster version 7 on, the catalog keeps the definitions that its last 256 such changes replaced, within 1 MiB. A restore adds the tables that had a `real` column. After a conflict, the gateway binds the request under each earlier combination of its stores, and compares again.
+**Fix.** From cluster version 7 on, the catalog keeps the definitions that its last 256 such changes replaced, within 1 MiB. After a conflict, the gateway binds the request under each earlier combination of its stores, and compares again.
 That also serves outcomes of earlier releases, steps, and imported outcomes whose schemas change after the import. Stored results are omitted, since they may hold dropped values. An imported outcome is compared with the signs of zeros too.
 
 **Not chosen.** A hash of the request's spelling in each outcome would cost every commit a second hash, and would not match across interfaces.
 
-**Tests.** `UncomparableResendTest`, `ComputedDefaultTest.resentValueThatWasRoundedIsADuplicateAfterARestore`, `ImportedOutcomeTest.resendHasItsResultsWhateverTheColumnsOfThisCluster`.
+**Tests.** `UncomparableResendTest`, `ImportedOutcomeTest.resendHasItsResultsWhateverTheColumnsOfThisCluster`.
 
 **Cost.** Format 8 of the catalog. A true conflict takes one more round trip for each kept change of its stores. A commit pays nothing.
 
 **Limit.** Changes before the finalization, and those beyond the last 256 or 1 MiB, are not kept. Nor is a request compared across [a rename whose former name was reused](reused-column-name-matched-another-request.md).
-After a restore, two requests under one id whose values round to the same `real` still count as one, as they did before it, also if the first was decided after it. A tester of the fixes noticed that, and
-`ComputedDefaultTest.valueThatOnlyRoundsToThatOfALaterCommitIsAConflictAfterARestore` is expected to fail. The fix was kept, since this needs a reused id, and the former bug only a replay.
+
+**Undone.** A restore also kept the tables that had a `real` column, so that a resend was rounded as before. But an outcome does not say whether it preceded the restore. So two later requests under one id, whose values rounded to the same `real`, counted as one.
+A false COMMITTED is worse than an ID_CONFLICT with the right `outcome`, so that part was removed. `ComputedDefaultTest.valueThatOnlyRoundsToThatOfALaterCommitIsAConflictAfterARestore` guards that, and `resentValueThatWasRoundedIsADuplicateAfterARestore` is expected to fail.

@@ -1,6 +1,6 @@
 # A trigger that passed its row in another way attached
 
-`clients8-12`, found by a tester of the clients.
+`clients8-12`, found by a tester of the clients, and `stores8-9`, by a tester of its fix.
 
 **Symptom.** A trigger with `total(NEW.*)` or `(NEW).total` attached, although a dry run's row has another type than that function takes.
 

@@ -6,6 +6,6 @@
 
 **Cause.** A request that does not bind was never compared with its id's outcome. Release 0.4.0 respelled such timestamps, but a later change removed that and inverted its test.
 
-**Fix.** Such a one-shot request is bound again with those timestamps accepted and all value columns optional. It is sent only once the id has a final outcome, so it never runs. Imported outcomes are compared in the same way, and so is a request that a later feed would refuse as too large. A value that a `real` column rounded has [its own fix](resend-after-a-drop-or-rename-conflicted.md).
+**Fix.** Such a one-shot request is bound again with those timestamps accepted and all value columns optional. It is sent only once the id has a final outcome, so it never runs. Imported outcomes are compared in the same way, and so is a request that a later feed would refuse as too large. A value that a `real` column rounded is [still open](resend-after-a-drop-or-rename-conflicted.md).
 
 **Test.** `ExtendedYearResendTest.resendIsADuplicate`, restored; `ComputedDefaultTest.resentInsertIsADuplicateAfterARestore`.

@@ -88,9 +88,7 @@ public final class NodeRestorer {
   public static void putCatalog(Catalog catalog, ReplicaSeed seed) throws IOException {
     // The operator may have restored the cluster to recover what expiry has deleted (R84).
     Catalog restored =
-        CatalogCodec.recordFormerDefinitions(
-            catalog,
-            ExpiryChanges.pausePolicies(SqlTraits.removeTraits(catalog.withoutDetachments())));
+        ExpiryChanges.pausePolicies(SqlTraits.removeTraits(catalog.withoutDetachments()));
     Message value = writer -> CatalogCodec.encode(restored, writer);
     seed.put(new byte[] {MetadataService.RESTORED_CATALOG_KEY}, value.toBytes());
   }

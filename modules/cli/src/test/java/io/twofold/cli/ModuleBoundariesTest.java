@@ -44,7 +44,7 @@ class ModuleBoundariesTest {
       document.participant | model runtime replication transaction api.wire document.json document.store document.external
       document.external    | model runtime replication document.json document.store
       mongodb              | model runtime replication document.json document.store document.external
-      postgres             | model runtime replication rowstore
+      postgres             | model runtime replication rowstore transaction.textheld
       coordinator          | model runtime replication transaction api
       api                  | model
       client               | model api

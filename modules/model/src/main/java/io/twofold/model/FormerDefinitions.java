@@ -145,7 +145,6 @@ public final class FormerDefinitions {
     return hasAny;
   }
 
-  /** A {@code real} column rounds a value before it is hashed, and a restore removes that trait. */
   private static boolean keepsMeanings(Catalog.Table old, Catalog.Table current) {
     if (old.equals(current)) {
       return true;
@@ -154,11 +153,6 @@ public final class FormerDefinitions {
         && old.schema().partitionKey().equals(current.schema().partitionKey())
         && old.schema().clusteringKey().equals(current.schema().clusteringKey())
         && current.mapValueIndexes().entrySet().containsAll(old.mapValueIndexes().entrySet())
-        && old.schema().columns().stream()
-            .allMatch(
-                column ->
-                    !column.traits().isReal()
-                        || current.schema().getColumn(column.name()).traits().isReal())
         && keepsIndexes(old.indexes(), current.indexes());
   }
 

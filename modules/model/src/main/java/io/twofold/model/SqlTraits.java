@@ -139,7 +139,11 @@ public record SqlTraits(
                         table.schema().clusteringKey(),
                         removeTraits(table.schema().columns())))
                 .withCheckedColumns(removeTraits(table.checkedColumns())));
-    return catalog.withTables(catalog.version(), tables);
+    // A former real column would otherwise round the requests that follow the restore.
+    return catalog
+        .withTables(catalog.version(), tables)
+        .withFormerDefinitions(
+            catalog.formerDefinitions().stream().map(SqlTraits::removeTraits).toList());
   }
 
   /** Gives the plain strings of the imported {@code stores} the comparisons of their sources. */

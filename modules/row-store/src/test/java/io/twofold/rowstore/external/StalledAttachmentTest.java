@@ -76,6 +76,7 @@ final class StalledAttachmentTest {
                 scanStart.complete(true);
                 yield scanResult.join();
               }
+              case "waitForStandbys" -> null;
               case "checkCatalog" -> (Runnable) () -> {};
               default -> throw new UnsupportedOperationException(name);
             });

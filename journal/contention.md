@@ -265,3 +265,11 @@ Each row is one run, so the difference in goodput is within the noise of the tab
 
 It was not kept. The commits are faster only because new transactions pass the refused ones, which back off. That would also refuse a burst, and starve some of a fixed number of clients, that now all commit within their timeouts.
 Letting a retry wait longer for its age restores that fairness, and by the same reasoning the long queue. `HotKeyOverloadTest` stays expected to fail.
+
+### Throughput under overload, without CPU time
+
+`HotKeyOverloadTest` offers one row 20, 50, 100 and 500 interactive transactions a second for 8 simulated seconds. Each load commits 155 in that time, and the slowest commit takes 0.3, 2.6, 3.0 and 5.1 s.
+So the queue's rules cost no throughput, and a fall on real processes is the CPU time of the refusals and retries.
+
+The latency is bounded by the caller's own timeout of 5 s. Any lower bound must refuse some of a burst that would commit within that timeout, since the first half second of an overload equals such a burst.
+Serving the newest waiter first would instead starve some of a fixed number of clients. Neither was built.

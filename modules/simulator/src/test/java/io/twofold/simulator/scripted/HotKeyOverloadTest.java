@@ -10,6 +10,8 @@ import io.twofold.model.Status;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
@@ -20,6 +22,7 @@ final class HotKeyOverloadTest extends ScriptedCluster {
 
   private long maxCommitLatencyMs;
   private int commitCount;
+  private int commitCountDuringLoad;
 
   @Test
   void transactionsBelowTheCapacityCommitWithinASecond() {
@@ -40,6 +43,15 @@ final class HotKeyOverloadTest extends ScriptedCluster {
     assertAll(() -> assertThat(maxCommitLatencyMs).isLessThan(1_000));
   }
 
+  /** The lock changes hands about 19 times a second, which an interval of 50 ms just exceeds. */
+  @ParameterizedTest
+  @ValueSource(ints = {50, 10, 2})
+  void overloadLowersNoThroughput(int intervalMs) {
+    runLoad(intervalMs);
+
+    assertThat(commitCountDuringLoad).isGreaterThanOrEqualTo(19 * LOAD_DURATION_MS / 1_000);
+  }
+
   private void runLoad(int intervalMs) {
     startCluster(StoreKind.ROWS);
     network.setLatencyUs(5_000, 5_000);
@@ -51,6 +63,7 @@ final class HotKeyOverloadTest extends ScriptedCluster {
               .thenAccept(reply -> recordReply(reply, world.nowMs() - startMs));
       world.runFor(intervalMs);
     }
+    commitCountDuringLoad = commitCount;
     world.runFor(2 * TIMEOUT_MS);
   }
 

@@ -16,7 +16,6 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A Java client or command of 0.3.0 or earlier is used. | [Row 1.12](documented-limits.md#1-lost-data-and-wrong-answers) | None: the faults are inside those released clients |
 | A table that was attached before cluster version 7 has a user's type that is no enum. | [Equality of text](bugs/equal-values-differed-as-text.md) | `TextHeldEqualityTest.rangeOfAnEarlierAttachmentIsNotComparedAsText` |
 | An index has a type that is held as text after a lookup's `key`. | [`transfer6-18`](bugs/types-held-as-text-were-ordered-as-text.md) | `TextHeldEqualityTest.lookupOrdersALaterNumberByItsValue` |
-| A trigger sets a foreign key whose parent table is outside a token's scope. | [`stores7-4`](bugs/scope-refused-writes-without-a-reference.md) | `ScopeTest.updateWhoseTriggerMaySetAReferenceIsRefused` |
 
 ## Other issues
 

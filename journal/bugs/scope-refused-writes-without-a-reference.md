@@ -10,5 +10,4 @@ Entry: `stores7-4`. Found by a tester of the fixes.
 
 **Tests.** `ScopeTest.onlyAWriteThatSetsAReferenceToAnotherTableIsRefused`.
 
-**Cost.** A reference that a trigger sets is not covered, since that would refuse every write of a table with a trigger. Only the shard sees the trigger's values, and it does not know the scope.
-`ScopeTest.updateWhoseTriggerMaySetAReferenceIsRefused` shows that, and is expected to fail. `manual8-2` showed it on real processes.
+**Cost.** That left [a reference that a trigger sets](trigger-set-a-reference-outside-the-scope.md).

@@ -3,6 +3,7 @@ package io.twofold.cli;
 import io.twofold.client.TwofoldClient;
 import io.twofold.configuration.ConfigFile;
 import io.twofold.configuration.credentials.CredentialDirectory;
+import io.twofold.configuration.credentials.DatabaseUrls;
 import io.twofold.configuration.credentials.NodeSecurity;
 import io.twofold.configuration.credentials.SecretFiles;
 import io.twofold.model.ClusterStatus;
@@ -20,10 +21,12 @@ import java.nio.file.StandardCopyOption;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
@@ -35,9 +38,14 @@ final class SecuredCluster implements AutoCloseable {
   private final Map<String, NodeProcess> nodesByHost = new LinkedHashMap<>();
 
   SecuredCluster(Path directory, String... hosts) {
+    this(directory, List.of(), hosts);
+  }
+
+  SecuredCluster(Path directory, List<String> initOptions, String... hosts) {
     this.credentials = new CredentialDirectory(directory);
     this.hosts = List.of(hosts);
-    CommandRun.run(
+    List<String> command =
+        List.of(
             "init",
             "--dir=" + directory,
             "--hosts=" + String.join(",", hosts),
@@ -46,8 +54,8 @@ final class SecuredCluster implements AutoCloseable {
             "--coordinator-shards=1",
             "--row-shards=1",
             "--document-shards=1",
-            "--set=witness_directory=" + directory)
-        .assertSuccess();
+            "--set=witness_directory=" + directory);
+    CommandRun.run(Stream.concat(command.stream(), initOptions.stream()).toArray()).assertSuccess();
   }
 
   CommandRun issue(String kind, String... arguments) {
@@ -67,7 +75,12 @@ final class SecuredCluster implements AutoCloseable {
 
   void copyCredentials(String host) throws IOException {
     Files.createDirectories(getNodeDirectory(host).resolve("nodes"));
-    for (String name : List.of("ca.pem", "token-hashes", "nodes/" + host + ".pem")) {
+    List<String> names =
+        new ArrayList<>(List.of("ca.pem", "token-hashes", "nodes/" + host + ".pem"));
+    if (Files.exists(credentials.directory().resolve(DatabaseUrls.FILE_NAME))) {
+      names.add(DatabaseUrls.FILE_NAME);
+    }
+    for (String name : names) {
       Files.copy(
           credentials.directory().resolve(name),
           getNodeDirectory(host).resolve(name),

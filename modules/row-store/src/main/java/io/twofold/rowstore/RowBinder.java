@@ -85,6 +85,9 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
     boolean isWholeRow = operation.kind() == Kind.INSERT || operation.kind() == Kind.PUT;
     bindOperation(
         operation, isWholeRow && argument instanceof InternalArgument.ExportedRow, catalog, bound);
+    if (argument instanceof InternalArgument.ForbiddenParents(List<String> tables)) {
+      RowCommand.appendForbiddenParents(tables, bound.commandWriter());
+    }
   }
 
   private void bindOperation(

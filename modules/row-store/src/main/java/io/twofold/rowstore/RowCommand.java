@@ -193,6 +193,9 @@ final class RowCommand {
   /** Marks the row of an export, which fires no trigger and which the feed omits. */
   static final int EXPORTED_FLAG = 2;
 
+  /** Is added to the last byte of a write that {@link #appendForbiddenParents} has extended. */
+  private static final int FORBIDDEN_PARENTS_FLAG = 4;
+
   private static final Type[] TYPES = Type.values();
   private static final WriteKind[] WRITE_KINDS = WriteKind.values();
 
@@ -211,6 +214,17 @@ final class RowCommand {
   static ByteSlice readKey(ByteSlice command, ByteSlice view) {
     return new ByteReader(command.array(), command.offset() + 1, command.length() - 1)
         .readBytes(view);
+  }
+
+  /**
+   * Extends a write that ends with the flag of {@link #reportsWrite} by {@code tables}, their
+   * length in bytes, and that flag again.
+   */
+  static void appendForbiddenParents(List<String> tables, ByteWriter command) {
+    int listOffset = command.size();
+    int flags = command.array()[listOffset - 1];
+    command.writeList(tables, (table, output) -> output.writeString(table));
+    command.writeInt(command.size() - listOffset).writeByte(flags | FORBIDDEN_PARENTS_FLAG);
   }
 
   RowCommand wrap(byte[] command) {
@@ -283,12 +297,23 @@ final class RowCommand {
    * report its effect for the feed. Each such command ends with that flag.
    */
   boolean reportsWrite() {
-    return key.array()[endOffset - 1] == 1;
+    return (key.array()[endOffset - 1] & ~FORBIDDEN_PARENTS_FLAG) == 1;
   }
 
   /** Returns whether such a write has {@link #EXPORTED_FLAG} in place of that flag. */
   boolean isExported() {
     return key.array()[endOffset - 1] == EXPORTED_FLAG;
+  }
+
+  /** Returns the tables to which the triggers of such a write must set no reference (R150). */
+  List<String> listForbiddenParents() {
+    if ((key.array()[endOffset - 1] & FORBIDDEN_PARENTS_FLAG) == 0) {
+      return List.of();
+    }
+    int lengthOffset = endOffset - 1 - Integer.BYTES;
+    int length = new ByteReader(key.array(), lengthOffset, Integer.BYTES).readInt();
+    return new ByteReader(key.array(), lengthOffset - length, length)
+        .readList(ByteReader::readString);
   }
 
   WriteKind getWriteKind() {

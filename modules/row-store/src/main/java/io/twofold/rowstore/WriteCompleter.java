@@ -11,11 +11,13 @@ import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.rowstore.format.DryRunColumns;
+import io.twofold.rowstore.format.IndexLayout;
 import io.twofold.rowstore.format.RowCodec;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteKey;
 import io.twofold.transaction.CommandResults;
 import io.twofold.transaction.textheld.TextHeldType;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -76,6 +78,7 @@ final class WriteCompleter {
       if (row == null) {
         return null;
       }
+      requireAllowedReferences(layout, command, oldRow, row);
     }
     return new RuleEvaluator.Effect(
         row,
@@ -175,6 +178,27 @@ final class WriteCompleter {
           values[index]);
     }
     RowEvaluator.requireRowSize(layout, command, row);
+  }
+
+  /** The probe of such a reference would show whether its row exists (R150). */
+  private static void requireAllowedReferences(
+      TableLayout layout, RowCommand command, byte @Nullable [] oldRow, byte[] row)
+      throws Rejection {
+    for (IndexLayout index : layout.getIndexes().getAll()) {
+      String parent = index.getDefinition().parentTable();
+      if (parent == null || !command.listForbiddenParents().contains(parent)) {
+        continue;
+      }
+      byte[] key = command.getKey().toByteArray();
+      byte[] valueKey = index.encodeValueKey(key, row);
+      if (!index.decodeValues(valueKey).contains(Value.NULL)
+          && (oldRow == null || !Arrays.equals(valueKey, index.encodeValueKey(key, oldRow)))) {
+        throw new Rejection(
+            ErrorCode.PERMISSION_DENIED,
+            "a trigger sets a reference of %s to a table outside the token's scope"
+                .formatted(RowEvaluator.describeRow(layout, command)));
+      }
+    }
   }
 
   private static void requireExportedValues(

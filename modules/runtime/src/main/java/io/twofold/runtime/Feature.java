@@ -62,6 +62,9 @@ public enum Feature {
   /** A token with a scope has no id outside its prefixes, even if it has none (R152). */
   REQUIRED_ID_PREFIXES(7),
 
+  /** A scoped token's row write names the tables that its triggers must not reference. */
+  SCOPED_TRIGGER_REFERENCES(7),
+
   /** An operator lowers a watermark of ids that wrong clocks have put into the future. */
   UNUSED_ID_TIMES(7),
 

@@ -1,6 +1,8 @@
 package io.twofold.transaction;
 
-/** What a node adds to an operation of its own transaction. No client can send one. */
+import java.util.List;
+
+/** What a node adds to an operation. No client can send one. */
 public sealed interface InternalArgument {
   /** Makes a document check pass exactly if the document has {@code version} (R80). */
   record ExpectedVersion(long version) implements InternalArgument {}
@@ -13,4 +15,7 @@ public sealed interface InternalArgument {
 
   /** Makes a row put or insert store its values unchanged by triggers, which have already run. */
   record ExportedRow() implements InternalArgument {}
+
+  /** Makes a row write abort if a trigger sets a reference to one of {@code tables} (R150). */
+  record ForbiddenParents(List<String> tables) implements InternalArgument {}
 }

@@ -14,7 +14,7 @@ public interface OperationBinder<T extends OperationView> {
    */
   void bind(T operation, Catalog catalog, BoundOperation bound);
 
-  /** Binds an operation of the node itself, with an {@code argument} for its kind of store. */
+  /** Binds an operation with an {@code argument} for its kind of store. */
   default void bind(T operation, InternalArgument argument, Catalog catalog, BoundOperation bound) {
     throw new IllegalArgumentException("the operation does not take " + argument);
   }

@@ -128,6 +128,14 @@ public abstract class ClientCall extends RoutedCall {
    */
   protected void authorizeBinding(RequestView request, Catalog schemas) {}
 
+  /**
+   * Returns by operation index the tables of {@link InternalArgument.ForbiddenParents}. The request
+   * may be invalid.
+   */
+  protected Map<Integer, List<String>> listForbiddenParents(RequestView request, Catalog schemas) {
+    return Map.of();
+  }
+
   /** Receives the reply, once, on any thread. It must not block. */
   protected abstract void onReply(Reply reply);
 

@@ -211,7 +211,8 @@ public final class OperationCodec {
     try {
       switch (operation) {
         case RowOperationView row -> {
-          if (argument instanceof InternalArgument.ExportedRow) {
+          if (argument instanceof InternalArgument.ExportedRow
+              || argument instanceof InternalArgument.ForbiddenParents) {
             rowBinder.bind(row, argument, catalog, bound);
           } else {
             rowBinder.bind(row, catalog, bound);

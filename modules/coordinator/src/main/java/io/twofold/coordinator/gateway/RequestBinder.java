@@ -31,7 +31,10 @@ import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Feature;
 import io.twofold.transaction.AttemptId;
+import io.twofold.transaction.InternalArgument;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -288,9 +291,26 @@ final class RequestBinder {
       LongConsumer memoryReserver) {
     Work work =
         codec.bind(
-            request, call.internalArguments, catalog, loop.getClusterVersion(), memoryReserver);
+            request,
+            listArguments(request, catalog, call),
+            catalog,
+            loop.getClusterVersion(),
+            memoryReserver);
     require(id != null || !work.writes(), "a transaction that writes needs an id");
     return work;
+  }
+
+  private Map<Integer, InternalArgument> listArguments(
+      RequestView request, Catalog catalog, ClientCall call) {
+    Map<Integer, List<String>> parents = call.listForbiddenParents(request, catalog);
+    if (parents.isEmpty()
+        || !Feature.SCOPED_TRIGGER_REFERENCES.isEnabledAt(loop.getClusterVersion())) {
+      return call.internalArguments;
+    }
+    Map<Integer, InternalArgument> arguments = new HashMap<>();
+    parents.forEach(
+        (index, tables) -> arguments.put(index, new InternalArgument.ForbiddenParents(tables)));
+    return arguments;
   }
 
   private static int computeRemainingMs(RequestView request, ClientCall call) {

@@ -116,7 +116,7 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
         UniqueProbes.requestIfAffected(operation, operation.getCollection(catalog), bound);
         bindWrite(operation, key, timeMs, hasLongId, bound);
       }
-      case InternalArgument.ExportedRow _ ->
+      case InternalArgument.ExportedRow _, InternalArgument.ForbiddenParents _ ->
           throw new IllegalArgumentException("a document operation does not take " + argument);
       case InternalArgument.ExpectedVersion(long version) -> {
         ByteWriter command = bound.commandWriter().writeByte(DocumentCommand.CHECK_VERSION);

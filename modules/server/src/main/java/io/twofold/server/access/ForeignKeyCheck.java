@@ -7,11 +7,15 @@ import io.twofold.api.wire.RowOperationView.Kind;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.SqlTraits;
 import io.twofold.model.TableIndexes;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** Refuses a write whose outcome would depend on the rows of a table outside a scope (R150). */
 final class ForeignKeyCheck {
@@ -29,6 +33,42 @@ final class ForeignKeyCheck {
             .withOperationIndex(index);
       }
     }
+  }
+
+  /**
+   * Returns the parent tables outside {@code scope} of each write that may fire a trigger, whose
+   * values only a shard sees.
+   */
+  static Map<Integer, List<String>> listForbiddenParents(
+      Scope scope, RequestView request, Catalog catalog) {
+    Map<Integer, List<String>> parentsByIndex = new HashMap<>();
+    for (int index = 0; index < request.getOperationCount(); index++) {
+      if (request.readOperation(index) instanceof RowOperationView row && row.isWrite()) {
+        List<String> parents =
+            Stream.ofNullable(catalog.tables().get(row.table().toString()))
+                .filter(table -> mayFireTrigger(row, table.schema()))
+                .flatMap(table -> table.indexes().definitions().stream())
+                .flatMap(definition -> Stream.ofNullable(definition.parentTable()))
+                .filter(parent -> !scope.hasTable(parent))
+                .distinct()
+                .toList();
+        if (!parents.isEmpty()) {
+          parentsByIndex.put(index, parents);
+        }
+      }
+    }
+    return parentsByIndex;
+  }
+
+  /** An attachment records a table's triggers in the traits of each key column. */
+  private static boolean mayFireTrigger(RowOperationView write, TableSchema schema) {
+    SqlTraits traits = schema.getColumn(schema.partitionKey().getFirst()).traits();
+    return write.kind() != Kind.DELETE
+        && (traits.hasUpdateTrigger() || (traits.isChecked() && mayCreateRow(write)));
+  }
+
+  private static boolean mayCreateRow(RowOperationView write) {
+    return write.kind() == Kind.INSERT || write.kind() == Kind.PUT || write.create();
   }
 
   private static boolean probesOtherTable(
@@ -53,7 +93,7 @@ final class ForeignKeyCheck {
     if (columns.stream().anyMatch(column -> isSetToNull(write, column))) {
       return false;
     }
-    if (write.kind() == Kind.INSERT || write.kind() == Kind.PUT || write.create()) {
+    if (mayCreateRow(write)) {
       if (columns.stream().allMatch(column -> isWritten(write, column) || hasDefault(column))) {
         return true;
       }

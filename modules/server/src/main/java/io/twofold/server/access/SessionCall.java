@@ -10,6 +10,7 @@ import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteBudget.Priority;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,12 @@ public abstract class SessionCall extends ClientCall {
     if (scope != null) {
       ForeignKeyCheck.requireRelatedTables(scope, request, schemas);
     }
+  }
+
+  @Override
+  protected final Map<Integer, List<String>> listForbiddenParents(
+      RequestView request, Catalog schemas) {
+    return scope == null ? Map.of() : ForeignKeyCheck.listForbiddenParents(scope, request, schemas);
   }
 
   @Override

@@ -33,7 +33,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A database's error may quote any store, so a scope removes it from every reply. */
 class ScopeTest {
@@ -94,18 +93,6 @@ class ScopeTest {
             write ->
                 assertThatThrownBy(() -> checkForeignKeys(write, generated))
                     .hasMessageContaining("foreign key"));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the gateway cannot tell whether a trigger sets the reference",
-      withExceptions = AssertionError.class)
-  void updateWhoseTriggerMaySetAReferenceIsRefused() {
-    Operation update =
-        new Operation.RowUpdate("trips", Map.of("id", Value.of(1)), Map.of("stops", Value.of(1)));
-
-    assertThatThrownBy(() -> checkForeignKeys(update, SqlTraits.NONE.withUpdateTrigger()))
-        .hasMessageContaining("foreign key");
   }
 
   private static void checkForeignKeys(Operation write) {

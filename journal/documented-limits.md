@@ -7,7 +7,7 @@ A review of release 0.6.0 listed the faults that its manual and journal already 
 
 | Row | Fault | State |
 |---|---|---|
-| 1.1 | Old images of a shard served half a transaction after the other nodes returned | [Fixed](bugs/old-images-that-started-first-served-half-a-transaction.md). Open until the shard has heard those nodes, and for [a part that an old coordinator shard aborts](bugs/coordinator-on-old-images-aborted-half-a-commit.md). |
+| 1.1 | Old images of a shard served half a transaction after the other nodes returned | [Fixed](bugs/old-images-that-started-first-served-half-a-transaction.md). So is [a part that an old coordinator shard aborted](bugs/coordinator-on-old-images-aborted-half-a-commit.md). Open for [a commit that is delivered late](bugs/old-images-were-read-beside-a-shard-that-they-had-not-heard.md). |
 | 1.2 | An exception handler discarded a trigger's write | [Fixed](bugs/exception-handler-discarded-a-triggers-write.md), also for [a write that fails](bugs/handler-hid-a-failed-write.md) |
 | 1.3 | Two clock errors expired every timed id | [Fixed](bugs/two-clock-errors-expired-every-id.md) |
 | 1.4 | A copy took over the databases | [Fixed](bugs/copy-took-the-database-of-a-stopped-cluster.md). Impossible for a clone of whole machines, which observes the same as a rebooted original. |

@@ -7,11 +7,10 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 
 | Trigger | Name | Test |
 |---|---|---|
-| A coordinator shard on old images aborts a prepared half, and has not yet heard from the shard with the other. | [`core8-2`](bugs/coordinator-on-old-images-aborted-half-a-commit.md) | `LateAnswerTest.otherCoordinatorShardServesNoHalfTransactionRightAfterAPartition` |
 | Former directories start beside an unmoved node while all moved nodes are stopped. | [`history7-3`](bugs/former-directories-join-the-lease-through-an-unmoved-node.md) | `NodeLeaseTest.formerDirectoryOfAStoppedNodeIsKeptOutAlthoughItReachesAnUnmovedPeer` |
 | A table gets an expiry policy while most clocks have been ahead since the node's start, and the caller sends no correct time. | [`transfer6-10`](bugs/policy-under-a-fast-clock-deleted-fresh-rows.md) | `RecordExpiryTest.rowPolicyDeletesNoFreshRowAfterAStartUnderFastClocks` |
 | A cluster starts on old disks while its archive's store fails. | [`transfer6-11`](bugs/cluster-served-after-its-archive-diverged.md) | `ArchiveTest.clusterOnOldDisksServesNoStaleReadWhileTheStoreIsUnreachable` |
-| Most replicas start on old images, and the node with the proof returns later. | [`history6-1`](bugs/old-images-that-started-first-served-half-a-transaction.md), [`core8-2`](bugs/coordinator-on-old-images-aborted-half-a-commit.md) | None has been written for the time until the stop |
+| Most replicas start on old images, and a lost commit reaches its other voter only after that has answered them. | [`history6-1`](bugs/old-images-were-read-beside-a-shard-that-they-had-not-heard.md) | `LateAnswerTest.oldImagesServeNoHalfTransactionWhoseCommitReachesTheOtherVoterLater` |
 | MongoDB returns to a state from before an attachment, or a former primary without `pg_walfile_name()` starts again. | [Standbys](standby-replay.md), [`transfer6-12`](bugs/older-mongodb-lost-acknowledged-documents.md) | None: `DeferredWritesTest.olderStateThatNoReplayCanRepairIsNotServed` asserts the stop |
 | A Java client or command of 0.3.0 or earlier is used. | [Row 1.12](documented-limits.md#1-lost-data-and-wrong-answers) | None: the faults are inside those released clients |
 | A table that was attached before cluster version 7 has a user's type that is no enum. | [Equality of text](bugs/equal-values-differed-as-text.md) | `TextHeldEqualityTest.rangeOfAnEarlierAttachmentIsNotComparedAsText` |

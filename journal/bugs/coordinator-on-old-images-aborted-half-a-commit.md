@@ -4,14 +4,12 @@
 
 **Symptom.** The rows had applied a commit, and the document was still prepared, when the coordinator shard rebooted on older images while the row nodes were down. It presumed an abort. When the row nodes returned it stopped, but a second coordinator shard served the new row with the old document for good.
 
-**Cause.** Only shards with term gaps learned of a coordinator shard's loss. Those that had restarted with their witnesses had none.
+**Cause.** The shard presumed an abort before any shard that could have applied the commit had answered it. And only shards with term gaps learned of a coordinator shard's loss.
 
-**Fix.** A node whose coordinator replica stops for a loss tells every member. Each stores that, and refuses all transactions until the shard serves again.
+**Fix.** A prepare record or intent stores the attempt's other voters, and an inquiry names them. A coordinator shard that resumed without proof presumes no abort until a majority of each has answered. A voter that has applied the commit has recorded its position, so the shard stops instead, and its current disks can still complete the commit. A node whose coordinator replica stops for a loss also tells every member. Each stores that, and refuses all transactions until the shard serves again.
 
-**Rejected.** Presuming no abort until every shard has answered would keep keys locked after an ordinary power loss, for as long as any unrelated shard is down. The metadata could not carry the refusal alone, since its shard may be down or as old.
+**What failed.** The notice alone came too late: another coordinator shard read the half for a few heartbeats, or throughout a partition. Awaiting every shard would keep keys locked for as long as any unrelated shard is down.
 
-**Tests.** `LateAnswerTest.otherCoordinatorShardServesNothingOnceOneHasLostACommit` and `clusterServesAgainOnceACoordinatorShardHasItsCurrentDisks`.
+**Tests.** In `LateAnswerTest`: `otherCoordinatorShardServesNoHalfTransactionRightAfterAPartition`, `coordinatorShardOnOldImagesAbortsNoInheritedPrepareOfAnAppliedCommit`, `currentDisksCompleteTheCommitThatOldImagesLeftPrepared`, `powerLossLocksOnlyTheKeysOfAttemptsThatWroteToAStoppedShard`, `otherCoordinatorShardServesNothingOnceOneHasLostACommit` and `clusterServesAgainOnceACoordinatorShardHasItsCurrentDisks`.
 
-**Cost.** Such a loss stops the whole cluster. The aborted half stays lost.
-
-**What remains.** Another coordinator shard can read the half until the old replicas have heard from the row nodes: for a few heartbeats after those return, or for as long as a partition separates only these two groups. `otherCoordinatorShardServesNoHalfTransactionRightAfterAPartition` is expected to fail. If a prepare named the attempt's other shards, the abort could await only those.
+**Cost.** Such a loss stops the whole cluster. A prepare with two other voters is 5 bytes longer, in cluster version 7. After a reboot of all of a coordinator shard's nodes, an attempt that was in doubt keeps its locks while most nodes of one of its voters are down. That cannot be avoided, since the coordinator's log and the prepare are the same as after a lost commit. An attempt with over five voters, or from before the finalization, awaits all row and document shards.

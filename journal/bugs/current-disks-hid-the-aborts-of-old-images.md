@@ -12,4 +12,4 @@
 
 **Cost.** Old images of a coordinator shard from before its last election stop the whole cluster until the current disks serve, although they have aborted nothing.
 
-**What remains.** While that shard's nodes stay down, nobody sends a notice. Comparing the participants' records with each other was not tried.
+**What remains.** While that shard's nodes stay down, nobody sends a notice. Old images [no longer abort](coordinator-on-old-images-aborted-half-a-commit.md) a half whose other part was applied, so such a loss is of whole transactions.

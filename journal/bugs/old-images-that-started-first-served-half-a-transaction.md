@@ -14,4 +14,4 @@
 
 **The version gate.** The fix first waited for cluster version 7, which left images from before the finalization unprotected. Only its message needed that: release 0.6.0 halts on an unknown kind, but ignores bytes after the hard state, a Raft message or a survey's answer. So the gaps now follow an append or a snapshot's chunk, and have no gate. A replica that runs 0.6.0 stores none, and discards those that it finds. On real processes, a cluster with gaps ran beside 0.6.0, was rolled back node by node and upgraded again.
 
-**Cost.** After such a start a shard ignores a returning member until its answer, which takes about two heartbeats. The gate works by node: a member that the leader cannot reach may pass its record to one that has answered, and a shard that is used before that member is heard can show half a transaction until then. A lost position is also missed if the shard draws the same term again and passes its index.
+**Cost.** After such a start a shard ignores a returning member until its answer, which takes about two heartbeats. A member that the leader cannot reach [may pass its record](old-images-were-read-beside-a-shard-that-they-had-not-heard.md) to one that has answered. A lost position is also missed if the shard draws the same term again and passes its index.

@@ -17,16 +17,20 @@ import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ShardRouter.Availability;
 import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.Feature;
 import io.twofold.runtime.Invariants;
 import io.twofold.runtime.Message;
 import io.twofold.transaction.AttemptRef;
 import io.twofold.transaction.CommandResults;
 import io.twofold.transaction.LockToken;
 import io.twofold.transaction.MemberRejections;
+import io.twofold.transaction.OtherVoters;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantRequest.Mode;
 import io.twofold.transaction.ParticipantResponse;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +103,9 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
 
   /** What all participants have rejected in a write group. */
   private @Nullable MemberRejections rejectedMembers;
+
+  /** Maps each of the {@code Executed.uncomparedShards} to the participant that has named it. */
+  private @Nullable Map<ShardId, ShardId> reportersByUncomparedShard;
 
   Attempt(Transaction transaction, long sequence) {
     this.transaction = transaction;
@@ -530,7 +537,22 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
         .setSendTime(coordinator.loop.nowMs())
         .setEarlierWaitMs((int) (stepStartLoopTimeMs - getQueueTimeMs()))
         .setWaitReported(getWindow(index).needsWaitReport(participants.getSendSequence(index)))
-        .setGroup(transaction.isGroupRunning());
+        .setGroup(transaction.isGroupRunning())
+        .setOtherVoters(packOtherVoters(index));
+  }
+
+  private long packOtherVoters(int index) {
+    if (getMode(index) != Mode.PREPARE
+        || !Feature.VOTER_POSITIONS.isEnabledAt(coordinator.loop.getClusterVersion())) {
+      return OtherVoters.UNKNOWN;
+    }
+    long voters = OtherVoters.NONE;
+    for (int other = 0; other < participants.count() && voters != OtherVoters.UNKNOWN; other++) {
+      if (other != index && participants.hasFlag(other, WRITTEN)) {
+        voters = OtherVoters.addVoter(voters, participants.getShardCode(other));
+      }
+    }
+    return voters;
   }
 
   private long getShardDeadlineMs(int shardCode) {
@@ -551,6 +573,9 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
       termConfirmation = null;
     }
     participantStamp = Math.max(participantStamp, executed.stamp());
+    if (!executed.uncomparedShards().isEmpty()) {
+      addUncomparedShards(executed);
+    }
     if (tracedCalls != null) {
       tracedCalls.recordResponse(
           executed.participant(),
@@ -590,6 +615,31 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
     }
   }
 
+  private void addUncomparedShards(ParticipantResponse.Executed executed) {
+    if (reportersByUncomparedShard == null) {
+      reportersByUncomparedShard = new TreeMap<>();
+    }
+    for (ShardId shard : executed.uncomparedShards()) {
+      reportersByUncomparedShard.put(shard, executed.participant());
+    }
+  }
+
+  /** Two participants that have not been compared could show half of a lost transaction. */
+  private boolean refuseIfUncompared(Map<ShardId, ShardId> reportersByShard) {
+    for (int index = 0; index < participants.count(); index++) {
+      ShardId shard = ShardId.fromCode(participants.getShardCode(index));
+      ShardId reporter = reportersByShard.get(shard);
+      if (reporter != null) {
+        refuse(
+            ErrorCode.UNAVAILABLE,
+            "shard %s has restarted, and awaits the nodes of %s to confirm that it has lost nothing"
+                .formatted(reporter, shard));
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void addRejectedMembers(TransactionError error, @Nullable MemberRejections members) {
     if (rejectedMembers == null) {
       rejectedMembers = new MemberRejections();
@@ -606,7 +656,8 @@ public final class Attempt implements AttemptRef, CreditGate.Waiter {
   }
 
   private void advanceIfAnswered() {
-    if (awaitedCount > 0) {
+    if (awaitedCount > 0
+        || (reportersByUncomparedShard != null && refuseIfUncompared(reportersByUncomparedShard))) {
       return;
     }
     if (participants.hasFlagOnAny(POSTPONED)) {

@@ -31,6 +31,7 @@ import io.twofold.runtime.MessageGroup;
 import io.twofold.runtime.MessageHandler;
 import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.AttemptMemory;
+import io.twofold.transaction.OtherVoters;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse;
 import io.twofold.transaction.PreparedAttemptGauge;
@@ -619,6 +620,9 @@ public final class Coordinator {
       }
       Message decision = commitDelivery.findCommit(inquiry.attempt(), inquiry.participant());
       if (decision == null) {
+        if (inquiry.term() < term && !isComparedWithVoters(inquiry.otherVoters())) {
+          return;
+        }
         // R3: an attempt that has ended without a commit record is aborted.
         presumedAbortCounter.increment();
         decision = new ParticipantRequest.Abort(inquiry.attempt(), term);
@@ -628,6 +632,19 @@ public final class Coordinator {
       }
       loop.send(senderNodeId, Endpoint.PARTICIPANT.getAddress(inquiry.participant()), decision);
     }
+  }
+
+  /**
+   * Returns false while this shard may have resumed without a commit record that one of {@code
+   * otherVoters} has applied.
+   */
+  private boolean isComparedWithVoters(long otherVoters) {
+    return store.isComparedWithAllShards()
+        || (otherVoters == OtherVoters.UNKNOWN
+            ? links.getParticipants().stream()
+                .map(ShardId::code)
+                .allMatch(store::isComparedWithShard)
+            : OtherVoters.allMatch(otherVoters, store::isComparedWithShard));
   }
 
   private void onTick() {

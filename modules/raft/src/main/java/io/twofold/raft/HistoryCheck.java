@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * a lost transaction, and replace its record of that with a later position.
  */
 final class HistoryCheck {
-  private static final Evidence NO_EVIDENCE = new Evidence(List.of(), _ -> false, false, false);
+  private static final Evidence NO_EVIDENCE =
+      new Evidence(List.of(), _ -> false, _ -> false, false, false);
 
   private final ReplicaState state;
   private final Consumer<Runnable> leadershipConfirmer;
@@ -53,6 +54,11 @@ final class HistoryCheck {
   /** See {@link RaftGroup#isComparedWithAllShards}. */
   boolean isComparedWithAllShards() {
     return isConfirmed() || getAcceptedEvidence().coversAllShards();
+  }
+
+  /** See {@link RaftGroup#isComparedWithShard}. */
+  boolean isComparedWithShard(int shardCode) {
+    return isConfirmed() || getAcceptedEvidence().isShardCovered().test(shardCode);
   }
 
   void onTick() {

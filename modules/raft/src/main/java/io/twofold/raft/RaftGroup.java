@@ -57,6 +57,9 @@ public interface RaftGroup {
   /** Returns false while the group may have lost a commit that any other shard rests on. */
   boolean isComparedWithAllShards();
 
+  /** Like {@link #isComparedWithAllShards}, for the shard with {@code shardCode}. */
+  boolean isComparedWithShard(int shardCode);
+
   /** Describes the log, also after {@link #close}. */
   LogSummary describeLog();
 

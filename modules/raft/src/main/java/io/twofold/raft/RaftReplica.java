@@ -184,6 +184,11 @@ public final class RaftReplica implements RaftGroup {
   }
 
   @Override
+  public boolean isComparedWithShard(int shardCode) {
+    return historyCheck.isComparedWithShard(shardCode);
+  }
+
+  @Override
   public LogSummary describeLog() {
     return LogSummary.of(state);
   }

@@ -20,11 +20,13 @@ public interface RollbackCheck {
    *
    * @param positions each was committed when it was recorded
    * @param isCovered whether a node's shards are known to rest on no other positions
-   * @param coversAllShards whether a majority of the replicas of every shard has answered
+   * @param isShardCovered whether a majority of the replicas of the shard with a code has answered
+   * @param coversAllShards whether every shard is covered
    */
   record Evidence(
       List<LogPosition> positions,
       IntPredicate isCovered,
+      IntPredicate isShardCovered,
       boolean coversAllShards,
       boolean coversAllMembers) {}
 
@@ -49,7 +51,7 @@ public interface RollbackCheck {
 
   /** Returns the answers so far, and asks the other members. Called at each tick until all have. */
   default Evidence collectEvidence() {
-    return new Evidence(List.of(), _ -> true, true, true);
+    return new Evidence(List.of(), _ -> true, _ -> true, true, true);
   }
 
   /** Reports that the group has resumed without proof, which makes old answers outdated. */

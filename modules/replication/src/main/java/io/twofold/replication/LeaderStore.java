@@ -446,6 +446,11 @@ final class LeaderStore implements ReplicatedStore {
   }
 
   @Override
+  public boolean isComparedWithShard(int shardCode) {
+    return raft.isComparedWithShard(shardCode);
+  }
+
+  @Override
   public boolean hasWriteBacklog() {
     return unappliedBytes + state.getOpenBatchBytes() > loop.getLimit(MAX_UNAPPLIED_BYTES) / 2;
   }

@@ -244,4 +244,9 @@ public interface ReplicatedStore {
   default boolean isComparedWithAllShards() {
     return true;
   }
+
+  /** See {@link io.twofold.raft.RaftGroup#isComparedWithShard}. */
+  default boolean isComparedWithShard(int shardCode) {
+    return true;
+  }
 }

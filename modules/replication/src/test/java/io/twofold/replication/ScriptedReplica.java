@@ -363,6 +363,11 @@ final class ScriptedReplica implements RaftGroup {
   }
 
   @Override
+  public boolean isComparedWithShard(int shardCode) {
+    return true;
+  }
+
+  @Override
   public boolean isComparedWithAllShards() {
     return true;
   }

@@ -7,6 +7,7 @@ import io.twofold.runtime.DecodingException;
 import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.CommandResults;
 import io.twofold.transaction.LockToken;
+import io.twofold.transaction.OtherVoters;
 import io.twofold.transaction.lock.LockMode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +16,13 @@ import org.jspecify.annotations.Nullable;
  * The durable form of a prepared attempt: all of its locks on the shard, each with its pending
  * write (R11), and what is needed to repeat its vote (R6).
  *
+ * @param otherVoters see {@link OtherVoters}
  * @param voteToken the attempt's lock token, which is unique to one execution on the shard
  * @param results null if they were too large to store; a repeated prepare is then refused
  */
 record PrepareRecord(
     AttemptId id,
+    long otherVoters,
     int requestNumber,
     long voteToken,
     @Nullable List<byte[]> results,
@@ -52,6 +55,7 @@ record PrepareRecord(
     for (RowHold hold = branch.getFirstRowHold(); hold != null; hold = hold.getNextHold()) {
       encodeHold(hold, writer);
     }
+    OtherVoters.encodeSuffix(branch.otherVoters(), writer);
   }
 
   static PrepareRecord decode(byte[] key, byte[] value) {
@@ -66,7 +70,13 @@ record PrepareRecord(
     boolean hasResults = reader.readBoolean();
     List<byte[]> results = CommandResults.decode(reader);
     List<StoredHold> holds = reader.readList(PrepareRecord::decodeHold);
-    return new PrepareRecord(id, requestNumber, voteToken, hasResults ? results : null, holds);
+    return new PrepareRecord(
+        id,
+        OtherVoters.decodeSuffix(reader),
+        requestNumber,
+        voteToken,
+        hasResults ? results : null,
+        holds);
   }
 
   private static void encodeHold(RowHold hold, ByteWriter writer) {

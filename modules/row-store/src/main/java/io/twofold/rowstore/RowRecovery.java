@@ -65,9 +65,13 @@ final class RowRecovery {
     PrepareRecord record = PrepareRecord.decode(entry.key(), entry.value());
     RowBranch branch =
         record.results() == null
-            ? server.adoptPrepared(record.id())
+            ? server.adoptPrepared(record.id(), record.otherVoters())
             : server.adoptVote(
-                record.id(), record.requestNumber(), record.voteToken(), record.results());
+                record.id(),
+                record.otherVoters(),
+                record.requestNumber(),
+                record.voteToken(),
+                record.results());
     branch.voteToken = record.voteToken();
     branch.prepareHandle = handle;
     record.holds().forEach(stored -> restoreHold(branch, stored));

@@ -12,6 +12,11 @@ public interface AttemptRef {
 
   long sequence();
 
+  /** Returns the attempt's {@link OtherVoters}, as far as this reference knows them. */
+  default long otherVoters() {
+    return OtherVoters.UNKNOWN;
+  }
+
   /** Returns the id as a value that can be kept. */
   default AttemptId attempt() {
     return new AttemptId(coordinatorShard(), term(), sequence());

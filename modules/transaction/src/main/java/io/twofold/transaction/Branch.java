@@ -79,6 +79,7 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   int coordinatorNodeId = ShardRouter.NO_LEADER;
 
   long catalogVersion;
+  long otherVoters;
 
   /** The delivery number of its Commit. */
   long deliveryNumber;
@@ -159,6 +160,11 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   /** Returns the version of the catalog that the latest request was bound to. */
   public final long getCatalogVersion() {
     return catalogVersion;
+  }
+
+  @Override
+  public final long otherVoters() {
+    return otherVoters;
   }
 
   /** Returns the token of this attempt's locks, which no other execution on the shard has. */

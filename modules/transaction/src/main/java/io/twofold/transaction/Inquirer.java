@@ -74,6 +74,6 @@ final class Inquirer {
         loop,
         Endpoint.COORDINATOR,
         id.getCoordinator(),
-        new ParticipantResponse.Inquire(id, shard));
+        new ParticipantResponse.Inquire(id, shard, branch.otherVoters));
   }
 }

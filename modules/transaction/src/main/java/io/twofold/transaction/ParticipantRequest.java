@@ -47,6 +47,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
     private int earlierWaitMs;
     private boolean isGroup;
     boolean isWaitReported;
+    private long otherVoters;
 
     /** Whether {@link #commands} outlives the handler of this message. */
     boolean areCommandsImmutable;
@@ -121,6 +122,17 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       return this;
     }
 
+    /** Names the {@link OtherVoters} of a prepare, which stores them. */
+    public Execute setOtherVoters(long otherVoters) {
+      this.otherVoters = otherVoters;
+      return this;
+    }
+
+    @Override
+    public long otherVoters() {
+      return otherVoters;
+    }
+
     public boolean isGroup() {
       return isGroup;
     }
@@ -191,6 +203,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
           .writeVarint(earlierWaitMs)
           .writeBoolean(isGroup)
           .writeBoolean(isWaitReported);
+      OtherVoters.encodeSuffix(otherVoters, writer);
     }
 
     /** Returns false, and consumes nothing, unless {@code reader} is at an Execute. */
@@ -219,6 +232,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       earlierWaitMs = reader.readVarintAsInt();
       isGroup = reader.readBoolean();
       isWaitReported = reader.readBoolean();
+      otherVoters = OtherVoters.decodeSuffix(reader);
       areCommandsImmutable = reader.isImmutable();
       return this;
     }

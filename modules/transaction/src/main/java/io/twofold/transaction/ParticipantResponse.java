@@ -43,6 +43,7 @@ public sealed interface ParticipantResponse extends AttemptMessage {
     long stamp;
     long logTerm;
     long logIndex;
+    List<ShardId> uncomparedShards = List.of();
 
     @Override
     public ShardId participant() {
@@ -111,6 +112,14 @@ public sealed interface ParticipantResponse extends AttemptMessage {
       return stamp;
     }
 
+    /**
+     * Returns the shards that may hold a part of a transaction which this participant has lost,
+     * because it resumed without proof and has not heard from them.
+     */
+    public List<ShardId> uncomparedShards() {
+      return uncomparedShards;
+    }
+
     @Override
     public void recordDependencies(Dependencies dependencies) {
       dependencies.recordPosition(participantCode, logTerm, logIndex);
@@ -137,6 +146,9 @@ public sealed interface ParticipantResponse extends AttemptMessage {
       } else {
         writer.writeVarint(results.size());
       }
+      if (!uncomparedShards.isEmpty()) {
+        writer.writeList(uncomparedShards, (shard, output) -> output.writeVarint(shard.code()));
+      }
     }
 
     private Executed decode(ByteReader reader) {
@@ -158,6 +170,10 @@ public sealed interface ParticipantResponse extends AttemptMessage {
       rejection = hasContent ? reader.readOptional(ErrorCodec::decode) : null;
       rejectedMembers = hasContent ? reader.readOptional(MemberRejections::decode) : null;
       deferredBytes = hasContent ? reader.readVarint() : 0;
+      uncomparedShards =
+          reader.hasRemaining()
+              ? reader.readList(input -> ShardId.fromCode(input.readVarintAsInt()))
+              : List.of();
       return this;
     }
   }
@@ -239,13 +255,16 @@ public sealed interface ParticipantResponse extends AttemptMessage {
 
   /**
    * Asks about a lingering attempt (R5). Answered by Commit or Abort once the attempt has ended.
+   *
+   * @param otherVoters see {@link OtherVoters}
    */
-  record Inquire(AttemptId attempt, ShardId participant) implements ParticipantResponse, Immutable {
+  record Inquire(AttemptId attempt, ShardId participant, long otherVoters)
+      implements ParticipantResponse, Immutable {
     private static final int TYPE = 4;
 
     @Override
     public void encode(ByteWriter writer) {
-      encodeHeader(TYPE, writer);
+      OtherVoters.encodeSuffix(otherVoters, encodeHeader(TYPE, writer));
     }
   }
 
@@ -332,7 +351,7 @@ public sealed interface ParticipantResponse extends AttemptMessage {
                 reader.readVarintAsInt(),
                 reader.readVarint(),
                 reader.readVarint());
-        case Inquire.TYPE -> new Inquire(attempt, participant);
+        case Inquire.TYPE -> new Inquire(attempt, participant, OtherVoters.decodeSuffix(reader));
         case Credit.TYPE ->
             new Credit(attempt, participant, reader.readInt(), reader.readBoolean());
         case Waiting.TYPE -> new Waiting(attempt, participant, reader.readVarintAsInt());

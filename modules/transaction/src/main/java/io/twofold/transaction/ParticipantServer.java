@@ -177,10 +177,11 @@ public final class ParticipantServer<A extends Branch> implements Drainable {
    * Registers an attempt that another instance prepared, or marks the known one as prepared. The
    * server inquires about it until it can call commit or abort.
    */
-  public A adoptPrepared(AttemptRef attempt) {
+  public A adoptPrepared(AttemptRef attempt, long otherVoters) {
     A known = branches.find(attempt);
     A branch = known != null ? known : runner.addBranch(attempt);
     if (branch.isActive()) {
+      branch.otherVoters = otherVoters;
       runner.markPrepared(branch);
       branches.inquireAboutAdopted(branch);
     }
@@ -188,8 +189,13 @@ public final class ParticipantServer<A extends Branch> implements Drainable {
   }
 
   /** Adopts an attempt during recovery, with what it takes to repeat its vote (R6). */
-  public A adoptVote(AttemptRef attempt, int requestNumber, long lockToken, List<byte[]> results) {
-    A branch = adoptPrepared(attempt);
+  public A adoptVote(
+      AttemptRef attempt,
+      long otherVoters,
+      int requestNumber,
+      long lockToken,
+      List<byte[]> results) {
+    A branch = adoptPrepared(attempt, otherVoters);
     branch.requestNumber = requestNumber;
     branch.lockToken = lockToken;
     branch.getOrCreateContent().results = results;

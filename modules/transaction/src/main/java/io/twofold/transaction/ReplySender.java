@@ -2,17 +2,22 @@ package io.twofold.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
+import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Dependencies;
 import io.twofold.replication.Endpoint;
+import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Feature;
 import io.twofold.transaction.ParticipantResponse.Confirmed;
 import io.twofold.transaction.ParticipantResponse.Executed;
 import io.twofold.transaction.ParticipantResponse.Refused;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Encodes the reply to a branch's latest request from the branch, the first time and again (R6).
@@ -20,15 +25,22 @@ import java.util.List;
 final class ReplySender<A extends Branch> {
   private final EventLoop loop;
   private final ShardId shard;
+  private final ClusterContext context;
   private final Participant<A> participant;
   private final ParticipantStamp stamp;
   private final Dependencies dependencies;
   private Executed executed = new Executed();
   private ByteWriter voteToken = new ByteWriter();
 
-  ReplySender(EventLoop loop, ShardId shard, Participant<A> participant, ParticipantStamp stamp) {
+  ReplySender(
+      EventLoop loop,
+      ShardId shard,
+      ClusterContext context,
+      Participant<A> participant,
+      ParticipantStamp stamp) {
     this.loop = loop;
     this.shard = shard;
+    this.context = context;
     this.participant = participant;
     this.stamp = stamp;
     this.dependencies = stamp.getHostDependencies();
@@ -115,11 +127,24 @@ final class ReplySender<A extends Branch> {
     executed.stamp = stamp.getValue();
     executed.logTerm = dependencies.getTerm(executed.participantCode);
     executed.logIndex = dependencies.getIndex(executed.participantCode);
+    executed.uncomparedShards = listUncomparedShards();
     send(nodeId, executed);
     if (voteToken.size() + branch.getResultBytes() > ByteBudget.SMALL_BUFFER_BYTES) {
       executed = new Executed();
       voteToken = new ByteWriter();
     }
+  }
+
+  private List<ShardId> listUncomparedShards() {
+    ReplicatedStore host = stamp.getHost();
+    if (host.isComparedWithAllShards()
+        || !Feature.VOTER_POSITIONS.isEnabledAt(loop.getClusterVersion())) {
+      return List.of();
+    }
+    return Stream.of(Role.ROW, Role.DOCUMENT)
+        .flatMap(role -> context.getShardMap().listShards(role).stream())
+        .filter(other -> !other.equals(shard) && !host.isComparedWithShard(other.code()))
+        .toList();
   }
 
   private void send(int nodeId, ParticipantResponse response) {

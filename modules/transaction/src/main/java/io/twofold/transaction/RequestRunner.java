@@ -74,7 +74,7 @@ final class RequestRunner<A extends Branch> {
             context.getShardMap().getShardCount(Role.COORDINATOR),
             participant,
             stamp.getHostDependencies());
-    this.replies = new ReplySender<>(loop, shard, participant, stamp);
+    this.replies = new ReplySender<>(loop, shard, context, participant, stamp);
     this.inspector = new ParticipantInspector(loop, shard, participant, lockTable);
     this.preparedGauge = new PreparedAttemptGauge(context.meters(), shard);
     this.refusalCounter = context.meters().counter("twofold.participant.refusals");
@@ -115,6 +115,7 @@ final class RequestRunner<A extends Branch> {
     branch.isGroup = request.isGroup();
     branch.isWaitReported = request.isWaitReported;
     branch.catalogVersion = request.catalogVersion();
+    branch.otherVoters = request.otherVoters();
     branch.startTimeMs = request.startTimeMs();
     branch.stepStartTimeMs =
         clockOffsets.convertToLoopTimeMs(senderNodeId, request.stepStartTimeMs());

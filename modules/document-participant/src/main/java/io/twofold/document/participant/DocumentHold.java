@@ -69,6 +69,9 @@ final class DocumentHold extends Hold
 
   private @Nullable Draft draft;
 
+  /** The other voters in the header of the draft's first edit, which an earlier step may lack. */
+  private long headerVoters;
+
   /** Returns the first open hold from {@code hold} on, in its owner's order. */
   static @Nullable DocumentHold findOpen(@Nullable Hold hold) {
     DocumentHold document = (DocumentHold) hold;
@@ -102,13 +105,23 @@ final class DocumentHold extends Hold
    * header, so that the intent of most writes needs no further copy.
    */
   boolean tryApply(EditCursor edit, ByteWriter buffer) {
+    if (!getDraft().hasEdits()) {
+      headerVoters = branch.otherVoters();
+    }
     buffer.truncate(0);
     return getDraft().tryApply(edit, Intent.encodeHeader(branch, version, 1, buffer));
   }
 
+  /** Returns whether the bytes of {@link #intentPatch} start with the intent's header. */
+  boolean isIntentEncoded() {
+    return intentPatch.editCount() == 1
+        && !indexUpdate.hasKeys()
+        && headerVoters == branch.otherVoters();
+  }
+
   /** Returns the attachment that prepares {@link #intentPatch} on {@link #version}. */
   byte[] encodeIntent() {
-    return intentPatch.editCount() == 1 && !indexUpdate.hasKeys()
+    return isIntentEncoded()
         ? intentPatch.bytes()
         : Intent.encode(branch, version, intentPatch, indexUpdate);
   }

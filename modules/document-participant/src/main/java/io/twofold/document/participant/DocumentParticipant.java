@@ -154,7 +154,7 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
     Intent intent = Intent.decode(document.attachment());
     DocumentBranch owner = server.findBranch(intent.attempt());
     if (owner == null || !owner.isPrepared()) {
-      owner = server.adoptPrepared(intent.attempt());
+      owner = server.adoptPrepared(intent.attempt(), intent.otherVoters());
     }
     if (owner.isActive()
         && owner.addInheritedIntent(

@@ -8,44 +8,50 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.AttemptRef;
+import io.twofold.transaction.OtherVoters;
 import java.util.Arrays;
 
 /**
  * A prepared write, stored as its document's attachment.
  *
  * @param baseVersion the version that the attempt read, which tells one prepare from another
+ * @param otherVoters see {@link OtherVoters}
  * @param indexUpdate the entries that the prepare has added, and those that the commit removes
  * @param patch applies to the body beside it, which no one changes while the intent is there (R9)
  */
-public record Intent(AttemptId attempt, long baseVersion, IndexUpdate indexUpdate, Patch patch) {
+public record Intent(
+    AttemptId attempt, long baseVersion, long otherVoters, IndexUpdate indexUpdate, Patch patch) {
+  /** The format version is this plus the flags of the optional fields. */
   private static final int FORMAT_VERSION = 1;
 
-  /** Has an {@link IndexUpdate} before the patch. Only a write that changes an entry uses it. */
-  private static final int INDEXED_FORMAT_VERSION = 2;
+  /** Only a write that changes an index entry has an {@link IndexUpdate}. */
+  private static final int HAS_INDEX_UPDATE = 1;
+
+  private static final int HAS_OTHER_VOTERS = 2;
+  private static final int MAX_FORMAT_VERSION =
+      FORMAT_VERSION + HAS_INDEX_UPDATE + HAS_OTHER_VOTERS;
 
   /** Returns an intent whose patch is a view of {@code attachment}. */
   public static Intent decode(byte[] attachment) {
     ByteReader reader = new ByteReader(attachment);
     int formatVersion = reader.readByte();
-    if (formatVersion != FORMAT_VERSION && formatVersion != INDEXED_FORMAT_VERSION) {
+    if (formatVersion < FORMAT_VERSION || formatVersion > MAX_FORMAT_VERSION) {
       throw new DecodingException(
-          "intent has format version "
-              + formatVersion
-              + ", expected 1 to "
-              + INDEXED_FORMAT_VERSION);
+          "intent has format version " + formatVersion + ", expected 1 to " + MAX_FORMAT_VERSION);
     }
+    int flags = formatVersion - FORMAT_VERSION;
     return new Intent(
         AttemptId.decode(reader),
         Versions.decode(reader),
-        formatVersion == FORMAT_VERSION ? IndexUpdate.NONE : IndexUpdate.decode(reader),
+        (flags & HAS_OTHER_VOTERS) == 0 ? OtherVoters.UNKNOWN : reader.readVarint(),
+        (flags & HAS_INDEX_UPDATE) == 0 ? IndexUpdate.NONE : IndexUpdate.decode(reader),
         Patch.wrapRest(reader));
   }
 
   /** Writes all that precedes the edits of an intent that changes no index entry. */
   static ByteWriter encodeHeader(
       AttemptRef attempt, long baseVersion, int editCount, ByteWriter writer) {
-    return Versions.encode(baseVersion, attempt.encodeAttempt(writer.writeByte(FORMAT_VERSION)))
-        .writeVarint(editCount);
+    return encodePrefix(attempt, baseVersion, 0, writer).writeVarint(editCount);
   }
 
   /** Returns the attachment for an intent that changes no index entry. */
@@ -59,9 +65,17 @@ public record Intent(AttemptId attempt, long baseVersion, IndexUpdate indexUpdat
     if (!indexUpdate.hasKeys()) {
       return encode(attempt, baseVersion, patch);
     }
-    ByteWriter header = attempt.encodeAttempt(new ByteWriter().writeByte(INDEXED_FORMAT_VERSION));
-    indexUpdate.encode(Versions.encode(baseVersion, header));
+    ByteWriter header = encodePrefix(attempt, baseVersion, HAS_INDEX_UPDATE, new ByteWriter());
+    indexUpdate.encode(header);
     return appendEdits(header.writeVarint(patch.editCount()), patch);
+  }
+
+  private static ByteWriter encodePrefix(
+      AttemptRef attempt, long baseVersion, int flags, ByteWriter writer) {
+    boolean hasOtherVoters = attempt.otherVoters() != OtherVoters.UNKNOWN;
+    writer.writeByte(FORMAT_VERSION + flags + (hasOtherVoters ? HAS_OTHER_VOTERS : 0));
+    Versions.encode(baseVersion, attempt.encodeAttempt(writer));
+    return hasOtherVoters ? writer.writeVarint(attempt.otherVoters()) : writer;
   }
 
   private static byte[] appendEdits(ByteWriter header, Patch patch) {

@@ -102,8 +102,7 @@ final class IntentProtocol {
     if (earlier != null && earlier.version() == hold.version) {
       // A repeated prepare has read the first one's intent, and rewrites nothing (R6).
       verifyIntent(hold, earlier.baseVersion(), false);
-    } else if ((hold.intentPatch.editCount() == 1 && !indexUpdate.hasKeys())
-        || worker.isInline(hold.intentPatch.size())) {
+    } else if (hold.isIntentEncoded() || worker.isInline(hold.intentPatch.size())) {
       attachIntent(hold, hold.version, hold.encodeIntent());
     } else {
       worker.run(

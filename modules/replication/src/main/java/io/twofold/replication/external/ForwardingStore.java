@@ -41,6 +41,11 @@ public abstract class ForwardingStore implements ReplicatedStore {
   }
 
   @Override
+  public boolean isComparedWithShard(int shardCode) {
+    return delegate.isComparedWithShard(shardCode);
+  }
+
+  @Override
   public long term() {
     return delegate.term();
   }

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
@@ -28,6 +30,9 @@ import org.opentest4j.MultipleFailuresError;
 final class LateAnswerTest extends RecoverableCluster {
   /** The kinds of Raft's append and of a snapshot's chunk. */
   private static final Set<Integer> DATA_MESSAGE_KINDS = Set.of(0, 6);
+
+  private static final List<Integer> ROW_NODE_IDS = List.of(6, 7, 8);
+  private static final List<Integer> DOCUMENT_NODE_IDS = List.of(9, 10, 11);
 
   private ShardId stoppedCoordinator;
   private ShardId runningCoordinator;
@@ -92,6 +97,7 @@ final class LateAnswerTest extends RecoverableCluster {
   void otherCoordinatorShardServesNothingOnceOneHasLostACommit() {
     startWithDisjointCoordinators();
     Tally document = createTallyInOtherStore();
+    Tally otherDocument = createTallyInOtherStore();
     List<Host> oldHosts =
         listReplicaNodeIds(stoppedCoordinator).stream().map(this::getHost).toList();
     List<Host> otherHosts =
@@ -105,11 +111,12 @@ final class LateAnswerTest extends RecoverableCluster {
     stopCoordinator();
     lostCommits.cancel();
     oldHosts.forEach(host -> rebootOnImage(host, images.get(oldHosts.indexOf(host))));
-    assertThat(readOn(runningCoordinator, document)).hasSize(1);
+    commitOn(runningCoordinator, otherDocument);
 
     startAllNodes();
     world.runFor(3_000);
     assertThat(readOn(runningCoordinator, first, document)).isEmpty();
+    assertThat(readOn(runningCoordinator, otherDocument)).isEmpty();
     assertThat(getNodeWarnings(otherHosts.getFirst(), otherHosts.getFirst()))
         .contains(stoppedCoordinator + " has lost a commit");
 
@@ -117,12 +124,10 @@ final class LateAnswerTest extends RecoverableCluster {
     otherHosts.forEach(host -> host.machine().restart(CrashMode.PROCESS_KILL));
     world.runFor(10_000);
     assertThat(readOn(runningCoordinator, first, document)).isEmpty();
+    assertThat(readOn(runningCoordinator, otherDocument)).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "core8-2: the notice of a loss takes a few heartbeats",
-      withExceptions = MultipleFailuresError.class)
   void otherCoordinatorShardServesNoHalfTransactionRightAfterAPartition() {
     startWithDisjointCoordinators();
     Tally document = createTallyInOtherStore();
@@ -143,29 +148,112 @@ final class LateAnswerTest extends RecoverableCluster {
     assertAll(() -> assertThat(counts).isNotEqualTo(List.of(1L, 0L)));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void coordinatorShardOnOldImagesAbortsNoInheritedPrepareOfAnAppliedCommit(boolean isRowPrepared) {
+    startWithDisjointCoordinators();
+    Tally document = createTallyInOtherStore();
+    List<Integer> oldIds = listReplicaNodeIds(stoppedCoordinator);
+    List<Host.Image> images = oldIds.stream().map(nodeId -> getHost(nodeId).takeImage()).toList();
+    ShardId prepared = isRowPrepared ? first.shard() : document.shard();
+    Cancellable lostCommits =
+        network.drop(matchRequests(ParticipantRequest.Commit.class, prepared));
+    commitOn(stoppedCoordinator, first, document);
+    world.runFor(100);
+    stopCoordinator();
+    lostCommits.cancel();
+    (isRowPrepared ? ROW_NODE_IDS : DOCUMENT_NODE_IDS)
+        .forEach(nodeId -> getHost(nodeId).machine().restart(CrashMode.PROCESS_KILL));
+    network.partition(oldIds, isRowPrepared ? DOCUMENT_NODE_IDS : ROW_NODE_IDS);
+    rebootOnImages(oldIds, images);
+
+    assertThat(readOn(runningCoordinator, first, document)).isEmpty();
+    assertThat(readOn(runningCoordinator, second)).containsExactly(0L);
+  }
+
+  @Test
+  void powerLossLocksOnlyTheKeysOfAttemptsThatWroteToAStoppedShard() {
+    startWithDisjointCoordinators();
+    Tally lockedDocument = createTallyInOtherStore();
+    Tally loneDocument = createTallyInOtherStore();
+    Tally document = createTallyInOtherStore();
+    Tally otherDocument = createTally(new ShardId(Role.DOCUMENT, 1));
+    Cancellable lostVotes = network.drop(matchEndpoint(Endpoint.COORDINATOR, stoppedCoordinator));
+    var _ = submit(createIdOn(stoppedCoordinator), first.increment(), lockedDocument.increment());
+    var _ = submit(createIdOn(stoppedCoordinator), loneDocument.increment());
+    var _ = submit(createIdOn(stoppedCoordinator), document.increment(), otherDocument.increment());
+    world.runFor(100);
+    assertThat(countPreparedAttempts()).isEqualTo(5);
+    stopAllNodes();
+    lostVotes.cancel();
+    cluster.hosts().stream()
+        .filter(host -> !ROW_NODE_IDS.contains(host.id()))
+        .forEach(host -> host.machine().start());
+    world.runFor(10_000);
+
+    assertThat(readOn(runningCoordinator, loneDocument, document, otherDocument))
+        .containsExactly(0L, 0L, 0L);
+    startAllNodes();
+    world.runFor(5_000);
+    assertThat(readOn(runningCoordinator, first, lockedDocument)).containsExactly(0L, 0L);
+  }
+
+  @Test
+  void oldImagesServeNoHalfTransactionWhileTheyReachNeitherTheOtherVoterNorItsCoordinator() {
+    startWithDisjointCoordinators();
+    Tally document = createTallyInOtherStore();
+    List<Host.Image> images = ROW_NODE_IDS.stream().map(id -> getHost(id).takeImage()).toList();
+    commitOn(stoppedCoordinator, first, document);
+    world.runFor(300);
+    stopCoordinator();
+    network.partition(ROW_NODE_IDS, DOCUMENT_NODE_IDS);
+    rebootOnImages(ROW_NODE_IDS, images);
+
+    List<Long> counts = readOn(runningCoordinator, first, document);
+
+    assertThat(counts).isEmpty();
+    commitOn(runningCoordinator, document);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "history6-1: a shard that has answered receives the lost position later",
+      withExceptions = MultipleFailuresError.class)
+  void oldImagesServeNoHalfTransactionWhoseCommitReachesTheOtherVoterLater() {
+    startWithDisjointCoordinators();
+    Tally document = createTallyInOtherStore();
+    List<Host.Image> images = ROW_NODE_IDS.stream().map(id -> getHost(id).takeImage()).toList();
+    Cancellable lostCommits =
+        network.drop(matchRequests(ParticipantRequest.Commit.class, document.shard()));
+    commitOn(stoppedCoordinator, first, document);
+    network.partition(ROW_NODE_IDS, listReplicaNodeIds(stoppedCoordinator));
+    rebootOnImages(ROW_NODE_IDS, images);
+    lostCommits.cancel();
+    world.runFor(3_000);
+
+    List<Long> counts = readOn(runningCoordinator, first, document);
+
+    assertAll(() -> assertThat(counts).isNotEqualTo(List.of(0L, 1L)));
+  }
+
   @Test
   void clusterStopsIfACoordinatorShardGetsItsCurrentDisksAfterItsOldImagesHaveServed() {
     startWithDisjointCoordinators();
     Tally document = createTallyInOtherStore();
-    List<Host> oldHosts =
-        listReplicaNodeIds(stoppedCoordinator).stream().map(this::getHost).toList();
-    List<Host.Image> images = oldHosts.stream().map(Host::takeImage).toList();
-    Cancellable lostCommits =
-        network.drop(matchRequests(ParticipantRequest.Commit.class, document.shard()));
-    commitOn(stoppedCoordinator, first, document);
-    world.runFor(100);
-    cluster.hosts().subList(6, 9).forEach(host -> host.machine().crash(CrashMode.PROCESS_KILL));
-    stopCoordinator();
-    lostCommits.cancel();
-    List<Host.Image> currentImages = oldHosts.stream().map(Host::takeImage).toList();
-    oldHosts.forEach(host -> rebootOnImage(host, images.get(oldHosts.indexOf(host))));
 
-    stopCoordinator();
-    oldHosts.forEach(host -> host.restoreImage(currentImages.get(oldHosts.indexOf(host))));
-    startAllNodes();
-    world.runFor(5_000);
+    runOldImagesAfterCommit(document);
 
     assertThat(readOn(runningCoordinator, first, document)).isEmpty();
+  }
+
+  @Test
+  void currentDisksCompleteTheCommitThatOldImagesLeftPrepared() {
+    startWithDisjointCoordinators();
+    Tally document = createTallyInOtherStore();
+
+    runOldImagesAfterCommit(document, first);
+
+    assertThat(readOn(runningCoordinator, first, document)).containsExactly(1L, 1L);
   }
 
   @Test
@@ -217,6 +305,35 @@ final class LateAnswerTest extends RecoverableCluster {
     runningCoordinator = holdsMetadata ? COORDINATOR : other;
     assertThat(listReplicaNodeIds(COORDINATOR))
         .doesNotContainAnyElementsOf(listReplicaNodeIds(other));
+  }
+
+  /**
+   * Commits {@code tallies}, of which the first stays prepared. Runs their coordinator shard on old
+   * images while the row nodes are down, and then all nodes on their current disks.
+   */
+  private void runOldImagesAfterCommit(Tally... tallies) {
+    List<Host> oldHosts =
+        listReplicaNodeIds(stoppedCoordinator).stream().map(this::getHost).toList();
+    List<Host.Image> images = oldHosts.stream().map(Host::takeImage).toList();
+    Cancellable lostCommits =
+        network.drop(matchRequests(ParticipantRequest.Commit.class, tallies[0].shard()));
+    commitOn(stoppedCoordinator, tallies);
+    world.runFor(100);
+    cluster.hosts().subList(6, 9).forEach(host -> host.machine().crash(CrashMode.PROCESS_KILL));
+    stopCoordinator();
+    lostCommits.cancel();
+    List<Host.Image> currentImages = oldHosts.stream().map(Host::takeImage).toList();
+    oldHosts.forEach(host -> rebootOnImage(host, images.get(oldHosts.indexOf(host))));
+
+    stopCoordinator();
+    oldHosts.forEach(host -> host.restoreImage(currentImages.get(oldHosts.indexOf(host))));
+    startAllNodes();
+    world.runFor(5_000);
+  }
+
+  private void rebootOnImages(List<Integer> nodeIds, List<Host.Image> images) {
+    nodeIds.forEach(nodeId -> getHost(nodeId).machine().crash(CrashMode.POWER_LOSS));
+    nodeIds.forEach(nodeId -> rebootOnImage(getHost(nodeId), images.get(nodeIds.indexOf(nodeId))));
   }
 
   private void stopCoordinator() {

@@ -17,6 +17,7 @@ import io.twofold.topology.health.PeerDirectory;
 import io.twofold.topology.metadata.ClusterMetadata;
 import io.twofold.topology.placement.ShardPlacement;
 import io.twofold.topology.recovery.ReplicaReport;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -75,7 +76,7 @@ final class DependencySurvey {
       boolean isComplete,
       Map<List<Integer>, Coverage> coveragesByMissingIds) {}
 
-  private record Coverage(Set<Integer> nodeIds, boolean hasAllShards) {}
+  private record Coverage(Set<Integer> nodeIds, BitSet shardCodes, boolean hasAllShards) {}
 
   /**
    * @param hasShard accepts the codes of the shards whose replica was not empty
@@ -208,7 +209,7 @@ final class DependencySurvey {
     // Only a coordinator shard records the positions of participants, so one that has lost a commit
     // hides the loss of its other parts. The metadata shard takes part in no transaction.
     if (summary.hasIncompleteCoordinator && !shard.equals(ShardId.METADATA)) {
-      return new Evidence(listPositions(shard), _ -> false, false, false);
+      return new Evidence(listPositions(shard), _ -> false, _ -> false, false, false);
     }
     List<Integer> missingIds = listMembersWithout(answer -> answer.audited, sinceMs, metadata);
     Coverage coverage =
@@ -219,6 +220,7 @@ final class DependencySurvey {
     return new Evidence(
         listPositions(shard),
         nodeId -> coversAllNodes || coverage.nodeIds.contains(nodeId),
+        coverage.shardCodes::get,
         coverage.hasAllShards,
         missingIds.isEmpty() && summary.isComplete);
   }
@@ -261,6 +263,7 @@ final class DependencySurvey {
     Set<Integer> answeredIds = new TreeSet<>(metadata.listCurrentMemberIds());
     answeredIds.removeIf(nodeId -> missingIds.contains(nodeId) && !hasTimedOut(nodeId));
     Set<Integer> coveredIds = new TreeSet<>(answeredIds);
+    BitSet coveredShardCodes = new BitSet();
     boolean coversAllShards = true;
     for (ShardId shard : metadata.placement().keySet()) {
       ShardPlacement placement = metadata.getPlacement(shard);
@@ -274,9 +277,11 @@ final class DependencySurvey {
             .anyMatch(nodeId -> missingIds.contains(nodeId) && isAwaited(nodeId))) {
           placement.getHolders().forEach(coveredIds::remove);
         }
+      } else {
+        coveredShardCodes.set(shard.code());
       }
     }
-    return new Coverage(coveredIds, coversAllShards);
+    return new Coverage(coveredIds, coveredShardCodes, coversAllShards);
   }
 
   static boolean hasMajority(List<Integer> voters, IntPredicate isCounted) {

@@ -8,8 +8,9 @@
 
 **Fix.** All lines of one key are checked in one transaction, in their order. A first pass finds the keys that may be repeated, with two bitmaps of their hashes. The lines of those keys are then read in partitions of 32 million characters. So a key that a file repeats without `--replace` also stops the import before its first write.
 
-**What failed.** The first fix ended the dry runs at a rejected line whose key an earlier batch had. It missed a line that suits the old row but not the file's earlier version, so such a file was still imported in part.
+**What failed.** The first fix ended the dry runs at a rejected line whose key an earlier batch had. It missed a line that suits the old row but not the file's earlier version, so such a file was still imported in part. The second refused a valid file whose lines of one key exceeded a transaction, and held them all in memory.
+Those lines now continue in another transaction. Under an update trigger they cannot: only a commit could give the trigger the row of the previous line. So they are then checked when they are written, as in 0.6.0.
 
-**Tests.** `AttachedImportTest.replacementAcceptsALineThatDependsOnAnEarlierBatch`, `replacementWithAnInvalidLineOfARepeatedKeyWritesNothing`, `replacementChecksEveryLineOfAKeyThatSpansSeveralSteps` and `keyThatALaterBatchRepeatsWritesNothing`. No test has more than one partition.
+**Tests.** `AttachedImportTest.replacementAcceptsALineThatDependsOnAnEarlierBatch`, `replacementWithAnInvalidLineOfARepeatedKeyWritesNothing`, `replacementChecksEveryLineOfAKeyThatSpansSeveralSteps`, `keyThatALaterBatchRepeatsWritesNothing`, `linesOfOneKeyMayExceedATransaction` and `linesOfOneKeyThatDependOnEachOtherMayExceedATransaction`.
 
-**Cost.** For a table with dry runs: 8 bytes of memory for each line, and one more pass over the file, plus one for each partition. About 3% of the keys count as repeated although they are not. The lines of one key are limited to a transaction's 32 MiB.
+**Cost.** For a table with dry runs: 8 bytes of memory for each line, and one more pass over the file, plus one for each partition. About 3% of the keys count as repeated although they are not.

@@ -35,6 +35,13 @@ import org.junitpioneer.jupiter.StdIo;
 @Timeout(120)
 @EnabledIf("io.twofold.databases.PostgresServer#isInstalled")
 class AttachedImportTest {
+  private static final String VERSION_TRIGGER =
+      """
+      CREATE OR REPLACE FUNCTION check_version() RETURNS trigger LANGUAGE plpgsql AS
+        $$BEGIN IF NEW.version <> OLD.version + 1 THEN RAISE 'version must increase by 1'; END IF; RETURN NEW; END$$;
+      CREATE TRIGGER check_version BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION check_version()
+      """;
+
   @TempDir static Path sharedDirectory;
   private static PostgresServer server;
   private static Connection connection;
@@ -274,6 +281,26 @@ class AttachedImportTest {
   }
 
   @Test
+  void linesOfOneKeyMayExceedATransaction() throws IOException, SQLException {
+    attachTable("CREATE TABLE t (id int8 PRIMARY KEY, version int8, note text, tags jsonb)");
+
+    importLargeVersions("{").assertFailure("line 42", "written nothing");
+
+    assertThat(listValues("version")).isEmpty();
+  }
+
+  @Test
+  void linesOfOneKeyThatDependOnEachOtherMayExceedATransaction() throws IOException, SQLException {
+    attachTable(
+        "CREATE TABLE t (id int8 PRIMARY KEY, version int8, note text, tags jsonb); INSERT INTO t VALUES (1, 0);"
+            + VERSION_TRIGGER);
+
+    importLargeVersions("[]").assertSuccess();
+
+    assertThat(listValues("version")).containsExactly(Value.of(41));
+  }
+
+  @Test
   void detachmentNamesTheIndexesAndThePolicyThatEnd() throws SQLException {
     attachTable("CREATE TABLE t (id int8 PRIMARY KEY, serial text, seen timestamptz)");
     runTableCommand("add-index t by_serial serial --unique");
@@ -295,16 +322,24 @@ class AttachedImportTest {
   /** Imports version 2 of row 1 in the first batch, and {@code lastLine} in the second. */
   private CommandRun importVersions(String lastLine) throws IOException, SQLException {
     attachTable(
-        """
-        CREATE TABLE t (id int8 PRIMARY KEY, version int8 CHECK (version % 100 <> -1)); INSERT INTO t VALUES (1, 1);
-        CREATE OR REPLACE FUNCTION check_version() RETURNS trigger LANGUAGE plpgsql AS
-          $$BEGIN IF NEW.version <> OLD.version + 1 THEN RAISE 'version must increase by 1'; END IF; RETURN NEW; END$$;
-        CREATE TRIGGER check_version BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION check_version()
-        """);
+        "CREATE TABLE t (id int8 PRIMARY KEY, version int8 CHECK (version % 100 <> -1)); INSERT INTO t VALUES (1, 1);"
+            + VERSION_TRIGGER);
     String text =
         IntStream.range(2, 302)
             .mapToObj("%d,1\n"::formatted)
             .collect(Collectors.joining("", "id,version\n1,2\n", lastLine + "\n"));
+    return replaceRows(text);
+  }
+
+  /** Imports 36 MB in versions 1 to 40 of row 1, and then version 41 with {@code lastTags}. */
+  private CommandRun importLargeVersions(String lastTags) throws IOException {
+    return replaceRows(
+        IntStream.rangeClosed(1, 40)
+            .mapToObj(version -> "1,%d,%s,{}\n".formatted(version, "x".repeat(900_000)))
+            .collect(Collectors.joining("", "id,version,note,tags\n", "1,41,x," + lastTags + "\n")));
+  }
+
+  private CommandRun replaceRows(String text) throws IOException {
     return ImportFixtures.runImport(
         cluster,
         "--table",

@@ -1,5 +1,7 @@
 package io.twofold.transfer;
 
+import org.jspecify.annotations.Nullable;
+import io.twofold.model.ErrorCode;
 import io.twofold.client.TwofoldClient;
 import io.twofold.configuration.CommandException;
 import io.twofold.model.Reply;
@@ -18,7 +20,8 @@ import java.util.function.Predicate;
 /**
  * Has PostgreSQL check a file's rows before the first one is written. They run as steps of
  * transactions that are then abandoned. All lines of one key share a transaction, since a trigger's
- * verdict may depend on the row that a line replaces.
+ * verdict may depend on the row that a line replaces. Lines that exceed a transaction continue in
+ * another, unless the table has an update trigger.
  *
  * @param options see {@link FileImport#writeRecords}
  */
@@ -32,6 +35,13 @@ public record FileDryRun(
 
   /** The size of the lines with repeated keys that one pass over the file keeps in memory. */
   private static final int PARTITION_CHARACTERS = 32 << 20;
+
+  /** The unchecked lines of one key. */
+  private static final class KeyLines {
+    final List<InputRecord> records = new ArrayList<>();
+    long characterCount;
+    boolean isCheckEnded;
+  }
 
   /** Throws {@link CommandException} at a row that its type, a check or a trigger rejects. */
   public void checkRecords(long recordCount) throws IOException {
@@ -59,17 +69,16 @@ public record FileDryRun(
   }
 
   private void checkRepeatedKeys(Predicate<Object> isSelected) throws IOException {
-    Map<Object, List<InputRecord>> recordsByKey = new LinkedHashMap<>();
+    Map<Object, KeyLines> linesByKey = new LinkedHashMap<>();
     readUnwrittenRecords(
         input -> isSelected.test(getKey(input)),
         records ->
             records.forEach(
                 input ->
-                    recordsByKey
-                        .computeIfAbsent(getKey(input), _ -> new ArrayList<>())
-                        .add(input)));
+                    addLine(linesByKey.computeIfAbsent(getKey(input), _ -> new KeyLines()), input)));
     List<InputRecord> transaction = new ArrayList<>();
-    for (List<InputRecord> records : recordsByKey.values()) {
+    for (KeyLines lines : linesByKey.values()) {
+      List<InputRecord> records = lines.records;
       transaction.addAll(records);
       if (transaction.size() > records.size() && splitIntoSteps(transaction).size() > 1) {
         checkTransaction(transaction.subList(0, transaction.size() - records.size()));
@@ -77,6 +86,20 @@ public record FileDryRun(
       }
     }
     checkTransaction(transaction);
+  }
+
+  /** Checks a key's lines early once they exceed {@link #PARTITION_CHARACTERS}. */
+  private void addLine(KeyLines lines, InputRecord input) {
+    if (lines.characterCount > PARTITION_CHARACTERS) {
+      checkTransaction(lines.records);
+      lines.records.clear();
+      lines.characterCount = 0;
+      lines.isCheckEnded = hasUpdateTrigger();
+    }
+    if (!lines.isCheckEnded) {
+      lines.records.add(input);
+      lines.characterCount += input.characterCount();
+    }
   }
 
   /** Passes on the selected records of each batch that no earlier run has written. */
@@ -101,18 +124,26 @@ public record FileDryRun(
 
   private void checkTransaction(List<InputRecord> records) {
     List<List<InputRecord>> steps = splitIntoSteps(records);
-    boolean isDone = steps.isEmpty();
-    for (int attemptCount = 1; !isDone; attemptCount++) {
-      isDone = trySteps(steps, attemptCount == MAX_ATTEMPTS);
+    while (!steps.isEmpty()) {
+      int checkedCount = 0;
+      for (int attemptCount = 1; checkedCount == 0; attemptCount++) {
+        checkedCount = trySteps(steps, attemptCount == MAX_ATTEMPTS);
+      }
+      // In another transaction, the trigger would compare the next line with the wrong row.
+      steps = hasUpdateTrigger() ? List.of() : steps.subList(checkedCount, steps.size());
     }
   }
 
-  /** Returns false after a temporary failure, unless {@code isLastAttempt}. */
-  private boolean trySteps(List<List<InputRecord>> steps, boolean isLastAttempt) {
+  /**
+   * Returns how many of {@code steps} fit a transaction, or 0 after a temporary failure, unless
+   * {@code isLastAttempt}.
+   */
+  private int trySteps(List<List<InputRecord>> steps, boolean isLastAttempt) {
     Reply begun = client.call(new Request.Begin(writer.createDryRunId(), 0, null));
     String handle = begun.handle();
     if (handle == null) {
-      return requireSuccess(begun, steps.getFirst(), isLastAttempt);
+      requireSuccess(begun, steps.getFirst(), isLastAttempt);
+      return 0;
     }
     try {
       for (int index = 0; index < steps.size(); index++) {
@@ -124,14 +155,28 @@ public record FileDryRun(
                     index + 1,
                     step.stream().map(InputRecord::operation).toList(),
                     TransactionBatchWriter.TIMEOUT_MS));
+        if (index > 0 && isTransactionFull(reply.error(), isLastAttempt)) {
+          return index;
+        }
         if (!requireSuccess(reply, step, isLastAttempt)) {
-          return false;
+          return 0;
         }
       }
-      return true;
+      return steps.size();
     } finally {
       client.call(new Request.Abandon(handle));
     }
+  }
+
+  /** The error of a row that is too large names its operation. */
+  private static boolean isTransactionFull(@Nullable TransactionError error, boolean isLastAttempt) {
+    return error != null
+        && ((error.code() == ErrorCode.OVERLOADED && isLastAttempt)
+            || (error.code() == ErrorCode.TOO_LARGE && error.operationIndex() < 0));
+  }
+
+  private boolean hasUpdateTrigger() {
+    return target instanceof ImportTarget.Table table && table.hasUpdateTrigger();
   }
 
   /** Returns false for a failure that may be retried, and throws for any other. */

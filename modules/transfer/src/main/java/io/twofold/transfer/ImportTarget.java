@@ -106,6 +106,10 @@ public sealed interface ImportTarget {
           .anyMatch(traits -> traits.isChecked() || traits.isComputed());
     }
 
+    boolean hasUpdateTrigger() {
+      return keyNames.stream().anyMatch(name -> getColumn(name).traits().hasUpdateTrigger());
+    }
+
     /** Returns whether the table may have a trigger, which marks its key, or a generated column. */
     boolean mayChangeValues() {
       return keyNames.stream().anyMatch(name -> getColumn(name).traits().isChecked())

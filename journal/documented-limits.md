@@ -82,7 +82,7 @@ A review of release 0.6.0 listed the faults that its manual and journal already 
 | 4.8 | A resend lacks results over 64 KiB, or an interactive commit's for a scoped token | No bug: both are documented, and the reply has the outcome and `results_omitted`. Unchanged. |
 | 4.9 | A new constraint's check started again | [Fixed](bugs/constraint-check-started-again.md). That it is slow is open. |
 | 4.10 | A generated column refused an import | [Fixed](bugs/import-fired-triggers.md) |
-| 4.11 | An import of 0.4.0 cannot resume | Open |
+| 4.11 | An import of 0.4.0 cannot resume | [Fixed](bugs/partly-locked-import-could-not-resume.md) |
 | 4.12 | `set-bounds` failed beside a repeated creation | [Fixed](bugs/concurrent-schema-changes-failed.md) |
 | 4.13 | An attachment blocked a new table | [Fixed](bugs/attachment-blocked-a-new-table.md), also [across clusters](bugs/attachment-blocked-another-clusters-change.md) |
 | 4.14 | An acceptance is reset | [Fixed](bugs/immediate-acceptance-of-a-mongodb-repair-is-reset.md) after an update. Open after a delete, which may be a further loss. |

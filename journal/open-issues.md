@@ -41,7 +41,6 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 | A request is resent after a drop or rename, and then an export and import. | [`repairs8-5`](bugs/import-omits-former-definitions.md) | `ImportedOutcomeTest.resendWhoseColumnWasDroppedBeforeTheExportIsADuplicate` |
 | A request is resent after a restore, and a `real` column had rounded its value. | [`transfer6-7`](bugs/resend-after-a-drop-or-rename-conflicted.md) | `ComputedDefaultTest.resentValueThatWasRoundedIsADuplicateAfterARestore` |
 | A request that 0.6.0 decided is resent, with both signs among its fifth and later zeros, or with a parameter of over 100 characters. | [`values7-3`](bugs/new-refusals-made-resends-conflict.md) | `ComparedRequestTest.sixZerosMatchAnEarlierRequestWhoseLastZeroWasNegative`. It shows only the zeros |
-| A cluster is upgraded while an unfinished import of 0.4.0 locks only some of its export's tables and collections. | None | `ImportPhaseTest.importThatLockedOnlySomeStoresOfItsExportResumes`. It builds that lock without data of 0.4.0 |
 | A MongoDB document of megabytes gets dozens of writes a second that need its body: `set`, `unset`, or appends that are rejected. | `recheck-locks-4` | `RejectedEditTest.rejectionsAroundACommittedAppendLoadTheBodyOnce` |
 | MongoDB suddenly has a small fraction of the capacity that the load needs. | [An overloaded database](database-overload.md) | None: the slow drain of the backlog is R190, and the simulator does not model the cost of idle shards |
 | Snapshots are requested while PostgreSQL takes seconds to accept a connection. | `connectors4-3` | `ExternalRowStoreTest.viewThatWaitsForItsSnapshotDelaysNoFlushForSeconds` |

@@ -6,8 +6,10 @@ Entry: `operator8-4`. Found by a tester of the operator's tools.
 
 **Cause.** An import copies its policies before its publication, an abort removed only foreign keys, and a store's own policy silently wins.
 
-**Fix.** An abort removes the paused policies of its stores. An import names each store whose own policy differs from the export's, before it writes.
+**Fix.** The catalog change that decides to publish adds the policies, so no abort can follow them. An import names each store whose own policy differs from the export's, before it writes.
 
-**Tests.** `ImportVisibilityTest.abortRemovesThePausedPoliciesOfItsStores` and `importNamesAPolicyThatItsExportLacks`.
+**What failed.** The first fix had an abort and a backup remove the paused policies of the import's stores. That also removed a paused policy which a store had of its own.
 
-**Cost.** An abort also removes a paused policy that the empty store had before the import. It leaves the import's plain and unique indexes.
+**Tests.** `ImportVisibilityTest.importHasNoPolicyOfItsExportWhileItCanBeAborted`, `abortAndBackupKeepAStoresOwnPausedPolicy` and `importNamesAPolicyThatItsExportLacks`.
+
+**Cost.** Before cluster version 7 the command still adds the policies itself, in the call before the publication. An abort that comes between the two leaves them, paused. So does a backup between the decision and the publication. An abort leaves the import's plain and unique indexes.

@@ -6,7 +6,7 @@ Entry: a lead without a script. Found by two testers of the fixes for imports.
 
 **Cause.** A backup omitted the import's records and ids, but not the definitions that it adds before its publication.
 
-**Fix.** A backup removes what an abort removes.
+**Fix.** A backup removes the foreign keys, as an abort does. The policies [arrive with the publication](aborted-import-left-its-expiry-policy.md).
 
 **Tests.** `ImportVisibilityTest.copyOfTheClusterOmitsAnUnfinishedImport`.
 

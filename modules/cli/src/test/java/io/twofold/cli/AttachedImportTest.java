@@ -336,7 +336,8 @@ class AttachedImportTest {
     return replaceRows(
         IntStream.rangeClosed(1, 40)
             .mapToObj(version -> "1,%d,%s,{}\n".formatted(version, "x".repeat(900_000)))
-            .collect(Collectors.joining("", "id,version,note,tags\n", "1,41,x," + lastTags + "\n")));
+            .collect(
+                Collectors.joining("", "id,version,note,tags\n", "1,41,x," + lastTags + "\n")));
   }
 
   private CommandRun replaceRows(String text) throws IOException {

@@ -12,12 +12,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.model.Catalog;
+import io.twofold.model.ImportStep;
 import io.twofold.model.Operation;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
+import io.twofold.model.StoreName;
 import io.twofold.model.Value;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,6 +40,24 @@ class ImportRerunTest extends ExportTarget {
 
     assertThat(target.getService().getCatalog().join()).isEqualTo(catalog);
     assertThat(getStatus(target, "setup")).isEqualTo(Status.UNDECIDED);
+  }
+
+  /** The steps leave the state of release 0.4.0 after a drop of one store and a stopped rerun. */
+  @Test
+  void rerunSkipsAStoreThatAnEarlierRunHasFinished() {
+    runStoppingImport();
+    String digest = fetchCatalog().imports().listUnfinished().getFirst().exportDigest();
+    runImport(target, "--abort").assertSuccess();
+    long token = beginImport(digest, StoreName.ofTable("stock"));
+    target.getService().runImportStep(new ImportStep.Publish(token, null)).join();
+    target.commit("own", new Operation.RowPut("stock", KEY, Map.of("amount", Value.of(9))));
+    beginImport(digest, StoreName.ofCollection("trips"));
+
+    resumeImport();
+
+    assertThat(countRecords(target)).containsExactly(1, 1);
+    assertThat(readAmount(target)).isEqualTo(Value.of(9));
+    assertThat(resumeImport()).containsPattern("imported\\W+0");
   }
 
   @Test
@@ -114,5 +135,14 @@ class ImportRerunTest extends ExportTarget {
 
     assertThat(countRecords(target)).containsExactly(1, 1);
     assertThat(getStatus(target, "setup")).isEqualTo(Status.COMMITTED);
+  }
+
+  private long beginImport(String digest, StoreName store) {
+    ImportStep begin = new ImportStep.Begin(fetchCatalog().version(), digest, List.of(store), 0);
+    return target.getService().runImportStep(begin).join().token();
+  }
+
+  private Catalog fetchCatalog() {
+    return target.getService().getCatalog().join();
   }
 }

@@ -11,9 +11,12 @@ import static io.twofold.cli.ImportFixtures.runImport;
 import static io.twofold.cli.ImportFixtures.startCluster;
 import static io.twofold.cli.ImportFixtures.submit;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.twofold.client.Operations;
 import io.twofold.client.TwofoldClient;
+import io.twofold.model.Catalog;
+import io.twofold.model.ExpiryPolicy;
 import io.twofold.model.FeedTransaction;
 import io.twofold.model.ImportRecord;
 import io.twofold.model.ImportStep;
@@ -30,6 +33,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,6 +42,7 @@ import org.junitpioneer.jupiter.StdIo;
 
 /** Nothing shows a part of an export before its import is published. */
 class ImportVisibilityTest extends ExportTarget {
+  private static final StoreName TRIPS = StoreName.ofCollection("trips");
   private static final Operation GET_ROW = new Operation.RowGet("stock", KEY, false);
   private static final Operation GET_DOCUMENT = Operations.getDocument("trips", "a", "");
   private static final Operation PUT_OTHER = new Operation.DocumentPut("other", "a", "1");
@@ -120,21 +125,46 @@ class ImportVisibilityTest extends ExportTarget {
         .doesNotContain("import");
   }
 
-  /** The import copies the policies of its export in this way, before its indexes. */
   @Test
-  void abortRemovesThePausedPoliciesOfItsStores() {
+  void abortAndBackupKeepAStoresOwnPausedPolicy() throws IOException {
+    changeSchema(target, new SchemaChange.CreateCollection("trips"));
+    changeSchema(target, new SchemaChange.SetExpiry(TRIPS, null, Duration.ofDays(1), true));
     runStoppingImport();
-    changeSchema(target, new SchemaChange.CreateCollection("other"));
-    for (String name : List.of("trips", "other")) {
-      changeSchema(
-          target,
-          new SchemaChange.SetExpiry(StoreName.ofCollection(name), null, Duration.ofDays(1), true));
-    }
 
+    try (EmbeddedCluster copy = copyTarget(true)) {
+      assertThat(copy.getService().getCatalog().join().mapExpiryPolicies()).containsOnlyKeys(TRIPS);
+    }
     runImport(target, "--abort").assertSuccess();
 
-    assertThat(target.getService().getCatalog().join().mapExpiryPolicies())
-        .containsOnlyKeys(StoreName.ofCollection("other"));
+    assertThat(target.getService().getCatalog().join().mapExpiryPolicies()).containsOnlyKeys(TRIPS);
+  }
+
+  /** The export's index prolongs the time between the last batch and the publication. */
+  @Test
+  void importHasNoPolicyOfItsExportWhileItCanBeAborted() throws IOException {
+    Path policyExport;
+    try (EmbeddedCluster source = startCluster(directory.resolve("source"))) {
+      changeSchema(source, new SchemaChange.CreateCollection("trips"));
+      changeSchema(
+          source, new SchemaChange.AddCollectionIndex("trips", "by_a", List.of("/a"), true));
+      changeSchema(source, new SchemaChange.SetExpiry(TRIPS, null, Duration.ofDays(1), false));
+      policyExport = exportCluster(source, directory);
+    }
+
+    CompletableFuture<CommandRun> command =
+        CompletableFuture.supplyAsync(() -> runImport(target, policyExport));
+    while (!command.isDone()) {
+      Catalog catalog = target.getService().getCatalog().join();
+      if (catalog.imports().listUnfinished().stream()
+          .anyMatch(record -> record.phase() == ImportRecord.Phase.LOADING)) {
+        assertThat(catalog.expiryPolicies()).isEmpty();
+      }
+    }
+
+    command.join().assertSuccess();
+    assertThat(target.getService().getCatalog().join().expiryPolicies())
+        .extracting(ExpiryPolicy::afterMs, ExpiryPolicy::isPaused)
+        .containsExactly(tuple(Duration.ofDays(1).toMillis(), true));
   }
 
   @Test
@@ -201,15 +231,10 @@ class ImportVisibilityTest extends ExportTarget {
     SchemaChange foreignKey =
         new SchemaChange.AddIndex("stock", "by_id", List.of("id"), false, "stock");
     target.getService().runImportStep(new ImportStep.AddIndex(token, foreignKey)).join();
-    changeSchema(
-        target,
-        new SchemaChange.SetExpiry(
-            StoreName.ofCollection("trips"), null, Duration.ofDays(1), true));
 
     try (EmbeddedCluster copy = copyTarget(isRestore)) {
       assertThat(countRecords(copy)).containsExactly(0, 0);
       assertThat(getStatus(copy, "own")).isEqualTo(Status.COMMITTED);
-      assertThat(copy.getService().getCatalog().join().expiryPolicies()).isEmpty();
       assertThat(getStatus(copy, "setup")).isEqualTo(Status.UNDECIDED);
       assertThat(getStatus(copy, "resolved")).isEqualTo(Status.UNDECIDED);
 

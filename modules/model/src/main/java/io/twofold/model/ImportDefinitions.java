@@ -1,28 +1,35 @@
 package io.twofold.model;
 
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
-/** The definitions of an unfinished import that must not outlive its data (R55). */
+/** The definitions that an import adds, which must not outlive its data (R55). */
 public final class ImportDefinitions {
   private ImportDefinitions() {}
 
-  /** Removes the foreign keys and the paused expiry policies of the stores of {@code record}. */
+  /** Removes the foreign keys of the stores of {@code record}. */
   public static Catalog removeDefinitions(Catalog catalog, ImportRecord record) {
-    return ImportLog.applyUnderLock(
-        catalog, unlocked -> dropForeignKeys(removePausedPolicies(unlocked, record), record));
+    return ImportLog.applyUnderLock(catalog, unlocked -> dropForeignKeys(unlocked, record));
   }
 
-  /** The import has copied them, and the data of the next one would expire by them. */
-  private static Catalog removePausedPolicies(Catalog catalog, ImportRecord record) {
-    Catalog changed = catalog;
-    for (Map.Entry<StoreName, ExpiryPolicy> entry : catalog.mapExpiryPolicies().entrySet()) {
-      if (entry.getValue().isPaused() && record.stores().contains(entry.getKey())) {
-        changed =
-            ExpiryChanges.applyChange(
-                changed, new SchemaChange.RemoveExpiry(entry.getKey()), () -> 0);
-      }
-    }
-    return changed;
+  /** Returns the changes that add {@code source}'s policies, paused (R84), where none exists. */
+  public static List<SchemaChange.SetExpiry> listPolicyCopies(
+      Catalog source, Catalog target, ImportRecord record) {
+    Map<StoreName, ExpiryPolicy> policies = new LinkedHashMap<>(source.mapExpiryPolicies());
+    policies.keySet().retainAll(Set.copyOf(record.stores()));
+    policies.keySet().removeAll(target.mapExpiryPolicies().keySet());
+    return policies.entrySet().stream()
+        .map(
+            entry ->
+                new SchemaChange.SetExpiry(
+                    entry.getKey(),
+                    entry.getValue().column(),
+                    Duration.ofMillis(entry.getValue().afterMs()),
+                    true))
+        .toList();
   }
 
   /** The import has added them all, and they would reject the deletion of a parent row. */

@@ -2,6 +2,7 @@ package io.twofold.model;
 
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * One import of an export (R55). It locks its stores until it is published or aborted.
@@ -88,6 +89,17 @@ public record ImportRecord(
 
   ImportRecord withoutExport() {
     return new ImportRecord(token, phase, "", List.of(), 0, false, false);
+  }
+
+  public ImportRecord withAddedStores(List<StoreName> addedStores) {
+    return new ImportRecord(
+        token,
+        phase,
+        exportDigest,
+        Stream.concat(stores.stream(), addedStores.stream()).toList(),
+        watermarkMs,
+        mayHoldOtherData,
+        mayHoldLaterCommits);
   }
 
   public ImportRecord withWatermarkMs(long newWatermarkMs) {

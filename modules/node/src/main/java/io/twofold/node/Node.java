@@ -280,6 +280,7 @@ public final class Node implements AutoCloseable {
             catalogPublisher,
             snapshotService,
             PendingIndexes.createSettler(schemaChanger),
+            schemaChanger::readAgreedTimeMs,
             limits);
     archive =
         new ClusterArchive(

@@ -300,7 +300,7 @@ record SchemaChanger(
         : ExpiryChanges.delayTablePolicies(catalog, changed, change, unslewedMs);
   }
 
-  private long readAgreedTimeMs() {
+  long readAgreedTimeMs() {
     long latestTimeMs = topology.getLatestClusterTimeMs();
     if (latestTimeMs == 0
         || latestTimeMs - topology.getClusterTimeMs() > MAX_CLOCK_DISAGREEMENT_MS) {

@@ -21,12 +21,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -189,7 +189,7 @@ public record ExportDirectory(Path path) {
     }
   }
 
-  public static void reportPausedExpiry(Set<StoreName> stores) {
+  public static void reportPausedExpiry(Collection<StoreName> stores) {
     if (!stores.isEmpty()) {
       System.err.println(
           "Expiry is paused for %s. Check the data, and then run `twofold expiry resume`."

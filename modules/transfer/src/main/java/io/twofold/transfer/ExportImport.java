@@ -1,10 +1,13 @@
 package io.twofold.transfer;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.twofold.client.TwofoldClient;
 import io.twofold.configuration.CommandException;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ExpiryPolicy;
+import io.twofold.model.ImportDefinitions;
 import io.twofold.model.ImportRecord;
 import io.twofold.model.ImportStep;
 import io.twofold.model.SchemaChange;
@@ -16,9 +19,7 @@ import io.twofold.runtime.Feature;
 import io.twofold.transfer.migration.AbsentKeyWriter;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -71,7 +72,8 @@ public record ExportImport(
       case LOADING -> {
         FileImport.Counts counts = loadOrReportLock(begun.token(), sequences, indexes);
         // In a first run, only a resend finds its batch written.
-        yield begun.isRepeated() ? counts : new FileImport.Counts(recordCount, 0);
+        long importedCount = begun.isRepeated() ? counts.imported() : recordCount;
+        yield new FileImport.Counts(importedCount, recordCount - importedCount);
       }
       case PUBLISHING, PUBLISHED -> {
         indexes.reportAbsentIndexes();
@@ -125,9 +127,20 @@ public record ExportImport(
           indexes.addIndexesAndPublish(
               token,
               () -> {
+                List<SchemaChange.SetExpiry> policies =
+                    ImportDefinitions.listPolicyCopies(
+                        requireNonNullElse(source, Catalog.EMPTY),
+                        client.await(client.getCatalog()),
+                        record);
+                if (!Feature.IMPORT_INDEXES.isEnabledAt(indexes.clusterVersion())) {
+                  // A node of release 0.6.0 does not add them with the publication.
+                  policies.forEach(policy -> client.await(client.changeSchema(policy)));
+                }
                 client.await(
                     client.runImportStep(new ImportStep.Publish(token, source, expiredTimes)));
                 isLocked.set(false);
+                ExportDirectory.reportPausedExpiry(
+                    policies.stream().map(SchemaChange.SetExpiry::store).toList());
                 reportExpiredTimes(expiredTimes);
               });
       if (!failures.isEmpty()) {
@@ -168,10 +181,12 @@ public record ExportImport(
     }
     FileImport.Counts counts = new FileImport.Counts(0, 0);
     for (DataFile data : openFiles(client.await(client.getCatalog()), overwrites)) {
-      String options = format.describe(data.file.path(), overwrites, "");
-      counts = counts.addCounts(FileImport.writeRecords(data.file, data.target, options, writer));
+      // Release 0.4.0 has finished any other store, and clients may have changed it since.
+      if (record.stores().contains(data.store)) {
+        String options = format.describe(data.file.path(), overwrites, "");
+        counts = counts.addCounts(FileImport.writeRecords(data.file, data.target, options, writer));
+      }
     }
-    findHeader().ifPresent(header -> copyExpiryPolicies(header.catalog()));
     return counts;
   }
 
@@ -191,19 +206,6 @@ public record ExportImport(
                 + " keeps its own expiry policy, which the export does not have. See `twofold expiry status`.");
       }
     }
-  }
-
-  /** Adds the policies of {@code source}, paused (R84), to the stores that have none. */
-  private void copyExpiryPolicies(Catalog source) {
-    Map<StoreName, ExpiryPolicy> policies = new LinkedHashMap<>(source.mapExpiryPolicies());
-    policies.keySet().removeAll(client.await(client.getCatalog()).mapExpiryPolicies().keySet());
-    policies.forEach(
-        (store, policy) -> {
-          Duration after = Duration.ofMillis(policy.afterMs());
-          client.await(
-              client.changeSchema(new SchemaChange.SetExpiry(store, policy.column(), after, true)));
-        });
-    ExportDirectory.reportPausedExpiry(policies.keySet());
   }
 
   private Optional<OutcomeFiles.Header> findHeader() {

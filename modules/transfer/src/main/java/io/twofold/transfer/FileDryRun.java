@@ -1,9 +1,8 @@
 package io.twofold.transfer;
 
-import org.jspecify.annotations.Nullable;
-import io.twofold.model.ErrorCode;
 import io.twofold.client.TwofoldClient;
 import io.twofold.configuration.CommandException;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Status;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has PostgreSQL check a file's rows before the first one is written. They run as steps of
@@ -75,7 +75,8 @@ public record FileDryRun(
         records ->
             records.forEach(
                 input ->
-                    addLine(linesByKey.computeIfAbsent(getKey(input), _ -> new KeyLines()), input)));
+                    addLine(
+                        linesByKey.computeIfAbsent(getKey(input), _ -> new KeyLines()), input)));
     List<InputRecord> transaction = new ArrayList<>();
     for (KeyLines lines : linesByKey.values()) {
       List<InputRecord> records = lines.records;
@@ -169,7 +170,8 @@ public record FileDryRun(
   }
 
   /** The error of a row that is too large names its operation. */
-  private static boolean isTransactionFull(@Nullable TransactionError error, boolean isLastAttempt) {
+  private static boolean isTransactionFull(
+      @Nullable TransactionError error, boolean isLastAttempt) {
     return error != null
         && ((error.code() == ErrorCode.OVERLOADED && isLastAttempt)
             || (error.code() == ErrorCode.TOO_LARGE && error.operationIndex() < 0));

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
@@ -53,21 +54,25 @@ public final class ImportService {
   private final CatalogPublisher publisher;
   private final SnapshotService snapshots;
   private final IndexSettler indexSettler;
+  private final LongSupplier clock;
   private final ImportWriter writer;
   private final int deletionBatchSize;
 
+  /** {@code clock} returns the Unix time at which an expiry policy is set. */
   public ImportService(
       Topology topology,
       Gateway gateway,
       CatalogPublisher publisher,
       SnapshotService snapshots,
       IndexSettler indexSettler,
+      LongSupplier clock,
       ToIntFunction<InternalLimit> limits) {
     this.topology = topology;
     this.gateway = gateway;
     this.publisher = publisher;
     this.snapshots = snapshots;
     this.indexSettler = indexSettler;
+    this.clock = clock;
     this.writer = new ImportWriter(gateway);
     this.deletionBatchSize = limits.applyAsInt(DELETION_BATCH_SIZE);
   }
@@ -209,7 +214,8 @@ public final class ImportService {
                 catalog,
                 publish.token(),
                 publish.source(),
-                topology.getMetadata().state().clusterVersion()));
+                topology.getMetadata().state().clusterVersion(),
+                clock));
   }
 
   /** Precedes the seal, after which any node may publish the import without the step. */

@@ -2,6 +2,7 @@ package io.twofold.node.imports;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.ExpiryChanges;
 import io.twofold.model.ImportDefinitions;
 import io.twofold.model.ImportLog;
 import io.twofold.model.ImportRecord;
@@ -13,9 +14,11 @@ import io.twofold.model.StoreName;
 import io.twofold.model.TwofoldException;
 import io.twofold.node.CatalogLimits;
 import io.twofold.runtime.Feature;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog changes of an import. Each returns its argument if the import is past the change. */
@@ -44,17 +47,48 @@ final class ImportTransitions {
     return catalog
         .imports()
         .findImportOf(begin.exportDigest())
-        .filter(record -> Set.copyOf(record.stores()).equals(Set.copyOf(begin.stores())));
+        .filter(record -> Set.copyOf(begin.stores()).containsAll(record.stores()))
+        .filter(
+            record ->
+                record.phase() == Phase.LOADING || listMissingStores(catalog, begin).isEmpty());
+  }
+
+  /**
+   * Returns the stores that no import of the export locks or has published. Release 0.4.0 kept a
+   * state for each store, so its imports can cover a part of an export.
+   */
+  private static List<StoreName> listMissingStores(Catalog catalog, ImportStep.Begin begin) {
+    Set<StoreName> missing = new LinkedHashSet<>(begin.stores());
+    for (ImportRecord record : catalog.imports().listRecords()) {
+      if (record.phase() != Phase.ABORTED && record.exportDigest().equals(begin.exportDigest())) {
+        record.stores().forEach(missing::remove);
+      }
+    }
+    return List.copyOf(missing);
+  }
+
+  /** Extends the lock to the missing stores. Only an absent one is known to be empty. */
+  private static Catalog resumeImport(
+      Catalog catalog, ImportRecord record, ImportStep.Begin begin) {
+    List<StoreName> missingStores = listMissingStores(catalog, begin);
+    for (StoreName store : missingStores) {
+      if (store.existsIn(catalog) || catalog.imports().findLockHolder(store).isPresent()) {
+        throw TwofoldException.invalid(
+            ErrorCode.ALREADY_EXISTS,
+            "the unfinished import of this export does not lock %s, which may hold other data; drop that and run the import again, or run import --abort"
+                .formatted(store));
+      }
+    }
+    // Release 0.4.0 did not record the watermark.
+    return putRecord(
+        catalog, record.withAddedStores(missingStores).withWatermarkMs(begin.watermarkMs()));
   }
 
   /** One import runs at a time, since the abort of one would release the ids that both have. */
   static Catalog beginImport(Catalog catalog, ImportStep.Begin begin) {
     ImportRecord resumed = findResumedImport(catalog, begin).orElse(null);
     if (resumed != null) {
-      // Release 0.4.0 did not record the watermark.
-      return resumed.phase() == Phase.LOADING
-          ? putRecord(catalog, resumed.withWatermarkMs(begin.watermarkMs()))
-          : catalog;
+      return resumed.phase() == Phase.LOADING ? resumeImport(catalog, resumed, begin) : catalog;
     }
     List<ImportRecord> records = catalog.imports().listRecords();
     for (ImportRecord other : records) {
@@ -121,9 +155,18 @@ final class ImportTransitions {
         : changePhase(catalog, token, Phase.CHECKING, Phase.ABORTED);
   }
 
-  /** Decides to publish. {@code source} is the catalog of the import's outcomes. */
+  /**
+   * Decides to publish, and adds the export's expiry policies, so that no abort leaves them behind.
+   *
+   * @param source the catalog of the import's outcomes
+   * @param clock returns the Unix time
+   */
   static Catalog sealImport(
-      Catalog catalog, long token, @Nullable Catalog source, int clusterVersion) {
+      Catalog catalog,
+      long token,
+      @Nullable Catalog source,
+      int clusterVersion,
+      LongSupplier clock) {
     ImportRecord record = getRecord(catalog, token);
     if (record.phase() != Phase.LOADING) {
       return catalog;
@@ -134,12 +177,16 @@ final class ImportTransitions {
       }
     }
     Catalog sealed = putRecord(catalog, record.withPhase(Phase.PUBLISHING));
-    if (source != null && Feature.PRINTED_TYPES.isEnabledAt(clusterVersion)) {
+    if (source == null) {
+      return sealed;
+    }
+    if (Feature.PRINTED_TYPES.isEnabledAt(clusterVersion)) {
       sealed = SqlTraits.copyComparedTypes(source, sealed, record.stores());
     }
-    return source == null
-        ? sealed
-        : CatalogLimits.addImported(inheritLocks(sealed, token, source), source);
+    for (SchemaChange.SetExpiry copy : ImportDefinitions.listPolicyCopies(source, sealed, record)) {
+      sealed = ExpiryChanges.applyChange(sealed, copy, clock);
+    }
+    return CatalogLimits.addImported(inheritLocks(sealed, token, source), source);
   }
 
   /**

@@ -1,9 +1,7 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.model.ClusterService;
@@ -33,8 +31,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /**
  * An import's phase waits for a coordinator shard that still commits under the one before (R55).
@@ -81,15 +77,25 @@ final class ImportPhaseTest extends ScriptedCluster {
 
   /** The first step leaves the stores that release 0.4.0 recorded for such an import. */
   @Test
-  @ExpectedToFail(
-      value = "an import resumes only if it has locked all stores of its export",
-      withExceptions = MultipleFailuresError.class)
   void importThatLockedOnlySomeStoresOfItsExportResumes() {
     long token = runStep(BEGIN).token();
     List<StoreName> stores = List.of(StoreName.ofCollection(NAME), StoreName.ofCollection("other"));
-    ImportStep rerun = new ImportStep.Begin(token, "export", stores, 0);
 
-    assertAll(() -> assertThatCode(() -> runStep(rerun)).doesNotThrowAnyException());
+    assertThat(runStep(new ImportStep.Begin(token, "export", stores, 0)).token()).isEqualTo(token);
+
+    assertThat(fetchRecord().stores()).isEqualTo(stores);
+  }
+
+  @Test
+  void resumedImportLocksNoStoreThatClientsMayHaveWritten() {
+    long token = runStep(BEGIN).token();
+    cluster.changeSchema(new SchemaChange.CreateCollection("other"));
+    List<StoreName> stores = List.of(StoreName.ofCollection(NAME), StoreName.ofCollection("other"));
+
+    assertThatThrownBy(() -> runStep(new ImportStep.Begin(token, "export", stores, 0)))
+        .hasMessageContaining("does not lock collection other");
+
+    assertThat(fetchRecord().stores()).containsExactly(StoreName.ofCollection(NAME));
   }
 
   @Test

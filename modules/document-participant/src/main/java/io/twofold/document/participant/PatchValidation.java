@@ -78,10 +78,11 @@ final class PatchValidation {
           }
           onValidated.run();
         };
+    long version = hold.wasPresent ? hold.version : PatchValidator.ABSENT_VERSION;
     if (branch.isGroup()) {
-      validator.validateGroupPatch(hold.key, hold.version, patch, branch::isActive, callback);
+      validator.validateGroupPatch(hold.key, version, patch, branch::isActive, callback);
     } else {
-      validator.validatePatch(hold.key, hold.version, patch, branch::isActive, callback);
+      validator.validatePatch(hold.key, version, patch, branch::isActive, callback);
     }
   }
 

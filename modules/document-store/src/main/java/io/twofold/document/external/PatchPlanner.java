@@ -7,6 +7,7 @@ import io.twofold.document.json.Patch;
 import io.twofold.document.store.BodyWindows;
 import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.DocumentKeys;
+import io.twofold.document.store.PatchValidator;
 import io.twofold.document.store.PatchValidator.Violation;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteWindow;
@@ -84,6 +85,10 @@ final class PatchPlanner {
       boolean needsBody,
       Consumer<RecordState> onFound,
       Runnable onConflict) {
+    if (version == PatchValidator.ABSENT_VERSION && !store.isDropped(key)) {
+      onFound.accept(RecordState.of(StoredDocument.MISSING));
+      return;
+    }
     session.read(
         key,
         needsBody,
@@ -108,7 +113,8 @@ final class PatchPlanner {
       Runnable onConflict) {
     Consumer<RecordState> onFound =
         state -> {
-          List<Edit> unflushed = store.listEdits(key, state);
+          List<Edit> unflushed =
+              version == PatchValidator.ABSENT_VERSION ? List.of() : store.listEdits(key, state);
           StoredDocument document = usesBody ? state.document() : null;
           runOnWorker(
               Edit.estimateSize(unflushed) + patch.size(),

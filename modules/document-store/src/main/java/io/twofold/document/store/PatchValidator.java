@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
 /** Implemented by a {@link DocumentStore} that cannot hold every JSON document. */
 public interface PatchValidator {
   /**
+   * Stands for each version at which a document is absent. It is never outdated, since an intent
+   * may be written on a later absent version than the one that was read.
+   */
+  long ABSENT_VERSION = Long.MIN_VALUE;
+
+  /**
    * Why the store cannot apply a patch.
    *
    * @param editIndex the edit at fault, which is the last one if only the result is invalid

@@ -85,6 +85,34 @@ final class AbsentDocumentsTest extends ScriptedCluster {
     assertAll(() -> assertThat(reply.isCommitted()).as("%s", reply).isTrue());
   }
 
+  /** The absent version changes between the read and the validation. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"{\"left\":[1]} | COMMITTED", "{\"left\":[1],\"right\":[2]} | ABORTED"})
+  void insertionIsValidatedAfterDeletionsOfOtherDocuments(String body, Status expected) {
+    world.setLimits(
+        limit -> limit.name().equals("absent_version_count") ? 1 : limit.defaultValue());
+    startCluster(StoreKind.DOCUMENTS, "document_store_servers=1");
+    Tally absent = findAbsentTally(first.shard());
+    Operation[] deletions = {
+      createTally(first.shard()).delete(), createTally(first.shard()).delete()
+    };
+    String writer = beginWith(ID, absent.read());
+    commit(deletions);
+    world.runFor(1_000);
+    Operation put = new Operation.DocumentPut(StoreKind.COLLECTION, "" + absent.key(), body);
+
+    Reply reply = call(createCommit(writer, put));
+    if (expected == Status.ABORTED && reply.status() == Status.RETRY) {
+      // A rejection is a read, which only the absent version confirms.
+      reply = waitFor(submit(ID, put));
+    }
+    world.runFor(1_000);
+
+    assertThat(reply.status()).as("%s", reply).isEqualTo(expected);
+  }
+
   @Test
   void prepareOfAnInsertionEndsAfterItsCollectionIsDropped() {
     String handle =

@@ -72,3 +72,8 @@ With `admission_window=192` in place of 1,536, one run on real processes took 11
 | `postgres-4` | PostgreSQL refuses to make a guarded table a partition. | `ForeignChangesTest.postgresRefusesToGiveATableAParent` |
 | `storage-5` | `cluster vouch` is gone. | [The tests of moved directories](cluster-recover.md) |
 | `feed-1` | A heap of 1 GiB admits three of its four uploads at once. | `LargeCommitTest`, `LargeEntryTest` |
+
+## A header that exceeded a lowered limit
+
+In seed 730004931 at `afd53a87` the simulator was wrong. Raft fragments a payload of over half of `ordered_message_bytes`, and leaves the rest to its header: 2 MiB in production, and 128 bytes under the lowered limit.
+The incarnations and term gaps of a much moved group exceeded that. Counting the gaps as payload only moved the failure to a later message. The simulator now allows 512 bytes, and fragments the same messages as before.

@@ -167,7 +167,8 @@ final class Follower implements RaftRole {
             session,
             round,
             match,
-            applier.getAppliedIndex(),
+            // As voters, a majority of learners below their floors would be a lost group (R21).
+            state.isEmpty() ? 0 : applier.getAppliedIndex(),
             state.log.getHeadroomBytes() == 0,
             rejection));
   }

@@ -110,7 +110,8 @@ sealed interface RaftMessage extends Message {
    *
    * @param round the newest ReadIndex round received
    * @param match the last synced entry that is committed or known to equal the leader's
-   * @param appliedIndex far below {@code match} while a restarted follower replays its log
+   * @param appliedIndex far below {@code match} while a restarted follower replays its log, and 0
+   *     until a new one has reached its floor
    * @param isSpaceCritical whether further entries would use the space that its recovery needs
    */
   record AppendReply(

@@ -3,11 +3,16 @@ package io.twofold.raft;
 import static io.twofold.simulation.CrashMode.POWER_LOSS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.runtime.Cancellable;
+import io.twofold.simulation.Envelope;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest {
+  /** Half of it exceeds the lowered {@code raft_message_bytes}, and so ends an append. */
+  private static final int LARGE_ENTRY_BYTES = 1_000;
+
   @Test
   void deadVoterIsReplacedAndNoLaterRestartWaitsForIt() {
     RaftCluster cluster = RaftCluster.startWithLeader(1);
@@ -31,6 +36,42 @@ class MembershipTest {
     cluster.getNode(2).restart(POWER_LOSS);
     cluster.commit(1);
     assertThat(cluster.getCounter("checkpoints")).isZero();
+  }
+
+  /** The learners have all but the last entry, which their probes have seen. */
+  @Test
+  void groupThatGrowsFromOneVoterSurvivesAPowerLossBeforeItsLearnersHaveRecovered() {
+    RaftCluster cluster =
+        new RaftCluster(
+            1,
+            1,
+            RaftCluster.SETTINGS,
+            limit ->
+                limit.name().equals("raft_message_bytes")
+                    ? limit.smallValue()
+                    : limit.defaultValue());
+    cluster.commit(2);
+    cluster.propose(1, LARGE_ENTRY_BYTES / 2);
+    cluster.world.runFor(1_000);
+    cluster.propose(1, LARGE_ENTRY_BYTES);
+    Cancellable loss = cluster.network.drop(MembershipTest::hasLargeEntry);
+    List.of(2, 3).forEach(cluster::startNode);
+    cluster.setTargetVoters(List.of(1, 2, 3));
+    cluster.requestTargetVoters(1);
+    cluster.world.runFor(1_000);
+
+    List.of(1, 2, 3).forEach(nodeId -> cluster.getNode(nodeId).restart(POWER_LOSS));
+    loss.cancel();
+
+    cluster.commit(1);
+    cluster.changeMembership(List.of(1, 2, 3));
+    cluster.awaitConvergence();
+    assertThat(cluster.getStateMachine(3).getCommands()).hasSize(5);
+  }
+
+  private static boolean hasLargeEntry(Envelope envelope) {
+    return RaftMessage.decode(envelope.openReader()) instanceof RaftMessage.Append append
+        && append.entries().stream().anyMatch(entry -> entry.payload().length >= LARGE_ENTRY_BYTES);
   }
 
   @Test

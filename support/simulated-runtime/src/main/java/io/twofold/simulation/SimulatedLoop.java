@@ -17,6 +17,12 @@ import java.util.random.RandomGenerator;
 
 /** An event loop whose iterations last a random few microseconds, so that batches vary in size. */
 final class SimulatedLoop implements EventLoop {
+  /**
+   * Raft leaves half of the limit to its header. Half of the lowered limit is too little for the
+   * incarnations of a group that has had a dozen members.
+   */
+  private static final int MIN_ORDERED_LIMIT_BYTES = 512;
+
   private static final int MAX_ITERATION_US = 100;
   private static final long MAX_TIMER_DELAY_MS = Long.MAX_VALUE / 4_000;
 
@@ -115,7 +121,8 @@ final class SimulatedLoop implements EventLoop {
     writer.truncate(0);
     long length = segments.encode(message, writer);
     Invariants.check(
-        !message.keepsOrder() || length <= getLimit(Message.MAX_ORDERED_BYTES),
+        !message.keepsOrder()
+            || length <= Math.max(getLimit(Message.MAX_ORDERED_BYTES), MIN_ORDERED_LIMIT_BYTES),
         "an ordered message fits ordered_message_bytes, above which the transport drops it");
     List<ByteSlice> parts =
         segments.isFragmented(message, length) ? segments.takeSegments(writer, 0) : null;

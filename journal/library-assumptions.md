@@ -80,7 +80,7 @@ them, because each needs one thing repeated thousands of times.
 - A 64 MiB gRPC message of tiny columns is decoded in full before it is bound. Only each request's
   reply is limited in a unary or HTTP batch, not the sum of them.
 - If RocksDB's manifest write fails during an ingestion, its effect after a crash is RocksDB's to
-  get right. No test injects that failure.
+  get right. `RocksManifestFailureTest` injects a full disk there, but no failed sync.
 - Backup files are protected by checksums. One that is altered *and* given a matching checksum is
   not validated entry by entry.
 

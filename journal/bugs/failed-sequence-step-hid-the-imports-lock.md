@@ -8,6 +8,6 @@ Entry: `stores8-5`. Found by a tester of the fixes for stores.
 
 **Fix.** It runs inside that block.
 
-**Tests.** Only the script. A test that revoked the privilege showed nothing, since the test cluster's role is a superuser.
+**Tests.** `AttachedImportTest.importThatCannotMoveASequenceReportsItsLock`, whose role is no superuser.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Entry: a lead without a script. Found by a tester of ordinary use, by reading.
 
 **Fix.** The unit lists `/mnt/archive`, and the manual says to add any other path.
 
-**Tests.** None: the tests run without systemd.
+**Tests.** `SystemdUnitTest` compares the unit with the manual's example. No test runs systemd.
 
 **Cost.** None.

@@ -1,5 +1,6 @@
 package io.twofold.transfer;
 
+import java.util.Set;
 import static io.twofold.transfer.ExportLayout.COLLECTIONS;
 import static io.twofold.transfer.ExportLayout.DATA_SUFFIX;
 import static io.twofold.transfer.ExportLayout.OUTCOMES;
@@ -87,7 +88,7 @@ public record ExportDirectory(Path path) {
         creations.add(new SchemaChange.CreateTable(schema));
       } else if (!existing.schema().partitionKey().equals(schema.partitionKey())
           || !existing.schema().clusteringKey().equals(schema.clusteringKey())
-          || !listUnboundedColumns(existing.schema()).containsAll(listUnboundedColumns(schema))) {
+          || !listComparedColumns(existing.schema(), existing.schema()).containsAll(listComparedColumns(schema, existing.schema()))) {
         throw new CommandException(
             "%s: table %s already exists with a different definition"
                 .formatted(file, schema.name()));
@@ -111,7 +112,16 @@ public record ExportDirectory(Path path) {
     return creations;
   }
 
-  private static List<Column> listUnboundedColumns(TableSchema schema) {
+  /**
+   * Omits the bounds, and the defaults of the columns that {@code existing} holds as text. An
+   * attachment records those defaults only from cluster version 7 on.
+   */
+  private static List<Column> listComparedColumns(TableSchema schema, TableSchema existing) {
+    Set<String> opaqueNames =
+        existing.columns().stream()
+            .filter(column -> column.traits().isOpaque())
+            .map(Column::name)
+            .collect(Collectors.toSet());
     return schema.columns().stream()
         .map(
             column ->
@@ -119,7 +129,7 @@ public record ExportDirectory(Path path) {
                         column.name(),
                         column.type(),
                         column.nullable(),
-                        column.defaultValue(),
+                        opaqueNames.contains(column.name()) ? null : column.defaultValue(),
                         null,
                         null,
                         column.precision(),

@@ -14,4 +14,4 @@ A name whose drop is pending can be neither adopted nor attached: the first woul
 
 **Cost.** One more index lookup in each read and flush. While DDL waits for a lock, each retry delays other programs' reads of that table by up to 1.5 s.
 
-**Left.** Both racing creations still return success, since both catalogs have the table. A backup fails while a creation or an alteration is pending.
+**Left.** Both racing creations still return success, since both catalogs have the table. A backup [waits for two minutes](backup-failed-on-a-delay-that-would-pass.md) while a creation or an alteration is pending.

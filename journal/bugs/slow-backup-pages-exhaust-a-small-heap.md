@@ -15,5 +15,5 @@ One response for each sender was rejected: a call that the command has abandoned
 **Cost.** A READ between nodes is 8 bytes longer. Each retry of the command still gets one copy of the page.
 
 **Remaining limit.** With 80 s for each of the 8 pages the node now survives, but the backup times out: a small node reads only a few pages at a time, and the wait counts toward a page's two minutes. With 38 s it succeeds.
-That timeout stays. The backup fails with an error and writes no manifest, and 2 shards, as many as the default `--parallelism` copies at a time, passed with 95 s.
+The command now [repeats such a page once](backup-failed-on-a-delay-that-would-pass.md). After that the backup fails with an error and writes no manifest, and 2 shards, as many as the default `--parallelism` copies at a time, passed with 95 s.
 A relay that waited longer would outlive more of the command's retries, and each of them gets its own copy of the page: the cause of this bug. It would also delay the failure on a stalled disk.

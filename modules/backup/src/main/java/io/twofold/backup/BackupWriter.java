@@ -1,5 +1,7 @@
 package io.twofold.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.coordinator.CoordinatorKeys;
 import io.twofold.coordinator.outcome.Retention;
 import io.twofold.document.store.DocumentFormat;
@@ -16,8 +18,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -79,19 +83,37 @@ public final class BackupWriter {
         reader.readKeyspace(view, CoordinatorKeys.RETENTION, this::addRetention);
       }
     }
-    List<CompletableFuture<Optional<DataFile>>> copies = new ArrayList<>();
-    for (ViewAddress view : cut.views()) {
-      copies.add(CompletableFuture.supplyAsync(() -> copyUnlessFailed(view), executor));
-    }
     try {
-      CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new)).join();
-    } catch (CompletionException e) {
+      return writeManifest(catalog, copyShards(executor));
+    } catch (IOException | RuntimeException e) {
+      Manifest.delete(directory);
       for (ViewAddress view : cut.views()) {
         Files.deleteIfExists(DataFile.getPath(directory, view.shard()));
       }
+      throw e;
+    }
+  }
+
+  /** Starts with the documents, since MongoDB keeps a snapshot only for minutes. */
+  private List<DataFile> copyShards(Executor executor) {
+    Map<ViewAddress, CompletableFuture<Optional<DataFile>>> copies = new LinkedHashMap<>();
+    cut.views().stream()
+        .sorted(Comparator.comparing(view -> view.shard().role() != Role.DOCUMENT))
+        .forEach(
+            view ->
+                copies.put(
+                    view, CompletableFuture.supplyAsync(() -> copyUnlessFailed(view), executor)));
+    try {
+      CompletableFuture.allOf(copies.values().toArray(CompletableFuture<?>[]::new)).join();
+    } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
-    List<DataFile> files = copies.stream().map(copy -> copy.join().orElseThrow()).toList();
+    return cut.views().stream()
+        .map(view -> requireNonNull(copies.get(view)).join().orElseThrow())
+        .toList();
+  }
+
+  private Manifest writeManifest(Catalog catalog, List<DataFile> files) throws IOException {
     Manifest manifest =
         new Manifest(
             cut.timeMs(),

@@ -100,7 +100,8 @@ final class CutReader implements AutoCloseable {
 
   /**
    * On a slow link this reader's other pages can fill the node's {@code buffer_budget} for longer
-   * than the transport retries. So an OVERLOADED page is repeated once, with no other in flight.
+   * than the transport retries, and slow ones can delay it on its replica. So an OVERLOADED page is
+   * repeated once, with no other in flight.
    */
   private ScanPage readPage(ViewAddress view, byte[] fromKey, byte[] toKey) {
     try {

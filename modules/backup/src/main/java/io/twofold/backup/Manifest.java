@@ -40,6 +40,7 @@ public record Manifest(
     @Nullable Salvage salvage,
     boolean hasVersion7Formats) {
   static final String FILE_NAME = "manifest";
+  private static final String STAGED_FILE_NAME = FILE_NAME + ".partial";
   private static final int FORMAT_VERSION = 3;
 
   /** Has the same fields, and makes release 0.6.0 refuse the backup. */
@@ -98,6 +99,12 @@ public record Manifest(
         version == VERSION_7_FORMAT_VERSION);
   }
 
+  /** Deletes what a failed {@link #write} may have left. */
+  static void delete(Path directory) throws IOException {
+    Files.deleteIfExists(directory.resolve(FILE_NAME));
+    Files.deleteIfExists(directory.resolve(STAGED_FILE_NAME));
+  }
+
   void write(Path directory) throws IOException {
     ByteWriter writer =
         new ByteWriter()
@@ -108,7 +115,7 @@ public record Manifest(
     writer.writeString(requireNonNull(historyId));
     writer.writeOptional(salvage, Salvage::encode);
     writer.writeInt(Checksums.computeCrc(writer.array(), 0, writer.size()));
-    Path temporary = directory.resolve(FILE_NAME + ".partial");
+    Path temporary = directory.resolve(STAGED_FILE_NAME);
     Files.write(
         temporary, writer.toByteArray(), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
     Directories.sync(directory);

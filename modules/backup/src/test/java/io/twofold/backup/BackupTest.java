@@ -25,6 +25,7 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Checksums;
 import io.twofold.snapshot.cut.DriverRequest;
 import io.twofold.snapshot.cut.ViewAddress;
+import java.io.File;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -33,6 +34,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
@@ -174,6 +176,42 @@ class BackupTest {
         .hasMessage("no snapshot of shard row-1: the view is closed");
     assertThat(directory).isEmptyDirectory();
     assertThat(cluster.openViews).isEmpty();
+  }
+
+  @Test
+  void failedManifestWriteLeavesNoFileAndNoView() throws IOException {
+    // The manifest is staged under this name, which must not exist.
+    File stagedFile = directory.resolve("manifest.partial").toFile();
+
+    assertThatThrownBy(
+            () ->
+                BackupWriter.takeBackup(
+                    cluster,
+                    directory,
+                    Runnable::run,
+                    (_, _) -> () -> {},
+                    (_, _) -> stagedFile.mkdir()))
+        .isInstanceOf(IOException.class);
+
+    assertThat(directory).isEmptyDirectory();
+    assertThat(cluster.openViews).isEmpty();
+    assertThat(readRows(takeBackup())).hasSize(100);
+  }
+
+  @Test
+  void documentsAreCopiedFirstSinceMongoDbKeepsASnapshotOnlyBriefly() throws IOException {
+    List<Set<ShardId>> openViewHistory = new ArrayList<>();
+
+    BackupWriter.takeBackup(
+        cluster,
+        directory,
+        Runnable::run,
+        (_, _) -> () -> {},
+        (_, _) -> openViewHistory.add(Set.copyOf(cluster.openViews)));
+
+    assertThat(openViewHistory.get(FakeCluster.SHARD_COUNTS.document() - 1))
+        .extracting(ShardId::role)
+        .doesNotContain(Role.DOCUMENT);
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.twofold.databases.PostgresServer;
 import io.twofold.model.Catalog;
 import io.twofold.model.Operation;
 import io.twofold.model.Result;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.Value;
 import io.twofold.runtime.Settings;
@@ -19,6 +20,8 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -129,6 +132,88 @@ class AttachedImportTest {
     ImportFixtures.runImport(cluster, export).assertFailure("Nothing was imported");
 
     assertThat(cluster.getService().fetchNextValues("t", "id", 1).join()).containsExactly(1L);
+  }
+
+  @Test
+  @StdIo
+  void importThatCannotMoveASequenceReportsItsLock(StdErr errors) throws IOException, SQLException {
+    String definition = "CREATE TABLE t (id serial PRIMARY KEY)";
+    attachTable(definition + "; INSERT INTO t VALUES (7)");
+    Path export = ImportFixtures.exportCluster(cluster, directory);
+    runSql("CREATE ROLE restricted LOGIN PASSWORD 'test'");
+    runSql("CREATE DATABASE restricted OWNER restricted");
+    URI url =
+        URI.create(
+            "postgresql://restricted:test@%s/restricted"
+                .formatted(server.getUrl().replaceAll(".*@|/[^/]*$", "")));
+
+    try (Connection owner = PostgresCommandsTest.connect(url);
+        Statement statement = owner.createStatement();
+        EmbeddedCluster target =
+            PostgresCommandsTest.startEmbeddedCluster(url.toString(), directory)) {
+      statement.execute(definition);
+      CommandRun.run("table", "attach", "t", "--connect", target.getGrpcAddress()).assertSuccess();
+      statement.execute("REVOKE UPDATE ON SEQUENCE t_id_seq FROM restricted");
+
+      ImportFixtures.runImport(target, export).assertFailure("permission denied for sequence");
+    }
+
+    assertThat(errors.capturedString()).contains("may be locked", "import --abort");
+  }
+
+  /** Release 0.6.0 records no default for a type that is held as text. */
+  @Test
+  void exportWithoutTheDefaultOfATextHeldColumnIsImported() throws SQLException {
+    attachTable(
+        "CREATE TABLE t (id int8 PRIMARY KEY, tags jsonb NOT NULL, count int8); INSERT INTO t VALUES (1, '[]')");
+    Path export = ImportFixtures.exportCluster(cluster, directory);
+    dropTable();
+    attachTable("CREATE TABLE t (id int8 PRIMARY KEY, tags jsonb NOT NULL, count int8 DEFAULT 1)");
+    ImportFixtures.runImport(cluster, export).assertFailure("different definition");
+    dropTable();
+    attachTable(
+        "CREATE TABLE t (id int8 PRIMARY KEY, tags jsonb NOT NULL DEFAULT '{}', count int8)");
+
+    ImportFixtures.runImport(cluster, export).assertSuccess();
+
+    assertThat(listValues("tags")).containsExactly(Value.of("[]"));
+  }
+
+  /** The deferred trigger lets the change pass its rehearsal, and then fails its commits. */
+  @Test
+  @StdIo
+  void backupWaitsForAPendingChange(StdErr errors) throws SQLException {
+    attachTable("CREATE TABLE t (id int8 PRIMARY KEY, note text); INSERT INTO t VALUES (1, 'a')");
+    runSql(
+        """
+        CREATE TABLE ddl_log (id int8);
+        CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO public.ddl_log VALUES (1); END$$;
+        CREATE FUNCTION reject_ddl() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE 'not now'; END$$;
+        CREATE CONSTRAINT TRIGGER reject_ddl AFTER INSERT ON ddl_log INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION reject_ddl();
+        CREATE EVENT TRIGGER log_ddl ON ddl_command_end WHEN TAG IN ('ALTER TABLE') EXECUTE FUNCTION log_ddl()
+        """);
+    CompletableFuture<CommandRun> backup;
+    try {
+      ImportFixtures.changeSchema(cluster, new SchemaChange.RenameColumn("t", "note", "text"));
+      backup =
+          CompletableFuture.supplyAsync(
+              () ->
+                  CommandRun.run(
+                      "backup",
+                      "--connect",
+                      cluster.getGrpcAddress(),
+                      "--output",
+                      directory.resolve("backup"),
+                      "--json"));
+      while (!backup.isDone() && !errors.capturedString().contains("table t is pending")) {
+        LockSupport.parkNanos(10_000_000);
+      }
+    } finally {
+      runSql("DROP EVENT TRIGGER log_ddl");
+    }
+
+    assertThat(backup.join().assertSuccess()).containsPattern("rows\\W+1");
+    assertThat(errors.capturedString()).contains("table t is pending");
   }
 
   @Test

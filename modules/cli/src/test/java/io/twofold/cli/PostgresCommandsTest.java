@@ -166,7 +166,11 @@ class PostgresCommandsTest {
 
   static EmbeddedCluster startEmbeddedCluster(PostgresServer server, Path directory)
       throws IOException {
-    DatabaseUrls urls = new DatabaseUrls(List.of(server.getUrl()), List.of());
+    return startEmbeddedCluster(server.getUrl(), directory);
+  }
+
+  static EmbeddedCluster startEmbeddedCluster(String url, Path directory) throws IOException {
+    DatabaseUrls urls = new DatabaseUrls(List.of(url), List.of());
     Path configFile =
         EmbeddedCluster.writeConfig(
             directory.resolve("embedded"),

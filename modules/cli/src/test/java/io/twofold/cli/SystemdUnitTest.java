@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 class SystemdUnitTest {
   @Test
   void archiveDirectoryOfTheManualIsWritable() throws IOException {
-    List<String> examplePaths = findMatches("docs/operations/archive.md", "archive start .*--to (/\\S+)");
+    List<String> examplePaths =
+        findMatches("docs/operations/archive.md", "archive start .*--to (/\\S+)");
 
     assertThat(examplePaths).isNotEmpty();
     assertThat(findMatches("deploy/twofold@.service", "(?m)^ReadWritePaths=-(\\S+)$"))

@@ -2,7 +2,9 @@ package io.twofold.simulator;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.twofold.backup.Backup;
 import io.twofold.backup.BackupException;
@@ -55,6 +57,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * Backups under load and faults. Set {@code backup.first-seed} and {@code backup.seeds} for more.
@@ -184,7 +188,7 @@ class BackupSimulationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"6000,2", "25000,1"})
+  @CsvSource({"6000,2", "25000,1", "130000,1"})
   void backupReadsEachSlowPageOnce(long readDurationMs, int shardCount) throws IOException {
     startCluster(
         createConfig(
@@ -202,6 +206,17 @@ class BackupSimulationTest {
     assertThat((workload.advanceTime().timeMs() - start.timeMs()) / readDurationMs)
         .isEqualTo(shardCount);
     assertThat(checkBackup(Backup.open(directory), start)).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a page has two tries of two minutes",
+      withExceptions = MultipleFailuresError.class)
+  void backupWaitsForAPageOfOverFourMinutes() {
+    assertAll(
+        () ->
+            assertThatCode(() -> backupReadsEachSlowPageOnce(250_000, 1))
+                .doesNotThrowAnyException());
   }
 
   @Test
@@ -233,7 +248,15 @@ class BackupSimulationTest {
           renewIfDue.run();
           CompletableFuture<byte[]> answer =
               gateway.node().cluster().exchangeBackupMessage(message);
-          world.runUntil("the node answers", timeoutMs, answer::isDone);
+          long deadlineMs = world.nowMs() + timeoutMs;
+          while (!world.tryRunUntil(1_000, answer::isDone)) {
+            assertThat(world.nowMs()).as("the node answers").isLessThan(deadlineMs);
+            renewIfDue.run();
+          }
+          if (answer.isCompletedExceptionally()
+              && answer.exceptionNow() instanceof TwofoldException failure) {
+            throw failure;
+          }
           return answer.join();
         },
         directory,

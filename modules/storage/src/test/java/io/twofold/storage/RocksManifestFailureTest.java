@@ -104,7 +104,8 @@ class RocksManifestFailureTest {
             FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
     Path realDirectory = directory.toRealPath();
     int manifest =
-        findDescriptor(path -> path.startsWith(realDirectory) && path.toString().contains("MANIFEST-"));
+        findDescriptor(
+            path -> path.startsWith(realDirectory) && path.toString().contains("MANIFEST-"));
     try (OutputStream _ = Files.newOutputStream(FULL_DEVICE)) {
       assertThat((int) dup2.invokeExact(findDescriptor(FULL_DEVICE::equals), manifest))
           .isEqualTo(manifest);

@@ -1,6 +1,5 @@
 package io.twofold.transfer;
 
-import java.util.Set;
 import static io.twofold.transfer.ExportLayout.COLLECTIONS;
 import static io.twofold.transfer.ExportLayout.DATA_SUFFIX;
 import static io.twofold.transfer.ExportLayout.OUTCOMES;
@@ -28,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -88,7 +88,8 @@ public record ExportDirectory(Path path) {
         creations.add(new SchemaChange.CreateTable(schema));
       } else if (!existing.schema().partitionKey().equals(schema.partitionKey())
           || !existing.schema().clusteringKey().equals(schema.clusteringKey())
-          || !listComparedColumns(existing.schema(), existing.schema()).containsAll(listComparedColumns(schema, existing.schema()))) {
+          || !listComparedColumns(existing.schema(), existing.schema())
+              .containsAll(listComparedColumns(schema, existing.schema()))) {
         throw new CommandException(
             "%s: table %s already exists with a different definition"
                 .formatted(file, schema.name()));

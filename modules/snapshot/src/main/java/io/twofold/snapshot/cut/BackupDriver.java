@@ -137,13 +137,21 @@ public final class BackupDriver {
         client.renewIfSlow(
             call.view(), request, response, CALL_TIMEOUT_MS / 2, CALL_TIMEOUT_MS / 2);
     return response.exceptionallyCompose(
-        failure ->
-            renewal.getNow(false)
-                    && loop.nowMs() + CALL_TIMEOUT_MS < deadlineMs
-                    && failure.getCause() instanceof TwofoldException cause
-                    && cause.getError().code() == ErrorCode.UNAVAILABLE
-                ? relayCall(call, deadlineMs)
-                : CompletableFuture.failedFuture(failure));
+        failure -> {
+          if (!renewal.getNow(false)
+              || !(failure.getCause() instanceof TwofoldException cause)
+              || cause.getError().code() != ErrorCode.UNAVAILABLE) {
+            return CompletableFuture.failedFuture(failure);
+          }
+          if (loop.nowMs() + CALL_TIMEOUT_MS < deadlineMs) {
+            return relayCall(call, deadlineMs);
+          }
+          // The command repeats such a page once its other pages have arrived.
+          throw ShardResponse.createError(
+              ErrorCode.OVERLOADED,
+              call.view().shard(),
+              "its replica has not read a page within " + MAX_CALL_TIMEOUT_MS + " ms");
+        });
   }
 
   /** Reports a lost view in the response, since the caller would resend a call that fails. */

@@ -7,7 +7,7 @@ Entry numbers refer to [the earlier issues](earlier-issues.md), which list some 
 
 | Trigger | Name | Test |
 |---|---|---|
-| Former directories start beside an unmoved node while all moved nodes are stopped. | [`history7-3`](bugs/former-directories-join-the-lease-through-an-unmoved-node.md) | `NodeLeaseTest.formerDirectoryOfAStoppedNodeIsKeptOutAlthoughItReachesAnUnmovedPeer` |
+| Former directories start beside an unmoved node while no database answers. | [`history7-3`](bugs/former-directories-served-while-the-moved-nodes-were-stopped.md) | `IsolatedCopyTest.formerDirectoriesThatStartDuringAnOutageOfTheDatabasesServeNoStaleRead` |
 | A table gets an expiry policy while most clocks have been ahead since the node's start, and the caller sends no correct time. | [`transfer6-10`](bugs/policy-under-a-fast-clock-deleted-fresh-rows.md) | `RecordExpiryTest.rowPolicyDeletesNoFreshRowAfterAStartUnderFastClocks` |
 | A cluster starts on old disks while its archive's store fails. | [`transfer6-11`](bugs/cluster-served-after-its-archive-diverged.md) | `ArchiveTest.clusterOnOldDisksServesNoStaleReadWhileTheStoreIsUnreachable` |
 | Most replicas start on old images, and a lost commit reaches its other voter only after that has answered them. | [`history6-1`](bugs/old-images-were-read-beside-a-shard-that-they-had-not-heard.md) | `LateAnswerTest.oldImagesServeNoHalfTransactionWhoseCommitReachesTheOtherVoterLater` |

@@ -12,4 +12,4 @@
 
 **Cost.** A node that has moved, or has a new disk, uses the database 3 s later, or 15 s after a failed call. After a reboot of all nodes, a database that does not answer delays the shards until 2 s after the start.
 
-**What remains.** Former directories that start beside a current one while every moved node is stopped look like another move of those nodes, since a record names only its last holder. `formerDirectoryOfAStoppedNodeIsKeptOutAlthoughItReachesAnUnmovedPeer` is expected to fail. A record of former directories would also have to admit a node that moves back, or whose new disk reuses the inode; that was not tried.
+The case in which every moved node is stopped has [its own fix](former-directories-served-while-the-moved-nodes-were-stopped.md).

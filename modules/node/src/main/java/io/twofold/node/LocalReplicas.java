@@ -169,6 +169,12 @@ final class LocalReplicas implements Topology.Listener {
     onMetadata(topology.getMetadata(), topology.isMetadataCurrent());
   }
 
+  /** Returns whether no replica is missing, probing, below its floor or without a leader. */
+  boolean areAllRecovered() {
+    return topology.isMetadataCurrent()
+        && agents.values().stream().allMatch(ReplicaAgent::isRecovered);
+  }
+
   List<ShardId> listShards() {
     return List.copyOf(agents.keySet());
   }

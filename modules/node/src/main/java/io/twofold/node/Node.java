@@ -374,8 +374,13 @@ public final class Node implements AutoCloseable {
   }
 
   /** See {@link io.twofold.topology.identity.ReplicaBootstrap#setCopyCheck}. */
-  void setCopyCheck(BooleanSupplier mayBeCopy) {
-    topology.getBootstrap().setCopyCheck(mayBeCopy);
+  void setCopyCheck(Supplier<@Nullable String> check) {
+    topology.getBootstrap().setCopyCheck(check);
+  }
+
+  /** See {@link LocalReplicas#areAllRecovered}. Called on the first loop. */
+  boolean areReplicasRecovered() {
+    return replicas.areAllRecovered();
   }
 
   public ClusterService cluster() {

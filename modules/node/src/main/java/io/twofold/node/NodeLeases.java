@@ -14,13 +14,12 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Renews a node's {@link NodeLease} in each database, and learns which holders are its peers. */
 public final class NodeLeases implements NodeLease.Registry {
@@ -90,14 +89,7 @@ public final class NodeLeases implements NodeLease.Registry {
       return;
     }
     long startNanos = nanoClock.getAsLong();
-    node.setCopyCheck(
-        () ->
-            leases.stream()
-                .anyMatch(
-                    lease ->
-                        lease.hasPolled()
-                            ? lease.mayBeCopy()
-                            : nanoClock.getAsLong() - startNanos < FIRST_POLL_TIMEOUT.toNanos()));
+    node.setCopyCheck(() -> findCopySuspicion(startNanos));
     Executor worker = runtime.createWorker("node-lease", leases.size());
     loop.execute(
         () -> {
@@ -108,8 +100,21 @@ public final class NodeLeases implements NodeLease.Registry {
           loop.register(
               HOLDER_RESPONSE_ADDRESS,
               (nodeId, response) -> peerHolders.put(nodeId, response.readString()));
-          leases.forEach(lease -> pollRepeatedly(worker, lease, node::findFoundingId));
+          leases.forEach(lease -> pollRepeatedly(worker, lease, node));
         });
+  }
+
+  private @Nullable String findCopySuspicion(long startNanos) {
+    if (leases.stream().anyMatch(NodeLease::isSuperseded)) {
+      return ("the node has moved from this data directory, which must catch up from a current majority."
+              + " If it has moved back with all of its data, create the file %s in it")
+          .formatted(NodeLease.ACCEPT_MOVE_FILE_NAME);
+    }
+    boolean isAwaitingFirstPoll = nanoClock.getAsLong() - startNanos < FIRST_POLL_TIMEOUT.toNanos();
+    return leases.stream()
+            .anyMatch(lease -> lease.hasPolled() ? lease.mayBeCopy() : isAwaitingFirstPoll)
+        ? "checking that no other data directory renews this node's lease on the databases"
+        : null;
   }
 
   /** Also asks all peers again, since one may have rebooted. */
@@ -134,19 +139,20 @@ public final class NodeLeases implements NodeLease.Registry {
   }
 
   private void pollRepeatedly(
-      Executor worker, NodeLease lease, Supplier<Optional<String>> foundingId) {
+      Executor worker, NodeLease lease, Node node) {
     // Lets the first call to the database succeed, although a peer has just written its record.
     runtime.getPeerIdentities().keySet().stream()
         .filter(nodeId -> !peerHolders.containsKey(nodeId))
         .sorted()
         .forEach(this::requestHolder);
+    lease.setReplicasRecovered(node.areReplicasRecovered());
     worker.execute(
         () -> {
-          foundingId.get().ifPresent(id -> pollLease(lease, id));
+          node.findFoundingId().ifPresent(id -> pollLease(lease, id));
           long delayMs =
               lease.isHeld() ? DatabaseLease.RENEWAL_INTERVAL.toMillis() : ACQUISITION_INTERVAL_MS;
           loop.execute(
-              () -> loop.schedule(delayMs, () -> pollRepeatedly(worker, lease, foundingId)));
+              () -> loop.schedule(delayMs, () -> pollRepeatedly(worker, lease, node)));
         });
   }
 

@@ -10,6 +10,7 @@ import io.twofold.raft.KnownPlacement;
 import io.twofold.raft.LogPosition;
 import io.twofold.raft.RaftGroup;
 import io.twofold.raft.RaftStatus;
+import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.topology.Topology;
@@ -50,6 +51,7 @@ final class ReplicaAgent {
   private long archivePolls;
   private long fullQuorumPolls;
   private boolean reportingMove;
+  private volatile boolean isRecovered;
 
   ReplicaAgent(
       ShardId shard,
@@ -71,6 +73,11 @@ final class ReplicaAgent {
     metadataVersion = -1;
     timer.cancel();
     timer = loop.scheduleRepeating(LeadershipPolicy.POLL_INTERVAL_MS, this::poll);
+  }
+
+  /** Returns whether the replica could vote and knew a leader at its last poll. Thread-safe. */
+  boolean isRecovered() {
+    return isRecovered;
   }
 
   void stop() {
@@ -137,13 +144,8 @@ final class ReplicaAgent {
           .checkLeaderPosition(shard, new LogPosition(status.term(), status.commitIndex()));
     }
     String warning = leads ? describeLaggingVoters(status) : status.stallReason();
-    topology
-        .getHealth()
-        .setWarning(
-            shard,
-            warning == null && hasDamagedLog.getAsBoolean()
-                ? "replacing a damaged segment of the write-ahead log"
-                : warning);
+    topology.getHealth().setWarning(shard, warning == null ? findNodeWarning() : warning);
+    isRecovered = status.stallReason() == null && status.leaderNodeId() != ShardRouter.NO_LEADER;
     fullQuorumPolls = leads && needsFullNode(status) ? fullQuorumPolls + 1 : 0;
     topology.getHealth().setNeedsFullNode(shard, fullQuorumPolls > MAX_FULL_QUORUM_POLLS);
     requireNonNull(policy).poll(status, placement.move() != null);
@@ -153,6 +155,12 @@ final class ReplicaAgent {
     } else if (leads) {
       advanceMove(placement.move(), placement.replicas().size(), status);
     }
+  }
+
+  private @Nullable String findNodeWarning() {
+    return hasDamagedLog.getAsBoolean()
+        ? "replacing a damaged segment of the write-ahead log"
+        : topology.getBootstrap().findCopySuspicion();
   }
 
   private boolean needsFullNode(RaftStatus status) {

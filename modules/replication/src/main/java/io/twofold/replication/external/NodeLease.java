@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * joins that generation only if one of those records is its own or a peer's. It starts the next
  * generation only once no record has changed for a timeout, and only if one was written from its
  * own or a peer's data directory, or an operator has accepted a move. It replaces its node's record
- * from another directory only once that has not changed for a timeout.
+ * from another directory only once that has not changed for a timeout. One of the node's {@link
+ * FormerDirectories} also needs replicas that have recovered from their peers, or an operator.
  */
 public final class NodeLease {
   /** For how long all records must stay unchanged before a new generation. */
@@ -45,7 +46,7 @@ public final class NodeLease {
   /** One may be an ended process's delayed write, and one the return of a newer database state. */
   private static final int MAX_FOREIGN_RENEWAL_COUNT = 2;
 
-  private static final long NO_GENERATION = 0;
+  static final long NO_GENERATION = 0;
 
   /** On whose behalf a poll may start a generation. */
   private enum Authority {
@@ -119,6 +120,15 @@ public final class NodeLease {
   private @Nullable State predecessorState;
 
   private long predecessorNanos;
+
+  /** Whether the node has left this directory, and nothing has shown yet that it is current. */
+  private volatile boolean isSuperseded;
+
+  /** The last poll at which a former directory lacked a peer's record or a recovered replica. */
+  private long unconfirmedNanos;
+
+  private volatile boolean areReplicasRecovered;
+  private boolean isMoveAccepted;
   private boolean hasLastPollFailed;
   private volatile long pollCount;
   private int foreignRenewalCount;
@@ -133,6 +143,7 @@ public final class NodeLease {
     this.store = store;
     this.claimant = claimant;
     this.nanoClock = nanoClock;
+    this.unconfirmedNanos = nanoClock.getAsLong();
   }
 
   public boolean isHeld() {
@@ -144,9 +155,19 @@ public final class NodeLease {
     return pollCount > 0;
   }
 
-  /** Returns whether a process in another directory may still be renewing this node's record. */
+  /** Returns whether another directory may still renew this node's record, or have newer data. */
   public boolean mayBeCopy() {
     return isRecordContested;
+  }
+
+  /** Returns whether the node has left this directory, which may lack the later commits. */
+  public boolean isSuperseded() {
+    return isSuperseded;
+  }
+
+  /** Sets whether each of the node's replicas has recovered and knows a leader. */
+  public void setReplicasRecovered(boolean areRecovered) {
+    areReplicasRecovered = areRecovered;
   }
 
   /**
@@ -190,6 +211,7 @@ public final class NodeLease {
    * Returns whether no other holder is left.
    */
   public synchronized boolean tryAcceptMove(String foundingId) {
+    isMoveAccepted = true;
     pollStore(foundingId, Authority.OPERATOR);
     return isHeld();
   }
@@ -224,7 +246,7 @@ public final class NodeLease {
         observeForeignHolders(states, generation);
       } else if (!mayTakeOver(states, authority)) {
         problem = describeForeignHolders(states, generation);
-      } else if (authority != Authority.NONE && startNanos - observedNanos >= timeout.toNanos()) {
+      } else if (authority != Authority.NONE && !isSuperseded && startNanos - observedNanos >= timeout.toNanos()) {
         writeRecords(foundingId, states, generation + 1);
       }
       polledConnectionCount = connectionCount;
@@ -233,7 +255,7 @@ public final class NodeLease {
       hasLastPollFailed = true;
       observedStates = null;
       predecessorState = null;
-      isRecordContested = false;
+      isRecordContested = isSuperseded;
       timeout = TIMEOUT_AFTER_FAILURE;
       problem = e;
     } finally {
@@ -252,6 +274,7 @@ public final class NodeLease {
         || state.generation() != generation
         || LeaseHolder.haveSameDirectory(state.holder(), claimant.holder())) {
       predecessorState = null;
+      isSuperseded = false;
       return false;
     }
     if (!state.equals(predecessorState)) {
@@ -259,7 +282,23 @@ public final class NodeLease {
       observeForeignHolders(states, generation);
       predecessorNanos = observedNanos;
     }
-    return startNanos - predecessorNanos < timeout.toNanos();
+    isSuperseded = observeFormerDirectory(states, startNanos);
+    return isSuperseded || startNanos - predecessorNanos < timeout.toNanos();
+  }
+
+  /**
+   * Returns whether this is a former directory that may be outdated. Its replicas recover only from
+   * a current majority. A sync marker can waive that, but a peer refutes it within the timeout.
+   */
+  private boolean observeFormerDirectory(Map<Integer, State> states, long startNanos) {
+    if (isMoveAccepted
+        || !new FormerDirectories(claimant.nodeId(), states).contains(claimant.holder())) {
+      return false;
+    }
+    if (!areReplicasRecovered || !hasOwnOrPeerRecord(states, LeaseHolder::haveSameDirectory)) {
+      unconfirmedNanos = startNanos;
+    }
+    return startNanos - unconfirmedNanos < TIMEOUT.toNanos();
   }
 
   /**
@@ -326,14 +365,23 @@ public final class NodeLease {
       } else {
         heldGeneration = NO_GENERATION;
       }
-    } else if (tryWriteRecord(foundingId, claimant.nodeId(), states, generation)) {
+    } else if (tryRecordFormerDirectory(foundingId, states)
+        && tryWriteRecord(foundingId, claimant.nodeId(), states, generation)) {
       isProvisional = states.isEmpty();
       heldGeneration = generation;
+      isMoveAccepted = false;
       observedStates = null;
       foreignRenewalCount = 0;
       timeout = TIMEOUT;
       revokeFormerMembers(foundingId, states);
     }
+  }
+
+  private boolean tryRecordFormerDirectory(String foundingId, Map<Integer, State> states) {
+    State replaced = states.get(claimant.nodeId());
+    return replaced == null
+        || LeaseHolder.haveSameDirectory(replaced.holder(), claimant.holder())
+        || new FormerDirectories(claimant.nodeId(), states).tryAdd(store, foundingId, replaced);
   }
 
   /** An old image of a removed node does not know of its removal, and would join by its record. */

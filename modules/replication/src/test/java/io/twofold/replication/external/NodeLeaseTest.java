@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeLeaseTest {
   private static final String FOUNDING_ID = "founding";
@@ -243,9 +242,6 @@ class NodeLeaseTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "history7-3: a record names only its last holder",
-      withExceptions = AssertionError.class)
   void formerDirectoryOfAStoppedNodeIsKeptOutAlthoughItReachesAnUnmovedPeer() {
     original.requireHeld(FOUNDING_ID);
     createLease(8, "peer", "original").requireHeld(FOUNDING_ID);

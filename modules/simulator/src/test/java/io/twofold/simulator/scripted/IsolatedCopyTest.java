@@ -1,7 +1,9 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.twofold.model.Reply;
 import io.twofold.model.Role;
 import io.twofold.node.ExternalDatabases;
 import io.twofold.replication.external.NodeLease;
@@ -15,10 +17,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A copy of the data directories that reaches the databases, but no original node (R56, R57). */
 final class IsolatedCopyTest extends ScriptedCluster {
@@ -126,31 +131,101 @@ final class IsolatedCopyTest extends ScriptedCluster {
   @ParameterizedTest
   @ValueSource(longs = {0, 2_000})
   void formerDirectoriesElectNoNodeThatARollingMoveHasLeftBehind(long delayMs) {
-    List<Host> unmoved = cluster.hosts().stream().filter(host -> host.id() % 3 == 2).toList();
-    for (Host host : cluster.hosts()) {
-      if (!unmoved.contains(host)) {
-        host.machine().crash(CrashMode.POWER_LOSS);
-        host.setDirectoryPath("/moved");
-        host.machine().start();
-        world.runFor(4_000);
-      }
-    }
-    assertOriginalIsIntact();
-    world.runFor(2_000);
-    crashHosts(unmoved, CrashMode.PROCESS_KILL);
-    copy.hosts().forEach(host -> host.setDirectoryPath("/data"));
-    for (Host host : unmoved) {
-      Host twin = copy.hosts().get(host.id());
-      twin.restoreImage(host.takeImage());
-      twin.setBootId(host.machine().getBootId());
-      twin.machine().start();
-    }
+    startTwins(leaveNodesBehind());
     runBothFor(delayMs);
 
     startHosts(copy.hosts());
     runBothFor(10_000);
 
     assertThat(haltedCopyIds).containsExactly(0, 1, 3, 4, 6, 7);
+    assertOriginalIsIntact();
+  }
+
+  @Test
+  void formerDirectoriesChangeNothingWhileTheMovedNodesAreStopped() {
+    List<Host> unmoved = leaveNodesBehind();
+    assertOriginalIsIntact();
+    crashHosts(cluster.hosts(), CrashMode.PROCESS_KILL);
+    startTwins(unmoved);
+    startHosts(copy.hosts());
+    runBothFor(15_000);
+    crashHosts(copy.hosts(), CrashMode.POWER_LOSS);
+
+    startHosts(cluster.hosts());
+    world.runFor(8_000);
+
+    assertThat(cluster.hosts()).allMatch(host -> host.machine().isRunning());
+    assertOriginalIsIntact();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "history7-3: only the databases name the former directories",
+      withExceptions = MultipleFailuresError.class)
+  void formerDirectoriesThatStartDuringAnOutageOfTheDatabasesServeNoStaleRead() {
+    List<Host> unmoved = leaveNodesBehind();
+    world.runFor(2_000);
+    commit(first.increment());
+    crashHosts(cluster.hosts(), CrashMode.PROCESS_KILL);
+    List<Runnable> repairs =
+        List.of(
+            cluster.listRowDatabases().getFirst().failCalls(100),
+            cluster.getDocumentDatabase().failCalls(100));
+    startTwins(unmoved);
+    startHosts(copy.hosts());
+    copyWorld.runFor(5_000);
+    repairs.forEach(Runnable::run);
+    copyWorld.runFor(NodeLease.TIMEOUT_AFTER_FAILURE.toMillis() + 5_000);
+
+    CompletableFuture<Reply> read =
+        copy.listGateways()
+            .getFirst()
+            .node()
+            .transactions()
+            .submit(createOneShot(createId(), 2_000, first.read()));
+    while (!read.isDone()) {
+      world.runFor(STEP_MS);
+      copyWorld.runFor(STEP_MS);
+    }
+
+    assertAll(() -> assertThat(read.join().results()).map(Tally::parseCount).doesNotContain(1L));
+  }
+
+  @Test
+  void nodesMoveAndMoveBackAsSoonAsTheClusterIsSettled() {
+    for (String path : List.of("/moved", "/data")) {
+      for (Host host : cluster.hosts()) {
+        host.machine().crash(CrashMode.POWER_LOSS);
+        world.runFor(1_000);
+        long startMs = world.nowMs();
+        host.setDirectoryPath(path);
+        host.machine().start();
+        cluster.waitUntilSettled();
+        assertThat(world.nowMs() - startMs).isGreaterThan(NodeLease.TIMEOUT.toMillis());
+      }
+      crashHosts(cluster.hosts(), CrashMode.POWER_LOSS);
+      startHosts(cluster.hosts());
+      world.runFor(8_000);
+      assertOriginalIsIntact();
+    }
+  }
+
+  @Test
+  void majorityThatMovesBackAtOnceServesOnceAnOperatorAcceptsIt() throws IOException {
+    List<Host> unmoved = leaveNodesBehind();
+    List<Host> moved = cluster.hosts().stream().filter(host -> !unmoved.contains(host)).toList();
+    crashHosts(moved, CrashMode.POWER_LOSS);
+    moved.forEach(host -> host.setDirectoryPath("/data"));
+    startHosts(cluster.hosts());
+    world.runFor(8_000);
+    assertThat(waitFor(getGateway().node().cluster().getStatus()).shards())
+        .allMatch(shard -> shard.warnings().toString().contains("create the file accept-move"));
+
+    for (Host host : moved) {
+      host.machine().disk().open(NodeLease.ACCEPT_MOVE_FILE_NAME).close();
+    }
+    world.runFor(8_000);
+
     assertOriginalIsIntact();
   }
 
@@ -188,6 +263,34 @@ final class IsolatedCopyTest extends ScriptedCluster {
       startHosts(stopped);
       runBothFor(3_000);
       assertOriginalIsIntact();
+    }
+  }
+
+  /** Moves two nodes of each role, one at a time. Then stops the others, and returns them. */
+  private List<Host> leaveNodesBehind() {
+    List<Host> unmoved = cluster.hosts().stream().filter(host -> host.id() % 3 == 2).toList();
+    for (Host host : cluster.hosts()) {
+      if (!unmoved.contains(host)) {
+        host.machine().crash(CrashMode.POWER_LOSS);
+        host.setDirectoryPath("/moved");
+        host.machine().start();
+        world.runFor(4_000);
+      }
+    }
+    assertOriginalIsIntact();
+    world.runFor(2_000);
+    crashHosts(unmoved, CrashMode.PROCESS_KILL);
+    return unmoved;
+  }
+
+  /** Makes the copy the former directories, beside the stopped {@code unmoved} nodes. */
+  private void startTwins(List<Host> unmoved) {
+    copy.hosts().forEach(host -> host.setDirectoryPath("/data"));
+    for (Host host : unmoved) {
+      Host twin = copy.hosts().get(host.id());
+      twin.restoreImage(host.takeImage());
+      twin.setBootId(host.machine().getBootId());
+      twin.machine().start();
     }
   }
 

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +42,7 @@ public final class ReplicaBootstrap {
   private final CoordinatorLoss coordinatorLoss;
   private CompletableFuture<List<ReplicaReport>> reportRead =
       CompletableFuture.completedFuture(List.of());
-  private volatile BooleanSupplier mayBeCopy = () -> false;
+  private volatile Supplier<@Nullable String> copyCheck = () -> null;
 
   public ReplicaBootstrap(
       NodeRuntime runtime,
@@ -92,11 +93,16 @@ public final class ReplicaBootstrap {
   }
 
   /**
-   * While {@code check} is true, another process may run as this node, and no replica resumes
+   * While {@code check} returns a reason, another process may run as this node, and no replica resumes
    * without a recovered majority: copies could elect a peer that their originals have left behind.
    */
-  public void setCopyCheck(BooleanSupplier check) {
-    mayBeCopy = check;
+  public void setCopyCheck(Supplier<@Nullable String> check) {
+    copyCheck = check;
+  }
+
+  /** Returns the reason of {@link #setCopyCheck}, or null. Thread-safe. */
+  public @Nullable String findCopySuspicion() {
+    return copyCheck.get();
   }
 
   public void onHeartbeatInterval() {
@@ -187,9 +193,7 @@ public final class ReplicaBootstrap {
         }
         String reason =
             dependencySurvey.findWaitReason(shard, newest, surveyStartMs, cache.getMetadata());
-        return reason == null && mayBeCopy.getAsBoolean()
-            ? "checking that no other data directory renews this node's lease on the databases"
-            : reason;
+        return reason == null ? findCopySuspicion() : reason;
       }
 
       @Override

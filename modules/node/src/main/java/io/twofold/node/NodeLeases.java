@@ -138,8 +138,7 @@ public final class NodeLeases implements NodeLease.Registry {
     runtime.halt(error);
   }
 
-  private void pollRepeatedly(
-      Executor worker, NodeLease lease, Node node) {
+  private void pollRepeatedly(Executor worker, NodeLease lease, Node node) {
     // Lets the first call to the database succeed, although a peer has just written its record.
     runtime.getPeerIdentities().keySet().stream()
         .filter(nodeId -> !peerHolders.containsKey(nodeId))
@@ -151,8 +150,7 @@ public final class NodeLeases implements NodeLease.Registry {
           node.findFoundingId().ifPresent(id -> pollLease(lease, id));
           long delayMs =
               lease.isHeld() ? DatabaseLease.RENEWAL_INTERVAL.toMillis() : ACQUISITION_INTERVAL_MS;
-          loop.execute(
-              () -> loop.schedule(delayMs, () -> pollRepeatedly(worker, lease, node)));
+          loop.execute(() -> loop.schedule(delayMs, () -> pollRepeatedly(worker, lease, node)));
         });
   }
 

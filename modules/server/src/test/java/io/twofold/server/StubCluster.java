@@ -61,6 +61,7 @@ final class StubCluster implements ClusterService, AutoCloseable {
       MemoryPlan.createSimulated(Settings.DEFAULTS.with("buffer_budget", "96MiB"));
   volatile Authenticator authenticator = Authenticator.TRUST_ALL;
   volatile int clusterVersion = 7;
+  volatile List<String> nodeWarnings = List.of();
   volatile int leaderIndex;
   volatile boolean isSaturated;
   private Catalog catalog = Catalog.EMPTY;
@@ -193,7 +194,7 @@ final class StubCluster implements ClusterService, AutoCloseable {
                         i,
                         NodeState.ACTIVE,
                         null,
-                        List.of(),
+                        nodeWarnings,
                         false,
                         0))
             .toList();

@@ -57,6 +57,17 @@ class TokenUpgradeTest {
   }
 
   @Test
+  void finalizationIsRefusedWhileAnotherNodeHasATokenWithoutAPrefix() throws Exception {
+    setPrefixes(List.of("invoice-"));
+    cluster.nodeWarnings = List.of(IdPrefixes.describeMissingPrefixes(List.of("earlier")));
+
+    assertThat(sendFinalization()).contains("INVALID", "node-0", "[earlier]", "table:ids=PREFIX");
+
+    cluster.nodeWarnings = List.of("its disk is full");
+    assertThat(sendFinalization()).doesNotContain("INVALID");
+  }
+
+  @Test
   void tokenHasNoIdAfterTheFinalization() throws Exception {
     cluster.clusterVersion = 7;
 

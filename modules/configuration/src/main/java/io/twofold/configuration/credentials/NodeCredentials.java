@@ -119,9 +119,7 @@ public final class NodeCredentials implements AutoCloseable {
     }
     List<String> namesWithoutIdPrefix = authenticator.listTokensWithoutIdPrefix();
     if (!namesWithoutIdPrefix.isEmpty()) {
-      warnings.add(
-          "the tokens %s have a scope but no id prefix; for each, %s"
-              .formatted(namesWithoutIdPrefix, IdPrefixes.REMEDY));
+      warnings.add(IdPrefixes.describeMissingPrefixes(namesWithoutIdPrefix));
     }
     return warnings;
   }

@@ -246,7 +246,9 @@ public final class NodeLease {
         observeForeignHolders(states, generation);
       } else if (!mayTakeOver(states, authority)) {
         problem = describeForeignHolders(states, generation);
-      } else if (authority != Authority.NONE && !isSuperseded && startNanos - observedNanos >= timeout.toNanos()) {
+      } else if (authority != Authority.NONE
+          && !isSuperseded
+          && startNanos - observedNanos >= timeout.toNanos()) {
         writeRecords(foundingId, states, generation + 1);
       }
       polledConnectionCount = connectionCount;

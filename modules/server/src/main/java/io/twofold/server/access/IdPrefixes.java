@@ -16,12 +16,25 @@ import java.util.List;
  */
 public record IdPrefixes(List<String> allowed, List<String> reserved) {
   /** What an operator does about a token without a prefix. */
-  public static final String REMEDY =
+  private static final String REMEDY =
       "append ' table:ids=PREFIX' to its line of token-hashes on every node";
+
+  private static final String MISSING_PREFIX =
+      " have a scope but no id prefix; for each, " + REMEDY;
 
   public IdPrefixes {
     allowed = List.copyOf(allowed);
     reserved = List.copyOf(reserved);
+  }
+
+  /** Returns a node's warning about its tokens without a prefix. */
+  public static String describeMissingPrefixes(List<String> tokenNames) {
+    return "the tokens " + tokenNames + MISSING_PREFIX;
+  }
+
+  /** Returns whether {@code warning} is from {@link #describeMissingPrefixes}. */
+  static boolean describesMissingPrefixes(String warning) {
+    return warning.endsWith(MISSING_PREFIX);
   }
 
   /**

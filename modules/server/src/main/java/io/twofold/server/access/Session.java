@@ -284,23 +284,43 @@ public final class Session {
       ClusterChange change, @Nullable ChangeToken token) {
     requirePermission(Permission.ADMIN);
     requireChangeToken(token);
-    if (change instanceof ClusterChange.Finalize) {
-      requireIdPrefixes();
-    }
+    ClusterService cluster = services.cluster();
+    boolean needsIdPrefixes =
+        change instanceof ClusterChange.Finalize
+            && !Feature.REQUIRED_ID_PREFIXES.isEnabledAt(
+                services.transactions().getClusterVersion());
     return runAdminCall(
-        "change_cluster", change, () -> services.cluster().changeCluster(change, token));
+        "change_cluster",
+        change,
+        () ->
+            needsIdPrefixes
+                ? cluster
+                    .getStatus()
+                    .thenAccept(this::requireIdPrefixes)
+                    .thenCompose(_ -> cluster.changeCluster(change, token))
+                : cluster.changeCluster(change, token));
   }
 
-  /** A finalization must not take every id from an application that is running. */
-  private void requireIdPrefixes() {
+  /**
+   * A finalization must not take every id from an application that is running. Each node has its
+   * own token file, and reports such tokens in its warnings.
+   */
+  private void requireIdPrefixes(ClusterStatus status) {
     List<String> tokenNames = services.authenticator().listTokensWithoutIdPrefix();
-    if (!tokenNames.isEmpty()
-        && !Feature.REQUIRED_ID_PREFIXES.isEnabledAt(services.transactions().getClusterVersion())) {
-      throw TwofoldException.invalid(
-          ErrorCode.MALFORMED,
-          "the tokens %s have a scope but no id prefix; for each, %s, and finalize again"
-              .formatted(tokenNames, IdPrefixes.REMEDY));
+    if (!tokenNames.isEmpty()) {
+      throw createPrefixRefusal(IdPrefixes.describeMissingPrefixes(tokenNames));
     }
+    for (ClusterStatus.NodeStatus node : status.nodes()) {
+      for (String warning : node.warnings()) {
+        if (IdPrefixes.describesMissingPrefixes(warning)) {
+          throw createPrefixRefusal("on " + node.name() + ", " + warning);
+        }
+      }
+    }
+  }
+
+  private static TwofoldException createPrefixRefusal(String problem) {
+    return TwofoldException.invalid(ErrorCode.MALFORMED, problem + ", and finalize again");
   }
 
   public CompletableFuture<ArchiveStatus> startArchive(

@@ -93,8 +93,9 @@ public final class ReplicaBootstrap {
   }
 
   /**
-   * While {@code check} returns a reason, another process may run as this node, and no replica resumes
-   * without a recovered majority: copies could elect a peer that their originals have left behind.
+   * While {@code check} returns a reason, another process may run as this node, and no replica
+   * resumes without a recovered majority: copies could elect a peer that their originals have left
+   * behind.
    */
   public void setCopyCheck(Supplier<@Nullable String> check) {
     copyCheck = check;

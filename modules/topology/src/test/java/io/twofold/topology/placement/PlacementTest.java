@@ -98,6 +98,17 @@ class PlacementTest {
   }
 
   @Test
+  void nodeOfAThirdZoneLeavesNoZoneAMajorityWhileAnotherIsDead() {
+    ClusterMetadata metadata = withState(createZonedMetadata("acc", 3), 0, NodeState.DEAD);
+    NodeConfig added = createZonedMetadata("accb", 3).members().get(3).node();
+
+    assertThat(MemberChanges.addNodes(metadata, List.of(added)).placement().values())
+        .allSatisfy(
+            placement ->
+                assertThat(listZones("accb", placement)).containsExactlyInAnyOrder('a', 'b', 'c'));
+  }
+
+  @Test
   void removalWhileAZoneIsDeadReplacesTheLeavingNode() {
     ClusterMetadata metadata = withState(createZonedMetadata("abcab", 3), 2, NodeState.DEAD);
 

@@ -160,4 +160,4 @@ A review of release 0.6.0 listed the faults that its manual and journal already 
 | Decimals are exact | Fraction digits past 100 are rounded | [Release 0.6.0 aborted there](bugs/product-of-quotients-aborted-as-an-overflow.md). |
 | An INVALID step does not count | In the Java client, one with too large results ends the transaction | [It has applied](bugs/client-called-an-applied-step-invalid.md). |
 | A value keeps its BSON type | An expression's small result of a large `long` is an `int` | [A small `long` is read back as a wrapper](bugs/results-took-the-wrong-number-type.md), so either its type or its spelling must change. |
-| A lookup is ordered by the index's columns | A type that is held as text is ordered by its text | Open, as in 0.6.0. [Refusing those lookups failed](bugs/types-held-as-text-were-ordered-as-text.md). |
+| A lookup is ordered by the index's columns | A type that is held as text and has no [sort key](bugs/lookup-ordered-a-later-number-as-text.md) is ordered by its text | Open, as in 0.6.0. [Refusing those lookups failed](bugs/types-held-as-text-were-ordered-as-text.md). |

@@ -6,8 +6,8 @@ Entry: `clients8-10`. Found by a tester of the clients.
 
 **Cause.** The fix of [equal numbers](equal-numbers-differed-as-text.md) reads all spellings as one range, which is ordered by the spelling first.
 
-**Fix.** Such a lookup is INVALID unless the `numeric` is the index's last column. There the order of its equal values is by spelling and then by key, which the manual says. Index entries without the spelling would serve both, but need a new format and a rebuild of each index; that was not tried.
+**Fix.** From cluster version 7 an entry holds a [sort key](lookup-ordered-a-later-number-as-text.md) without the spelling. Before that, such a lookup is INVALID unless the `numeric` is the index's last column, where equal values are ordered by spelling and then by key.
 
 **Tests.** `TextHeldEqualityTest.lookupFindsEachSpellingOfANumber`.
 
-**Cost.** A lookup by a `numeric` without a scale, or one that 0.6.0 attached, needs an index that ends with it.
+**Cost.** Until the upgrade is finalized, a lookup by a `numeric` without a scale, or one that 0.6.0 attached, needs an index that ends with it.

@@ -8,8 +8,7 @@
 
 **Fix.** Bounds of checks, filters and lookups on such a column are INVALID, as are a reversed or keyless lookup that it would order, and ordering or `+` in an expression. Only PostgreSQL knows the order of enums, intervals and the other types, and index entries hold the text. `decimal(column)` compares a number by value.
 
-**What failed.** The first fix also refused a forward lookup by equality on earlier columns, such as the orders of one customer in an index of customer and state (`values7-3`). That is served, in the order of the text.
-`TextHeldEqualityTest.lookupOrdersALaterNumberByItsValue` shows that, and is expected to fail. `manual8-1` showed it on real processes.
+**What failed.** The first fix also refused a forward lookup by equality on earlier columns, such as the orders of one customer in an index of customer and state (`values7-3`). That is served, and [ordered by value](lookup-ordered-a-later-number-as-text.md) for the types whose order Twofold knows.
 
 **Test.** `TextHeldTypeTest`.
 

@@ -87,7 +87,8 @@ final class IndexProtos {
                 .setUnique(index.isUnique())
                 .setPhase(
                     (isRevalidating ? TableIndexes.Phase.VALIDATING : index.phase()).ordinal())
-                .setRevalidating(isRevalidating);
+                .setRevalidating(isRevalidating)
+                .addAllSortTypes(index.sortTypes());
         Optional.ofNullable(index.parentTable()).ifPresent(definition::setReferences);
       }
     }
@@ -106,7 +107,8 @@ final class IndexProtos {
                         index.hasReferences() ? index.getReferences() : null,
                         index.getRevalidating()
                             ? TableIndexes.Phase.REVALIDATING
-                            : TableIndexes.Phase.values()[index.getPhase()]))
+                            : TableIndexes.Phase.values()[index.getPhase()],
+                        index.getSortTypesList()))
             .toList(),
         proto.getNextId(),
         proto.getVersion(),

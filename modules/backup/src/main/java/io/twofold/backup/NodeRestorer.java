@@ -8,6 +8,7 @@ import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.model.Catalog;
 import io.twofold.model.ExpiryChanges;
+import io.twofold.model.IndexSortTypes;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.ShardMap;
@@ -89,7 +90,9 @@ public final class NodeRestorer {
     // The operator may have restored the cluster to recover what expiry has deleted (R84).
     Catalog restored =
         ExpiryChanges.pausePolicies(SqlTraits.removeTraits(catalog.withoutDetachments()));
-    Message value = writer -> CatalogCodec.encode(restored, writer);
+    Message value =
+        writer ->
+            CatalogCodec.encode(IndexSortTypes.updateIndexes(restored, restored.version()), writer);
     seed.put(new byte[] {MetadataService.RESTORED_CATALOG_KEY}, value.toBytes());
   }
 

@@ -40,6 +40,8 @@ public record TableIndexes(
    * An index. Its entries are stored under its {@code id}.
    *
    * @param parentTable the table whose key the columns reference, or null
+   * @param sortTypes empty if the entries have the order of the stored values, and otherwise one of
+   *     {@link IndexSortTypes} for each column
    */
   public record Index(
       int id,
@@ -47,9 +49,26 @@ public record TableIndexes(
       List<String> columns,
       boolean isUnique,
       @Nullable String parentTable,
-      Phase phase) {
+      Phase phase,
+      List<String> sortTypes) {
     public Index {
       columns = List.copyOf(columns);
+      sortTypes = List.copyOf(sortTypes);
+    }
+
+    public Index(
+        int id,
+        String name,
+        List<String> columns,
+        boolean isUnique,
+        @Nullable String parentTable,
+        Phase phase) {
+      this(id, name, columns, isUnique, parentTable, phase, List.of());
+    }
+
+    /** Returns whether writes probe for its constraints. */
+    public boolean isEnforced() {
+      return phase != Phase.BUILDING;
     }
 
     /** Returns whether it has a constraint that the rows are not known to satisfy. */
@@ -67,11 +86,15 @@ public record TableIndexes(
     }
 
     Index withPhase(Phase newPhase) {
-      return new Index(id, name, columns, isUnique, parentTable, newPhase);
+      return new Index(id, name, columns, isUnique, parentTable, newPhase, sortTypes);
     }
 
     private Index withKeys(int newId, List<String> newColumns) {
-      return new Index(newId, name, newColumns, isUnique, parentTable, phase);
+      return new Index(newId, name, newColumns, isUnique, parentTable, phase, sortTypes);
+    }
+
+    public Index withSortTypes(List<String> newSortTypes) {
+      return new Index(id, name, columns, isUnique, parentTable, phase, newSortTypes);
     }
   }
 
@@ -134,6 +157,13 @@ public record TableIndexes(
     return renewed.isEmpty()
         ? this
         : new TableIndexes(renewed, nextId + renewed.size(), newVersion, childTables);
+  }
+
+  /** Is {@link #renewIds} for one index, whose new entries have {@code sortTypes}. */
+  TableIndexes renewId(Index index, List<String> sortTypes, long newVersion) {
+    Index renewed = index.withKeys(nextId, index.columns).withSortTypes(sortTypes);
+    return new TableIndexes(
+        replaceIndex(index, renewed).definitions, nextId + 1, newVersion, childTables);
   }
 
   TableIndexes renameColumns(UnaryOperator<String> renamer) {

@@ -10,6 +10,7 @@ import io.twofold.model.TableSchema;
 import io.twofold.model.TransactionService;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
+import io.twofold.transaction.textheld.SortKey;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,7 +18,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -195,12 +198,23 @@ final class ConstraintCheck implements RunningChecks.Check {
     scan.stopAfterPage();
   }
 
-  /** Returns the indexed values. As in the index, the two zeros of a float64 are equal. */
+  /** Returns the indexed values. */
   private List<Value> listValues(Map<String, Value> row) {
-    return selectColumns(row, index.columns()).stream()
-        .map(
-            value -> value instanceof Value.Float64(double number) ? Value.of(number + 0.0) : value)
+    List<Value> values = selectColumns(row, index.columns());
+    return IntStream.range(0, values.size())
+        .mapToObj(position -> normalizeValue(position, values.get(position)))
         .toList();
+  }
+
+  /** As in the index, the two zeros of a float64 are equal, and so are equal sort keys. */
+  private Value normalizeValue(int position, Value value) {
+    Function<String, SortKey> encoder =
+        index.sortTypes().isEmpty() ? null : SortKey.findEncoder(index.sortTypes().get(position));
+    if (encoder != null && value instanceof Value.Text(String text)) {
+      SortKey key = encoder.apply(text);
+      return Value.of(key.order() + key.text());
+    }
+    return value instanceof Value.Float64(double number) ? Value.of(number + 0.0) : value;
   }
 
   private List<Value> listKey(Map<String, Value> row) {

@@ -64,9 +64,6 @@ class TextHeldEqualityTest extends AttachedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "transfer6-18: an index entry holds the number's text",
-      withExceptions = AssertionError.class)
   void lookupOrdersALaterNumberByItsValue() {
     attachTables(BILLS + "; UPDATE bills SET total = 10 WHERE id = 2");
     addIndex("customer", "total");
@@ -420,15 +417,13 @@ class TextHeldEqualityTest extends AttachedCluster {
             assertThat(listIds(createLookup("total", toValues("total", "9"), customer)))
                 .containsExactly(1L),
         () ->
-            assertFails(
-                createLookup("by_rate", toValues("rate", "9"), customer),
-                ErrorCode.TYPE_MISMATCH,
-                "an index that ends with it"),
+            assertThat(
+                    listIds(
+                        createLookup("by_rate", toValues("rate", "9"), toValues("customer", "y"))))
+                .containsExactly(3L),
         () ->
-            assertFails(
-                createLookup("by_rate", toValues("rate", "9"), NONE),
-                ErrorCode.TYPE_MISMATCH,
-                "an index that ends with it"),
+            assertThat(listIds(createLookup("by_rate", toValues("rate", "9"), NONE)))
+                .containsExactly(1L, 2L, 3L),
         () ->
             assertFails(
                 createLookup("term", toValues("term", "1 day"), NONE),

@@ -57,9 +57,10 @@ record ScanRange(byte[] key, byte[] fromKey, byte[] toKey, List<ShardId> shards)
 
   /** Takes the key's strings as they are spelled, which is how a fingerprint has them. */
   static ScanRange bindIndex(RowOperationView scan, IndexLayout index, ShardMap shardMap) {
-    byte[] prefix = appendValues(index, index.getPrefix(), 0, "key", scan.key());
+    IndexLayout unsorted = index.getUnsortedLayout();
+    byte[] prefix = appendValues(unsorted, index.getPrefix(), 0, "key", scan.key());
     requireOrderedRange(scan, index);
-    return bindIndex(scan, index, prefix, locateValues(index.getTable(), scan.key(), shardMap));
+    return bindIndex(scan, unsorted, prefix, locateValues(index.getTable(), scan.key(), shardMap));
   }
 
   private static ScanRange bindIndex(
@@ -87,7 +88,8 @@ record ScanRange(byte[] key, byte[] fromKey, byte[] toKey, List<ShardId> shards)
       Value value = bindNullableValue(layout, requireNonNull(scan.key().find(name)));
       Column column = layout.getStoredColumn(layout.findStoredIndex(name));
       TextHeldType type = TextHeldType.findType(column);
-      if (type != null && value instanceof Value.Text(String text)) {
+      boolean isNumberKey = type != null && type.isNumeric() && index.hasSortKey(values.size());
+      if (type != null && !isNumberKey && value instanceof Value.Text(String text)) {
         String key = requireNonNull(type.findKey(text));
         // The spellings would otherwise take precedence over a later column's order.
         if (type.hasVariableScale() && values.size() == index.getColumnNames().size() - 1) {
@@ -117,7 +119,7 @@ record ScanRange(byte[] key, byte[] fromKey, byte[] toKey, List<ShardId> shards)
                   column.name(),
                   type.getName(),
                   type.isNumeric()
-                      ? "use an index that ends with it, or attach it again with a scale"
+                      ? "use an index that ends with it, or finalize the upgrade"
                       : "give it in filter"));
     }
   }
@@ -137,6 +139,7 @@ record ScanRange(byte[] key, byte[] fromKey, byte[] toKey, List<ShardId> shards)
     ColumnBinder.requireOrderedBounds(layout, "to", scan.upperBound());
     int keyCount = scan.key().size();
     if (keyCount < index.getColumnNames().size()
+        && !index.hasSortKey(keyCount)
         && (keyCount == 0 || scan.reverse())
         && scan.lowerBound().isEmpty()
         && scan.upperBound().isEmpty()) {
@@ -171,7 +174,7 @@ record ScanRange(byte[] key, byte[] fromKey, byte[] toKey, List<ShardId> shards)
             "%s must have the first of the index's columns %s, got %s"
                 .formatted(fieldName, names, new TreeSet<>(values.toMap().keySet())));
       }
-      IndexKeys.encodeValue(bindNullableValue(layout, field), writer);
+      index.encodeValue(fromIndex + position, bindNullableValue(layout, field), writer);
     }
     byte[] key = writer.toByteArray();
     if (!index.fitsLimit(key)) {

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The scans that find the entries of a unique index whose values equal those of {@link #valueKey}.
- * That is one, unless a {@code numeric} may end in any number of zeros: then each scan skips to the
- * next key that could be a spelling of the values.
+ * That is one, unless a {@code numeric} without a sort key may end in any number of zeros: then
+ * each scan skips to the next key that could be a spelling of the values.
  */
 final class ValueProbe {
   /** The owner's entry, and one other. */
@@ -48,7 +48,7 @@ final class ValueProbe {
           layout.getStoredColumn(layout.findStoredIndex(index.getColumnNames().get(position)));
       TextHeldType type = TextHeldType.findType(column);
       if (type != null && type.hasVariableScale()) {
-        numericPositions.set(position);
+        numericPositions.set(position, !index.hasSortKey(position));
         values.set(position, shortenNumber(values.get(position)));
       } else if (type != null && !type.hasOneSpelling(column.traits())) {
         throw new Rejection(

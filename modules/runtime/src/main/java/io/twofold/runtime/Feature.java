@@ -94,6 +94,9 @@ public enum Feature {
   /** A zero byte counts once toward the limit of a row's indexed values. */
   SPARSE_INDEX_VALUES(7),
 
+  /** An index orders a type that is held as text by its values (R117). */
+  INDEX_SORT_TYPES(7),
+
   /** An attachment makes constraints pending until the data has been checked again. */
   CONSTRAINT_REVALIDATION(7);
 

@@ -26,9 +26,9 @@ public record ScanPage(List<Entry> entries, byte @Nullable [] resumeKey) impleme
   public static final int DEFAULT_LIMIT = 1000;
   public static final int MAX_BYTES = 8 << 20;
 
-  /** Above the longest index entry, with the framing of the most key columns. */
+  /** Above the longest index entry, with its sort keys and the framing of the most key columns. */
   private static final int MAX_CURSOR_BYTES =
-      3 * Limits.MAX_KEY_BYTES + 2 * Limits.MAX_INDEXED_BYTES + 256;
+      3 * Limits.MAX_KEY_BYTES + 5 * Limits.MAX_INDEXED_BYTES + 256;
 
   /** The objects of an entry, beyond its key and its value. */
   private static final int HEAP_BYTES_PER_ENTRY = 64;

@@ -1,6 +1,7 @@
 package io.twofold.node.imports;
 
 import io.twofold.model.Catalog;
+import io.twofold.model.IndexSortTypes;
 import io.twofold.model.KeyType;
 import io.twofold.model.SqlTraits;
 import io.twofold.model.TableIndexes;
@@ -22,6 +23,9 @@ public final class ExportFeatures {
     Set<Feature> features = EnumSet.noneOf(Feature.class);
     if (!SqlTraits.removeTraits(catalog).equals(catalog)) {
       features.add(Feature.COLUMN_TYPES);
+    }
+    if (IndexSortTypes.isUsedIn(catalog)) {
+      features.add(Feature.INDEX_SORT_TYPES);
     }
     for (Catalog.Table table : catalog.tables().values()) {
       addPhaseFeature(table.indexes(), features);

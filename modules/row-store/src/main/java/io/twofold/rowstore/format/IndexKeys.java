@@ -11,9 +11,10 @@ import io.twofold.runtime.ByteWriter;
  * The keys of secondary indexes.
  *
  * <p>An index's <em>prefix</em> is {@link RowKeys#INDEX_KEYSPACE}, the table id and the index id. A
- * <em>value key</em> adds a marker for each column, followed by its value unless that is null. An
- * <em>entry key</em> adds the row's key columns, and their length in two bytes. So it names its row
- * without the index's definition. Prefixes and value keys are also lock keys.
+ * <em>value key</em> adds a marker for each column, followed by its value unless that is null. The
+ * value of a column with a sort type is the two strings of its {@code SortKey}. An <em>entry
+ * key</em> adds the row's key columns, and their length in two bytes. So it names its row without
+ * the index's definition. Prefixes and value keys are also lock keys.
  */
 public final class IndexKeys {
   public static final IndexKeyspaces KEYSPACES =

@@ -8,24 +8,53 @@ import io.twofold.model.Value;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Feature;
+import io.twofold.transaction.textheld.SortKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** How a secondary index maps the rows of one version of its table to keys. */
 public final class IndexLayout {
+  /** Above the size of all values that fit their limit, with their escapes and sort keys. */
+  private static final int MAX_ENCODED_BYTES = 5 * Limits.MAX_INDEXED_BYTES;
+
   private final TableLayout table;
   private final TableIndexes.Index definition;
   private final byte[] prefix;
   private final int[] storedIndexes;
+
+  /** By position: null for a column without a sort type. */
+  private final List<@Nullable Function<String, SortKey>> sortKeyEncoders = new ArrayList<>();
+
+  private final IndexLayout unsortedLayout;
 
   IndexLayout(TableLayout table, int tableId, TableIndexes.Index definition) {
     this.table = table;
     this.definition = definition;
     this.prefix = IndexKeys.encodePrefix(tableId, definition.id());
     this.storedIndexes = definition.columns().stream().mapToInt(table::findStoredIndex).toArray();
+    List<String> sortTypes = definition.sortTypes();
+    for (int position = 0; position < storedIndexes.length; position++) {
+      sortKeyEncoders.add(
+          sortTypes.isEmpty() ? null : SortKey.findEncoder(sortTypes.get(position)));
+    }
+    this.unsortedLayout =
+        sortTypes.isEmpty()
+            ? this
+            : new IndexLayout(table, tableId, definition.withSortTypes(List.of()));
+  }
+
+  /** Returns whether the entries have a {@link SortKey} for the column at {@code position}. */
+  public boolean hasSortKey(int position) {
+    return sortKeyEncoders.get(position) != null;
+  }
+
+  /** Returns the layout that this index would have without sort types. */
+  public IndexLayout getUnsortedLayout() {
+    return unsortedLayout;
   }
 
   public TableLayout getTable() {
@@ -44,8 +73,8 @@ public final class IndexLayout {
   /** Returns the value key of a row, whose values may exceed {@link #fitsLimit}. */
   public byte[] encodeValueKey(byte[] rowKey, byte[] row) {
     ByteWriter writer = new ByteWriter().writeRaw(prefix);
-    for (int storedIndex : storedIndexes) {
-      IndexKeys.encodeValue(table.decodeStoredValue(rowKey, row, storedIndex), writer);
+    for (int position = 0; position < storedIndexes.length; position++) {
+      encodeValue(position, table.decodeStoredValue(rowKey, row, storedIndexes[position]), writer);
     }
     return writer.toByteArray();
   }
@@ -53,27 +82,54 @@ public final class IndexLayout {
   /** Returns the value key of a stored value for each column. */
   public byte[] encodeValueKey(List<Value> values) {
     ByteWriter writer = new ByteWriter().writeRaw(prefix);
-    values.forEach(value -> IndexKeys.encodeValue(value, writer));
+    for (int position = 0; position < values.size(); position++) {
+      encodeValue(position, values.get(position), writer);
+    }
     return writer.toByteArray();
+  }
+
+  /** Appends a stored value of the column at {@code position}. */
+  public void encodeValue(int position, Value value, ByteWriter writer) {
+    Function<String, SortKey> encoder = sortKeyEncoders.get(position);
+    if (encoder != null && value instanceof Value.Text(String text)) {
+      SortKey key = encoder.apply(text);
+      IndexKeys.encodeValue(Value.of(key.order()), writer);
+      KeyCodec.encode(Value.of(key.text()), writer);
+    } else {
+      IndexKeys.encodeValue(value, writer);
+    }
+  }
+
+  private Value decodeValue(int position, ByteReader reader) {
+    Value value =
+        IndexKeys.decodeValue(table.getStoredColumn(storedIndexes[position]).type(), reader);
+    return hasSortKey(position) && value instanceof Value.Text
+        ? KeyCodec.decode(ColumnType.STRING, reader)
+        : value;
   }
 
   /** Returns whether the values of a value key, or of its first columns, are within their limit. */
   public boolean fitsLimit(byte[] valueKey) {
     int byteCount = valueKey.length - prefix.length;
-    if (byteCount <= Limits.MAX_INDEXED_BYTES || byteCount > 2 * Limits.MAX_INDEXED_BYTES) {
+    if (byteCount <= Limits.MAX_INDEXED_BYTES || byteCount > MAX_ENCODED_BYTES) {
       return byteCount <= Limits.MAX_INDEXED_BYTES;
     }
     ByteReader reader = new ByteReader(valueKey, prefix.length, byteCount);
+    ByteWriter countedValues = new ByteWriter();
+    int escapeCount = 0;
     for (int position = 0; reader.hasRemaining(); position++) {
-      ColumnType type = table.getStoredColumn(storedIndexes[position]).type();
-      byteCount -= countEscapes(IndexKeys.decodeValue(type, reader));
+      Value value = decodeValue(position, reader);
+      IndexKeys.encodeValue(value, countedValues);
+      escapeCount += countEscapes(value);
     }
-    return byteCount <= Limits.MAX_INDEXED_BYTES;
+    return countedValues.size() - escapeCount <= Limits.MAX_INDEXED_BYTES;
   }
 
   /** Returns whether an entry may be written, which the previous release could not delete. */
   public boolean admitsEntry(byte[] valueKey, int clusterVersion) {
-    return Feature.SPARSE_INDEX_VALUES.isEnabledAt(clusterVersion)
+    // The catalog can have sort types before this node has learned of their cluster version.
+    return (Feature.SPARSE_INDEX_VALUES.isEnabledAt(clusterVersion)
+            || !definition.sortTypes().isEmpty())
         ? fitsLimit(valueKey)
         : valueKey.length - prefix.length <= Limits.MAX_INDEXED_BYTES;
   }
@@ -89,12 +145,12 @@ public final class IndexLayout {
         };
   }
 
-  /** Returns the stored values of a value key or an entry key. */
+  /** Returns the stored values of a value key or an entry key, or the text of their sort keys. */
   public List<Value> decodeValues(byte[] key) {
     ByteReader reader = new ByteReader(key, prefix.length, key.length - prefix.length);
     List<Value> values = new ArrayList<>(storedIndexes.length);
-    for (int storedIndex : storedIndexes) {
-      values.add(IndexKeys.decodeValue(table.getStoredColumn(storedIndex).type(), reader));
+    for (int position = 0; position < storedIndexes.length; position++) {
+      values.add(decodeValue(position, reader));
     }
     return values;
   }
@@ -114,7 +170,7 @@ public final class IndexLayout {
 
   /** Returns whether writes probe for its constraints. */
   public boolean isEnforced() {
-    return definition.phase() != TableIndexes.Phase.BUILDING;
+    return definition.isEnforced();
   }
 
   /** Names the columns and values of a value key in an error message. */

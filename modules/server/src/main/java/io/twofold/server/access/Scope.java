@@ -102,7 +102,8 @@ public record Scope(Set<StoreName> stores, IdPrefixes idPrefixes) {
                         index.columns(),
                         index.isUnique(),
                         filterParent(index.parentTable()),
-                        index.phase()))
+                        index.phase(),
+                        index.sortTypes()))
             .toList(),
         indexes.nextId(),
         indexes.version(),

@@ -7,6 +7,7 @@ import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.FormerDefinitions;
+import io.twofold.model.IndexSortTypes;
 import io.twofold.model.KeyType;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
@@ -41,11 +42,11 @@ public final class CatalogCodec {
   public static void encode(Catalog catalog, ByteWriter writer) {
     ShardMap shardMap = catalog.changedShardMap();
     int earlierFormat = shardMap == null ? FORMAT_VERSION : SHARD_MAP_FORMAT_VERSION;
+    boolean needsClusterVersion7 =
+        !catalog.formerDefinitions().isEmpty() || IndexSortTypes.isUsedIn(catalog);
     int laterFormat =
-        catalog.formerDefinitions().isEmpty()
-            ? VERSION_6_FORMAT_VERSION
-            : FORMER_DEFINITIONS_FORMAT_VERSION;
-    boolean isLaterFormat = needsClusterVersion6(catalog) || !catalog.formerDefinitions().isEmpty();
+        needsClusterVersion7 ? FORMER_DEFINITIONS_FORMAT_VERSION : VERSION_6_FORMAT_VERSION;
+    boolean isLaterFormat = needsClusterVersion6(catalog) || needsClusterVersion7;
     writer
         .writeByte(0)
         .writeByte(0)
@@ -57,7 +58,7 @@ public final class CatalogCodec {
     if (shardMap != null) {
       encodeShardMap(shardMap, writer);
     }
-    if (!catalog.formerDefinitions().isEmpty()) {
+    if (needsClusterVersion7) {
       writer.writeList(
           catalog.formerDefinitions(),
           (former, output) -> encode(former.withoutImported(), output));

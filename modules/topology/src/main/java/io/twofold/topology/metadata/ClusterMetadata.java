@@ -1,6 +1,7 @@
 package io.twofold.topology.metadata;
 
 import io.twofold.model.Catalog;
+import io.twofold.model.IndexSortTypes;
 import io.twofold.model.NodeState;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
@@ -57,7 +58,12 @@ public record ClusterMetadata(
             ReplicaCount.KEY, Integer.toString(config.replicationFactor())));
   }
 
-  public ClusterMetadata withCatalog(Catalog newCatalog) {
+  public ClusterMetadata withCatalog(Catalog changed) {
+    Catalog newCatalog =
+        Feature.INDEX_SORT_TYPES.isEnabledAt(state.clusterVersion())
+            ? IndexSortTypes.updateIndexes(
+                changed, Math.max(changed.version(), catalog.version() + 1))
+            : changed;
     Catalog recorded =
         newCatalog.version() > catalog.version()
                 && Feature.FORMER_DEFINITIONS.isEnabledAt(state.clusterVersion())

@@ -1,0 +1,194 @@
+package io.twofold.postgres;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.model.ClusterChange;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.Result;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.Status;
+import io.twofold.model.Value;
+import io.twofold.runtime.Feature;
+import io.twofold.simulation.CrashMode;
+import io.twofold.simulator.Host;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** R117: an index orders a type that is held as text as PostgreSQL orders its values. */
+class IndexSortTypeTest extends AttachedCluster {
+  private static final int VERSION = Feature.INDEX_SORT_TYPES.getVersion();
+  private static final Map<String, Value> OWNER = Map.of("owner", Value.of("x"));
+
+  /** With the framing of both values and a total of five characters, it has the limit's size. */
+  private static final String LONG_OWNER = "y".repeat(Limits.MAX_INDEXED_BYTES - 11);
+
+  private static final String BILLS =
+      """
+      CREATE TABLE t (id int PRIMARY KEY, owner text, total numeric(20, 2), rate numeric);
+      INSERT INTO t VALUES (1, 'x', 10, 9.00), (2, 'x', 9, 9), (3, 'x', -1, 9.0), (4, 'x', -20, 10),
+        (5, '%s', -1.25, NULL)
+      """
+          .formatted(LONG_OWNER);
+
+  @Test
+  void lookupsHaveTheOrderOfPostgres() {
+    Map<String, String> valuesByType =
+        Map.of(
+            "numeric",
+            "0,0.00,-0.5,-0.51,-0.05,0.05,0.5,0.51,-1,-1.0,-1.5,-9,-10,-10.01,9,9.00,9.0,10,99.9,100,"
+                + "1e9,1e10,-1e9,-1e10,1e100,-1e100,1e-100,-1e-100,NaN,Infinity,-Infinity",
+            "oid",
+            "0,9,10,4294967295",
+            "interval",
+            "0,1 day,24:00,9 days,10 days,1 mon,31 days,-1 day,-00:00:00.5,00:00:00.5,1 year -1 day,100:00",
+            "inet",
+            "9.0.0.0,10.0.0.0,10.0.0.0/8,10.1.0.0/8,10.0.0.1/24,10.0.0.0/7,200.0.0.1/0,0.0.0.0,::,::1,"
+                + "::ffff:1.2.3.4,::ffff:1.2.3.4/100,::1.2.3.4,fe80::/64,fe80::1,2::,10::",
+            "cidr",
+            "9.0.0.0/8,10.0.0.0/8,10.0.0.0/16,10.0.0.0/7,::/0,2::/16,10::/16");
+    startCluster("SELECT 1");
+    valuesByType.forEach((type, values) -> runSql(url, formatTable(type, values)));
+    attachAll();
+
+    for (String type : valuesByType.keySet()) {
+      String table = "of_" + type;
+      cluster.changeSchema(new SchemaChange.AddIndex(table, "by_owner", List.of("owner", "value")));
+      List<Long> expectedIds =
+          runSql(url, "SELECT id FROM %s ORDER BY value NULLS FIRST, id".formatted(table)).stream()
+              .map(Long::valueOf)
+              .toList();
+
+      assertThat(listIds(table, "by_owner", OWNER, false)).as(type).isEqualTo(expectedIds);
+      assertThat(listIds(table, "by_owner", OWNER, true))
+          .as(type)
+          .isEqualTo(expectedIds.reversed());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "transfer6-18: an entry holds the text of a type without a sort key",
+      withExceptions = AssertionError.class)
+  void lookupOrdersALaterArrayByItsValue() {
+    attachTables(
+        "CREATE TABLE t (id int PRIMARY KEY, owner text, sizes int[]); INSERT INTO t VALUES (1, 'x', '{9}'), (2, 'x', '{10}')");
+    cluster.changeSchema(new SchemaChange.AddIndex("t", "by_owner", List.of("owner", "sizes")));
+
+    assertThat(listIds("t", "by_owner", OWNER, false)).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void finalizationRebuildsTheIndexesOfTheEarlierVersion() {
+    attachUnderEarlierVersion();
+    assertThat(listIds("t", "by_rate", toRate("9"), false)).containsExactlyInAnyOrder(1L, 2L, 3L);
+    assertFails(createBill(6, "x", "9"), ErrorCode.ALREADY_EXISTS, "by_owner");
+    restartHosts(VERSION);
+    cluster.commit(createBill(6, "x", "100"));
+    String handle = cluster.submit(new Request.Begin("open", 60_000, null)).handle();
+    Reply step =
+        cluster.submit(new Request.Execute(handle, 1, List.of(createBill(7, "x", "9.0")), 5_000));
+    assertThat(step.error()).isNull();
+
+    cluster.cluster.waitFor(
+        "the upgrade ends", cluster.getService().changeCluster(new ClusterChange.Finalize()));
+    Reply commit = cluster.submit(new Request.Commit(handle, 2, List.of(), 5_000));
+    cluster.world.runFor(2_000);
+
+    assertThat(commit.status()).isIn(Status.RETRY, Status.ABORTED);
+    cluster.commit(new Operation.RowDelete("t", createKey(6)));
+    assertOrderedByValue();
+  }
+
+  @Test
+  void restoreOrdersTheIndexesOfAnEarlierBackup(@TempDir Path directory) throws IOException {
+    attachUnderEarlierVersion();
+
+    try (RowCluster source = cluster) {
+      cluster = RowCluster.createSimulated(2, 0);
+      cluster.restore(source.takeBackup(directory, () -> {}));
+    }
+    cluster.world.runFor(2_000);
+
+    assertOrderedByValue();
+  }
+
+  private void attachUnderEarlierVersion() {
+    startCluster(BILLS);
+    restartHosts(VERSION - 1);
+    attachAll();
+    cluster.changeSchema(
+        SchemaChange.AddIndex.ofUnique("t", "by_owner", List.of("owner", "total")));
+    cluster.changeSchema(new SchemaChange.AddIndex("t", "by_rate", List.of("rate")));
+  }
+
+  private void restartHosts(int version) {
+    for (Host host : cluster.cluster.hosts()) {
+      host.machine().installRelease(version);
+      host.machine().restart(CrashMode.PROCESS_KILL);
+    }
+    cluster.cluster.waitUntilHealthy();
+    cluster.world.runFor(3_000);
+  }
+
+  private void assertOrderedByValue() {
+    assertThat(listIds("t", "by_owner", OWNER, false)).containsExactly(4L, 3L, 2L, 1L);
+    assertThat(listIds("t", "by_rate", toRate("9.0"), false)).containsExactly(1L, 2L, 3L);
+    assertThat(listIds("t", "by_owner", Map.of("owner", Value.of(LONG_OWNER)), false))
+        .containsExactly(5L);
+    assertFails(createBill(8, "x", "9.0"), ErrorCode.ALREADY_EXISTS, "by_owner", "total=\"9\"");
+    assertFails(createBill(8, LONG_OWNER, "-10.25"), ErrorCode.TOO_LARGE, "by_owner");
+  }
+
+  /** Has a null, and each of the comma-separated {@code values} under a random id. */
+  private static String formatTable(String type, String values) {
+    List<String> texts = new ArrayList<>(List.of(values.split(",")));
+    Collections.shuffle(texts, new Random(1));
+    return """
+        CREATE TABLE of_%1$s (id int PRIMARY KEY, owner text, value %1$s);
+        INSERT INTO of_%1$s VALUES (99, 'x', NULL), %2$s
+        """
+        .formatted(
+            type,
+            IntStream.range(0, texts.size())
+                .mapToObj(id -> "(%d, 'x', '%s')".formatted(id, texts.get(id)))
+                .collect(joining(", ")));
+  }
+
+  private static Operation createBill(int id, String owner, String total) {
+    return new Operation.RowPut(
+        "t", createKey(id), Map.of("owner", Value.of(owner), "total", Value.of(total)));
+  }
+
+  private static Map<String, Value> toRate(String text) {
+    return Map.of("rate", Value.of(text));
+  }
+
+  private List<Long> listIds(String table, String index, Map<String, Value> key, boolean reverse) {
+    List<Long> ids = new ArrayList<>();
+    String cursor = null;
+    do {
+      Result.Rows page =
+          (Result.Rows)
+              cluster.commit(
+                  new Operation.RowScan(table, key, Map.of(), Map.of(), 3, cursor, reverse)
+                      .withIndex(index));
+      page.rows().forEach(row -> ids.add(((Value.Int64) row.get("id")).value()));
+      cursor = page.cursor();
+    } while (cursor != null);
+    return ids;
+  }
+}

@@ -1,0 +1,127 @@
+package io.twofold.transaction.textheld;
+
+import static java.util.stream.Collectors.joining;
+
+import io.twofold.model.IndexSortTypes;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an index entry stores for a value that is held as text. Equal values have equal keys. Both
+ * fields are a stored format.
+ *
+ * @param order ASCII text whose order is PostgreSQL's order of the values
+ * @param text what messages print, and what counts toward the limit of the indexed values. It is
+ *     never longer than the stored text.
+ */
+public record SortKey(String order, String text) {
+  private static final String NEGATIVE_INFINITY = "1";
+  private static final String NEGATIVE = "2";
+  private static final String NON_NEGATIVE = "3";
+  private static final String INFINITY = "4";
+  private static final String NAN = "5";
+
+  /** Follows the order of every value. Only other programs can store text that is no value. */
+  private static final String MALFORMED = "9";
+
+  /** Above the digits and the point, so that -1.5 precedes -1. */
+  private static final char NEGATIVE_TERMINATOR = '~';
+
+  /** Below the bits, so that a network precedes its subnets. */
+  private static final char NETWORK_TERMINATOR = ' ';
+
+  private static final int IPV6_BIT_COUNT = 128;
+
+  /** A decimal byte beside a point, or else a hexadecimal group. */
+  private static final Pattern GROUP =
+      Pattern.compile("(\\d{1,3}(?=\\.)|(?<=\\.)\\d{1,3})|[0-9a-f]{1,4}");
+
+  /** Returns the encoder for a sort type of {@link IndexSortTypes}, or null if it has none. */
+  public static @Nullable Function<String, SortKey> findEncoder(String sortType) {
+    return switch (sortType) {
+      case IndexSortTypes.NONE -> null;
+      case IndexSortTypes.NUMERIC -> SortKey::encodeNumber;
+      case IndexSortTypes.INTERVAL -> SortKey::encodeInterval;
+      case IndexSortTypes.INET -> SortKey::encodeAddress;
+      default -> throw new IllegalArgumentException("unknown sort type " + sortType);
+    };
+  }
+
+  private static SortKey encodeNumber(String text) {
+    String shortest = NumericText.findShortestText(text);
+    return shortest == null
+        ? new SortKey(MALFORMED, text)
+        : new SortKey(formatNumberOrder(shortest), shortest);
+  }
+
+  /** The text is empty, since no unique index or foreign key names an interval in a message. */
+  private static SortKey encodeInterval(String text) {
+    String seconds = IntervalText.findKey(text);
+    SortKey number = seconds == null ? null : encodeNumber(seconds);
+    return number == null ? new SortKey(MALFORMED, text) : new SortKey(number.order, "");
+  }
+
+  private static String formatNumberOrder(String shortest) {
+    return switch (shortest) {
+      case "-Infinity" -> NEGATIVE_INFINITY;
+      case "Infinity" -> INFINITY;
+      case "NaN" -> NAN;
+      default ->
+          shortest.startsWith("-")
+              ? NEGATIVE + complementDigits(formatMagnitude(shortest.substring(1)))
+              : NON_NEGATIVE + formatMagnitude(shortest);
+    };
+  }
+
+  /** Prepends the count of the integer's digits, and the count of that count's digits. */
+  private static String formatMagnitude(String number) {
+    int pointIndex = number.indexOf('.');
+    String digitCount = Integer.toString(pointIndex < 0 ? number.length() : pointIndex);
+    return digitCount.length() + digitCount + number;
+  }
+
+  private static String complementDigits(String magnitude) {
+    StringBuilder complement = new StringBuilder(magnitude.length() + 1);
+    magnitude
+        .chars()
+        .forEach(unit -> complement.append((char) (unit == '.' ? unit : '9' - unit + '0')));
+    return complement.append(NEGATIVE_TERMINATOR).toString();
+  }
+
+  /** Orders by the family, the network's bits, the length of the netmask, and the host's bits. */
+  private static SortKey encodeAddress(String text) {
+    String[] parts = text.split("/", 2);
+    try {
+      boolean isIpv6 = parts[0].contains(":");
+      String bits = isIpv6 ? formatIpv6Bits(parts[0]) : formatBits(parts[0]);
+      int netmaskLength = parts.length == 1 ? bits.length() : Integer.parseInt(parts[1]);
+      return new SortKey(
+          (isIpv6 ? "6" : "4") + new StringBuilder(bits).insert(netmaskLength, NETWORK_TERMINATOR),
+          text);
+    } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
+      return new SortKey(MALFORMED, text);
+    }
+  }
+
+  private static String formatIpv6Bits(String address) {
+    String[] halves = address.split("::", 2);
+    String head = formatBits(halves[0]);
+    String tail = halves.length == 1 ? "" : formatBits(halves[1]);
+    return head + "0".repeat(IPV6_BIT_COUNT - head.length() - tail.length()) + tail;
+  }
+
+  /** {@code groups} has hexadecimal groups of 16 bits, and may end in an IPv4 address. */
+  private static String formatBits(String groups) {
+    return GROUP
+        .matcher(groups)
+        .results()
+        .map(
+            group ->
+                group.group(1) != null
+                    ? Integer.toBinaryString(0x100 | Integer.parseInt(group.group(1)))
+                    : Integer.toBinaryString(0x1_0000 | Integer.parseInt(group.group(), 16)))
+        .map(bits -> bits.substring(1))
+        .collect(joining());
+  }
+}

@@ -6,13 +6,19 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 
-/** Doubles the timeout of a document's flush after each expiry, until that commits (R9). */
+/** Raises the timeout of a document's flush after each expiry, until that commits (R9). */
 final class FlushTimeouts {
   /**
    * A server ends a transaction sooner, unless its {@code transactionLifetimeLimitSeconds} is
    * raised.
    */
   private static final long MAX_TIMEOUT_MS = 600_000;
+
+  /**
+   * The default of that parameter. A single document's third attempt gets it, since each attempt
+   * that expires wastes its work, and a backoff follows the third.
+   */
+  private static final long TRANSACTION_LIFETIME_MS = 60_000;
 
   /** Several batches. */
   private static final int MAX_KEY_COUNT = 2_000;
@@ -31,7 +37,12 @@ final class FlushTimeouts {
   }
 
   void recordTimeout(List<Write> writes) {
-    long nextTimeoutMs = Math.min(2 * getTimeoutMs(writes), MAX_TIMEOUT_MS);
+    boolean isRepeatedAlone = writes.size() == 1 && timeoutsMs.containsKey(writes.getFirst().key());
+    long nextTimeoutMs =
+        Math.clamp(
+            2 * getTimeoutMs(writes),
+            isRepeatedAlone ? TRANSACTION_LIFETIME_MS : 0,
+            MAX_TIMEOUT_MS);
     writes.forEach(write -> timeoutsMs.putLast(write.key(), nextTimeoutMs));
     while (timeoutsMs.size() > MAX_KEY_COUNT) {
       timeoutsMs.pollFirstEntry();

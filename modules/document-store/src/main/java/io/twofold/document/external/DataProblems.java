@@ -28,14 +28,19 @@ final class DataProblems {
    */
   private static final int TIMEOUT_BACKOFF_FACTOR = 10;
 
+  /** The attempts without a backoff. The last has the longest timeout that a server allows. */
+  private static final int PROMPT_ATTEMPT_COUNT = 3;
+
+  private record Timeouts(int count, long retryTimeMs) {}
+
   private final CollectionDirectory collections;
   private final NavigableMap<ByteKey, String> readFailures = new TreeMap<>();
   private final NavigableMap<ByteKey, String> writeFailures = new TreeMap<>();
 
   private final NavigableMap<ByteKey, String> unstorableDocuments = new TreeMap<>();
 
-  /** When each unstorable document whose last flush has timed out is tried again. */
-  private final Map<ByteKey, Long> retryTimesMs = new TreeMap<>();
+  /** Has the unstorable documents whose flushes have timed out. */
+  private final Map<ByteKey, Timeouts> timeoutsByKey = new TreeMap<>();
 
   /** By the lowest possible key of each collection. */
   private final NavigableMap<ByteKey, String> foreignWrites = new TreeMap<>();
@@ -72,21 +77,27 @@ final class DataProblems {
   void recordWriteSuccess(ByteKey key) {
     writeFailures.remove(key);
     unstorableDocuments.remove(key);
-    retryTimesMs.remove(key);
+    timeoutsByKey.remove(key);
   }
 
   boolean hasFailedWrite(ByteKey key) {
     return writeFailures.containsKey(key) || isUnstorable(key);
   }
 
-  void recordTimedOutDocument(ByteKey key, String cause, long nowMs, long durationMs) {
+  /** {@code isRepeated} says that an earlier attempt has failed too, possibly in a larger batch. */
+  void recordTimedOutDocument(
+      ByteKey key, String cause, boolean isRepeated, long nowMs, long durationMs) {
     recordUnstorable(key, cause);
-    retryTimesMs.put(key, nowMs + TIMEOUT_BACKOFF_FACTOR * durationMs);
+    Timeouts earlier = timeoutsByKey.get(key);
+    int count = earlier != null ? earlier.count + 1 : isRepeated ? 2 : 1;
+    long backoffMs = count < PROMPT_ATTEMPT_COUNT ? 0 : TIMEOUT_BACKOFF_FACTOR * durationMs;
+    timeoutsByKey.put(key, new Timeouts(count, nowMs + backoffMs));
   }
 
   /** Returns whether only a new commit, or a drop, should start a flush of {@code key}. */
   boolean isBackingOff(ByteKey key, long nowMs) {
-    return isUnstorable(key) && nowMs < retryTimesMs.getOrDefault(key, Long.MIN_VALUE);
+    Timeouts timeouts = isUnstorable(key) ? timeoutsByKey.get(key) : null;
+    return timeouts != null && nowMs < timeouts.retryTimeMs;
   }
 
   void recordUnstorable(ByteKey key, String cause) {
@@ -131,7 +142,7 @@ final class DataProblems {
    * differ.
    */
   boolean updateForeignWrites(Map<Integer, String> problemsByCollectionId) {
-    Stream.of(readFailures, writeFailures, unstorableDocuments, retryTimesMs)
+    Stream.of(readFailures, writeFailures, unstorableDocuments, timeoutsByKey)
         .forEach(
             failures ->
                 failures

@@ -192,9 +192,8 @@ final class DatabaseSession {
   /** Sends a write, after which the record has the state {@code result}. */
   void write(Write write, RecordState result, Consumer<Outcome> callback) {
     boolean isRetry =
-        write.version() != DocumentDatabase.NO_RECORD
-            && (problems.isUnstorable(write.key())
-                || (write.key().equals(suspectKey) && timedOutKeys.contains(suspectKey)));
+        (write.version() != DocumentDatabase.NO_RECORD && problems.isUnstorable(write.key()))
+            || (write.key().equals(suspectKey) && timedOutKeys.contains(suspectKey));
     (isRetry ? retries : writes).add(new QueuedWrite(write, result, callback));
     scheduleCalls();
   }
@@ -413,10 +412,10 @@ final class DatabaseSession {
     for (QueuedWrite queued : sentWrites) {
       ByteKey key = queued.write.key();
       boolean isRepeated = timedOutKeys.contains(key) || problems.hasFailedWrite(key);
-      if (isTimeout && isRepeated && sentWrites.size() == 1) {
-        // The fence was raised in between, so the cause is probably this document.
-        problems.recordTimedOutDocument(key, problem, loop.nowMs(), durationMs);
-      } else if (!isTimeout || isRepeated || sentWrites.size() == 1) {
+      if (isTimeout && sentWrites.size() == 1) {
+        // A stopped collection would move the leadership, and so end the next attempt.
+        problems.recordTimedOutDocument(key, problem, isRepeated, loop.nowMs(), durationMs);
+      } else if (!isTimeout || isRepeated) {
         // A batch's first timeout is taken for an overload, which must stop no collection.
         problems.recordWriteFailure(key, problem);
       }
@@ -433,7 +432,9 @@ final class DatabaseSession {
     suspectKey = null;
     for (QueuedWrite queued : sentWrites) {
       timedOutKeys.add(queued.write.key());
-      suspectKey = queued.countBytes() > byteCount / 2 ? queued.write.key() : suspectKey;
+      if (sentWrites.size() == 1 || queued.countBytes() > byteCount / 2) {
+        suspectKey = queued.write.key();
+      }
     }
   }
 

@@ -91,6 +91,29 @@ final class DatabaseOverloadTest extends ScriptedCluster {
     assertThat(listDatabaseProblems()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void documentThatNeedsALongerTimeoutIsFlushedByItsThirdAttempt(boolean isInBatch) {
+    startCluster(StoreKind.DOCUMENTS, "document_store_servers=1");
+    cluster.getDocumentDatabase().setMaxTimelyBodyBytes(100);
+    world.runFor(2_000);
+    String body = '"' + "x".repeat(1_000) + '"';
+    Operation put = new Operation.DocumentPut(StoreKind.COLLECTION, "large", body);
+    if (isInBatch) {
+      commit(put, first.increment(), second.increment());
+    } else {
+      commit(put);
+    }
+    world.runFor(7_000);
+
+    // The second attempt is running. The third succeeds, as with its longer timeout.
+    commit(new Operation.DocumentCheck(StoreKind.COLLECTION, "large", "", null, body, null));
+    cluster.getDocumentDatabase().setMaxTimelyBodyBytes(Integer.MAX_VALUE);
+    world.runFor(8_000);
+
+    assertThat(listDatabaseProblems()).isEmpty();
+  }
+
   private Reply putDocument(String key, String body) {
     Operation put = new Operation.DocumentPut(StoreKind.COLLECTION, key, body);
     return waitFor(submit(createOneShot(createId(), TIMEOUT_MS, put)));
